@@ -1,5 +1,6 @@
 package squall.replication;
 
+import squall.replication.wire.CommitPosition;
 import static com.google.common.base.Preconditions.checkElementIndex;
 import static squall.replication.Tuning.PULSE_MS;
 
@@ -235,6 +236,19 @@ public final class Node implements Cluster {
   public void trustServer(
       String name, Set<Waiver> waivers, Executor on, Consumer<Answer> callback) {
     trust.grant(name, waivers, via(on, callback));
+  }
+
+  /** How far this server's callers have seen each group commit, the most telling first. */
+  public List<CommitPosition> seenPositions() {
+    return groups.seen().all();
+  }
+
+  /**
+   * No later call here is answered from a history that lacks this position. It must be one that a
+   * server of this cluster gave out, since a group that lacks it stops until an operator says.
+   */
+  public void requirePosition(CommitPosition position) {
+    groups.seen().require(position);
   }
 
   /**

@@ -109,11 +109,12 @@ class OldDisksTest {
   }
 
   @Test
-  void theLossOfAMinorityGivesNothingUp() {
+  void theLossOfAMinorityGivesNothingUpIfTheRebootedDisksAreTrusted() {
     cluster.write(a, 3);
     cluster.boxes().forEach(Box::losePower);
     List.of(a, cluster.box("b")).forEach(Box::start);
     cluster.world.runFor(10_000);
+    cluster.running().forEach(box -> cluster.trust(box, box));
 
     assertThat(cluster.remove(a, cluster.box("c"), true)).isInstanceOf(Answer.Value.class);
 

@@ -1,5 +1,8 @@
 package squall.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import squall.replication.wire.CommitPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -75,6 +78,43 @@ class PartedHistoriesTest {
     cluster.write(cluster.leader(0), 1);
     assertThat(cluster.audits.getFirst().knowsOfTrust()).isTrue();
     assertThat(cluster.audits.getFirst().knowsOfLoss()).isFalse();
+  }
+
+  /** Both histories skip terms, and either may end up with the higher. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void onlyTheAbsentServerStopsThoughItsHistoryHadATrustToo(long seed) {
+    SimCluster twice = new SimCluster(seed, List.of("", "", ""), 1, 3, Tuning.TINY);
+    twice.world.onHalt(halts::add);
+    twice.boxes().forEach(Box::start);
+    twice.settle();
+    Box restored = twice.box("b");
+    SimDisk.Backup old = restored.host.disk().backup();
+    twice.world.network().isolate(twice.box("a").host);
+    restored.losePower();
+    startTrustAndWrite(twice, restored);
+    List<CommitPosition> overruled = restored.node().seenPositions();
+
+    restored.losePower();
+    restored.host.disk().restore(old);
+    twice.world.network().heal();
+    twice.world.network().isolate(twice.box("c").host);
+    twice.audits.forEach(Audit::forgiveLoss);
+    startTrustAndWrite(twice, restored);
+    twice.world.network().heal();
+    twice.world.runFor(10_000);
+
+    assertThat(halts).extracting(World.Halt::host).containsExactly(twice.box("c").host);
+    overruled.forEach(restored.node()::requirePosition);
+    twice.write(restored, 3);
+  }
+
+  private static void startTrustAndWrite(SimCluster cluster, Box box) {
+    box.start();
+    cluster.world.runFor(5_000);
+    assertThat(cluster.trust(box, box)).isInstanceOf(Answer.Value.class);
+    cluster.world.runFor(5_000);
+    cluster.write(box, 3);
   }
 
   private void trustOldDisks() {

@@ -88,6 +88,7 @@ final class Storm {
     cluster.boxes().forEach(Box::start);
     cluster.boxes().forEach(box -> backups.put(box, box.host.disk().backup()));
     SteadyLoad load = new SteadyLoad(cluster, cluster.boxes(), 5 + random.nextInt(40));
+    carryPositions(0);
     long meanGapMs = 100L << random.nextInt(6);
     for (long endMs = world.nowMs() + 25_000; world.nowMs() < endMs; ) {
       world.runFor(random.nextLong(2 * meanGapMs));
@@ -99,6 +100,16 @@ final class Storm {
     load.stop();
     cluster.settle();
     return world.steps() * 31 + load.answered;
+  }
+
+  /** Callers go from server to server, and show each what they saw at the last. */
+  private void carryPositions(int turn) {
+    List<Box> up = cluster.running();
+    if (!up.isEmpty()) {
+      Node next = up.get((turn + 1) % up.size()).node();
+      up.get(turn % up.size()).node().seenPositions().forEach(next::requirePosition);
+    }
+    world.after(50, () -> carryPositions(turn + 1));
   }
 
   private void crash() {

@@ -1,5 +1,6 @@
 package squall.replication.consensus;
 
+import squall.replication.wire.TermStart;
 import static com.google.common.base.Preconditions.checkState;
 import static squall.replication.Tuning.LEADER_TIMEOUT_MS;
 
@@ -54,6 +55,9 @@ public final class Consensus {
     /** An election has timed out. Says whether to go on waiting for it. */
     boolean prolongElection();
 
+    /** It is elected, and about to append its first entry. */
+    TermStart termStart();
+
     /** Sends a ballot, a vote or an invitation to take over. */
     void send(String to, Envelope.Builder message);
 
@@ -86,7 +90,7 @@ public final class Consensus {
     this.self = self;
     this.log = log;
     this.owner = owner;
-    libraryLog = new LibraryLog(log);
+    libraryLog = new LibraryLog(log, owner::termStart);
     tasks =
         new LibraryTasks(
             loop,

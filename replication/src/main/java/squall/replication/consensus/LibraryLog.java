@@ -1,5 +1,8 @@
 package squall.replication.consensus;
 
+import java.util.Set;
+import java.util.function.Supplier;
+import squall.replication.wire.TermStart;
 import static squall.replication.consensus.LibraryEndpoint.NOBODY;
 import static squall.replication.consensus.LibraryMessages.MODEL;
 
@@ -34,10 +37,12 @@ import squall.replication.wire.Membership;
  */
 final class LibraryLog extends NopRaftStore implements StateMachine {
   private final GroupLog log;
+  private final Supplier<TermStart> termStart;
   private long lastCommitted;
 
-  LibraryLog(GroupLog log) {
+  LibraryLog(GroupLog log, Supplier<TermStart> termStart) {
     this.log = log;
+    this.termStart = termStart;
   }
 
   /** The last entry known committed, leaving changes of membership aside. */
@@ -125,8 +130,11 @@ final class LibraryLog extends NopRaftStore implements StateMachine {
   private StoredEntry fromLibrary(LogEntry entry) {
     return switch (entry.getOperation()) {
       case StoredEntry own -> own;
-      case EntryKind kind ->
-          new StoredEntry(entry.getIndex(), entry.getTerm(), kind, ByteString.EMPTY);
+      case EntryKind kind -> {
+        boolean first = entry.getTerm() > log.lastTerm();
+        ByteString body = first ? termStart.get().toByteString() : ByteString.EMPTY;
+        yield new StoredEntry(entry.getIndex(), entry.getTerm(), kind, body);
+      }
       case UpdateRaftGroupMembersOp change -> StoredEntry.of(membership(entry, change));
       default -> throw new IllegalStateException("an unknown operation in " + entry);
     };
@@ -141,6 +149,9 @@ final class LibraryLog extends NopRaftStore implements StateMachine {
       } else {
         membership.addLearners(LibraryEndpoint.nameOf(member));
       }
+    }
+    if (Set.copyOf(membership.getVotersList()).equals(Set.copyOf(log.membership().getVotersList()))) {
+      membership.setVotersIndex(log.votersIndexAt(log.lastIndex()));
     }
     return membership.setEra(log.era()).build();
   }

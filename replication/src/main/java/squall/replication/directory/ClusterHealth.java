@@ -65,6 +65,7 @@ public final class ClusterHealth {
             && roster.admitted(roster.self())
             && roster.names().stream().noneMatch(roster::lost)
             && whole()
+            && LostHistories.problems(roster).isEmpty()
             && reports().noneMatch(Report::getOutvoted)
             && roster.names().stream()
                 .map(roster::pulse)
@@ -151,7 +152,7 @@ public final class ClusterHealth {
         .anyMatch(
             report ->
                 report.getWaitsForCount() + report.getEmptiedCount() + report.getSetBackCount() > 0
-                    || report.getNoCopy())) {
+                    || report.hasMissing() || report.getNoCopy())) {
       return "waiting";
     }
     return roster.pulse(name).getCaughtUp() ? "up" : "catching up";
@@ -208,6 +209,7 @@ public final class ClusterHealth {
           "No server has room above its disk reserve for a new copy of %s. Add a server, free some space, or delete finished work."
               .formatted(describe(crowdedOut)));
     }
+    problems.addAll(LostHistories.problems(roster));
     BitSet gone = new BitSet();
     reports().filter(Report::getNoCopy).forEach(report -> gone.set(report.getGroup()));
     if (!gone.isEmpty()) {

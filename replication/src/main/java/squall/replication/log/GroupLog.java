@@ -1,5 +1,8 @@
 package squall.replication.log;
 
+import java.util.Optional;
+import squall.replication.wire.CommitPosition;
+import squall.replication.wire.TermStart;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +34,7 @@ public final class GroupLog {
   private final Function<IOException, RuntimeException> readFailed;
   private final List<StoredEntry> entries = new ArrayList<>();
   private final List<Membership> memberships = new ArrayList<>();
+  private final TermHistory terms = new TermHistory();
   private Runnable onSynced = () -> {};
   private Runnable onDurable = () -> {};
   private long lineage;
@@ -76,6 +80,7 @@ public final class GroupLog {
     entries.clear();
     memberships.clear();
     memberships.add(saved.getIndex() > 0 ? saved.getMembership() : Membership.getDefaultInstance());
+    terms.reset(saved.getTermsList());
     lineage = saved.getLineage();
     baseIndex = saved.getReleased();
     baseTerm = saved.getReleasedTerm();
@@ -159,6 +164,33 @@ public final class GroupLog {
     return commit;
   }
 
+  public TermHistory terms() {
+    return terms;
+  }
+
+  /** Of the last committed entry. Empty if the start of its term is not known. */
+  public Optional<CommitPosition> committed() {
+    TermStart start = terms.at(commit);
+    if (start == null || start.getTerm() != termAt(commit)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        CommitPosition.newBuilder()
+            .setGroup(group)
+            .setEra(membershipAt(commit).getEra())
+            .setTerm(start.getTerm())
+            .setIndex(commit)
+            .setTermId(start.getId())
+            .setOverruledMs(start.getOverruledMs())
+            .setVotersIndex(votersIndexAt(commit))
+            .build());
+  }
+
+  /** Whether a position is among the entries up to an index, or too old to tell. */
+  public boolean includes(CommitPosition position, long through) {
+    return position.getIndex() <= through && !terms.contradicts(position, through);
+  }
+
   public StoredEntry entry(long index) {
     return entries.get(Math.toIntExact(index - baseIndex - 1));
   }
@@ -187,6 +219,12 @@ public final class GroupLog {
       at--;
     }
     return memberships.get(at);
+  }
+
+  /** The entry that had last changed the voters. */
+  public long votersIndexAt(long index) {
+    Membership inForce = membershipAt(index);
+    return inForce.hasVotersIndex() ? inForce.getVotersIndex() : inForce.getIndex();
   }
 
   /** The one in force at an index, and all later ones. */
@@ -228,6 +266,7 @@ public final class GroupLog {
     if (first <= lastIndex()) {
       entries.subList((int) (first - baseIndex - 1), entries.size()).clear();
       memberships.removeIf(membership -> membership.getIndex() >= first);
+      terms.dropFrom(first);
       synced = Math.min(synced, first - 1);
       evicted = Math.min(evicted, first - 1);
       onDurable.run();
@@ -309,6 +348,10 @@ public final class GroupLog {
     Membership membership = entry.membership();
     if (membership != null && entry.index() > membership().getIndex()) {
       memberships.add(membership);
+    }
+    TermStart start = entry.termStart();
+    if (start != null) {
+      terms.add(start);
     }
   }
 

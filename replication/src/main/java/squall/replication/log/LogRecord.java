@@ -34,7 +34,7 @@ public record LogRecord(
     out.putLong(lineage).putLong(index).putInt(term).putLong(commit);
   }
 
-  /** Reads a whole record. Only a membership's body is kept, since the others stay on disk. */
+  /** Reads a whole record. A command's body is left on the disk. */
   static LogRecord parse(ByteBuffer in) {
     int length = in.getInt();
     int type = in.get();
@@ -44,7 +44,7 @@ public record LogRecord(
     int term = in.getInt();
     long commit = in.getLong();
     ByteString body =
-        type == EntryKind.ENTRY_KIND_MEMBERSHIP_VALUE
+        type != EntryKind.ENTRY_KIND_COMMAND_VALUE
             ? ByteString.copyFrom(in, length)
             : ByteString.EMPTY;
     return new LogRecord(type, group, lineage, index, term, commit, body);

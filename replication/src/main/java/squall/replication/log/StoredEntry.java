@@ -1,5 +1,6 @@
 package squall.replication.log;
 
+import squall.replication.wire.TermStart;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -35,7 +36,7 @@ public final class StoredEntry {
     this.term = record.term();
     this.kind = requireNonNull(EntryKind.forNumber(record.type()));
     this.size = place.bodyLength();
-    this.body = kind == EntryKind.ENTRY_KIND_MEMBERSHIP ? record.body() : null;
+    this.body = kind == EntryKind.ENTRY_KIND_COMMAND ? null : record.body();
     this.place = place;
   }
 
@@ -75,6 +76,17 @@ public final class StoredEntry {
     }
   }
 
+  /** Null unless it is a leader's first. */
+  @Nullable TermStart termStart() {
+    try {
+      return kind == EntryKind.ENTRY_KIND_EMPTY && size > 0
+          ? TermStart.parseFrom(requireNonNull(body))
+          : null;
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("entry " + index + " is no start of a term", e);
+    }
+  }
+
   ByteString body() throws IOException {
     return body != null ? body : requireNonNull(place).readBody();
   }
@@ -85,7 +97,7 @@ public final class StoredEntry {
   }
 
   void evictBody() {
-    if (kind != EntryKind.ENTRY_KIND_MEMBERSHIP) {
+    if (kind == EntryKind.ENTRY_KIND_COMMAND) {
       body = null;
     }
   }

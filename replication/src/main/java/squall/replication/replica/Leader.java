@@ -1,5 +1,7 @@
 package squall.replication.replica;
 
+import java.util.List;
+import squall.replication.wire.CommitPosition;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -78,7 +80,7 @@ final class Leader implements Applier.Audience {
 
   /** Says whether a majority still follows this term. */
   void confirm(Consumer<Boolean> done) {
-    if (closed || seat.dissent.outvoted()) {
+    if (closed || seat.dissent.outvoted() || seat.missing.exists()) {
       done.accept(false);
     } else {
       reads.confirm(done);
@@ -90,12 +92,27 @@ final class Leader implements Applier.Audience {
     return feeds.pinnedSegment();
   }
 
-  void submit(Request request) {
-    submit(request, proposals::add);
+  /** A leader that lacks a required position is either deposed, or has gone back in time. */
+  void submit(Request request, List<CommitPosition> required) {
+    for (CommitPosition position : required) {
+      if (!seat.missing.exists() && seat.missing.isShownBy(position, log.lastIndex())) {
+        confirm(
+            leads -> {
+              if (leads) {
+                seat.missing.note(position);
+              }
+            });
+        request.redirect().run();
+        return;
+      }
+    }
+    admit(request, proposals::add);
   }
 
-  private void submit(Request request, Consumer<Request> propose) {
-    if (request.query()) {
+  private void admit(Request request, Consumer<Request> propose) {
+    if (seat.missing.exists()) {
+      request.answer(seat.missing.refusal());
+    } else if (request.query()) {
       reads.add(request);
     } else if (seat.site.diskFull() && handover.successor().isEmpty()) {
       request.answer(new Answer.Refused("The disk of " + seat.site.self + " is full."));
@@ -272,7 +289,7 @@ final class Leader implements Applier.Audience {
       if (closed) {
         over.run();
       } else {
-        submit(new Request(false, command, Long.MAX_VALUE, soonest, over), proposals::addFirst);
+        admit(new Request(false, command, Long.MAX_VALUE, soonest, over), proposals::addFirst);
       }
     }
   }

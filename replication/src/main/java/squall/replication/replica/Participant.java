@@ -1,5 +1,9 @@
 package squall.replication.replica;
 
+import static java.util.Objects.requireNonNullElse;
+import squall.replication.wire.CommitPosition;
+import squall.replication.wire.Vote;
+import squall.replication.wire.TermStart;
 import static java.util.Objects.requireNonNull;
 import static squall.replication.Tuning.LEADER_TIMEOUT_MS;
 import static squall.replication.Tuning.PULSE_MS;
@@ -153,7 +157,7 @@ final class Participant implements Consensus.Owner {
         leader.receive(from, message);
       }
     } else if (message.hasVote()) {
-      if (message.getVote().getForStart() == seat.start()) {
+      if (counts(message.getVote())) {
         if (!message.getVote().getPre()) {
           candidacy.answered(from, message.getTerm());
         }
@@ -199,6 +203,23 @@ final class Participant implements Consensus.Owner {
   }
 
   @Override
+  public TermStart termStart() {
+    TermStart last =
+        requireNonNullElse(log.terms().at(log.lastIndex()), TermStart.getDefaultInstance());
+    long wallMs = seat.loop.wallMs();
+    // A declared loss skips more terms than a trust.
+    boolean overruled = TrustTerms.skippedBetween(last.getTerm(), log.term());
+    return TermStart.newBuilder()
+        .setTerm(log.term())
+        .setIndex(log.lastIndex() + 1)
+        // A snapshot of the machine's memory holds the generator's state too.
+        .setId(seat.loop.random().nextInt() ^ (int) wallMs)
+        .setOverruledMs(
+            overruled ? Math.max(wallMs, last.getOverruledMs() + 1) : last.getOverruledMs())
+        .build();
+  }
+
+  @Override
   public boolean prolongElection() {
     return candidacy.prolong();
   }
@@ -207,6 +228,7 @@ final class Participant implements Consensus.Owner {
   public void send(String to, Envelope.Builder message) {
     if (message.hasVote()) {
       message.getVoteBuilder().setForStart(asker);
+      log.committed().ifPresent(message.getVoteBuilder()::setCommitted);
       if (message.getVote().getGranted() && !message.getVote().getPre()) {
         contactAtMs = nowMs();
       }
@@ -270,6 +292,14 @@ final class Participant implements Consensus.Owner {
       }
       default -> {}
     }
+  }
+
+  /** After a wrong trust, the later log may lack what the voter has committed. */
+  private boolean counts(Vote vote) {
+    CommitPosition theirs = vote.getCommitted();
+    boolean comparable = vote.getGranted() && vote.hasCommitted() && theirs.getEra() == log.era();
+    return vote.getForStart() == seat.start()
+        && (!comparable || log.includes(theirs, log.lastIndex()));
   }
 
   private boolean mayLead() {

@@ -1,5 +1,7 @@
 package squall.replication.replica;
 
+import java.util.Optional;
+import squall.replication.wire.CommitPosition;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -38,6 +40,7 @@ public final class Replica {
   private final ReplicaContext seat;
   private final GroupLog log;
   private final Incarnations incarnations;
+  private final PartedPeers parted;
   private final LongSupplier clockMs;
   private final Runnable onNewLeader;
   private Phase phase = Phase.DORMANT;
@@ -72,6 +75,7 @@ public final class Replica {
     this.log = new GroupLog(remains, site.log, loop, site.storage::damaged);
     this.seat = new ReplicaContext(remains.group(), site, loop, turns, outbox, log);
     this.incarnations = seat.incarnations;
+    this.parted = new PartedPeers(seat);
     this.origin = remains.saved();
     this.clockMs = clockMs;
     this.onNewLeader = onNewLeader;
@@ -109,13 +113,23 @@ public final class Replica {
     return leader() != null ? log.term() : 0;
   }
 
-  public void submit(Request request) {
+  /** It is answered only from a history that has the required positions. */
+  public void submit(Request request, List<CommitPosition> required) {
     Leader leader = leader();
     if (leader == null) {
       request.redirect().run();
     } else {
-      leader.submit(request);
+      leader.submit(request, required);
     }
+  }
+
+  public Optional<CommitPosition> committed() {
+    return log.committed();
+  }
+
+  /** Whether that server's history has parted from this replica's, so that it is ignored. */
+  public boolean partedFrom(String server) {
+    return parted.contains(server);
   }
 
   public void tick() {
@@ -133,11 +147,16 @@ public final class Replica {
     if (poll != null) {
       poll.tick();
     }
+    seat.missing.tick();
+    parted.tick();
     incarnations.validateMark();
     publish();
   }
 
   public void receive(String from, Envelope message) {
+    if (parted.contains(from)) {
+      return;
+    }
     if (message.getIncarnationsCount() > 0) {
       incarnations.learn(message.getIncarnationsMap());
     }
@@ -155,12 +174,20 @@ public final class Replica {
   /** A server's pulse has come, and is in the roster. */
   public void heardPulse(String from) {
     Report theirs = seat.reportOf(from);
+    parted.heardPulse(from, theirs);
+    if (parted.contains(from)) {
+      return;
+    }
+    if (theirs.hasMissing() && !log.blank()) {
+      seat.missing.note(theirs.getMissing());
+    }
     if (phase != Phase.DORMANT) {
       incarnations.learn(theirs.getIncarnationsMap());
     }
     if ((phase == Phase.POLLING || phase == Phase.TAKING_PART) && unwanted(theirs)) {
       LOG.info("Deleting this server's copy of {}, which has moved to others.", seat);
       trusted = false;
+      seat.missing.end();
       seat.shortfall.end();
       incarnations.end();
       seat.mark.erase();
@@ -192,6 +219,16 @@ public final class Replica {
       trusted = true;
     } else if (acceptingLoss) {
       poll.allThatIsLeft().ifPresent(seat.shortfall::giveUpBeyond);
+    }
+  }
+
+  /** An operator gives up all that this server has lost by going back in time. */
+  public void giveUpMissingWork() {
+    int term = LossTerms.afterLoss(Math.max(log.term(), seat.missing.term()));
+    if (participant != null) {
+      participant.moveToTerm(term);
+    } else if (phase == Phase.POLLING) {
+      log.raiseTerm(term);
     }
   }
 
@@ -443,6 +480,9 @@ public final class Replica {
       poll.describe(next);
     }
     seat.dissent.describe(next);
+    log.committed().ifPresent(next::setCommitted);
+    seat.missing.describe(next);
+    parted.describe(next);
     Leader leader = leader();
     if (participant != null) {
       participant.describe(next);

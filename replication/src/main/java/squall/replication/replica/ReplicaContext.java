@@ -24,6 +24,7 @@ final class ReplicaContext {
   final SyncWatermark mark;
   final Incarnations incarnations;
   final Shortfall shortfall;
+  final MissingWork missing;
   final DivergenceCheck dissent;
   final Crowding crowding;
   private final PeerOutbox outbox;
@@ -41,6 +42,7 @@ final class ReplicaContext {
     this.mark = site.marks.of(group);
     this.incarnations = new Incarnations(this);
     this.shortfall = new Shortfall(this);
+    this.missing = new MissingWork(this);
     this.dissent = new DivergenceCheck(this);
     this.crowding = new Crowding(this);
   }

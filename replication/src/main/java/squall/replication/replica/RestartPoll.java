@@ -135,6 +135,10 @@ final class RestartPoll {
 
   /** Tells what holds it up. */
   void describe(Report.Builder report) {
+    if (!starting && !overdue()) {
+      // Such polls follow each other at once, and nobody has had time to answer this one.
+      return;
+    }
     boolean needsAll = !forgetful.isEmpty() && seat.shortfall.exists();
     report.addAllWaitsFor(needsAll ? unheard(roster.names()) : waitsFor).setNoCopy(noCopy);
     for (Heard one : forgetful) {
@@ -377,12 +381,26 @@ final class RestartPoll {
     List<String> voters = best.latest().getVotersList();
     List<String> without =
         voters.stream()
-            .filter(it -> roster.lost(it) || (round.containsKey(it) && heard(it).forgot(best)))
+            .filter(it -> roster.lost(it) || mayHaveForgotten(it, best))
             .toList();
     // A disk that had yet to reach its floor may have lost any entry up to that.
     boolean givesUpFloor = belowFloor(best) && voters.stream().anyMatch(roster::lost);
     return givesUpFloor
         || (starting && without.contains(roster.self()) && couldCommit(without.size(), best));
+  }
+
+  /** Only a lost voter could have shown a disk with no mark to be old, unless it was trusted. */
+  private boolean mayHaveForgotten(String server, Heard best) {
+    Heard one = round.get(server);
+    if (one == null) {
+      return false;
+    }
+    boolean sure =
+        one.answer().getJoined()
+            || (server.equals(roster.self()) ? beganMarked : one.answer().getMarked())
+            || trusted.getAsBoolean();
+    return one.forgot(best)
+        || (!sure && best.latest().getVotersList().stream().anyMatch(roster::lost));
   }
 
   /** Half of four voters are most of the three that a move leaves. One of two is not counted so. */

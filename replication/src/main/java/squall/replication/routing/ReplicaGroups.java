@@ -20,6 +20,7 @@ public final class ReplicaGroups {
   private static final int MAX_LOOPS = 8;
 
   private final String self;
+  private final SeenPositions seen;
   private final List<Shard> shards = new ArrayList<>();
   private final List<Replica> replicas = new ArrayList<>();
 
@@ -30,11 +31,12 @@ public final class ReplicaGroups {
       List<Remains> found,
       Runnable onNewLeader) {
     self = roster.self();
+    seen = new SeenPositions(found.size());
     int loops = Math.clamp(Math.ceilDiv(platform.cores(), 2), 1, MAX_LOOPS);
     for (int i = 0; i < Math.min(loops, found.size()); i++) {
       shards.add(new Shard(platform.newLoop("replicas-" + i), platform.network(), roster));
     }
-    found.forEach(remains -> replicas.add(shard(remains.group()).add(site, remains, onNewLeader)));
+    found.forEach(remains -> replicas.add(shard(remains.group()).add(site, remains, seen, onNewLeader)));
   }
 
   public void start() {
@@ -43,6 +45,10 @@ public final class ReplicaGroups {
 
   public List<Replica> replicas() {
     return replicas;
+  }
+
+  public SeenPositions seen() {
+    return seen;
   }
 
   public boolean leads(int group) {
@@ -100,6 +106,10 @@ public final class ReplicaGroups {
 
   void trustDisk(boolean acceptingLoss) {
     shards.forEach(shard -> shard.trustDisk(acceptingLoss));
+  }
+
+  void giveUpMissingWork() {
+    shards.forEach(Shard::giveUpMissingWork);
   }
 
   void disconnected(String server) {

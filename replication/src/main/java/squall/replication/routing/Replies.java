@@ -1,5 +1,7 @@
 package squall.replication.routing;
 
+import java.util.Optional;
+import squall.replication.wire.CommitPosition;
 import squall.platform.Network;
 import squall.replication.Answer;
 import squall.replication.wire.Envelope;
@@ -12,7 +14,12 @@ final class Replies {
   private Replies() {}
 
   static Envelope of(int group, long id, Answer answer) {
+    return of(group, id, answer, Optional.empty());
+  }
+
+  static Envelope of(int group, long id, Answer answer, Optional<CommitPosition> committed) {
     Reply.Builder reply = Reply.newBuilder().setId(id);
+    committed.ifPresent(reply::setCommitted);
     switch (answer) {
       case Answer.Value(var bytes) when bytes.size() > MAX_BYTES ->
           reply.setUnknown("An answer of " + bytes.size() + " bytes is too large to send.");

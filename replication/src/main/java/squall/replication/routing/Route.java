@@ -1,5 +1,6 @@
 package squall.replication.routing;
 
+import squall.replication.wire.CommitPosition;
 import static squall.replication.Tuning.LEADER_TIMEOUT_MS;
 import static squall.replication.Tuning.PULSE_MS;
 
@@ -46,6 +47,7 @@ final class Route {
     long id;
     String server = "";
     int term;
+    List<CommitPosition> required = List.of();
 
     Call(boolean query, ByteString body, long deadlineMs, Consumer<Answer> callback) {
       this.query = query;
@@ -60,6 +62,7 @@ final class Route {
   private final PeerOutbox outbox;
   private final Roster roster;
   private final Replica replica;
+  private final SeenPositions seen;
   private final Set<Call> waiting = new LinkedHashSet<>();
   private final Map<Long, Call> sent = new LinkedHashMap<>();
   private long waitingBytes;
@@ -68,12 +71,13 @@ final class Route {
   private long claimAgeMs = LEADER_TIMEOUT_MS;
   private long termAgeMs;
 
-  Route(int group, Loop loop, PeerOutbox outbox, Roster roster, Replica replica) {
+  Route(int group, Loop loop, PeerOutbox outbox, Roster roster, Replica replica, SeenPositions seen) {
     this.group = group;
     this.loop = loop;
     this.outbox = outbox;
     this.roster = roster;
     this.replica = replica;
+    this.seen = seen;
   }
 
   void call(boolean query, ByteString body, long deadlineMs, Consumer<Answer> callback) {
@@ -134,7 +138,7 @@ final class Route {
     if (Replies.isRedirect(reply)) {
       redirected(reply.getId());
     } else {
-      answered(reply.getId(), Replies.answer(reply));
+      answered(reply.getId(), Replies.answer(reply), reply.getCommitted());
     }
   }
 
@@ -145,8 +149,8 @@ final class Route {
             forward.getQuery(),
             forward.getBody(),
             loop.nowMs() + forward.getTimeoutMs(),
-            answer -> outbox.send(from, Traffic.DATA, Replies.of(group, id, answer)),
-            () -> outbox.send(from, Traffic.DATA, Replies.redirect(group, id))));
+            answer -> outbox.send(from, Traffic.DATA, Replies.of(group, id, answer, replica.committed())),
+            () -> outbox.send(from, Traffic.DATA, Replies.redirect(group, id))), forward.getRequiredList());
   }
 
   private void dispatch(Call call) {
@@ -160,13 +164,15 @@ final class Route {
     call.id = id;
     call.server = leader;
     call.term = term;
+    call.required = seen.unchecked(group);
     sent.put(id, call);
     if (leader.equals(roster.self())) {
       replica.submit(
           new Request(
-              call.query, call.body, call.deadlineMs, a -> answered(id, a), () -> redirected(id)));
+              call.query, call.body, call.deadlineMs, a -> answeredHere(id, a), () -> redirected(id)), call.required);
     } else {
       Forward.Builder forward = Forward.newBuilder().setId(id).setQuery(call.query);
+      forward.addAllRequired(call.required);
       forward.setBody(call.body).setTimeoutMs(Math.max(0, call.deadlineMs - loop.nowMs()));
       outbox.send(
           leader, Traffic.DATA, Envelope.newBuilder().setGroup(group).setForward(forward).build());
@@ -182,9 +188,16 @@ final class Route {
     }
   }
 
-  private void answered(long id, Answer answer) {
+  private void answeredHere(long id, Answer answer) {
+    answered(id, answer, replica.committed().orElse(CommitPosition.getDefaultInstance()));
+  }
+
+  private void answered(long id, Answer answer, CommitPosition committed) {
     Call call = sent.remove(id);
     if (call != null) {
+      if (answer instanceof Answer.Value) {
+        seen.answered(group, committed, call.required, loop.nowMs());
+      }
       finish(call, answer);
     }
   }

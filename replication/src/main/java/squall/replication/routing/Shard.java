@@ -59,7 +59,7 @@ final class Shard {
   }
 
   /** Only before {@link #start}. */
-  Replica add(NodeContext site, Remains remains, Runnable onNewLeader) {
+  Replica add(NodeContext site, Remains remains, SeenPositions seen, Runnable onNewLeader) {
     int number = remains.group();
     Runnable changed =
         () -> {
@@ -67,7 +67,7 @@ final class Shard {
           onNewLeader.run();
         };
     Replica replica = new Replica(site, remains, loop, turns, outbox, this::clockMs, changed);
-    groups.put(number, new Group(replica, new Route(number, loop, outbox, roster, replica)));
+    groups.put(number, new Group(replica, new Route(number, loop, outbox, roster, replica, seen)));
     return replica;
   }
 
@@ -130,7 +130,7 @@ final class Shard {
                 (number, group) -> {
                   group.replica().heardPulse(from);
                   Report report = roster.report(from, number);
-                  if (report.getLeader().equals(from)) {
+                  if (report.getLeader().equals(from) && !group.replica().partedFrom(from)) {
                     group.route().claim(from, report.getTerm());
                   }
                 }));
@@ -138,6 +138,10 @@ final class Shard {
 
   void trustDisk(boolean acceptingLoss) {
     loop.execute(() -> groups.values().forEach(group -> group.replica().trustDisk(acceptingLoss)));
+  }
+
+  void giveUpMissingWork() {
+    loop.execute(() -> groups.values().forEach(group -> group.replica().giveUpMissingWork()));
   }
 
   void disconnected(String server) {

@@ -84,6 +84,7 @@ public final class Trust {
     List<Report> reports = groups.reports();
     String refusal = "The disk of server " + roster.self();
     List<String> absent = absent(reports);
+    boolean wentBack = reports.stream().anyMatch(Report::hasMissing);
     if (empty(reports)) {
       return refusal + " is empty, so it cannot be trusted. See `squall cluster status`.";
     } else if (old(reports) && !absent.isEmpty()) {
@@ -97,10 +98,18 @@ public final class Trust {
       return refusal
           + " lacks data that it had before its last start, so it cannot be trusted. See `squall"
           + " cluster status`. To go on although acknowledged work may be lost, add --accept-loss.";
+    } else if (wentBack && !vouch.getAcceptLoss()) {
+      return refusal
+          + " lacks acknowledged work, so it cannot be trusted. See `squall cluster status`. To go"
+          + " on without that work, add --accept-loss.";
     } else if (marks.moved() && !vouch.getMoved()) {
       return refusal
           + " last ran on another machine or from another folder. A copy that started there could"
           + " lose acknowledged work. Destroy that copy or reboot that machine, then add --moved.";
+    }
+    if (wentBack) {
+      // Its other groups went back too, whether or not anyone has shown it yet.
+      groups.giveUpMissingWork();
     }
     groups.trustDisk(vouch.getAcceptLoss());
     return "";

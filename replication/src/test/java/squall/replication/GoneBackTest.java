@@ -1,0 +1,269 @@
+package squall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import squall.platform.sim.Host.BootMemory;
+import squall.platform.sim.SimDisk;
+import squall.replication.SimCluster.Box;
+import squall.replication.wire.CommitPosition;
+
+/** Servers that cannot tell that they have gone back in time are found out by those who can. */
+class GoneBackTest {
+  private final List<String> stopped = new ArrayList<>();
+  private SimCluster cluster = SimCluster.of(3, 2, 3);
+
+  @Test
+  void aMachineThatWasRolledBackWithItsMemoryIsFoundOutByACaller() {
+    List<CommitPosition> seen = rollBackAWhileCIsAway();
+
+    seen.forEach(box("b").node()::requirePosition);
+
+    assertWaits("b", "a");
+    assertThat(box("a").view().healthy()).isFalse();
+  }
+
+  @Test
+  void aLongerHistoryInTheSameTermsHidesNothing() {
+    List<CommitPosition> seen = rollBackAWhileCIsAway();
+    cluster.write(box("a"), 30);
+
+    seen.forEach(box("a").node()::requirePosition);
+
+    assertWaits("a", "b");
+  }
+
+  @Test
+  void whatWasFoundOutlastsRestarts() {
+    rollBackAWhileCIsAway().forEach(box("a").node()::requirePosition);
+    assertWaits("a");
+
+    cluster.running().forEach(Box::kill);
+    start("a", "b");
+
+    assertWaits("a", "b");
+  }
+
+  @Test
+  void acceptingTheLossCoversEveryPartitionAndLocksNoCallerOut() {
+    List<CommitPosition> seen = rollBackAWhileCIsAway();
+    Box a = box("a");
+    seen.stream().filter(it -> it.getGroup() == 0).forEach(a.node()::requirePosition);
+    assertWaits("a");
+
+    assertThat(cluster.trust(a, a)).isInstanceOf(Answer.Refused.class);
+    acceptLoss(a);
+
+    seen.forEach(a.node()::requirePosition);
+    cluster.write(a, 3);
+    assertThat(cluster.audits).allMatch(Audit::knowsOfLoss);
+  }
+
+  @Test
+  void theServerThatHasTheLostWorkProvesTheLossAndStopsOnlyOnceThatIsAccepted() {
+    rollBackAWhileCIsAway();
+    forgetHistory();
+    start("c");
+    assertWaits("a", "b");
+    assertThat(stopped).isEmpty();
+
+    acceptLoss(box("a"));
+
+    assertThat(stopped).containsExactly("c");
+    cluster.write(box("a"), 3);
+  }
+
+  @Test
+  void theClusterCanGoOnFromTheServerThatHasTheLostWork() {
+    List<CommitPosition> seen = rollBackAWhileCIsAway();
+    forgetHistory();
+    start("c");
+    Box c = box("c");
+
+    cluster.others(c).forEach(Box::losePower);
+    cluster.world.runFor(5_000);
+    for (Box old : cluster.others(c)) {
+      assertThat(cluster.remove(c, old, true)).isInstanceOf(Answer.Value.class);
+    }
+    cluster.world.runFor(10_000);
+
+    seen.forEach(c.node()::requirePosition);
+    cluster.write(c, 1);
+    assertThat(c.ledger(0).head().count()).as("before, in and after the lost time").isEqualTo(5);
+  }
+
+  @Test
+  void aCopyFromBeforeTheClusterGrewIsFoundOutByACaller() {
+    bootACopyFromBeforeGrowth();
+
+    box("b").node().seenPositions().forEach(box("a").node()::requirePosition);
+
+    assertWaits("a");
+  }
+
+  @Test
+  void neitherSuchACopyNorItsCallersStopTheRealCluster() {
+    bootACopyFromBeforeGrowth();
+    cluster.write(box("a"), 30);
+    forgetHistory();
+
+    box("a").node().seenPositions().forEach(box("b").node()::requirePosition);
+    cluster.write(box("b"), 3);
+    cluster.world.network().heal();
+    cluster.world.runFor(10_000);
+
+    assertThat(stopped).containsExactly("a");
+    cluster.write(box("b"), 3);
+  }
+
+  /** None of them has heard of the present servers, so to them it is a power cut like any other. */
+  @Test
+  void formerServersThatReviveTheirClusterAreFoundOutAndStop() {
+    Box a = box("a");
+    SimDisk.Backup old = box("b").host.disk().backup();
+    a.losePower();
+    for (int i = 0; i < 3; i++) {
+      add(box("b"), cluster.newBox(""));
+    }
+    cluster.remove(box("d"), box("b"), false);
+    cluster.remove(box("d"), box("c"), false);
+    cluster.world.runFor(60_000);
+    cluster.write(box("d"), 3);
+    List<CommitPosition> seen = box("d").node().seenPositions();
+    cluster.running().forEach(Box::losePower);
+    box("b").host.disk().restore(old);
+    box("c").host.disk().wipe();
+    forgetHistory();
+    start("a", "b", "c");
+
+    seen.forEach(a.node()::requirePosition);
+    assertWaits("a");
+
+    forgetHistory();
+    start("d", "e", "f");
+    assertThat(stopped).contains("a").doesNotContain("d", "e", "f");
+  }
+
+  @Test
+  void aServerThatJoinedAfterTheOldDisksWereCopiedProvesTheirLoss() {
+    List<Box> founders = cluster.boxes();
+    founders.forEach(Box::losePower);
+    List<SimDisk.Backup> old = founders.stream().map(box -> box.host.disk().backup()).toList();
+    start("a", "b", "c");
+    Box a = box("a");
+    Box d = cluster.newBox("");
+    add(a, d);
+    cluster.remove(a, box("c"), false);
+    cluster.world.runFor(30_000);
+    cluster.write(a, 3);
+    cluster.running().forEach(Box::losePower);
+    forgetHistory();
+    founders.forEach(box -> box.host.disk().restore(old.get(founders.indexOf(box))));
+    start("a", "b", "c");
+    cluster.write(a, 15);
+
+    forgetHistory();
+    start("d");
+    assertWaits("a", "b");
+    acceptLoss(a);
+
+    assertThat(stopped).containsExactly("d");
+    cluster.write(a, 3);
+  }
+
+  @Test
+  void aRebootedDiskBesideALostServerAndALaggingOneMarksALoss() {
+    Box b = box("b");
+    SimDisk.Backup old = b.host.disk().backup();
+    cluster.world.network().isolate(box("c").host);
+    cluster.world.runFor(5_000);
+    cluster.write(b, 3);
+    List.of(box("a"), b).forEach(Box::losePower);
+    b.host.disk().restore(old);
+    cluster.world.network().heal();
+    forgetHistory();
+    start("b");
+
+    assertThat(cluster.remove(b, box("a"), true)).isInstanceOf(Answer.Value.class);
+    cluster.world.runFor(10_000);
+
+    cluster.write(b, 1);
+    assertThat(cluster.audits).allMatch(Audit::knowsOfLoss);
+  }
+
+  /** Returns what a caller saw meanwhile. */
+  private List<CommitPosition> rollBackAWhileCIsAway() {
+    Box a = box("a");
+    List.of(a, box("b")).forEach(Box::kill);
+    SimDisk.Backup disk = a.host.disk().backup();
+    BootMemory memory = a.host.copyBootMemory();
+    start("a");
+    cluster.write(a, 3);
+    List<CommitPosition> seen = a.node().seenPositions();
+    cluster.running().forEach(Box::kill);
+    a.host.disk().restore(disk);
+    var _ = a.host.moveTo(memory);
+    forgetHistory();
+    start("a", "b");
+    return seen;
+  }
+
+  private void bootACopyFromBeforeGrowth() {
+    cluster = SimCluster.of(1, 1, 3);
+    Box a = box("a");
+    SimDisk.Backup alone = a.host.disk().backup();
+    add(a, cluster.newBox(""));
+    add(a, cluster.newBox(""));
+    cluster.settle();
+    cluster.write(box("b"), 3);
+    a.losePower();
+    cluster.world.runFor(5_000);
+    a.host.disk().restore(alone);
+    cluster.world.network().isolate(a.host);
+    forgetHistory();
+    start("a");
+  }
+
+  private void assertWaits(String... servers) {
+    for (String name : servers) {
+      assertThat(cluster.query(box(name), 0).toString()).contains("Refused", "gone back in time");
+      assertThat(cluster.propose(box(name), 0)).isInstanceOf(Answer.Refused.class);
+      cluster.world.runFor(1_000);
+      assertThat(box(name).view().problems())
+          .anyMatch(it -> it.contains("squall cluster trust " + name + " --accept-loss"));
+    }
+  }
+
+  private void acceptLoss(Box box) {
+    forgetHistory();
+    assertThat(cluster.trust(box, box, Waiver.LOSS)).isInstanceOf(Answer.Value.class);
+    cluster.world.runFor(10_000);
+  }
+
+  /** The audits follow one history, and another is about to run. */
+  private void forgetHistory() {
+    cluster.audits.forEach(Audit::forgiveLoss);
+    cluster.audits.forEach(Audit::forgetTerms);
+    cluster.world.onHalt(
+        halt -> {
+          assertThat(halt.reason()).contains("Keep this server's data folder");
+          stopped.add(halt.host().address());
+        });
+  }
+
+  private void add(Box via, Box box) {
+    start(box.name);
+    assertThat(cluster.add(via, box)).isInstanceOf(Answer.Value.class);
+  }
+
+  private void start(String... names) {
+    List.of(names).forEach(name -> box(name).start());
+    cluster.world.runFor(10_000);
+  }
+
+  private Box box(String name) {
+    return cluster.box(name);
+  }
+}
