@@ -129,7 +129,7 @@ public final class Partition {
   }
 
   /**
-   * Queues every running job, as of the last entry and this time. It is for a state from a backup,
+   * Queues every running job, as of the last entry and this time, and notes that all later work is lost. It is for a state from a backup,
    * before any replica runs on it.
    */
   public void endLeases(long wallMs) {
@@ -137,6 +137,7 @@ public final class Partition {
     state.beginEntry(
         state.now.index(), ByteString.EMPTY, new EntryLayout(EntryLayout.FORMAT, nothing, 0));
     leases.endAll();
+    state.losses.noteRestore();
     state.policies.sendPermits();
     state.endEntry();
   }

@@ -44,6 +44,7 @@ class BackupTest {
   private TestCluster original;
   private String sweep;
   private String keyed;
+  private String passed;
   private String dependant;
   private Lease running;
   private Lease grantedLater;
@@ -58,6 +59,8 @@ class BackupTest {
     original.squall("cancel", sweep, "--indexes=1-1000").ok();
     keyed = original.squall(KEYED).ok();
     try (SquallClient client = original.connect()) {
+      passed = original.squall("submit", "--array=1-1", "--", "test").ok();
+      complete(client, lease(client));
       original.squall("submit", "--", "long").ok();
       running = lease(client);
       save(client, running);
@@ -103,6 +106,11 @@ class BackupTest {
         assertThat(restored.squall(KEYED).ok()).isEqualTo(keyed);
         assertThat(restored.get(0, original.file().token(), "/v1/cluster").statusCode())
             .isEqualTo(401);
+
+        String[] gate = {"wait", passed, "--with-reruns"};
+        assertThat(restored.squall(gate).err()).contains("squall waive " + passed + " --loss");
+        restored.squall("waive", passed, "--loss", "--reason=It was never rerun").ok();
+        restored.squall(gate).ok();
 
         List<Lease> own = List.of(lease(client), lease(client));
         leases.forEach(foreign -> assertRefused(client, foreign));

@@ -104,7 +104,8 @@ public final class Steerer {
   public void releaseAll() {
     keys = Integer.MAX_VALUE / 2;
     for (String queue : Campaign.QUEUES) {
-      act(Verb.VERB_RELEASE, Selector.newBuilder().setQueue(queue).build(), () -> {});
+      Selector all = Selector.newBuilder().setQueue(queue).build();
+      act(Verb.VERB_RELEASE, all, () -> act(Verb.VERB_WAIVE_LOSS, all, () -> {}));
     }
   }
 
