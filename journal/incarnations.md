@@ -29,7 +29,7 @@ majority taking part moves to a new one, which costs nothing, since an election 
 ## What the model checker broke
 
 We rewrote the model's poll with both rounds, incarnations, trust, and messages that arrive at any later time. It also checks that a process
-restart never stops a majority that was taking part. Its source is in this repository's history, under `journal/restart-model`.
+restart never stops a majority that was taking part. Its source is in [restart-model](restart-model).
 
 | What broke | The clause that it gave |
 |---|---|

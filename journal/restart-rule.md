@@ -73,7 +73,7 @@ The wait is of a leader that lost an uncommitted entry on another machine, and r
 makes two of three. That cannot be told from a real loss, so it waits for `--accept-loss`.
 
 Two changes came later: the mark also holds the entry that its disk is known to have lost, and [a loss is accepted only beyond the best log](bugs/loss-accepted-beside-a-hung-server.md).
-We wrote the clauses into the model again, and this time kept it in the history, under `journal/restart-model`. Each search took 25 s. They had three voters, and up to five old or empty disks at once, on which a mark could show it.
+We wrote the clauses into the model again, and this time kept it, in [restart-model](restart-model). Each search took 25 s. They had three voters, and up to five old or empty disks at once, on which a mark could show it.
 
 | Search | Walks | Result |
 |---|---|---|

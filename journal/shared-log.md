@@ -46,3 +46,16 @@ written again at the head instead.
   bounds the replay, so that was removed.
 - CPU follows the number of commands, not their bytes: 2,400 a second cost three servers 2.4 cores at 1 KiB and 2.7 at 40 KiB.
   With a fast disk nearly every command gets a sync of its own. Callers should batch. A pause before each sync has not been tried.
+
+## Replication by itself
+
+    mvn -q -pl replication -am package -Dtest=ReplicationTrial      # 8 GB of disk, two minutes
+
+The trial runs all servers in one process, without TLS, on one disk. These figures are from one run on a shared VM of 32 AMD
+EPYC cores, with a load average near 20. Its machine does next to no work, and latency counts from when a command was due.
+
+| Case | Result |
+|---|---|
+| 3.1 GB in 3 million keys, from one server to a second, under 20 MB/s of commands | With snapshots allowed 100 MiB/s, a voter after 34 s, with one snapshot and equal checksums. No call failed; p99 8 ms, against 10 ms before |
+| 3 servers, 12 partitions, 2,400 commands a second of 1 KiB | p50 1.1 ms, p99 6 ms, 2.4 cores in all |
+| The same with 40 KiB, or 98 MB/s | p50 1.3 ms, p99 14 ms, 2.7 cores in all |

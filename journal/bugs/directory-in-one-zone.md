@@ -14,6 +14,8 @@ Going on without the directory was rejected: the other side of a cut could then 
 **Cost.** Such a cluster's directory outlasts the loss of one server at a time, as its partitions do, and no longer of any two.
 A tester, a model, killed two of its voters in zones of 3, 1 and 1 servers. Submissions went on, but `fleet drain` and `token revoke` failed, as they had not in 0.2.0.
 
-**Still open.** To outlast the large zone, the two single servers must be able to decide alone. To outlast those two, the large zone must. The two sides share no server, so in a cut each could change the
+**No rule gives both.** To outlast the large zone, the two single servers must be able to decide alone. To outlast those two, the large zone must. The two sides share no server, so in a cut each could change the
 tokens unknown to the other: no rule of voting gives both. Two votes for each single server would outlast every other pair, but MicroRaft has no weights.
-Any two servers that stop the directory are in different zones, so they stop the partitions that they share as well. `MembershipTest.itAlsoOutlastsAnyTwo…` is expected to fail.
+Any two servers that stop the directory are in different zones, so they stop the partitions that they share as well.
+
+**Closed.** The guarantees state it, and `MembershipTest.withoutBothSmallZones…` holds the wait and its end.

@@ -20,10 +20,12 @@ In both cases it now halts like the others, and its message names the cause and 
 
 **Cost.** The trusted history now outranks a lost one that had no trust of its own, so it is the absent server that halts, and not the two others.
 
-**Still open.** If the lost history had a trust too, both drew their terms from the same range, and either may be the higher. A tester, a model, saw the two that served halt in 2 of 7 runs, and in 1 of 3 on b9309d5a.
+**What that left.** If the lost history had a trust too, both drew their terms from the same range, and either may be the higher. A tester, a model, saw the two that served halt in 2 of 7 runs, and in 1 of 3 on b9309d5a.
 Their message then wrongly blames the server that returned. They keep their data. It takes a wrong trust. `RestartLimitsTest.onlyTheAbsentServerStops…` is the expected failure.
 
 **What is left.** Two histories can still share a term: by a chance of at most 1 in 250 after a wrong trust, or when most disks are put back with a reboot and a member that they never knew has a copy.
 The replicas' hashes then differ, the status says so, and that copy is outvoted. A skip after every reboot of most servers would cover the second case, but would use up the terms that tell of a loss.
 `RestartLimitsTest.aCopyIsNotTakenToMatch…` is the expected failure for that case: all three disks are put back, and a server that had joined since is added again with its folder. The replicas differed on 12 seeds of 12.
 Emptying that folder first avoids it.
+
+**Closed.** [Terms now have random IDs](../gone-back.md), and parted replicas ignore each other. The two tests became `PartedHistoriesTest.onlyTheAbsentServerStops…` and `GoneBackTest.aServerThatJoinedAfter…`.

@@ -1,6 +1,6 @@
 # Three cases in which the restart rule falls short
 
-Open. Found by comparing [the rule's limits](../../docs/replication.md#the-restart-rule) with the outcomes that the design requires. `RestartLimitsTest` shows each, marked as a known issue.
+Found by comparing [the rule's limits](../../docs/replication.md#the-restart-rule) with the outcomes that the design requires.
 The other limits break no promise, since they need most copies to be old.
 
 A server acts only on its disk, its boot memory, its clocks and its messages. If those are the same in two runs, no rule can serve in one and wait in the other.
@@ -52,3 +52,5 @@ That ended the wait after one missed reboot, though not after two. Commit 6583ff
 A reviewer, a model, pointed at the last row, which also takes a second trust, of another server. A wrong `--moved` could always lose data, but the present rule refuses this way.
 We undid the change, since it bought the end of a wait that loses nothing with one more way to lose data. The second clause seemed sound, but alone does not end the wait.
 `CounterexamplesTest` keeps the two cases that were written for it, `aTrustSparesNoMark…` and `aTrustedReplicaLearns…`.
+
+**Closed.** All three lie outside the promises, and the guarantees state them. In the first two, [callers now find the servers out](../gone-back.md): see `GoneBackTest`. `RestartLimitsTest` holds the wait, and its end.

@@ -133,30 +133,84 @@ final class Check {
   }
 
   long fingerprint(Model m) {
-    long h = mix(hash(m.committed), m.trusts << 30 | m.restarts << 24 | m.losses << 16 | m.backups << 8 | m.changes);
+    long h =
+        mix(
+            hash(m.committed),
+            m.trusts << 30 | m.restarts << 24 | m.losses << 16 | m.backups << 8 | m.changes);
     for (Model.Replica r : m.replicas) {
-      h = mix(mix(mix(h, r.term << 8 | r.vote + 2), hash(r.log)), r.floor << 16 | r.settled << 8 | r.host);
-      h = mix(h, r.flushed.index() << 8 | r.role.ordinal() << 5 | (r.starting ? 1 : 0) | (r.lost ? 2 : 0) | (r.marked ? 4 : 0) | (r.polling ? 8 : 0) | (r.unaware ? 16 : 0));
-      h = mix(mix(h, m.accepts << 8 | m.reboots), r.had << 2 | (r.blank ? 1 : 0) | (r.rebooted ? 2 : 0));
+      h =
+          mix(
+              mix(mix(h, r.term << 8 | r.vote + 2), hash(r.log)),
+              r.floor << 16 | r.settled << 8 | r.host);
+      h =
+          mix(
+              h,
+              r.flushed.index() << 8
+                  | r.role.ordinal() << 5
+                  | (r.starting ? 1 : 0)
+                  | (r.lost ? 2 : 0)
+                  | (r.marked ? 4 : 0)
+                  | (r.polling ? 8 : 0)
+                  | (r.unaware ? 16 : 0));
+      h =
+          mix(
+              mix(h, m.accepts << 8 | m.reboots),
+              r.had << 2 | (r.blank ? 1 : 0) | (r.rebooted ? 2 : 0));
       for (Model.Mark k : r.marks) h = mix(mix(h, k.term() << 20 | k.rank()), k.had());
       if (r.backup != null) h = mix(h, r.backup.had() * 2 + (r.backup.blank() ? 1 : 0));
       for (int j = 0; r.polling && j < m.replicas.length; j++)
         if (r.round[j] != null) h = mix(h, r.round[j].had() * 2 + (r.round[j].blank() ? 1 : 0));
+      h = mix(h, hash(r.commit));
       h = mix(mix(h, hash(r.known)), r.announced ? 0 : r.confirmed);
       for (Model.Mark k : r.marks)
-        h = !k.valid() ? mix(h, 0) : mix(mix(mix(h, k.term() << 20 | k.rank()), k.floor() * 2 + (k.life() == r.lastLife ? 1 : 0)), hash(k.known()));
-      if (m.losses < o.losses && r.backup != null) h = mix(mix(h, hash(r.backup.log())), r.backup.term() << 16 | r.backup.settled() << 8 | r.backup.host());
+        h =
+            !k.valid()
+                ? mix(h, 0)
+                : mix(
+                    mix(
+                        mix(h, k.term() << 20 | k.rank()),
+                        k.floor() * 2 + (k.life() == r.lastLife ? 1 : 0)),
+                    hash(k.known()));
+      if (m.losses < o.losses && r.backup != null)
+        h =
+            mix(
+                mix(h, hash(r.backup.log())),
+                r.backup.term() << 16 | r.backup.settled() << 8 | r.backup.host());
       for (int j = 0; r.polling && j < m.replicas.length; j++) {
         Model.Answer a = r.round[j], b = r.previous[j];
-        h = a == null ? mix(h, 0) : mix(mix(mix(h, hash(a.log())), hash(a.known())), a.term() << 24 | a.settled() << 16 | a.start() << 8 | (a.joined() ? 1 : 0) | (a.marked() ? 2 : 0));
+        h =
+            a == null
+                ? mix(h, 0)
+                : mix(
+                    mix(mix(h, hash(a.log())), hash(a.known())),
+                    a.term() << 24
+                        | a.settled() << 16
+                        | a.start() << 8
+                        | (a.joined() ? 1 : 0)
+                        | (a.marked() ? 2 : 0));
         int i = Arrays.asList(m.replicas).indexOf(r);
-        h = b == null || r.marked ? mix(h, 0) : mix(h, 2 + b.start() * 2 + (b.known().get(i).equals(r.known.get(i)) ? 1 : 0));
+        h =
+            b == null || r.marked
+                ? mix(h, 0)
+                : mix(h, 2 + b.start() * 2 + (b.known().get(i).equals(r.known.get(i)) ? 1 : 0));
       }
     }
     for (Model.Campaign c : m.campaigns)
-      h += mix(mix(mix(mix(c.who() << 8 | c.term(), c.rank()), c.votes()), c.orphan() ? 2 : 3), hash(c.known()));
+      h +=
+          mix(
+              mix(mix(mix(c.who() << 8 | c.term(), c.rank()), c.votes()), c.orphan() ? 2 : 3),
+              hash(c.known()));
     for (Model.Reign g : m.reigns)
-      h += mix(mix(mix(mix(g.who() << 24 | g.term() << 16 | g.twin() << 8 | g.commit(), hash(g.log())), g.acks()), g.readAcks()), g.since());
+      h +=
+          mix(
+              mix(
+                  mix(
+                      mix(
+                          g.who() << 24 | g.term() << 16 | g.twin() << 8 | g.commit(),
+                          hash(g.log())),
+                      g.acks()),
+                  g.readAcks()),
+              g.since());
     return h;
   }
 
@@ -169,7 +223,10 @@ final class Check {
   static long hash(Model.Log log) {
     long h = 1;
     for (Model.Log e = log; e.prev() != null; e = e.prev())
-      h = mix(mix(h, e.term() << 24 | e.twin() << 16 | e.voters() << 8 | e.members()), hash(e.known()));
+      h =
+          mix(
+              mix(h, e.term() << 24 | e.twin() << 16 | e.voters() << 8 | e.members()),
+              hash(e.known()));
     return h;
   }
 
@@ -300,6 +357,4 @@ final class Check {
     }
     return replay(trace) + ": " + text;
   }
-
-
 }

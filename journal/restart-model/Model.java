@@ -23,7 +23,8 @@ final class Model {
     public boolean unknownOk = true; // a witness that knows of no incarnation objects to none
     public boolean withVotes = true, withMembers = true; // what carries incarnations
     public boolean sameTerm = true; // no answer that ends a poll by a commit has a later term
-    public boolean confirm = true; // an incarnation drawn while joined counts once a majority has it
+    public boolean confirm =
+        true; // an incarnation drawn while joined counts once a majority has it
     public boolean reachFloor = true; // a mark counts only if some log heard reaches its floor
     public boolean late; // any incarnation that was ever told may arrive at any later time
     public boolean strict = true; // flag any resume from a mark that is not the last one
@@ -39,6 +40,8 @@ final class Model {
     public int spareKnown; // a new term spares a mark that 1: any, 2: enough joined members know
     public boolean predecessor; // a witness accepts the successor of the incarnation that it knows
     public boolean honest; // before a moved disk is trusted, the machine that it left reboots
+    public boolean holdsCommit = true; // a vote counts only if the log has what the voter committed
+    public boolean wrongTrust; // old disks are trusted too, so only elections are checked
     public int accepts, reboots;
     public int trusts, together = 1;
     public int hosts = 2;
@@ -67,10 +70,28 @@ final class Model {
   }
 
   /** Settled is the index of the last membership entry known to be committed. */
-  record Disk(int term, int vote, Log log, int floor, int settled, int host, int had, boolean blank) {}
+  record Disk(
+      int term,
+      int vote,
+      Log log,
+      int floor,
+      int settled,
+      int host,
+      int had,
+      boolean blank,
+      Log commit) {}
 
-  record Answer(int term, Log log, int settled, int start, boolean joined, boolean marked,
-      List<Long> known, boolean unaware, int had, boolean blank) {}
+  record Answer(
+      int term,
+      Log log,
+      int settled,
+      int start,
+      boolean joined,
+      boolean marked,
+      List<Long> known,
+      boolean unaware,
+      int had,
+      boolean blank) {}
 
   record Mark(boolean valid, int term, int rank, int floor, List<Long> known, int life, int had) {}
 
@@ -125,7 +146,7 @@ final class Model {
   static final class Replica implements Cloneable {
     int term, vote = NOBODY, floor, settled, had;
     boolean blank, rebooted; // rebooted: and has not joined since, so its mark shows nothing
-    Log log, flushed;
+    Log log, flushed, commit; // commit: as far as it knows
     Role role = Role.FOLLOWER;
     boolean starting; // its first poll has not finished
     boolean polling, announced = true;
@@ -183,9 +204,10 @@ final class Model {
     replicas = new Replica[o.n + o.spares];
     for (int i = 0; i < replicas.length; i++) {
       replicas[i] = new Replica();
-      replicas[i].log = replicas[i].flushed = committed;
+      replicas[i].log = replicas[i].flushed = replicas[i].commit = committed;
       replicas[i].known = java.util.Collections.nCopies(replicas.length, 0L);
-      for (int j = 0; j < o.n && i < o.n; j++) replicas[i].known = with(replicas[i].known, j, 1L << 20);
+      for (int j = 0; j < o.n && i < o.n; j++)
+        replicas[i].known = with(replicas[i].known, j, 1L << 20);
       if (i < o.n) used.add((1L << 20) * 8 + i);
       replicas[i].marks[0] = replicas[i].marks[1] = new Mark(false, 0, 0, 0, none(), 0, 0);
       if (i >= o.n) {
@@ -248,8 +270,10 @@ final class Model {
         if (restarts < o.restarts) out.add(new Move(Kind.RESTART, i, i, 0, h));
       if (backups < o.backups && losses < o.losses) out.add(new Move(Kind.BACKUP, i));
       if (reboots < o.reboots) out.add(new Move(Kind.REBOOT, i));
-      if (accepts < o.accepts && r.polling && r.had > 0 && !r.blank) out.add(new Move(Kind.ACCEPT, i));
-      if (losses < o.losses && (o.anyOld ? !r.rebooted : r.lost || lost < Math.max(1, (o.n - 1) / 2))) {
+      if (accepts < o.accepts && r.polling && r.had > 0 && !r.blank)
+        out.add(new Move(Kind.ACCEPT, i));
+      if (losses < o.losses
+          && (o.anyOld ? !r.rebooted : r.lost || lost < Math.max(1, (o.n - 1) / 2))) {
         out.add(new Move(Kind.WIPE, i));
         for (int h = 0; h < o.hosts; h++)
           if (r.backup != null) out.add(new Move(Kind.ROLLBACK, i, i, 0, h));
@@ -294,12 +318,15 @@ final class Model {
   private void pollMoves(int i, List<Move> out) {
     Replica r = replicas[i];
     for (int j = 0; j < replicas.length; j++)
-      if (j != i && !replicas[j].marked && (!replicas[j].known.equals(r.known) || !r.starting && !r.announced))
+      if (j != i
+          && !replicas[j].marked
+          && (!replicas[j].known.equals(r.known) || !r.starting && !r.announced))
         out.add(new Move(Kind.TELL, i, j, 0, 0));
     int k = 0;
     if (o.late)
       for (long u : used) {
-        if (u / 8 >> 20 << 20 > r.known.get((int) (u % 8))) out.add(new Move(Kind.LATE, i, i, 0, k));
+        if (u / 8 >> 20 << 20 > r.known.get((int) (u % 8)))
+          out.add(new Move(Kind.LATE, i, i, 0, k));
         k++;
       }
     if (!r.polling) {
@@ -308,7 +335,8 @@ final class Model {
     }
     for (int j = 0; j < replicas.length; j++) if (j != i) out.add(new Move(Kind.HEAR, i, j, 0, 0));
     if (o.steps > 0)
-      for (int away = 0; away < replicas.length; away++) out.add(new Move(Kind.SWEEP, i, away, 0, 0));
+      for (int away = 0; away < replicas.length; away++)
+        out.add(new Move(Kind.SWEEP, i, away, 0, 0));
     if (heardAll(i, false)) out.add(new Move(Kind.ROUND, i));
     if (r.marked) {
       out.add(new Move(Kind.FORGET, i));
@@ -316,7 +344,7 @@ final class Model {
       return;
     }
     if (mayFinish(i, false)) out.add(new Move(Kind.FINISH, i));
-    if (trusts < o.trusts && r.starting && !r.lost)
+    if (trusts < o.trusts && r.starting && (!r.lost || o.wrongTrust && !r.blank))
       for (int away = 0; away < replicas.length; away++)
         if (away != i) out.add(new Move(Kind.TRUST, i, away, 0, 0));
     for (Reign g : reigns) if (mayJoin(i, g)) out.add(new Move(Kind.JOIN, i, g.who, g.term, 0));
@@ -356,7 +384,17 @@ final class Model {
 
   private Answer answer(int j) {
     Replica p = replicas[j];
-    return new Answer(p.term, p.log, Math.min(p.settled, p.log.index), p.start, !p.starting, p.marked, p.known, p.unaware, p.had, p.blank);
+    return new Answer(
+        p.term,
+        p.log,
+        Math.min(p.settled, p.log.index),
+        p.start,
+        !p.starting,
+        p.marked,
+        p.known,
+        p.unaware,
+        p.had,
+        p.blank);
   }
 
   private Answer heard(int i, int j) {
@@ -390,7 +428,9 @@ final class Model {
 
   private boolean accepts(Answer witness, int j, Answer other) {
     long known = witness.known.get(j);
-    return other.joined || known == other.known.get(j) || o.unknownOk && known == 0
+    return other.joined
+        || known == other.known.get(j)
+        || o.unknownOk && known == 0
         || o.predecessor && known == succeeded.getOrDefault(other.known.get(j) * 8 + j, -1L)
         || o.acceptLater && other.known.get(j) >> 20 > known >> 20;
   }
@@ -456,7 +496,8 @@ final class Model {
     if (!o.bump || majorities(witnessesOrJoined(i), i)) return 0;
     int term = replicas[i].term;
     for (int j = 0; j < replicas.length; j++)
-      if (has(needed(i, trusted), j) && !heard(i, j).joined) term = Math.max(term, heard(i, j).term);
+      if (has(needed(i, trusted), j) && !heard(i, j).joined)
+        term = Math.max(term, heard(i, j).term);
     return term + 1L << SHIFT;
   }
 
@@ -486,13 +527,25 @@ final class Model {
     r.had = left > r.flushed.rank() ? left : 0;
     r.lost &= !o.acceptUnheard;
     Mark was = r.marks[r.host];
-    r.marks[r.host] = new Mark(was.valid, r.term, r.flushed.rank(), was.floor, was.known, was.life, r.had);
+    r.marks[r.host] =
+        new Mark(was.valid, r.term, r.flushed.rank(), was.floor, was.known, was.life, r.had);
     int held = 0;
     for (Replica p : replicas)
-      for (int k = 1; k <= committed.index; k++) if (p.flushed.holds(committed.upTo(k))) held = Math.max(held, k);
+      for (int k = 1; k <= committed.index; k++)
+        if (p.flushed.holds(committed.upTo(k))) held = Math.max(held, k);
     int kept = held;
     committed = committed.upTo(kept);
-    reigns.replaceAll(g -> new Reign(g.who, g.term, g.twin, g.log, Math.min(g.commit, kept), g.acks, g.readAcks, g.since));
+    reigns.replaceAll(
+        g ->
+            new Reign(
+                g.who,
+                g.term,
+                g.twin,
+                g.log,
+                Math.min(g.commit, kept),
+                g.acks,
+                g.readAcks,
+                g.since));
   }
 
   boolean mayFinish(int i, boolean trusted) {
@@ -538,10 +591,14 @@ final class Model {
     if (!replicas[from].starting && !replicas[from].unaware) replicas[to].unaware = false;
     learn(to, replicas[from].known);
     Replica r = replicas[to];
-    if (!r.starting && !r.announced && !replicas[from].starting && replicas[from].known.get(to).equals(r.known.get(to))) {
+    if (!r.starting
+        && !r.announced
+        && !replicas[from].starting
+        && replicas[from].known.get(to).equals(r.known.get(to))) {
       r.confirmed |= bit(from);
       boolean enough = r.term >= r.known.get(to) >> SHIFT;
-      for (Log e = r.log; e != null && e.index >= r.settled; e = e.prev) enough &= majority(r.confirmed, e.voters);
+      for (Log e = r.log; e != null && e.index >= r.settled; e = e.prev)
+        enough &= majority(r.confirmed, e.voters);
       r.announced = enough;
     }
   }
@@ -569,8 +626,22 @@ final class Model {
       Mark was = r.marks[r.host];
       r.marks[r.host] =
           r.starting
-              ? new Mark(r.marked, was.term, was.rank, was.floor, r.known, was.life, o.lostInMark ? r.had : 0)
-              : new Mark(r.announced, r.term, r.flushed.rank(), o.keepFloor ? r.floor : 0, r.known, r.life, o.lostInMark ? r.had : 0);
+              ? new Mark(
+                  r.marked,
+                  was.term,
+                  was.rank,
+                  was.floor,
+                  r.known,
+                  was.life,
+                  o.lostInMark ? r.had : 0)
+              : new Mark(
+                  r.announced,
+                  r.term,
+                  r.flushed.rank(),
+                  o.keepFloor ? r.floor : 0,
+                  r.known,
+                  r.life,
+                  o.lostInMark ? r.had : 0);
     }
   }
 
@@ -584,13 +655,17 @@ final class Model {
     }
     long least = least(i, trusted);
     int spared = 0;
-    for (int j = 0; j < replicas.length; j++) if (heard(i, j) == null && spared(i, j)) spared |= bit(j);
+    for (int j = 0; j < replicas.length; j++)
+      if (heard(i, j) == null && spared(i, j)) spared |= bit(j);
     int term = (int) (r.known.get(i) >> SHIFT);
     for (int j = 0; j < replicas.length; j++) {
       Answer a = heard(i, j);
       if (has(needed(i, trusted), j)) term = Math.max(term, a.term);
-      if (o.voidOthers && has(group(i), j) && (a == null || !a.joined) && r.known.get(j) < least && !has(spared, j))
-        r.known = with(r.known, j, least);
+      if (o.voidOthers
+          && has(group(i), j)
+          && (a == null || !a.joined)
+          && r.known.get(j) < least
+          && !has(spared, j)) r.known = with(r.known, j, least);
       if (trusted && a == null) replicas[j].unaware = true;
     }
     seeTerm(r, Math.max(term, best(i).term));
@@ -601,9 +676,11 @@ final class Model {
   private boolean spared(int i, int j) {
     int knowing = 0;
     for (int p = 0; p < replicas.length; p++)
-      if (has(witnessesOrJoined(i), p) && heard(i, p).known.get(j) != 0
+      if (has(witnessesOrJoined(i), p)
+          && heard(i, p).known.get(j) != 0
           && heard(i, p).term + 1L << SHIFT >= least(i, true)) knowing |= bit(p);
-    return o.spareKnown == 1 && knowing != 0 || o.spareKnown == 2 && majorities(knowing | bit(j), i);
+    return o.spareKnown == 1 && knowing != 0
+        || o.spareKnown == 2 && majorities(knowing | bit(j), i);
   }
 
   private void join(Replica r, int floor) {
@@ -733,7 +810,7 @@ final class Model {
       case WIPE -> {
         losses++;
         r.lost = true;
-        start(i, new Disk(0, NOBODY, r.log.upTo(0), 0, 0, -1, 0, true));
+        start(i, new Disk(0, NOBODY, r.log.upTo(0), 0, 0, -1, 0, true, r.log.upTo(0)));
       }
       case ROLLBACK -> {
         losses++;
@@ -771,7 +848,8 @@ final class Model {
           else if (o.strict) violation = "a stale mark was resumed";
         }
         r.life = mark.life;
-        boolean aware = false, absent = false; // an old copy that only the absent vouch for is one of them
+        boolean aware = false,
+            absent = false; // an old copy that only the absent vouch for is one of them
         for (Answer w : r.round) {
           aware |= w != null && w.joined && !w.unaware;
           absent |= w != null && w.unaware;
@@ -793,6 +871,12 @@ final class Model {
       r.had = 0;
       r.lost = r.polling = r.blank = false;
     }
+    for (Replica p : replicas)
+      if (!o.wrongTrust
+          && violation == null
+          && !p.commit.holds(r.commit)
+          && !r.commit.holds(p.commit))
+        violation = "two replicas would find their histories parted";
     forgetDeadReplies();
     keepMarks();
   }
@@ -808,10 +892,20 @@ final class Model {
   private void vote(Move m) {
     seeTerm(replicas[m.who], m.term);
     replicas[m.who].vote = m.peer;
+    boolean lacks = !replicas[m.peer].log.holds(replicas[m.who].commit);
+    if (lacks && o.holdsCommit) return;
     for (int k = 0, ordinal = 0; k < campaigns.size(); k++) {
       Campaign c = campaigns.get(k);
       if (c.who == m.peer && c.term == m.term && ordinal++ == m.arg) {
-        campaigns.set(k, new Campaign(c.who, c.term, c.rank, c.orphan, c.votes | bit(m.who), max(replicas[m.who].known, c.known)));
+        campaigns.set(
+            k,
+            new Campaign(
+                c.who,
+                c.term,
+                c.rank,
+                c.orphan,
+                c.votes | bit(m.who),
+                max(replicas[m.who].known, c.known)));
       }
     }
   }
@@ -819,11 +913,20 @@ final class Model {
   private void win(int i) {
     Replica r = replicas[i];
     int twin = 0;
-    for (Campaign c : campaigns) if (o.withVotes && c.who == i && c.term == r.term) learn(i, c.known);
+    for (Campaign c : campaigns)
+      if (o.withVotes && c.who == i && c.term == r.term) learn(i, c.known);
     for (Reign g : reigns) if (g.term == r.term) twin++;
+    for (Campaign c : campaigns)
+      for (int j = 0; c.who == i && c.term == r.term && j < replicas.length; j++)
+        if (has(c.votes, j)
+            && replicas[j].commit.term < r.term
+            && replicas[j].vote == i
+            && replicas[j].term == r.term
+            && !r.log.holds(replicas[j].commit))
+          violation = "a voter elected a leader that would stop it";
     r.role = Role.LEADER;
     reigns.add(new Reign(i, r.term, twin, r.log, 0, 0, 0, 0));
-    if (o.early && twin > 0) violation = "two leaders in one term";
+    if (o.early && !o.wrongTrust && twin > 0) violation = "two leaders in one term";
     checkLeadersHoldCommits();
   }
 
@@ -831,7 +934,15 @@ final class Model {
     Replica r = replicas[i];
     int k = reignOf(i, r.term);
     Reign g = reigns.get(k);
-    r.log = new Log(r.log, r.log.index + 1, r.term, g.twin, voters, members, voters == r.log.voters && members == r.log.members ? null : r.known);
+    r.log =
+        new Log(
+            r.log,
+            r.log.index + 1,
+            r.term,
+            g.twin,
+            voters,
+            members,
+            voters == r.log.voters && members == r.log.members ? null : r.known);
     if (!o.lazyFlush) r.flushed = r.log;
     reigns.set(k, new Reign(i, g.term, g.twin, r.log, g.commit, g.acks, g.readAcks, g.since));
   }
@@ -840,13 +951,17 @@ final class Model {
     Replica r = replicas[m.who];
     int k = reignOf(m.peer, m.term);
     Reign g = reigns.get(k);
+    if (o.wrongTrust && !g.log.holds(r.commit)) return; // it ignores this leader, or stops
     seeTerm(r, g.term);
     r.role = Role.FOLLOWER;
     Log sent = g.log.upTo(m.arg);
-    for (Log e = sent; o.withMembers && e != null; e = e.prev) if (!r.log.holds(e)) learn(m.who, e.known);
+    for (Log e = sent; o.withMembers && e != null; e = e.prev)
+      if (!r.log.holds(e)) learn(m.who, e.known);
     if (r.log.upTo(m.arg).rank() != sent.rank()) r.log = sent;
     r.flushed = r.log;
     r.blank = false;
+    if (sent.upTo(g.commit).index > r.commit.index)
+      r.commit = r.log.upTo(sent.upTo(g.commit).index);
     r.settled = Math.max(r.settled, lastChange(sent.upTo(g.commit)));
     long acks = g.acks + ((long) Math.max(0, m.arg - g.ack(m.who)) << 8 * m.who);
     reigns.set(k, new Reign(g.who, g.term, g.twin, g.log, g.commit, acks, g.readAcks, g.since));
@@ -858,14 +973,16 @@ final class Model {
     Reign g = reigns.get(k);
     reigns.set(k, new Reign(i, g.term, g.twin, g.log, index, g.acks, g.readAcks, g.since));
     Log prefix = r.log.upTo(index);
+    if (index > r.commit.index) r.commit = prefix;
     r.settled = Math.max(r.settled, lastChange(prefix));
     if (prefix.holds(committed)) committed = prefix;
-    else if (!committed.holds(prefix)) violation = "a committed entry was replaced";
+    else if (!committed.holds(prefix) && !o.wrongTrust)
+      violation = "a committed entry was replaced";
     checkLeadersHoldCommits();
   }
 
   private void checkLeadersHoldCommits() {
-    if (!o.early || violation != null) return;
+    if (!o.early || o.wrongTrust || violation != null) return;
     for (Reign g : reigns) {
       for (Reign later : reigns) {
         if (later.term > g.term && !later.log.holds(g.log.upTo(g.commit))) {
@@ -880,11 +997,21 @@ final class Model {
     seeTerm(replicas[i], g.term);
     reigns.set(
         k, new Reign(g.who, g.term, g.twin, g.log, g.commit, g.acks, g.readAcks | bit(i), g.since));
-    if (majority(g.readAcks | bit(i), g.log.voters)) violation = "a stale read was confirmed";
+    if (majority(g.readAcks | bit(i), g.log.voters) && !o.wrongTrust)
+      violation = "a stale read was confirmed";
   }
 
   private Disk disk(Replica r) {
-    return new Disk(r.term, r.vote, r.flushed, 0, r.settled, r.host, r.had, r.blank);
+    return new Disk(
+        r.term,
+        r.vote,
+        r.flushed,
+        0,
+        r.settled,
+        r.host,
+        r.had,
+        r.blank,
+        r.commit.upTo(r.flushed.index));
   }
 
   private void start(int i, Disk d) {
@@ -893,6 +1020,7 @@ final class Model {
     r.vote = d.vote;
     r.log = r.flushed = d.log;
     r.floor = d.floor;
+    r.commit = d.commit;
     r.settled = Math.min(d.settled, lastChange(d.log));
     r.role = Role.FOLLOWER;
     r.starting = true;
@@ -905,9 +1033,14 @@ final class Model {
     int highest = Math.max(d.had, Math.max(mark.rank, mark.had));
     r.had = highest > d.log.rank() ? highest : 0;
     if (o.markTerm) seeTerm(r, Math.max(r.had / 1000, mark.term));
-    r.marked = mark.valid && (d.host == r.host || !o.diskNamesHost) && d.term >= mark.term && d.log.rank() >= mark.rank;
+    r.marked =
+        mark.valid
+            && (d.host == r.host || !o.diskNamesHost)
+            && d.term >= mark.term
+            && d.log.rank() >= mark.rank;
     if (!r.marked) forget(i);
-    campaigns.replaceAll(c -> c.who == i ? new Campaign(i, c.term, c.rank, true, c.votes, c.known) : c);
+    campaigns.replaceAll(
+        c -> c.who == i ? new Campaign(i, c.term, c.rank, true, c.votes, c.known) : c);
   }
 
   private void beginPoll(Replica r) {
@@ -1015,7 +1148,8 @@ final class Model {
   private void pollEveryone(int i, int up) {
     Replica r = replicas[i];
     for (int pass = 0; pass < 7 && r.polling; pass++) {
-      for (int j = 0; j < replicas.length; j++) if (j != i && has(up, j)) apply(new Move(Kind.HEAR, i, j, 0, 0));
+      for (int j = 0; j < replicas.length; j++)
+        if (j != i && has(up, j)) apply(new Move(Kind.HEAR, i, j, 0, 0));
       if (r.marked && vouchedFor(i)) apply(new Move(Kind.RESUME, i));
       else if (mayFinish(i, false)) apply(new Move(Kind.FINISH, i));
       else if (r.marked && pass > 0 && heardAll(i, false)) apply(new Move(Kind.FORGET, i));
@@ -1042,16 +1176,20 @@ final class Model {
             voided |= has(who, i) && (!replicas[i].announced || k != own && k >> 20 >= own >> 20);
           }
         int top = 0; // a floor that only the absent one reaches is a reason to wait
-        for (int i = 0; i < replicas.length; i++) if (i != away && !replicas[i].starting) top = Math.max(top, replicas[i].flushed.rank());
+        for (int i = 0; i < replicas.length; i++)
+          if (i != away && !replicas[i].starting) top = Math.max(top, replicas[i].flushed.rank());
         for (int i = 0; i < replicas.length; i++) voided |= has(who, i) && replicas[i].floor > top;
         if (voided) continue;
         Model m = new Model(this);
-        for (int i = 0; i < replicas.length; i++) voided |= has(who, i) && replicas[i].confirmed != 0;
+        for (int i = 0; i < replicas.length; i++)
+          voided |= has(who, i) && replicas[i].confirmed != 0;
         if (voided) continue;
-        for (int i = 0; i < replicas.length; i++) if (has(who, i)) m.apply(new Move(Kind.RESTART, i, i, 0, 0));
+        for (int i = 0; i < replicas.length; i++)
+          if (has(who, i)) m.apply(new Move(Kind.RESTART, i, i, 0, 0));
         for (int pass = 0; pass < 2; pass++) {
           for (int i = 0; i < replicas.length; i++)
-            for (int j = 0; j < replicas.length; j++) if (i != j && i != away && j != away) m.apply(new Move(Kind.TELL, i, j, 0, 0));
+            for (int j = 0; j < replicas.length; j++)
+              if (i != j && i != away && j != away) m.apply(new Move(Kind.TELL, i, j, 0, 0));
           for (int i = 0; i < replicas.length; i++)
             if (has(who, i) && m.replicas[i].starting) m.pollEveryone(i, up);
         }

@@ -129,8 +129,8 @@ public final class Partition {
   }
 
   /**
-   * Queues every running job, as of the last entry and this time, and notes that all later work is lost. It is for a state from a backup,
-   * before any replica runs on it.
+   * Queues every running job, as of the last entry and this time, and notes that all later work is
+   * lost. It is for a state from a backup, before any replica runs on it.
    */
   public void endLeases(long wallMs) {
     Commands nothing = Commands.newBuilder().setWallMs(wallMs).build();

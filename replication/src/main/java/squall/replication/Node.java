@@ -1,6 +1,5 @@
 package squall.replication;
 
-import squall.replication.wire.CommitPosition;
 import static com.google.common.base.Preconditions.checkElementIndex;
 import static squall.replication.Tuning.PULSE_MS;
 
@@ -40,6 +39,7 @@ import squall.replication.routing.Trust;
 import squall.replication.store.Copies;
 import squall.replication.store.IdentityFile;
 import squall.replication.store.Storage;
+import squall.replication.wire.CommitPosition;
 import squall.replication.wire.Identity;
 import squall.replication.wire.Pulse;
 import squall.replication.wire.Report;

@@ -1,11 +1,9 @@
 package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,8 +87,7 @@ class MembershipTest {
 
   /** See journal/bugs/directory-in-one-zone.md. */
   @Test
-  @Tag("known-issue")
-  void itAlsoOutlastsAnyTwoOfFiveServersInSuchZones() {
+  void withoutBothSmallZonesTheDirectoryWaits() {
     var cluster = new SimCluster(1, List.of("x", "y", "z", "x", "x"), 4, 3, Tuning.TINY);
     cluster.boxes().forEach(Box::start);
     cluster.settle();
@@ -100,9 +97,10 @@ class MembershipTest {
 
     Node left = cluster.box("a").node();
     Answer answer = cluster.await(done -> left.refreshSettings(2000, cluster.clients, done));
-    assertThatThrownBy(
-            () -> assertThat(answer).as("the directory").isInstanceOf(Answer.Value.class))
-        .hasMessageContaining("the directory");
+    assertThat(answer).isInstanceOf(Answer.Unknown.class);
+
+    cluster.boxes().stream().filter(box -> !box.host.isUp()).forEach(Box::start);
+    cluster.settle();
   }
 
   @Test

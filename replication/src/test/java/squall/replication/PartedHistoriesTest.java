@@ -1,17 +1,17 @@
 package squall.replication;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import squall.replication.wire.CommitPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.platform.sim.SimDisk;
 import squall.platform.sim.World;
 import squall.replication.SimCluster.Box;
+import squall.replication.wire.CommitPosition;
 
 /**
  * Old disks are trusted while the only current copy is away. Leaders can tell, and that copy never

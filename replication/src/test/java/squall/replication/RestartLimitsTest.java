@@ -1,15 +1,9 @@
 package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import squall.platform.sim.Host.BootMemory;
-import squall.platform.sim.SimDisk;
-import squall.platform.sim.World;
 import squall.replication.SimCluster.Box;
 
 /** Waits that only an operator can end, and what the status says of them. */
@@ -60,5 +54,4 @@ class RestartLimitsTest {
     assertThat(problems).anyMatch(text -> text.contains("trust a"));
     assertThat(problems).noneMatch(it -> it.contains("for server a,") || it.contains("trust c"));
   }
-
 }

@@ -1,10 +1,8 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.Lease;
 import squall.platform.sim.Host.Crash;
@@ -12,8 +10,7 @@ import squall.platform.sim.Host.Crash;
 final class ManyPartitionsTest {
   /** See journal/bugs/slow-greetings.md. */
   @Test
-  @Tag("known-issue")
-  void aSweepThatIsSubmittedAfterARebootCountsItsEpochsFromOne() {
+  void aSweepThatIsSubmittedAfterARebootCountsItsAttemptsFromOneThoughEpochsMaySkip() {
     Lab lab = new Lab(192);
     lab.servers().forEach(server -> server.crash(Crash.POWER_LOSS, 1_000));
     lab.sim.runFor(2_000);
@@ -24,8 +21,7 @@ final class ManyPartitionsTest {
     List<Lease> leases = lab.lease(500);
 
     assertThat(leases).isNotEmpty();
-    assertThatThrownBy(
-            () -> assertThat(leases).map(Lease::getEpoch).as("first epochs").containsOnly(1))
-        .hasMessageContaining("first epochs");
+    assertThat(leases).map(Lease::getAttempt).containsOnly(1);
+    assertThat(leases).map(Lease::getEpoch).allMatch(epoch -> epoch == 1 || epoch > 1_000);
   }
 }

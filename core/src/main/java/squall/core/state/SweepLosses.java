@@ -27,7 +27,9 @@ public final class SweepLosses {
     return waived == null || Ints.fromByteArray(waived) < loss;
   }
 
-  /** A backup is an older copy too. The restored cluster's first roll call begins the next branch. */
+  /**
+   * A backup is an older copy too. The restored cluster's first roll call begins the next branch.
+   */
   public void noteRestore() {
     if (now.branch.getVotersCount() > 0) {
       now.branch = now.branch.toBuilder().setLastLoss(now.branch.getNumber() + 1).build();

@@ -1,6 +1,5 @@
 package squall.replication.consensus;
 
-import squall.replication.wire.TermStart;
 import static com.google.common.base.Preconditions.checkState;
 import static squall.replication.Tuning.LEADER_TIMEOUT_MS;
 
@@ -27,6 +26,7 @@ import squall.replication.wire.Ballot;
 import squall.replication.wire.EntryKind;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.SentEntry;
+import squall.replication.wire.TermStart;
 
 /**
  * One replica's Raft decisions, made by MicroRaft: elections, what a follower accepts, what is

@@ -1,8 +1,5 @@
 package squall.replication.consensus;
 
-import java.util.Set;
-import java.util.function.Supplier;
-import squall.replication.wire.TermStart;
 import static squall.replication.consensus.LibraryEndpoint.NOBODY;
 import static squall.replication.consensus.LibraryMessages.MODEL;
 
@@ -20,11 +17,14 @@ import io.microraft.persistence.RestoredRaftState;
 import io.microraft.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import squall.replication.log.GroupLog;
 import squall.replication.log.StoredEntry;
 import squall.replication.wire.EntryKind;
 import squall.replication.wire.Membership;
+import squall.replication.wire.TermStart;
 
 /**
  * The library's store and state machine, over a {@link GroupLog}. The library keeps its log on the
@@ -150,7 +150,8 @@ final class LibraryLog extends NopRaftStore implements StateMachine {
         membership.addLearners(LibraryEndpoint.nameOf(member));
       }
     }
-    if (Set.copyOf(membership.getVotersList()).equals(Set.copyOf(log.membership().getVotersList()))) {
+    if (Set.copyOf(membership.getVotersList())
+        .equals(Set.copyOf(log.membership().getVotersList()))) {
       membership.setVotersIndex(log.votersIndexAt(log.lastIndex()));
     }
     return membership.setEra(log.era()).build();

@@ -152,7 +152,8 @@ public final class ClusterHealth {
         .anyMatch(
             report ->
                 report.getWaitsForCount() + report.getEmptiedCount() + report.getSetBackCount() > 0
-                    || report.hasMissing() || report.getNoCopy())) {
+                    || report.hasMissing()
+                    || report.getNoCopy())) {
       return "waiting";
     }
     return roster.pulse(name).getCaughtUp() ? "up" : "catching up";

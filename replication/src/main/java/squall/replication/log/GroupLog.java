@@ -1,8 +1,5 @@
 package squall.replication.log;
 
-import java.util.Optional;
-import squall.replication.wire.CommitPosition;
-import squall.replication.wire.TermStart;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -11,12 +8,15 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import squall.platform.Loop;
 import squall.replication.log.Segment.Place;
+import squall.replication.wire.CommitPosition;
 import squall.replication.wire.Membership;
 import squall.replication.wire.Saved;
+import squall.replication.wire.TermStart;
 
 /**
  * One group's view of the shared log: its term, its entries after a base, and how far they are

@@ -1,6 +1,5 @@
 package squall.replication.log;
 
-import squall.replication.wire.TermStart;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import squall.replication.log.Segment.Place;
 import squall.replication.wire.EntryKind;
 import squall.replication.wire.Membership;
+import squall.replication.wire.TermStart;
 
 /** One entry of a group's log. Its body is on the heap until it is synced, then in a file. */
 public final class StoredEntry {

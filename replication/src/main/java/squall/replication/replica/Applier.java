@@ -231,7 +231,8 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
             .setIndex(applied)
             .setTerm(log.termAt(applied))
             .setMembership(log.membershipAt(applied))
-.clearTerms().addAllTerms(log.terms().through(applied));
+            .clearTerms()
+            .addAllTerms(log.terms().through(applied));
     if (releaseThrough > saved.getReleased()) {
       next.setReleased(releaseThrough).setReleasedTerm(log.termAt(releaseThrough));
     }

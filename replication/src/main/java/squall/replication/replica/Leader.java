@@ -1,8 +1,7 @@
 package squall.replication.replica;
 
-import java.util.List;
-import squall.replication.wire.CommitPosition;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -11,6 +10,7 @@ import squall.replication.Answer;
 import squall.replication.ReplicatedStateMachine;
 import squall.replication.consensus.Consensus;
 import squall.replication.log.GroupLog;
+import squall.replication.wire.CommitPosition;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Report;
 

@@ -41,8 +41,7 @@ final class MissingWork {
    * does not count: their old disks can run beside a sound group.
    */
   boolean isShownBy(CommitPosition position, long through) {
-    return position.getVotersIndex() >= log.votersIndexAt(through)
-        && isOwed(position, through);
+    return position.getVotersIndex() >= log.votersIndexAt(through) && isOwed(position, through);
   }
 
   void note(CommitPosition position) {

@@ -1,10 +1,7 @@
 package squall.replication.replica;
 
-import static java.util.Objects.requireNonNullElse;
-import squall.replication.wire.CommitPosition;
-import squall.replication.wire.Vote;
-import squall.replication.wire.TermStart;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static squall.replication.Tuning.LEADER_TIMEOUT_MS;
 import static squall.replication.Tuning.PULSE_MS;
 
@@ -16,10 +13,13 @@ import squall.replication.log.GroupLog;
 import squall.replication.log.Rank;
 import squall.replication.store.StoreKeys;
 import squall.replication.wire.Ballot;
+import squall.replication.wire.CommitPosition;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Membership;
 import squall.replication.wire.Report;
 import squall.replication.wire.Saved;
+import squall.replication.wire.TermStart;
+import squall.replication.wire.Vote;
 
 /**
  * A replica while it takes part in Raft. It holds elections to the restart rule: no vote and no

@@ -1,8 +1,7 @@
 package squall.replication.replica;
 
-import java.util.Optional;
-import squall.replication.wire.CommitPosition;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +14,7 @@ import squall.replication.log.Remains;
 import squall.replication.log.StoredEntry;
 import squall.replication.peers.PeerOutbox;
 import squall.replication.store.StoreKeys;
+import squall.replication.wire.CommitPosition;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Membership;
 import squall.replication.wire.Poll;

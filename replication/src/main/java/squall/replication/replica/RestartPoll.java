@@ -380,9 +380,7 @@ final class RestartPoll {
   private boolean forgotWhatLostVotersHeld(Heard best) {
     List<String> voters = best.latest().getVotersList();
     List<String> without =
-        voters.stream()
-            .filter(it -> roster.lost(it) || mayHaveForgotten(it, best))
-            .toList();
+        voters.stream().filter(it -> roster.lost(it) || mayHaveForgotten(it, best)).toList();
     // A disk that had yet to reach its floor may have lost any entry up to that.
     boolean givesUpFloor = belowFloor(best) && voters.stream().anyMatch(roster::lost);
     return givesUpFloor

@@ -36,7 +36,8 @@ public final class ReplicaGroups {
     for (int i = 0; i < Math.min(loops, found.size()); i++) {
       shards.add(new Shard(platform.newLoop("replicas-" + i), platform.network(), roster));
     }
-    found.forEach(remains -> replicas.add(shard(remains.group()).add(site, remains, seen, onNewLeader)));
+    found.forEach(
+        remains -> replicas.add(shard(remains.group()).add(site, remains, seen, onNewLeader)));
   }
 
   public void start() {

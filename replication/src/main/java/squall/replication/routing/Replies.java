@@ -1,9 +1,9 @@
 package squall.replication.routing;
 
 import java.util.Optional;
-import squall.replication.wire.CommitPosition;
 import squall.platform.Network;
 import squall.replication.Answer;
+import squall.replication.wire.CommitPosition;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Reply;
 

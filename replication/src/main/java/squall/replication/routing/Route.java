@@ -1,6 +1,5 @@
 package squall.replication.routing;
 
-import squall.replication.wire.CommitPosition;
 import static squall.replication.Tuning.LEADER_TIMEOUT_MS;
 import static squall.replication.Tuning.PULSE_MS;
 
@@ -20,6 +19,7 @@ import squall.replication.peers.PeerOutbox;
 import squall.replication.peers.Roster;
 import squall.replication.replica.Replica;
 import squall.replication.replica.Request;
+import squall.replication.wire.CommitPosition;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Forward;
 import squall.replication.wire.Reply;
@@ -71,7 +71,8 @@ final class Route {
   private long claimAgeMs = LEADER_TIMEOUT_MS;
   private long termAgeMs;
 
-  Route(int group, Loop loop, PeerOutbox outbox, Roster roster, Replica replica, SeenPositions seen) {
+  Route(
+      int group, Loop loop, PeerOutbox outbox, Roster roster, Replica replica, SeenPositions seen) {
     this.group = group;
     this.loop = loop;
     this.outbox = outbox;
@@ -149,8 +150,10 @@ final class Route {
             forward.getQuery(),
             forward.getBody(),
             loop.nowMs() + forward.getTimeoutMs(),
-            answer -> outbox.send(from, Traffic.DATA, Replies.of(group, id, answer, replica.committed())),
-            () -> outbox.send(from, Traffic.DATA, Replies.redirect(group, id))), forward.getRequiredList());
+            answer ->
+                outbox.send(from, Traffic.DATA, Replies.of(group, id, answer, replica.committed())),
+            () -> outbox.send(from, Traffic.DATA, Replies.redirect(group, id))),
+        forward.getRequiredList());
   }
 
   private void dispatch(Call call) {
@@ -169,7 +172,12 @@ final class Route {
     if (leader.equals(roster.self())) {
       replica.submit(
           new Request(
-              call.query, call.body, call.deadlineMs, a -> answeredHere(id, a), () -> redirected(id)), call.required);
+              call.query,
+              call.body,
+              call.deadlineMs,
+              a -> answeredHere(id, a),
+              () -> redirected(id)),
+          call.required);
     } else {
       Forward.Builder forward = Forward.newBuilder().setId(id).setQuery(call.query);
       forward.addAllRequired(call.required);
