@@ -25,7 +25,7 @@ public final class HintPoller {
   private final Loop loop;
   private final SharedRead<Boolean> refreshes = new SharedRead<>(this::askAll);
 
-  /** By partition: its last question went unanswered. */
+  /** By partition: its last question went unanswered, and nothing else was heard meanwhile. */
   private final boolean[] silent;
 
   public HintPoller(Board board, Partitions partitions, Loop loop) {
@@ -76,6 +76,7 @@ public final class HintPoller {
             .setDiskShort(board.diskShort(partition))
             .build();
     CompletableFuture<Boolean> heard = new CompletableFuture<>();
+    long askedMs = loop.nowMs();
     Calls.whenDone(
         partitions.query(partition, Query.newBuilder().setHints(hints).build()),
         reply -> {
@@ -84,7 +85,7 @@ public final class HintPoller {
           heard.complete(true);
         },
         _ -> {
-          silent[partition] = true;
+          silent[partition] = board.heardMs(partition) <= askedMs;
           board.stalled(partition);
           heard.complete(false);
         });

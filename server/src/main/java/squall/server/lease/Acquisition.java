@@ -25,6 +25,11 @@ final class Acquisition implements Pull.Taker {
   /** Leases that were on their way by then may bring it up to this. The rest are handed back. */
   private static final int MAX_BYTES = Limits.PAGE_BYTES - (64 << 10);
 
+  /** After its wait, a partition has as long to answer as it has for any other call. */
+  private static final int OVERTIME_MS = 4_000;
+
+  private static final int LOOK_AGAIN_MS = 200;
+
   private final FrontParts parts;
   private final Sessions sessions;
   private final Hello room;
@@ -35,6 +40,7 @@ final class Acquisition implements Pull.Taker {
   private final CompletableFuture<LeaseReply> reply = new CompletableFuture<>();
   private Loop.@Nullable Timer timer;
   private boolean waitIsOver;
+  private long refuseAtMs;
   private long bytes;
 
   Acquisition(FrontParts parts, Sessions sessions, Hello room) {
@@ -49,6 +55,7 @@ final class Acquisition implements Pull.Taker {
   /** Refreshes the board first, as this call must see every submission answered before it. */
   CompletableFuture<LeaseReply> start(long waitMs) {
     waitIsOver = waitMs == 0;
+    refuseAtMs = parts.loop().nowMs() + waitMs + OVERTIME_MS;
     if (!waitIsOver) {
       timer = parts.loop().schedule(waitMs, this::stopWaiting);
     }
@@ -97,6 +104,12 @@ final class Acquisition implements Pull.Taker {
     if (leases.getLeasesCount() == 0
         && waitIsOver
         && (parts.board().anyStalled() || dispatcher.isHeld())) {
+      if (!reply.isDone() && parts.loop().nowMs() < refuseAtMs) {
+        if (timer == null) {
+          timer = parts.loop().schedule(LOOK_AGAIN_MS, this::stopWaiting);
+        }
+        return;
+      }
       reply.completeExceptionally(
           Refusal.Kind.UNAVAILABLE.because(
               "No job was leased, but a partition that may have some did not answer. Ask again."));
@@ -108,6 +121,7 @@ final class Acquisition implements Pull.Taker {
 
   private void stopWaiting() {
     waitIsOver = true;
+    timer = null;
     var _ = parts.hints().refresh().thenRun(this::look);
   }
 

@@ -1,15 +1,11 @@
 package squall.server.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.LeaseRequest;
 import squall.server.TestCluster;
 
-/** See journal/bugs/pulls-refused-in-a-rolling-restart.md. */
-@Tag("known-issue")
 class HandoverPullTest {
   @Test
   void aPullOutlastsAShortSilenceOfOnePartitionAsOtherCallsDo() {
@@ -23,6 +19,6 @@ class HandoverPullTest {
     cluster.advance(1_000);
     cluster.partition(0).setDown(false);
 
-    assertThatThrownBy(() -> cluster.await(pull)).hasStackTraceContaining("Ask again");
+    assertThat(cluster.await(pull).getLeasesList()).isEmpty();
   }
 }
