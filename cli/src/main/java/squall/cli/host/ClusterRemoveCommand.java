@@ -1,6 +1,8 @@
 package squall.cli.host;
 
+import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import squall.api.AdminGrpc;
@@ -37,15 +39,21 @@ final class ClusterRemoveCommand extends ClientCommand {
   @Option(names = "--wait", description = "Return only when it holds nothing, and can be stopped.")
   private boolean wait;
 
+  @Mixin private ConfigProofOption config = new ConfigProofOption();
+
   ClusterRemoveCommand(Terminal terminal) {
     super(terminal);
   }
 
   @Override
-  protected int run(SquallClient client) throws InterruptedException {
+  protected int run(SquallClient client) throws IOException, InterruptedException {
     client.call(
         AdminGrpc.getRemoveServerMethod(),
-        RemoveServerRequest.newBuilder().setName(name).setLost(lost).build());
+        RemoveServerRequest.newBuilder()
+            .setName(name)
+            .setLost(lost)
+            .setConfigProof(config.proof())
+            .build());
     terminal.note(
         lost
             ? "Server " + name + " is declared lost. Never start it on its old disk again."

@@ -1,6 +1,8 @@
 package squall.cli.host;
 
+import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import squall.api.AdminGrpc;
@@ -43,17 +45,20 @@ final class ClusterTrustCommand extends ClientCommand {
       description = "Go on although the disk is known to lack data. Acknowledged work may be lost.")
   private boolean acceptLoss;
 
+  @Mixin private ConfigProofOption config = new ConfigProofOption();
+
   ClusterTrustCommand(Terminal terminal) {
     super(terminal);
   }
 
   @Override
-  protected int run(SquallClient client) {
+  protected int run(SquallClient client) throws IOException {
     client.call(
         AdminGrpc.getTrustServerMethod(),
         TrustServerRequest.newBuilder()
             .setName(name)
             .setMoved(moved)
+            .setConfigProof(config.proof())
             .setAcceptLoss(acceptLoss)
             .build());
     terminal.note(

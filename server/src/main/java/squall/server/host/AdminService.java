@@ -1,9 +1,11 @@
 package squall.server.host;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
+import java.security.MessageDigest;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +50,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   private final Tokens tokens;
   private final Loop loop;
   private final boolean tls;
+  private final byte[] configProof;
   private final ClusterStatuses statuses;
 
   AdminService(
@@ -55,12 +58,14 @@ final class AdminService extends AdminGrpc.AdminImplBase {
       Tokens tokens,
       Loop loop,
       boolean tls,
+      String configProof,
       IntSupplier workers,
       Divergences divergences) {
     this.node = node;
     this.tokens = tokens;
     this.loop = loop;
     this.tls = tls;
+    this.configProof = configProof.getBytes(UTF_8);
     this.statuses = new ClusterStatuses(node, loop, workers, divergences);
   }
 
@@ -121,7 +126,9 @@ final class AdminService extends AdminGrpc.AdminImplBase {
           Consumer<Consumer<Answer>> removal =
               done -> node.removeServer(request.getName(), request.getLost(), receipt, loop, done);
           return () ->
-              (request.getLost() ? changeServers(removal) : changeDirectory(editor, removal))
+              (request.getLost()
+                      ? repair(editor, request.getConfigProof(), removal)
+                      : changeDirectory(editor, removal))
                   .thenApply(_ -> logged(by, deed));
         });
   }
@@ -140,11 +147,15 @@ final class AdminService extends AdminGrpc.AdminImplBase {
             + request.getName()
             + (waivers.isEmpty() ? "" : ", waiving " + waivers);
     String by = callerName();
+    Tokens.Pass editor = Tokens.CALLER.get();
     Calls.answerOnLoop(
         loop,
         caller,
         () ->
-            changeServers(done -> node.trustServer(request.getName(), waivers, loop, done))
+            repair(
+                    editor,
+                    request.getConfigProof(),
+                    done -> node.trustServer(request.getName(), waivers, loop, done))
                 .thenApply(_ -> logged(by, deed)));
   }
 
@@ -241,6 +252,12 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   private CompletableFuture<Answer> changeDirectory(
       Tokens.Pass editor, Consumer<Consumer<Answer>> change) {
     return tokens.confirm(editor).thenCompose(_ -> changeServers(change));
+  }
+
+  private CompletableFuture<Answer> repair(
+      Tokens.Pass editor, String proof, Consumer<Consumer<Answer>> change) {
+    boolean hasConfig = MessageDigest.isEqual(proof.getBytes(UTF_8), configProof);
+    return tokens.confirmForRepair(editor, hasConfig).thenCompose(_ -> changeServers(change));
   }
 
   private static CompletableFuture<Answer> changeServers(Consumer<Consumer<Answer>> change) {

@@ -80,7 +80,15 @@ public final class SquallServer {
     List<ServerServiceDefinition> services = new ArrayList<>();
     front.services().forEach(service -> services.add(service.bindService()));
     services.add(
-        new AdminService(node, tokens, loop, tls != null, api::workers, divergences).bindService());
+        new AdminService(
+                node,
+                tokens,
+                loop,
+                tls != null,
+                config.cluster().proof(),
+                api::workers,
+                divergences)
+            .bindService());
     new Metrics(registry).addAll(platform, node, front.fleets(), divergences, tls);
     api.start(services, () -> node.caughtUp() && !stopping);
     // Last, since on a starved server catching up would leave this thread little of the processor.

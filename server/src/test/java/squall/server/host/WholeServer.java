@@ -125,7 +125,7 @@ final class WholeServer {
     List<BindableService> services = new ArrayList<>(front.join().services());
     Tokens tokens = new Tokens(node, loop);
     pass = tokens.recognise("Bearer " + SECRET, loop).getNow(pass);
-    services.add(new AdminService(node, tokens, loop, false, () -> 0, divergences));
+    services.add(new AdminService(node, tokens, loop, false, "proof", () -> 0, divergences));
     for (BindableService service : services) {
       for (ServerMethodDefinition<?, ?> method : service.bindService().getMethods()) {
         methods.put(

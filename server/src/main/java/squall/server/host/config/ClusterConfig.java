@@ -1,8 +1,10 @@
 package squall.server.host.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.hash.Hashing;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashSet;
@@ -49,6 +51,11 @@ public record ClusterConfig(
     var _ = new NodeConfig(id, servers.getFirst().name(), servers, partitions, replicas);
   }
 
+  /** Shows a server that a caller can read its configuration, without sending the secret. */
+  public String proof() {
+    return Hashing.sha256().hashString("repair " + secret, UTF_8).toString();
+  }
+
   /** A cluster that does not exist yet, with a random ID and secret. */
   public static ClusterConfig fresh(List<Server> servers, int partitions, int replicas) {
     return new ClusterConfig(
@@ -81,7 +88,7 @@ public record ClusterConfig(
     return new ClusterConfig(id, secret, partitions, replicas, newLease, newBacklogLimit, servers);
   }
 
-  static ClusterConfig read(NamedValues settings) {
+  public static ClusterConfig read(NamedValues settings) {
     String format = settings.required("format", Function.identity());
     checkArgument(
         format.equals(FORMAT), "This config has format %s, and Squall reads %s.", format, FORMAT);

@@ -72,6 +72,13 @@ public final class TokenTable {
     return byHash.get(hash);
   }
 
+  boolean isOldestAdmin(String hash) {
+    return hashed.stream()
+        .filter(token -> token.getRole() == Role.ROLE_ADMIN)
+        .limit(1)
+        .anyMatch(token -> token.getSecret().equals(hash));
+  }
+
   /** The token that has this secret, if any. */
   public @Nullable Token opensWith(String secret) {
     return find(hash(secret));
