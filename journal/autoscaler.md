@@ -93,3 +93,18 @@ were removed. Telling them in every round left 1,664, which their machines must 
 
 A job could ask the metadata service for the boot script. A rule of nftables now rejects the jobs' user there. It spares DNS, which Google Cloud serves at the same address,
 and other users, since agents for SSH need the service. A routing rule would need no package, but by reading, Linux passes over it for a socket that is bound to a device.
+
+## Figures
+
+On simulated time, with the defaults. A machine boots in 45 to 75 s, and each call of the script takes 2 s; a real cloud's calls take longer.
+The cases are those of `clients/python/tests/test_autoscale_simulated.py`, each with 3 million jobs.
+
+| Case | Result |
+|---|---|
+| From no machine to 40,000, with a setup of 20 s | 11 minutes |
+| 40,000 machines go idle | All removed after 54 to 68 s; at EC2's rate, 34 minutes |
+| A mistyped `--require`, or a setup that fails at once; two hours, from 3 machines | Never more than 3; under 1 machine-hour |
+| A setup that fails after 400 s; the same | Never more than 3; 1.9 machine-hours |
+| A boot script that starts no worker; two hours | Never more than 10; 4.5 machine-hours |
+| `--max-machine-hours 3000`, reaching 40,000 machines | Empty after 2,650 |
+| `--max-machine-hours 30000`, the same at EC2's rate | Empty after 29,200 |

@@ -26,6 +26,7 @@ Being able to replace a setup opened the reverse fault: with no `--set`, a pass 
 - Setting other schedulers' variables for every job would tell MPI and workflow tools that they run under Slurm. Converting line ends would change users' files. Both were dropped for a refusal.
 - Taking any `NAME=` as setting the variable is wrong: real scripts log `echo NAME=$NAME`, and default with `${NAME:=0}`. Only a value from an argument or from Squall's own variables counts.
 - The right to execute does not mark a script, since files on a Windows drive all have it. Nor are line ends a fault in `python3 a.py`.
+- Splitting statements with a regular expression took 430 µs for a script of 2 KB on a busy machine, more than the rest of a submission. Splitting by characters takes 80 µs, and a plain command 0.3 µs.
 - It is no shell parser. It misses a script with no `#!` and no usual ending that is run through a variable, and any script that is not shipped.
 
 ## Deleting after an export

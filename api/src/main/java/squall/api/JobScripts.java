@@ -22,12 +22,13 @@ import squall.api.OtherSchedulers.Need;
  * <p>Each method throws IllegalArgumentException, with a message for the user.
  */
 public final class JobScripts {
-  private static final Splitter STATEMENTS = Splitter.onPattern("[;&|`)]|(?<!=)\\(|(?<!\\\\)\n");
-  private static final Splitter WORDS = Splitter.on(CharMatcher.anyOf(" \t\"'")).omitEmptyStrings();
+  private static final Splitter STATEMENTS = Splitter.on(CharMatcher.anyOf(";&|()`\n").precomputed());
+  private static final Splitter WORDS = Splitter.on(CharMatcher.anyOf(" \t\"'").precomputed()).omitEmptyStrings();
   private static final Pattern SHELL = Pattern.compile("(?:.*/)?" + Script.SHELL);
   private static final Pattern OPTION_WITH_SCRIPT = Pattern.compile("-[abd-z]*+c[a-z]*+");
-  private static final Pattern BEFORE_PROGRAM =
-      Pattern.compile("(?s)exec|env|time|nice|nohup|if|then|else|do|\\w++=.*");
+  private static final Set<String> BEFORE_PROGRAM =
+      Set.of("exec", "env", "time", "nice", "nohup", "if", "then", "else", "do");
+  private static final Pattern QUOTED = Pattern.compile("'[^']*+'|\"[^\"]*+\"");
   private static final Pattern JOB_FOLDER = Pattern.compile("^(\\.|\\$\\{?SQUALL_JOB_DIR}?)/");
 
   private final String indexes;
@@ -67,9 +68,7 @@ public final class JobScripts {
       needsOfShipped = OtherSchedulers.needs(shipped.values());
     }
     checkMet(needsOfShipped, job, own);
-    if (own.stream().anyMatch(script -> OtherSchedulers.mayUseIndex(script.text()))) {
-      checkMet(OtherSchedulers.needs(own), job, own);
-    }
+    checkMet(OtherSchedulers.needs(own), job, own);
   }
 
   private void addOwn(String name, String text, boolean isShell, List<Script> own) {
@@ -77,21 +76,27 @@ public final class JobScripts {
     if (!text.isEmpty() && (worthReading || OtherSchedulers.mayUseIndex(text))) {
       Script script = new Script(name, text, isShell);
       own.add(script);
+      if (text.indexOf('\r') >= 0 || text.startsWith("\ufeff")) {
+        // What is in quotes may be data, and there is no file to ship as it is.
+        new Script(name, QUOTED.matcher(text).replaceAll("''"), isShell).checkEncoding(false);
+      }
       unchecked.add(script);
     }
   }
 
   private void addShipped(Script script) {
+    script.checkEncoding(false);
     shipped.put(script.name(), script);
     unchecked.add(script);
   }
 
   private void checkText(Script script) {
-    script.checkEncoding(false);
     OtherSchedulers.checkDirectives(script, indexes);
     boolean hasOthers = files.size() > (files.containsKey(script.name()) ? 1 : 0);
     if (script.isShell() && hasOthers) {
-      for (String statement : STATEMENTS.split(script.text())) {
+      // Neither a continued line nor an array starts a command.
+      String text = script.text().replace("\\\n", " ").replace("=(", " ");
+      for (String statement : STATEMENTS.split(text)) {
         findRuns(WORDS.splitToList(statement));
       }
     }
@@ -117,10 +122,10 @@ public final class JobScripts {
           || (isProgram && (word.equals(".") || word.equals("source")))) {
         return findShellsScript(words, i + 1);
       }
-      if (isProgram && !BEFORE_PROGRAM.matcher(word).matches()) {
+      if (isProgram && !BEFORE_PROGRAM.contains(word) && !word.contains("=")) {
         isProgram = false;
         if (word.contains("/")) {
-          noteRun(word);
+          noteRun(word, true);
         }
       }
     }
@@ -137,7 +142,7 @@ public final class JobScripts {
       } else if (isInline) {
         return i;
       } else {
-        noteRun(word);
+        noteRun(word, false);
         break;
       }
     }
@@ -145,9 +150,9 @@ public final class JobScripts {
   }
 
   /** Text that names no interpreter is run by a shell. */
-  private void noteRun(String word) {
+  private void noteRun(String word, boolean asProgram) {
     File file = files.get(JOB_FOLDER.matcher(word).replaceFirst(""));
-    if (file == null || !run.add(file.getPath())) {
+    if (file == null || (asProgram && !file.getExecutable()) || !run.add(file.getPath())) {
       return;
     }
     Script known = shipped.get(file.getPath());

@@ -72,6 +72,9 @@ final class OtherSchedulers {
   }
 
   static List<Need> needs(Collection<Script> scripts) {
+    if (scripts.isEmpty() || scripts.stream().noneMatch(script -> mayUseIndex(script.text()))) {
+      return List.of();
+    }
     return INDEX_VARIABLES.stream()
         .filter(variable -> scripts.stream().noneMatch(script -> provides(script, variable)))
         .flatMap(

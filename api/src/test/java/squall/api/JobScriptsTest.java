@@ -118,7 +118,7 @@ class JobScriptsTest {
 
   @Test
   void dataAndOtherLanguagesKeepTheirLineEnds() {
-    File.Builder data = file("cases.csv", "\ufeffa,b\r\n").setExecutable(true);
+    File.Builder data = file("cases.csv", "\ufeffa,b\r\n");
     assertThat(
             List.of(
                 refusal(job("./a.sh", "cases.csv"), file("a.sh", "grep . ./cases.csv"), data),
@@ -127,6 +127,8 @@ class JobScriptsTest {
                     job("./a.sh"), file("a.sh", "wc \\\n  ./cases.csv\nall=(./cases.csv)"), data),
                 refusal(job("python3", "a.py"), file("a.py", "\ufeff#!/usr/bin/python3\r\n")),
                 refusal(job("./a"), file("a", "\177ELF\0\r\n")),
+                refusal(job("sh", "-c", "printf 'a\r\nb'")),
+                refusal(job("sh", "-c", "all=(\n./cases.csv\n)"), data.clone().setExecutable(false)),
                 refusal(job("printf", "GET /\r\n"))))
         .containsOnly("");
   }
@@ -148,6 +150,6 @@ class JobScriptsTest {
   }
 
   private static File.Builder file(String path, String text) {
-    return File.newBuilder().setPath(path).setData(ByteString.copyFromUtf8(text));
+    return File.newBuilder().setPath(path).setExecutable(true).setData(ByteString.copyFromUtf8(text));
   }
 }
