@@ -22,8 +22,10 @@ import squall.api.OtherSchedulers.Need;
  * <p>Each method throws IllegalArgumentException, with a message for the user.
  */
 public final class JobScripts {
-  private static final Splitter STATEMENTS = Splitter.on(CharMatcher.anyOf(";&|()`\n").precomputed());
-  private static final Splitter WORDS = Splitter.on(CharMatcher.anyOf(" \t\"'").precomputed()).omitEmptyStrings();
+  private static final Splitter STATEMENTS =
+      Splitter.on(CharMatcher.anyOf(";&|()`\n").precomputed());
+  private static final Splitter WORDS =
+      Splitter.on(CharMatcher.anyOf(" \t\"'").precomputed()).omitEmptyStrings();
   private static final Pattern SHELL = Pattern.compile("(?:.*/)?" + Script.SHELL);
   private static final Pattern OPTION_WITH_SCRIPT = Pattern.compile("-[abd-z]*+c[a-z]*+");
   private static final Set<String> BEFORE_PROGRAM =

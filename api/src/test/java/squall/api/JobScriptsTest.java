@@ -128,7 +128,8 @@ class JobScriptsTest {
                 refusal(job("python3", "a.py"), file("a.py", "\ufeff#!/usr/bin/python3\r\n")),
                 refusal(job("./a"), file("a", "\177ELF\0\r\n")),
                 refusal(job("sh", "-c", "printf 'a\r\nb'")),
-                refusal(job("sh", "-c", "all=(\n./cases.csv\n)"), data.clone().setExecutable(false)),
+                refusal(
+                    job("sh", "-c", "all=(\n./cases.csv\n)"), data.clone().setExecutable(false)),
                 refusal(job("printf", "GET /\r\n"))))
         .containsOnly("");
   }
@@ -150,6 +151,9 @@ class JobScriptsTest {
   }
 
   private static File.Builder file(String path, String text) {
-    return File.newBuilder().setPath(path).setExecutable(true).setData(ByteString.copyFromUtf8(text));
+    return File.newBuilder()
+        .setPath(path)
+        .setExecutable(true)
+        .setData(ByteString.copyFromUtf8(text));
   }
 }
