@@ -38,20 +38,6 @@ void *dlsym(void *handle, const char *name) {
 }
 """
 
-# Takes 2 s to open the script of a bash, or its memory.
-SLOW_SCRIPTS = r"""
-#include <string.h>
-#include <unistd.h>
-#include <sys/syscall.h>
-
-int open(const char *path, int flags, int mode) {
-  if (strstr(path, "/fd/255") || (strstr(path, "/proc/") && !strcmp(strrchr(path, '/'), "/mem")))
-    sleep(2);
-  return syscall(SYS_openat, -100, path, flags, mode);
-}
-int open64(const char *path, int flags, int mode) { return open(path, flags, mode); }
-"""
-
 # Calls every disk read-only while a file exists. A real one cannot be remounted so mid-write.
 READ_ONLY = r"""
 #define _GNU_SOURCE
@@ -79,9 +65,11 @@ class SavesTest(WorkerTest):
     def test_in_a_container_a_save_that_is_being_written_is_not_taken(self) -> None:
         worker = self.worker("--job-user", "nobody", "--no-confine", under=IN_A_CONTAINER)
         job = self.script(f"""{RESUME}
-            printf old > "$SQUALL_CHECKPOINT"; sleep 2
-            for step in 1 2 3; do printf old > "$SQUALL_CHECKPOINT"; sleep 0.05; done
-            {{ printf half; sleep 2; touch "$T/writing"; sleep 600; }} > "$SQUALL_CHECKPOINT" """)
+            printf old > n; mv n "$SQUALL_CHECKPOINT"; await saved
+            exec 3> n; printf half >&3; mv n "$SQUALL_CHECKPOINT"
+            sleep 2; touch "$T/writing"; sleep 600""")
+        until(lambda: "checkpoint" in self.one.job(job), 60, "it has saved")
+        (self.host.folder / "saved").touch()
         self.await_file("writing")
         worker.stop(signal.SIGTERM)
         self.worker()
@@ -105,7 +93,7 @@ class SavesTest(WorkerTest):
         }
         events = Path("/proc/sys/fs/inotify/max_queued_events").read_text().strip()
         self.script(f"""touch "$T/ready"; await paused
-            for i in $(seq {events}); do : > ../a; done; touch "$T/flooded" """)
+            cd ../squall; for i in $(seq {events}); do : > a; : > b; done; touch "$T/flooded" """)
         self.await_file("ready")
         until(lambda: all("checkpoint" in self.one.job(job) for job in jobs), 60, "all have saved")
 
@@ -187,72 +175,21 @@ class SavesTest(WorkerTest):
         self.worker()
         self.assertEqual(self.output(job), "saved\n")
 
-    def test_a_save_from_before_the_signal_is_not_taken_for_its_answer(self) -> None:
-        """A write in place is passed on 0.3 s late, and the job has its worker stop before then."""
-        worker = self.worker()
-        text = """
-            [ "$SQUALL_ATTEMPT" = 1 ] || exec cat "$SQUALL_CHECKPOINT"
-            trap 'sleep 2; echo last > n; mv n "$SQUALL_CHECKPOINT"; exit' USR1
-            echo periodic > "$SQUALL_CHECKPOINT"
-            kill $PPID; sleep 600 & wait"""
-        job = self.script(text, "--checkpoint-signal=USR1")
-        self.assertEqual(worker.wait(), 0)
-        self.worker()
-        self.assertEqual(self.output(job), "last\n")
-
-    def test_the_close_of_an_earlier_save_is_not_taken_for_the_signals_answer(self) -> None:
-        worker = self.worker()
-        text = f"""{RESUME}
-            save() {{ exec 3>&- 3> n; printf $1 >&3; mv n "$SQUALL_CHECKPOINT"; }}
-            trap 'exec 3>&-; sleep 1; save last; sleep 1; exit' USR1
-            save early; touch "$T/ready"; await never"""
-        job = self.script(text, "--checkpoint-signal=USR1", "--save-time=30s")
-        self.await_file("ready")
-        self.assertEqual(worker.stop(signal.SIGTERM), 0)
-        self.worker()
-        self.assertEqual(self.output(job), "last")
-
     def test_a_save_that_a_full_disk_cut_short_is_not_kept(self) -> None:
         disk = self.host.new_folder("disk")
         self.host.run("mount", "-t", "tmpfs", "-o", "size=32m", "none", disk)
-        self.worker("--work-dir", disk, "--slots", 2)
-        saves = [
-            'head -c 500K /dev/zero > "$SQUALL_CHECKPOINT"',
-            'exec 3> n; mv n "$SQUALL_CHECKPOINT"; head -c 500K /dev/zero >&3; exec 3>&-',
-        ]
-        jobs = [
-            self.script(
-                f"""{RESUME} printf whole > n; mv n "$SQUALL_CHECKPOINT"; await full
-                {save}; sleep 2; echo >> "$T/failed"; await room; exit 75""",
-                "--retry-on=75",
-            )
-            for save in saves
-        ]
-        until(lambda: all("checkpoint" in self.one.job(job) for job in jobs), 60, "both have saved")
+        self.worker("--work-dir", disk)
+        job = self.script(
+            f"""{RESUME} printf whole > n; mv n "$SQUALL_CHECKPOINT"; await full
+            head -c 500K /dev/zero > n; sleep 2; touch "$T/failed"
+            await room; mv n "$SQUALL_CHECKPOINT"; exit 1"""
+        )
+        until(lambda: "checkpoint" in self.one.job(job), 60, "it has saved")
         self.host.run("sh", "-c", f"cat /dev/zero > {disk}/ballast; touch full")
-        until(lambda: len(self.host.lines("failed")) == len(jobs), 60, "both have tried again")
+        self.await_file("failed")
         (disk / "ballast").unlink()
         (self.host.folder / "room").touch()
-        self.assertEqual([self.output(job)[:9] for job in jobs], ["whole", "whole"])
-
-    def test_a_wrapper_is_spared_the_signal_though_its_script_is_slow_to_read(self) -> None:
-        worker = self.worker(env=self.host.preload(SLOW_SCRIPTS))
-        program = self.host.write(
-            "program",
-            """trap 'sleep 1; cat scratch > n; mv n "$SQUALL_CHECKPOINT"; exit' USR1
-            touch "$1"; sleep 600 & wait""",
-        )
-        wrapper = self.host.write(
-            "wrapper",
-            f"""{RESUME} printf state > scratch; trap 'rm scratch' EXIT
-            sh {program} {self.host.folder}/ready; echo done""",
-        )
-        options = ("--checkpoint-signal=USR1", "--save-time=30s")
-        job = self.one.submitted(*options, "--", "bash", wrapper)
-        self.await_file("ready")
-        self.assertEqual(worker.stop(signal.SIGTERM), 0)
-        self.worker()
-        self.assertEqual(self.output(job), "state")
+        self.assertEqual(self.output(job)[:9], "whole")
 
     def spared_though_it_uses_eval(self, worker: Process) -> None:
         text = f"""{RESUME} printf state > scratch; eval "trap 'rm scratch' EXIT"
@@ -275,7 +212,8 @@ class SavesTest(WorkerTest):
         self.worker(env=self.host.preload(READ_ONLY.replace("BROKEN", str(broken))))
         job = self.script(
             f"""{RESUME} printf whole > n; mv n "$SQUALL_CHECKPOINT"; await broken
-            printf half > "$SQUALL_CHECKPOINT"; sleep 2; touch "$T/cut"; await mended; exit 75""",
+            printf half > n; mv n "$SQUALL_CHECKPOINT"
+            sleep 2; touch "$T/cut"; await mended; exit 75""",
             "--retry-on=75",
         )
         until(lambda: "checkpoint" in self.one.job(job), 60, "it has saved")
@@ -284,11 +222,3 @@ class SavesTest(WorkerTest):
         broken.unlink()
         (self.host.folder / "mended").touch()
         self.assertEqual(self.output(job), "whole")
-
-    def test_a_whole_save_in_place_counts_on_a_disk_that_is_only_nearly_full(self) -> None:
-        disk = self.host.new_folder("disk")
-        self.host.run("mount", "-t", "tmpfs", "-o", "size=256m", "none", disk)
-        self.host.run("fallocate", "--length=251MiB", disk / "ballast")
-        self.worker("--work-dir", disk)
-        job = self.script('printf whole > "$SQUALL_CHECKPOINT"; await never')
-        until(lambda: "checkpoint" in self.one.job(job), 60, "it has saved")

@@ -69,12 +69,10 @@ class SignalsTest(WorkerTest):
 
     def test_the_watchdog_outlives_that_term_and_still_clears_up(self) -> None:
         worker = self.worker("--slots", 2)
-        self.script("""trap '' TERM; echo $$ >> "$T/pid"; await never""")
-        (pid,) = until(lambda: self.host.lines("pid"), 60, "the job starts")
-        for child in self.children(worker):
-            os.kill(child, signal.SIGTERM)
         self.output(self.script("true"))
-        self.assertTrue(Path(f"/proc/{pid}/exe").exists())
+        self.sweep(worker)
+        self.script('echo $$ >> "$T/pid"; await never')
+        (pid,) = until(lambda: self.host.lines("pid"), 60, "the job starts")
         worker.stop()
         until(lambda: not Path(f"/proc/{pid}/exe").exists(), 60, "the job is killed")
 
@@ -89,46 +87,27 @@ class SignalsTest(WorkerTest):
         self.worker()
         self.output(job)
 
-    def test_a_save_that_such_a_term_cut_short_is_not_kept(self) -> None:
+    def test_no_save_after_such_a_term_is_kept(self) -> None:
         worker = self.worker()
         job = self.script("""
             [ "$SQUALL_ATTEMPT" = 1 ] || exec cat "$SQUALL_CHECKPOINT"
-            trap 'sleep 2; exit' TERM
-            printf whole > "$SQUALL_CHECKPOINT"; await saved
-            (printf half; touch "$T/writing"; exec sleep 600) > "$SQUALL_CHECKPOINT" & wait""")
+            save() { printf $1 > n; mv n "$SQUALL_CHECKPOINT"; }
+            trap : TERM; save early; sleep 600; save killed; sleep 2""")
         until(lambda: "checkpoint" in self.one.job(job), 60, "the first save is accepted")
-        (self.host.folder / "saved").touch()
-        self.await_file("writing")
         self.sweep(worker)
-        self.assertEqual(self.output(job), "whole")
+        self.assertEqual(self.output(job), "early")
+        self.assertEqual(self.one.job(job)["attempts"][0]["cause"], "CAUSE_TERM_TO_ALL")
 
-    def test_a_save_in_answer_to_such_a_term_is_kept_unless_it_may_be_half(self) -> None:
-        """The worker is paused, so it hears of the saves and of the TERM at once."""
-        worker = self.worker("--slots", 3)
-        copies = 'printf $1 > "$SQUALL_CHECKPOINT"; chmod 600 "$SQUALL_CHECKPOINT"'
-        renames = 'exec 3> n; printf $1 >&3; mv n "$SQUALL_CHECKPOINT"; exec 3>&-'
-        dies = 'printf half; mv n "$SQUALL_CHECKPOINT"; sleep 2; touch "$T/open"; exec sleep 600'
-        jobs = {
-            self.script(f"""
-                [ "$SQUALL_ATTEMPT" = 1 ] || exec cat "$SQUALL_CHECKPOINT"
-                save() {{ {save}; }}
-                trap '{on_term}; echo >> "$T/answered"; await resumed; sleep 2; exit' TERM
-                save early; await saved; {then}; await never"""): expected
-            for save, then, on_term, expected in [
-                (copies, ":", "save last", "last"),
-                (renames, ":", "save last", "last"),
-                (renames, f"({dies}) > n & wait", "wait", "early"),
-            ]
-        }
-        until(lambda: all("checkpoint" in self.one.job(job) for job in jobs), 60, "all have saved")
-        (self.host.folder / "saved").touch()
-        self.await_file("open")
-        worker.send(signal.SIGSTOP)
-        self.sweep(worker)
-        until(lambda: len(self.host.lines("answered")) == len(jobs), 60, "all have answered")
-        worker.send(signal.SIGCONT)
-        (self.host.folder / "resumed").touch()
-        self.assertEqual({job: self.output(job) for job in jobs}, jobs)
+    def test_a_reclaimed_attempt_shows_its_output_and_that_its_signal_went_unanswered(self) -> None:
+        worker = self.worker()
+        job = self.script(
+            'echo miscompare; touch "$T/ready"; sleep 600', "--checkpoint-signal=USR1"
+        )
+        self.await_file("ready")
+        worker.stop(signal.SIGTERM)
+        (attempt,) = self.one.job(job)["attempts"]
+        self.assertEqual(attempt["cause"], "CAUSE_SIGNAL_UNANSWERED")
+        self.assertRegex(attempt["detail"], r"(?s)^miscompare.*SQUALL_SAVER.*machine was leaving$")
 
     def descendants(self, worker: Process) -> list[int]:
         found = self.children(worker)

@@ -120,10 +120,10 @@ class JobsTest(CommandCase):
         self.add_machine()
         self.assertEqual(["warned\n"], self.outputs(job))
 
-    def test_a_closed_file_counts_and_a_half_written_one_never_does(self) -> None:
+    def test_a_rename_counts_and_a_write_in_place_fails_the_attempt(self) -> None:
         job = self.script(
-            f"""{RESUME}; echo whole > "$SQUALL_CHECKPOINT"; touch {self.scratch}/saved; sleep 4
-            exec 3> "$SQUALL_CHECKPOINT"; printf hal >&3; sleep 2; kill -9 $$""",
+            f"""{SAVE}; {RESUME}; save whole; touch {self.scratch}/saved; sleep 4
+            exec 3> "$SQUALL_CHECKPOINT"; printf hal >&3; sleep 100""",
             *("--retries", "1"),
         )
         self.await_file("saved")

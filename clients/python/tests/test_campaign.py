@@ -144,7 +144,8 @@ class CampaignTest(unittest.TestCase):
 
     def test_jobs_take_turns_in_slices(self) -> None:
         script = (
-            '[ -e "$SQUALL_CHECKPOINT" ] && exit; trap \'echo 1 > "$SQUALL_CHECKPOINT"\' USR1;'
+            '[ -e "$SQUALL_CHECKPOINT" ] && exit;'
+            " trap 'echo 1 > n; mv n $SQUALL_CHECKPOINT' USR1;"
             " while :; do sleep 0.05; done"
         )
         job = JobSpec(["sh", "-c", script], checkpoint_signal="USR1", slice_s=0.5, preempt=True)

@@ -16,6 +16,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CheckpointsTest {
   @Test
+  void itNamesItselfAsTheSaverUnlessALivingProcessIsNamed(@TempDir Path dir) throws Exception {
+    Path file = dir.resolve("saver");
+    Checkpoints.nameSaver(file);
+    assertThat(file).hasContent(String.valueOf(ProcessHandle.current().pid()));
+
+    String parent = String.valueOf(ProcessHandle.current().parent().orElseThrow().pid());
+    Checkpoints.nameSaver(Files.writeString(file, parent));
+    assertThat(file).hasContent(parent);
+
+    Checkpoints.nameSaver(Files.writeString(file, "999999999"));
+    assertThat(file).hasContent(String.valueOf(ProcessHandle.current().pid()));
+  }
+
+  @Test
   void threadsThatSaveAtOnceEachSaveWhole(@TempDir Path dir) throws Exception {
     Path file = dir.resolve("checkpoint");
     List<Callable<Boolean>> savers = new ArrayList<>();

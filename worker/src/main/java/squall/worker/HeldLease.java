@@ -37,7 +37,7 @@ final class HeldLease {
   final int saveTimeMs;
   final boolean hasFinally;
   final List<Integer> skipOn;
-  final StraySignals signals;
+  final TermLimits signals;
 
   /** It has a checkpoint signal. */
   final boolean signalled;
@@ -149,7 +149,7 @@ final class HeldLease {
     skipOn = List.copyOf(lease.getSpec().getSkipOnList());
     signalled = !lease.getSpec().getCheckpointSignal().isEmpty();
     priority = lease.getSpec().getPriority();
-    signals = new StraySignals(lease);
+    signals = new TermLimits(lease);
     unstarted = lease;
   }
 

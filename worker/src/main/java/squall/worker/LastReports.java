@@ -1,6 +1,8 @@
 package squall.worker;
 
+import squall.api.Cause;
 import squall.api.Outcome;
+import squall.api.ReleaseRequest;
 import squall.api.Report;
 
 /** Ends leases, each with one report: a verdict or a release. */
@@ -27,11 +29,24 @@ final class LastReports {
     release(claim, UNUSED);
   }
 
+  /** The attempt keeps the end of its output, and below that why it was handed back. */
   void release(HeldLease claim, AttemptResult usage) {
     Report.Builder report = claim.release(Outcome.OUTCOME_RELEASED, "", usage).toBuilder();
-    claim.releaseMark.accept(report.getReleaseBuilder());
-    report.getReleaseBuilder().setDetail(claim.signals.detail(report.getRelease().getDetail()));
+    ReleaseRequest.Builder release = report.getReleaseBuilder();
+    claim.releaseMark.accept(release);
+    claim.signals.mark(release);
+    String why = warning(release.getCause()) + release.getDetail();
+    String output = usage.output().stripTrailing();
+    release.setDetail(Texts.detail(output.isEmpty() ? why : output + "\nsquall: " + why));
     finish(claim, report.build());
+  }
+
+  private static String warning(Cause cause) {
+    return switch (cause) {
+      case CAUSE_SIGNAL_UNANSWERED -> "no save on its checkpoint signal; ";
+      case CAUSE_SIGNAL_UNDECLARED -> "its last save needs --checkpoint-signal; ";
+      default -> "";
+    };
   }
 
   void refuse(HeldLease claim) {

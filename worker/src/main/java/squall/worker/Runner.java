@@ -9,7 +9,7 @@ import squall.api.Outcome;
 public interface Runner {
   /**
    * A machine that shuts down may send TERM to the jobs this long before it does to the worker. A
-   * job that gets TERM can exit with any code, so until then no exit code is a verdict.
+   * job that gets TERM can save anything and exit with any code, so until then neither counts.
    */
   long SHUTDOWN_RACE_MS = 1_000;
 
@@ -83,9 +83,10 @@ public interface Runner {
     /** That wait is over. */
     default void started() {}
 
+    /** If the job was asked to save, this is its answer, and it is stopped. */
     void saved(ByteString checkpoint);
 
-    /** The same for a save that answers no request, since the job made it before any. */
+    /** A save that stops nothing. A runner of real processes stops a job that has answered. */
     default void savedUnasked(ByteString checkpoint) {
       saved(checkpoint);
     }

@@ -6,6 +6,8 @@ import squall.api.Outcome;
 
 /** What becomes of jobs and their exits when the machine is leaving or being shut down. */
 final class Shutdown {
+  static final String SWEPT = "TERM went to all of its worker's processes";
+
   private static final int KILLED_BY_TERM = 128 + 15;
 
   private final String worker;
@@ -56,6 +58,10 @@ final class Shutdown {
       if (claim.commandAtMs <= scheduler.nowMs()) {
         claim.signals.onSweep(worker);
       }
+      if (claim.signals.voidsExit() && claim.isInterruptible()) {
+        claim.releaseMark = release -> release.setDetail(SWEPT);
+        claim.stopForRelease();
+      }
     }
     voidFreshVerdicts();
   }
@@ -99,7 +105,7 @@ final class Shutdown {
     for (HeldLease claim : leases) {
       AttemptResult verdict = claim.verdict;
       if (verdict == null || verdict.trouble() != null) {
-        reports.release(claim);
+        reports.release(claim, AttemptResult.exited(0, claim.run == null ? "" : claim.run.tail()));
       } else {
         AttemptResult ending =
             claim.run == null ? verdict : verdict.withOutput(claim.run.abandon());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import squall.api.Attempt;
+import squall.api.Cause;
 import squall.api.DueSlices;
 import squall.api.Ids;
 import squall.api.Lease;
@@ -22,7 +23,6 @@ import squall.api.RenewalAnswer;
  */
 public final class Slices {
   private static final String OVER = "its slice was over";
-  private static final String UNSAVED = "it exited without saving at the end of its slice";
 
   /** A longer slice can wait for the next renewal, so a large fleet sends no more of them. */
   private static final int SHORT_SLICE_MS = 30_000;
@@ -161,7 +161,8 @@ public final class Slices {
       spentBeforeMs = spentMs(lease);
       originMs = scheduler.nowMs() - lease.getHeldMs();
       exitsUnsaved =
-          lease.getAttemptsList().stream().anyMatch(it -> it.getDetail().equals(UNSAVED));
+          lease.getAttemptsList().stream()
+              .anyMatch(it -> it.getCause() == Cause.CAUSE_SIGNAL_UNANSWERED);
       claim.spentMs = spentBeforeMs;
     }
 
@@ -188,7 +189,10 @@ public final class Slices {
     }
 
     private void mark(ReleaseRequest.Builder release) {
-      release.setSliced(savedSinceAsked).setDetail(savedSinceAsked ? OVER : UNSAVED);
+      if (!savedSinceAsked) {
+        release.setCause(Cause.CAUSE_SIGNAL_UNANSWERED);
+      }
+      release.setSliced(release.getCause() != Cause.CAUSE_SIGNAL_UNANSWERED).setDetail(OVER);
     }
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
+import squall.api.Cause;
 import squall.api.Checkpoint;
 import squall.api.CompleteRequest;
 import squall.api.JobSpec;
@@ -69,6 +70,10 @@ final class FakeJob {
         .setSetupKey(spec.getSetupScript())
         .addAllAttempts(attempts)
         .build();
+  }
+
+  void setLastCause(Cause cause) {
+    attempts.add(attempts.removeLast().toBuilder().setCause(cause).build());
   }
 
   void endAttempt(Outcome outcome, JobState next) {

@@ -387,6 +387,7 @@ final class FakeServers implements Witness {
                 report.getRelease().getOutcome(),
                 report.getRelease().getDetail(),
                 JobState.JOB_STATE_QUEUED);
+            job.setLastCause(report.getRelease().getCause());
           }
           yield held;
         }

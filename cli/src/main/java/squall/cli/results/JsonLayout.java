@@ -78,8 +78,8 @@ final class JsonLayout implements Layout {
     json.writeStringField("outcome", result.getOutcome().name());
     json.writeBooleanField("skipped", result.getSkipped());
     json.writeBooleanField("finallyFailed", result.getFinallyFailed());
-    json.writeNumberField("outputOffset", result.getOutputOffset());
     list(json, "killedProcesses", result.getKilledProcessesList());
+    json.writeNumberField("outputOffset", result.getOutputOffset());
     list(json, "failedAfter", result.getFailedAfterList());
     json.writeEndObject();
   }
@@ -140,6 +140,7 @@ final class JsonLayout implements Layout {
     json.writeBooleanField("shutDown", attempt.getShutDown());
     json.writeNumberField("detailOffset", attempt.getDetailOffset());
     json.writeBooleanField("failedInDoubt", attempt.getFailedInDoubt());
+    json.writeStringField("cause", attempt.getCause().name());
     json.writeNumberField("spentMs", attempt.getSpentMs());
     if (attempt.hasLeastRunMs()) {
       json.writeNumberField("leastRunMs", attempt.getLeastRunMs());

@@ -74,8 +74,8 @@ class WorkerProcessTest extends OnACluster {
     yard.worker("w");
     String script =
         SAVE
-            + "cat $SQUALL_CHECKPOINT 2>&- && exit; save 1; save 2; sleep 1; exec 3>"
-            + " $SQUALL_CHECKPOINT; echo half >&3; kill -9 $$";
+            + "cat $SQUALL_CHECKPOINT 2>&- && exit; save 1; save 2; exec 3>"
+            + " $SQUALL_CHECKPOINT.new; echo half >&3; kill -9 $$";
     Job job = yard.ended(yard.submit(script, "--retries", "1"));
     assertThat(job.getResult().getOutput()).isEqualTo("2\n");
   }

@@ -190,6 +190,7 @@ public final class JobViews {
     return attempt
         .setOutcome(verdict.getOutcome())
         .setExitCode(verdict.getExitCode())
+        .setCauseValue(verdict.getCauseValue())
         .setSpentMs(verdict.getSpentMs())
         .setCpuMs(verdict.getCpuMs())
         .setPeakMemoryMib(verdict.getPeakMemoryMib());

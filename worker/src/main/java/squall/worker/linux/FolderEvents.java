@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Tells what happens to a file. Java's WatchService reports neither a close nor a rename. Lives on
- * an event loop.
+ * Tells what happens to a file. Java's WatchService does not tell a rename from a new file. Lives
+ * on an event loop.
  */
 public final class FolderEvents implements AutoCloseable {
   private static final int ENOSPC = 28;
@@ -26,10 +26,6 @@ public final class FolderEvents implements AutoCloseable {
   public enum Event {
     CREATED(0x100),
     WRITTEN(0x2),
-    /** Its times, owner or mode. */
-    ATTRIBUTES_SET(0x4),
-    /** By a process that could write to it. */
-    CLOSED(0x8),
     RENAMED_ONTO(0x80),
     /** Anything may have: the kernel's queue was full. */
     UNKNOWN(0x4000);

@@ -3,7 +3,9 @@ package squall.worker.linux;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What this machine, or the container that we are in, has to offer. */
 public final class Hardware {
@@ -42,7 +44,25 @@ public final class Hardware {
     return bytes;
   }
 
-  private static long lowestLimit(Path mount, String group, String file) throws IOException {
+  /** The files with one of these names in the control groups that hold us. */
+  public static List<Path> groupFiles(String... names) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (String line : lines(Path.of("/proc/self/cgroup"))) {
+      String[] fields = line.split(":", 3);
+      Path folder = folder(CGROUPS.resolve(fields[1]), fields[2]);
+      Stream.of(names).map(folder::resolve).filter(Files::isReadable).forEach(files::add);
+    }
+    return files;
+  }
+
+  /** The sum of a counter, such as "oom_kill", over such files. */
+  public static long count(List<Path> groupFiles, String counter) {
+    return groupFiles.stream()
+        .mapToLong(file -> Processes.number("\n" + Processes.read(file.toString()), counter + " "))
+        .sum();
+  }
+
+  private static Path folder(Path mount, String group) {
     // A container may have only its own part of the tree mounted, which drops the path's start.
     List<String> names = List.of(group.substring(1).split("/", -1));
     Path folder = mount;
@@ -50,8 +70,14 @@ public final class Hardware {
       Path guess = mount.resolve(String.join("/", names.subList(dropped, names.size())));
       folder = Files.isDirectory(guess) ? guess : mount;
     }
+    return folder;
+  }
+
+  private static long lowestLimit(Path mount, String group, String file) throws IOException {
     long bytes = Long.MAX_VALUE;
-    for (; folder != null && folder.startsWith(mount); folder = folder.getParent()) {
+    for (Path folder = folder(mount, group);
+        folder != null && folder.startsWith(mount);
+        folder = folder.getParent()) {
       bytes = Math.min(bytes, limit(folder.resolve(file)));
     }
     return bytes;

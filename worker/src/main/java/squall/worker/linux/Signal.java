@@ -19,6 +19,7 @@ public enum Signal {
   TSTP(20),
   URG(23),
   XCPU(24),
+  VTALRM(26),
   WINCH(28),
   PWR(30);
 

@@ -63,10 +63,14 @@ final class Conditions {
     }
   }
 
+  /** What the machine has lacked since the attempt began. No save counts after that. */
+  @Nullable Trouble shortage() {
+    return machine.health().shortageSince(before);
+  }
+
   /** What the machine lacked, if that may explain this end. Ask before the folder is removed. */
   @Nullable Trouble shortage(ProcessTree.Result end) {
-    Trouble shortage =
-        end.succeeded() ? null : machine.health().explain(end, site.output.tail(), before);
+    Trouble shortage = end.succeeded() ? null : machine.health().explain(end, before);
     return shortage == null && wasCleaned()
         ? new Trouble(Cause.CAUSE_FILES_LOST, CLEANED, true, false)
         : shortage;

@@ -15,27 +15,18 @@ import org.jspecify.annotations.Nullable;
  * What a file's attributes say of its history.
  *
  * @param identity its number and its birth, since a new file may get the number of an old one
- * @param changed when it was last written, renamed or given new attributes
  */
-record FileVersion(Object identity, FileTime written, FileTime changed, long size, int mode) {
+record FileVersion(Object identity, FileTime written) {
   /** Returns null if there is no such file. */
   static @Nullable FileVersion of(Path path) {
     try {
       Map<String, Object> facts =
-          Files.readAttributes(
-              path, "unix:fileKey,creationTime,lastModifiedTime,ctime,size,mode", NOFOLLOW_LINKS);
+          Files.readAttributes(path, "unix:fileKey,creationTime,lastModifiedTime", NOFOLLOW_LINKS);
       return new FileVersion(
           List.of(requireNonNull(facts.get("fileKey")), requireNonNull(facts.get("creationTime"))),
-          (FileTime) requireNonNull(facts.get("lastModifiedTime")),
-          (FileTime) requireNonNull(facts.get("ctime")),
-          (long) requireNonNull(facts.get("size")),
-          (int) requireNonNull(facts.get("mode")));
+          (FileTime) requireNonNull(facts.get("lastModifiedTime")));
     } catch (IOException _) {
       return null;
     }
-  }
-
-  boolean isOpenToOthers() {
-    return (mode & 077) != 0;
   }
 }

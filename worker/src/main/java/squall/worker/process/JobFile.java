@@ -34,14 +34,6 @@ final class JobFile {
     }
   }
 
-  /** Reads it whether or not it is open for writing. */
-  static ByteString peek(Path path, int limit, byte[] chunk) throws IOException {
-    try (Descriptor file = Descriptor.open(path)) {
-      requirePlain(path);
-      return content(file, limit, chunk);
-    }
-  }
-
   private static void requirePlain(Path path) throws IOException {
     if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
       throw new IOException("it is not a plain file");

@@ -129,20 +129,22 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   void stop(Outcome reason) {
+    boolean isRepeat = reason == interruption;
     if (!decided || endWait != null) {
       interruption = reason;
     }
     if (endWait != null) {
       endWait.run();
-    } else if (tree != null) {
-      tree.stop();
+    } else if (tree != null && !isRepeat) {
+      saves.sealThen(reason == Outcome.OUTCOME_RELEASED, tree::stop);
     } else if (starting != null) {
       starting.hurry();
     }
   }
 
   void kill() {
-    if (tree != null && !saves.hasExitTrap) {
+    if (tree != null) {
+      saves.seal();
       tree.kill();
     }
   }
@@ -167,7 +169,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     events.started();
     saves.onStarted(started);
     if (interruption != Outcome.OUTCOME_UNSPECIFIED || decided) {
-      started.stop();
+      saves.sealThen(false, started::stop);
     }
   }
 
@@ -184,7 +186,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
             || (e instanceof Supervisor.Stuck && site.isPastWorkersFiles())
             || machine.health().mayHaveFilledDisk(site.lease.getJobId());
     Trouble trouble = new Trouble("a job could not be started (" + why + ")", mayBeJobsDoing);
-    saves.close(() -> {});
+    saves.close(false, false, () -> {});
     output.finish();
     makeRoomIfShort();
     tidy(new Decision(end.outcome(), end.exitCode(), trouble.cause(), trouble));
@@ -193,6 +195,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   @Override
   public void onDecided(ProcessTree.Result soFar) {
     end = soFar;
+    saves.seal();
     if (!saves.mayHaveCaused(soFar, isPass())) {
       onOwnEnd();
     } else if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
@@ -223,6 +226,8 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   public void onGone(ProcessTree.Result result) {
     end = result;
     saves.close(
+        decided,
+        isPass(),
         () -> {
           output.finish();
           site.explainMissingMount();

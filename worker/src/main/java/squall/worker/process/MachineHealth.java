@@ -1,122 +1,123 @@
 package squall.worker.process;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import squall.api.Limits;
 import squall.api.Outcome;
-import squall.worker.Texts;
 import squall.worker.Trouble;
 import squall.worker.linux.Disk;
-import squall.worker.linux.EventLoop;
+import squall.worker.linux.Hardware;
 import squall.worker.linux.Processes;
 import squall.worker.linux.Self;
 
-/** Looks for what may have failed a job, other than the job itself. Lives on the event loop. */
+/** Measures what may fail a job, other than the job itself. Lives on the event loop. */
 final class MachineHealth {
   /** A disk with less than 1/32 free is full, unless that is this much. Ext4 keeps back 2%. */
   private static final long AMPLE_BYTES = 64 << 20;
 
   private static final long AMPLE_INODES = 64;
 
-  /** The folder that filled a disk may be gone before the jobs that this failed have ended. */
-  private static final long REMEMBER_MS = 5_000;
-
   /** A job has helped to fill a disk if it wrote one part in so many of the room that it found. */
   private static final int FILLERS = 4;
 
-  private static final long RECOUNT_KILLS_MS = 1_000;
+  private static final long SAMPLE_MS = 250;
   private static final int KILLED = 128 + 9;
 
-  /** As shells and runtimes put it, and not as a count of tests or of mutants does. */
-  private static final Pattern SAYS_KILLED =
-      Pattern.compile(
-          "Killed(?![:=]? ?\\d)|SIGKILL|signal 9\\b|] Error 137\\b|(?i:\\b(exit|exited|exited"
-              + " with|status|code|exit value|exit_?code|returncode|returned|rc)( was| is| of)?["
-              + " :=(\"]{1,3}137\\b(?![.,]\\d| +(of|pass|fail|skip|test)))");
-
-  /** No counter shows a fork that was refused, so the words of shells and runtimes must. */
-  private static final Pattern SAYS_CANNOT_FORK =
-      Pattern.compile(
-          "Cannot fork|can't fork|fork: (retry|Resource temporarily|Cannot allocate)"
-              + "|unable to create native thread|can't start new thread");
-
-  private static final Pattern SAYS_NO_SPACE = Pattern.compile("(?i)no space left on device");
+  private static final String NO_MEMORY =
+      "the machine ran out of memory, and the kernel killed a process";
 
   /** The machine as an attempt found it. */
   record Before(
-      String jobId, long atMs, boolean diskInTrouble, long freeBytes, long outOfMemoryKills) {}
+      String jobId, long sample, boolean diskInTrouble, long freeBytes, long killsAnywhere) {}
 
-  private final EventLoop loop;
+  private final Supervisor supervisor;
   private final Path workDir;
-  private final Path tmpDir;
   private final boolean jobsAreRoot;
+  private final List<Counter> counters;
 
   /** The jobs that wrote much while the disk filled, until it has room. Only running ones enter. */
   private final Set<String> fillers = new HashSet<>();
 
+  private long samples;
+  private boolean sampling;
   private long freeBytes;
   private String lastDiskTrouble = "";
-  private long lastDiskTroubleAtMs = Long.MIN_VALUE;
-  private long outOfMemoryKills;
-  private long killsCountedAtMs = Long.MIN_VALUE;
+  private long lastDiskTroubleIn;
 
-  MachineHealth(RunnerSettings settings, EventLoop loop) {
-    this.loop = loop;
+  MachineHealth(RunnerSettings settings, Supervisor supervisor) throws IOException {
+    this.supervisor = supervisor;
     workDir = settings.workDir();
-    tmpDir = Path.of(settings.environment().getOrDefault("TMPDIR", "/tmp"));
     jobsAreRoot = Self.userId() == 0 && settings.user() instanceof JobUser.Same;
+    counters =
+        List.of(
+            new Counter(NO_MEMORY, "oom_kill", "memory.events", "memory.oom_control"),
+            new Counter("the machine could start no more processes", "max", "pids.events"));
   }
 
   Before before(String jobId) {
-    if (loop.nowMs() >= killsCountedAtMs + RECOUNT_KILLS_MS) {
-      killsCountedAtMs = loop.nowMs();
-      outOfMemoryKills = Processes.outOfMemoryKills();
+    boolean diskInTrouble = sampleAll();
+    if (!sampling) {
+      keepSampling();
     }
-    boolean diskInTrouble = isDiskInTrouble();
-    return new Before(jobId, loop.nowMs(), diskInTrouble, freeBytes, outOfMemoryKills);
+    return new Before(jobId, samples, diskInTrouble, freeBytes, Processes.outOfMemoryKills());
   }
 
-  /** Only the room that any user may take is sure to leave out what a file system keeps back. */
-  boolean mayHaveCutASave() {
-    Disk disk = Disk.of(workDir, false);
-    return isDiskInTrouble()
-        && (disk.readOnly() || disk.freeBytes() < 2L * Limits.CHECKPOINT_BYTES);
-  }
-
-  static boolean saysKilled(String lastWords) {
-    return SAYS_KILLED.matcher(lastWords).find();
+  /** What the machine has been measured to lack at any time since. */
+  @Nullable Trouble shortageSince(Before before) {
+    sampleAll();
+    if (lastDiskTroubleIn > before.sample()) {
+      return new Trouble(
+          lastDiskTrouble, !before.diskInTrouble() || fillers.contains(before.jobId()));
+    }
+    return counters.stream()
+        .filter(counter -> counter.roseIn > before.sample())
+        .map(counter -> new Trouble(counter.meaning, true))
+        .findFirst()
+        .orElse(null);
   }
 
   /** What may explain a failure. Ask before the job's folder is removed. */
-  @Nullable Trouble explain(ProcessTree.Result failure, String output, Before before) {
+  @Nullable Trouble explain(ProcessTree.Result failure, Before before) {
     if (failure.outcome() != Outcome.OUTCOME_UNSPECIFIED
         && failure.outcome() != Outcome.OUTCOME_TIMEOUT) {
       return null;
     }
-    String lastWords = Texts.detail(output);
     if (isDiskInTrouble()
-        || lastDiskTroubleAtMs >= Math.max(before.atMs(), loop.nowMs() - REMEMBER_MS)) {
-      if (!before.diskInTrouble() && failure.writtenBytes() >= before.freeBytes() / FILLERS) {
-        fillers.add(before.jobId());
-      }
-      return new Trouble(
-          lastDiskTrouble, !before.diskInTrouble() || fillers.contains(before.jobId()));
+        && !before.diskInTrouble()
+        && failure.writtenBytes() >= before.freeBytes() / FILLERS) {
+      fillers.add(before.jobId());
     }
-    if (SAYS_NO_SPACE.matcher(lastWords).find() && (isLow(workDir) || isLow(tmpDir))) {
-      return new Trouble("a disk ran out of space", true);
-    }
+    // A kill outside the worker's control group may be a stranger's, so it explains only a KILL.
     if (failure.outcome() == Outcome.OUTCOME_UNSPECIFIED
-        && (failure.exitCode() == KILLED || saysKilled(lastWords))
-        && Processes.outOfMemoryKills() > before.outOfMemoryKills()) {
-      return new Trouble("the machine ran out of memory, and the kernel killed a process", true);
+        && failure.exitCode() == KILLED
+        && Processes.outOfMemoryKills() > before.killsAnywhere()) {
+      return new Trouble(NO_MEMORY, true);
     }
-    if (SAYS_CANNOT_FORK.matcher(lastWords).find()) {
-      return new Trouble("the machine could start no more processes", true);
-    }
-    return null;
+    return shortageSince(before);
+  }
+
+  /** Returns whether the disk is in trouble. */
+  private boolean sampleAll() {
+    boolean diskInTrouble = isDiskInTrouble();
+    counters.forEach(Counter::sample);
+    return diskInTrouble;
+  }
+
+  /** Unlike the counters, a disk forgets that it was full. */
+  private void keepSampling() {
+    sampling = true;
+    supervisor.loop.schedule(
+        SAMPLE_MS,
+        () -> {
+          isDiskInTrouble();
+          sampling = false;
+          if (supervisor.isBusy()) {
+            keepSampling();
+          }
+        });
   }
 
   /** Whether the disk is still as full as an earlier attempt of this job left it. */
@@ -125,14 +126,13 @@ final class MachineHealth {
   }
 
   /** Whether a script that has just failed might not have, had so many more bytes been free. */
-  boolean mayHaveLackedSpace(String output, long moreBytes) {
-    return isDiskInTrouble()
-        || SAYS_NO_SPACE.matcher(Texts.detail(output)).find()
-        || Disk.of(workDir, jobsAreRoot).freeBytes() < moreBytes;
+  boolean mayHaveLackedSpace(long moreBytes) {
+    return isDiskInTrouble() || Disk.of(workDir, jobsAreRoot).freeBytes() < moreBytes;
   }
 
   boolean isDiskInTrouble() {
     Disk disk = Disk.of(workDir, jobsAreRoot);
+    samples++;
     freeBytes = disk.freeBytes();
     String trouble;
     if (disk.readOnly()) {
@@ -146,12 +146,30 @@ final class MachineHealth {
       return false;
     }
     lastDiskTrouble = "the disk that holds " + workDir + " " + trouble;
-    lastDiskTroubleAtMs = loop.nowMs();
+    lastDiskTroubleIn = samples;
     return true;
   }
 
-  private boolean isLow(Path folder) {
-    Disk disk = Disk.of(folder, jobsAreRoot);
-    return disk.freeBytes() < disk.bytes() / 10 || disk.freeInodes() < disk.inodes() / 10;
+  /** One that the kernel keeps for the worker's control group, which holds its jobs too. */
+  private final class Counter {
+    private final String meaning;
+    private final String name;
+    private final List<Path> files;
+    private long value;
+    private long roseIn;
+
+    Counter(String meaning, String name, String... fileNames) throws IOException {
+      this.meaning = meaning;
+      this.name = name;
+      files = Hardware.groupFiles(fileNames);
+    }
+
+    void sample() {
+      long now = Hardware.count(files, name);
+      if (now > value) {
+        value = now;
+        roseIn = samples;
+      }
+    }
   }
 }

@@ -25,6 +25,7 @@ final class Output {
   /** Grows to twice the tail, which then slides to its start. */
   private byte[] recent = NOTHING;
 
+  private String saidOnce = "";
   private int length;
   private long totalBytes;
   private @Nullable OutputStream file;
@@ -61,6 +62,14 @@ final class Output {
     keep(((midLine ? "\n" : "") + "squall: " + secrets.mask(sentence) + "\n").getBytes(UTF_8));
   }
 
+  /** The same, unless that was the last thing said in this way. */
+  synchronized void noteOnce(String sentence) {
+    if (!sentence.equals(saidOnce)) {
+      saidOnce = sentence;
+      note(sentence);
+    }
+  }
+
   /** Ends the stream, and closes the file. More may still be added to the tail. */
   synchronized void finish() {
     flush();
@@ -85,16 +94,6 @@ final class Output {
   /** The tail and its place, which is exact if it is valid UTF-8. */
   synchronized OutputEnd end() {
     return new OutputEnd(tail(), totalBytes - length + tailStart(recent, length));
-  }
-
-  synchronized long size() {
-    return totalBytes;
-  }
-
-  /** What has been added since it had this size, as far as the tail reaches. */
-  synchronized String since(long size) {
-    int start = (int) Math.max(tailStart(recent, length), length - (totalBytes - size));
-    return new String(recent, start, length - start, UTF_8);
   }
 
   /** What the end would be after a note. */

@@ -43,7 +43,7 @@ public final class ProcessRunner implements Runner {
     Confinement confinement = new Confinement(settings, workspace);
     EventLoop loop = new EventLoop("squall-jobs", onCrash);
     Supervisor supervisor = new Supervisor(loop, marks, settings.grace());
-    MachineHealth health = new MachineHealth(settings, loop);
+    MachineHealth health = new MachineHealth(settings, supervisor);
     FolderEvents events = new FolderEvents(loop);
     if (confinement.isInForce()) {
       TokenFiles.keepHidden(settings.hidden(), supervisor, events);
@@ -73,10 +73,9 @@ public final class ProcessRunner implements Runner {
     Runnable onSwept =
         () -> {
           machine.setups().onSwept();
-          machine.supervisor().onSwept();
           scheduler.execute(listener);
         };
-    onJobsThread(() -> machine.workspace().onWatchdogSignalled(machine.loop(), onSwept));
+    onJobsThread(() -> machine.supervisor().sentinel.onDeath(onSwept));
   }
 
   /** Takes note that a process with this mark has told the worker to stop. */

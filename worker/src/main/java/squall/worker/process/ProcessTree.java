@@ -1,15 +1,11 @@
 package squall.worker.process;
 
-import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
 import squall.api.Outcome;
@@ -26,7 +22,6 @@ import squall.worker.linux.Signal;
 final class ProcessTree {
   private static final long FIRST_SAMPLE_MS = 50;
   private static final long LIMITED_SAMPLE_MS = 250;
-  private static final long SURVIVOR_SAMPLE_MS = 1_000;
   private static final long LONGEST_SAMPLE_MS = 10_000;
 
   /**
@@ -43,9 +38,6 @@ final class ProcessTree {
 
   /** A process may be stuck in the kernel, or have become a user whom we may not kill. */
   private static final long UNKILLABLE_MS = 30_000;
-
-  /** Long enough for a busy machine, and yet an end to the wait for storage that is dead. */
-  private static final long READ_SCRIPTS_MS = 4_000;
 
   private static final int KILLED = 128 + 9;
 
@@ -87,7 +79,10 @@ final class ProcessTree {
   }
 
   interface Listener {
-    /** The command has exited or broken a bound, before anyone stopped it. */
+    /**
+     * The command has exited or broken a bound, before anyone stopped it. Nothing of the tree has
+     * been signalled yet.
+     */
     default void onDecided(Result soFar) {}
 
     /** These programs have outlived the command, and are being stopped. */
@@ -95,8 +90,6 @@ final class ProcessTree {
 
     void onGone(Result result);
   }
-
-  @Nullable CheckpointFile checkpoint;
 
   private final Supervisor supervisor;
   private final EventLoop loop;
@@ -117,13 +110,6 @@ final class ProcessTree {
   /** Why it was stopped. This is added to the output last, where no flood can bury it. */
   private String epitaph = "";
 
-  /** The processes that were asked to save, and when their time for that ends. */
-  private List<Integer> savers = List.of();
-
-  private long saveByMs = Long.MIN_VALUE;
-
-  private boolean hasSurvivor;
-  private boolean easilyMisled;
   private boolean stopping;
   private boolean inGrace;
   private boolean killing;
@@ -171,102 +157,24 @@ final class ProcessTree {
       return;
     }
     stopping = true;
-    if (checkpoint != null) {
-      checkpoint.onDying();
-    }
     // None may run on to see another die before it has its own TERM.
     SequencedSet<Integer> members = new LinkedHashSet<>(members());
-    Set<Integer> spared = Survivors.teesToSpare(members);
-    // STOP ends a sigwait, so this is asked beforehand too.
-    boolean misleads = Survivors.mayBeMisled(Sets.difference(members, spared));
     members.forEach(Signal.STOP::sendTo);
     members().stream().filter(members::add).forEach(Signal.STOP::sendTo);
-    if (misleads || Survivors.mayBeMisled(Sets.difference(members, spared))) {
-      if (checkpoint != null) {
-        checkpoint.takeNoMore();
-      }
-    }
     // Children first, as the kernel sends HUP to a stopped group whose parent dies.
     for (int pid : members.reversed()) {
-      if (!spared.contains(pid)) {
-        Signal.TERM.sendTo(pid);
-      }
+      Signal.TERM.sendTo(pid);
       Signal.CONT.sendTo(pid);
     }
   }
 
-  /**
-   * Sends a signal to the processes that have a handler for it. That reaches a program behind a
-   * wrapper script, and spares the wrapper and any helpers, which it would kill. They then have
-   * {@code saveMs} to answer, even if the command exits first.
-   *
-   * @param saveTimeMs the job's own, of which at most half goes on finding those processes
-   * @param then told whether there were any
-   */
-  void signalHandlers(Signal signal, long saveTimeMs, long saveMs, Consumer<Boolean> then) {
-    List<Integer> handlers = handlers(signal);
-    Consumer<List<Integer>> send =
-        ready -> {
-          savers = ready;
-          saveByMs = loop.nowMs() + saveMs;
-          if (checkpoint != null) {
-            checkpoint.onAsking();
-          }
-          ready.forEach(signal::sendTo);
-          then.accept(!ready.isEmpty());
-        };
-    if (handlers.stream().noneMatch(pid -> ExitTraps.mayOnlySeemToHandle(pid, signal))) {
-      send.accept(handlers);
-      return;
-    }
-    supervisor.ask(
-        () -> Recipients.among(handlers, signal),
-        Math.min(READ_SCRIPTS_MS, saveTimeMs / 2),
-        handlers,
-        // A shell that has begun meanwhile has not been judged.
-        chosen ->
-            send.accept(
-                handlers(signal).stream()
-                    .filter(
-                        pid -> chosen.contains(pid) || !ExitTraps.mayOnlySeemToHandle(pid, signal))
-                    .toList()));
+  int commandPid() {
+    return root.pid();
   }
 
-  private List<Integer> handlers(Signal signal) {
-    return rootLives() && !stopping
-        ? members().stream().filter(pid -> Recipients.mayWant(pid, signal)).toList()
-        : List.of();
-  }
-
-  void onSwept() {
-    if (checkpoint != null) {
-      checkpoint.onSwept(supervisor.grace.toMillis());
-    }
-  }
-
-  /**
-   * Whether a TERM to all could have misled it at any look so far. By the time that the worker
-   * hears of one, the processes that died of it are gone.
-   */
-  boolean isEasilyMisled() {
-    return easilyMisled;
-  }
-
-  /** A command that would only die of it must not do so alone, as the others could save that. */
-  void signalCommand(Signal signal) {
-    if (!rootLives()) {
-      return;
-    }
-    int pid = root.pid();
-    List<Integer> members = members();
-    List<Integer> waiting = Recipients.waitingBelowTimeout(pid, members, signal);
-    if (Processes.blocks(pid, signal) || Processes.ignores(pid, signal) || members.size() == 1) {
-      signal.sendTo(pid);
-    } else if (waiting.isEmpty()) {
-      // The grace begins when the save time is over.
-      terminate();
-    }
-    waiting.forEach(signal::sendTo);
+  /** The command's, once that has ended. */
+  int exitCode() {
+    return exitCode;
   }
 
   /** How long it has run, on the clock of its time limit. */
@@ -279,7 +187,7 @@ final class ProcessTree {
     memory.note(remains.peakMemoryKib());
   }
 
-  private boolean rootLives() {
+  boolean rootLives() {
     return root.exit().isOpen();
   }
 
@@ -303,9 +211,6 @@ final class ProcessTree {
     }
     if (!killing) {
       killing = true;
-      if (checkpoint != null) {
-        checkpoint.takeNoMore();
-      }
       timers.add(loop.schedule(UNKILLABLE_MS, this::abandon));
     }
     if (rootLives()) {
@@ -338,24 +243,13 @@ final class ProcessTree {
               sample(limitMib);
               long allTreesMs = (System.nanoTime() - beganNs) * supervisor.treeCount() / 1_000_000;
               long restMs = Math.min(SAMPLING_SHARE * allTreesMs, CROWDED_SAMPLE_MS);
-              long longestMs = longestRestMs(limitMib);
+              long longestMs = limitMib > 0 ? LIMITED_SAMPLE_MS : LONGEST_SAMPLE_MS;
               sampleIn(Math.max(restMs, Math.min(2 * delayMs, longestMs)), limitMib);
             });
   }
 
-  private long longestRestMs(int limitMib) {
-    if (limitMib > 0) {
-      return LIMITED_SAMPLE_MS;
-    }
-    return hasSurvivor && !easilyMisled ? SURVIVOR_SAMPLE_MS : LONGEST_SAMPLE_MS;
-  }
-
   private void sample(int limitMib) {
     List<Integer> members = members(LIMITED_SAMPLE_MS);
-    if (!easilyMisled) {
-      hasSurvivor = members.stream().anyMatch(Survivors::goesOn);
-      easilyMisled = hasSurvivor && Survivors.mayBeMisled(members);
-    }
     memory.sample(
         members,
         limitMib,
@@ -372,9 +266,6 @@ final class ProcessTree {
       listener.onDecided(result());
     }
     stopping = true;
-    if (checkpoint != null) {
-      checkpoint.onDying();
-    }
     kill();
     epitaph =
         "killed for using %d MiB of memory, over its limit of %d MiB. Raise --memory."
@@ -386,9 +277,6 @@ final class ProcessTree {
     int count = pipe.isOpen() ? pipe.read(supervisor.chunk) : 0;
     if (count > 0) {
       output.write(supervisor.chunk, count);
-      if (checkpoint != null) {
-        checkpoint.onOutput();
-      }
     } else if (count == 0) {
       pipe.close();
     }
@@ -410,39 +298,11 @@ final class ProcessTree {
     }
     exitCode = remains.exitCode();
     charge(remains);
-    if (isSaving()) {
-      if (checkpoint != null) {
-        checkpoint.dropDoubtful();
-      }
-    } else {
-      if (checkpoint != null) {
-        checkpoint.onDying();
-      }
-    }
     if (!stopping) {
       listener.onDecided(result());
     }
-    stopOnceSaved();
+    timers.add(loop.schedule(LINGER_MS, this::stopLeftovers));
     sweep(1);
-  }
-
-  /** Whether a process that was asked to save is still there, and still has time. */
-  private boolean isSaving() {
-    return !stopping && loop.nowMs() < saveByMs && !Collections.disjoint(savers, members());
-  }
-
-  private void stopOnceSaved() {
-    if (gone) {
-      return;
-    }
-    if (isSaving()) {
-      loop.schedule(LONGEST_SWEEP_MS, this::stopOnceSaved);
-    } else {
-      if (checkpoint != null) {
-        checkpoint.onDying();
-      }
-      timers.add(loop.schedule(LINGER_MS, this::stopLeftovers));
-    }
   }
 
   private void stopLeftovers() {

@@ -1,22 +1,31 @@
 package squall.worker.process;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.worker.Runner;
+import squall.worker.TermLimits;
 import squall.worker.Trouble;
 import squall.worker.linux.EventLoop;
+import squall.worker.linux.Processes;
 import squall.worker.linux.Signal;
 
-/** Carries one attempt's saves to the worker, and the worker's requests for one to the job. */
-final class SaveChannel {
+/**
+ * Carries one attempt's saves to the worker, and the worker's requests for one to the job. It is
+ * sealed before anything of the job is killed, so no save can hold a death that we caused. Lives on
+ * the event loop, except where a method says otherwise.
+ */
+final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener {
   /** The attempt. */
   interface Owner {
     /** It is to be stopped, with no verdict. */
@@ -26,28 +35,37 @@ final class SaveChannel {
     void onBreach();
   }
 
-  /** A signal to save that the job is free to ignore. */
-  private record Request(Signal signal, long untilMs, long changesBefore) {}
+  /** A wrapper that has just started its program does not wait for it yet. */
+  private static final int SEARCHES = 10;
 
-  /** A shell that is spared the checkpoint signal may save on TERM, so it keeps its grace. */
-  boolean hasExitTrap;
+  private static final long SEARCH_MS = 50;
 
   private final JobSite site;
   private final EventLoop loop;
   private final Conditions conditions;
   private final Runner.Events events;
   private final Owner owner;
-  private final FreshSaves freshSaves;
+  private final HeldSaves held;
+
+  // The command may be running before the loop hears of it, and must be asked to save even then.
   private final CompletableFuture<ProcessTree> spawned = new CompletableFuture<>();
+
   private volatile @Nullable CheckpointFile file;
-  private volatile @Nullable Request request;
+  private volatile @Nullable SaveRequest request;
   private volatile OptionalLong ranMsAtSave = OptionalLong.empty();
   private @Nullable ProcessTree tree;
   private Decision.Breach breach = Decision.Breach.NONE;
   private @Nullable Trouble loss;
+  private EventLoop.@Nullable Timer search;
+  private long sentinelsBefore;
+
+  /** Kills the job, once its last chance to save is over. */
+  private @Nullable Runnable afterLastChance;
+
   private boolean mustGo;
-  private boolean ended;
-  private int inCheck;
+  private boolean answered;
+  private boolean sealed;
+  private boolean savedAfterSeal;
 
   SaveChannel(JobSite site, Conditions conditions, Runner.Events events, Owner owner) {
     this.site = site;
@@ -55,51 +73,38 @@ final class SaveChannel {
     this.events = events;
     this.owner = owner;
     loop = site.machine.loop();
-    freshSaves = new FreshSaves(site.machine.supervisor(), site.output);
+    held = new HeldSaves(loop, this::onDue);
   }
 
   void open() throws IOException {
-    file = new CheckpointFile(site.folder, site.machine, site.output, this::onSave);
+    sentinelsBefore = site.machine.supervisor().sentinel.post();
+    file = new CheckpointFile(site, this);
   }
 
   void onStarted(ProcessTree started) {
     tree = started;
-    started.checkpoint = file;
     spawned.complete(started);
   }
 
+  /** Asks for a last save. For any thread, like the next three. */
   boolean ask() {
     return withSignal(
-        (running, signal) -> {
+        signal -> {
           mustGo = true;
-          hasExitTrap =
-              running.members().stream().anyMatch(it -> ExitTraps.catchesUnasked(it, Signal.TERM));
-          running.signalHandlers(
-              signal,
-              Limits.saveTimeMs(site.spec),
-              Integer.MAX_VALUE,
-              any -> {
-                if (!any) {
-                  running.signalCommand(signal);
-                }
-              });
+          if (request == null || request.isOverdue()) {
+            // The worker stops the job when its save time is over.
+            findAndSend(signal, Integer.MAX_VALUE, SEARCHES, owner::handBack);
+          }
         });
   }
 
   boolean askOrRunOn(long waitMs) {
     return request == null
         && withSignal(
-            (running, signal) -> {
-              long changes = changes();
-              running.signalHandlers(
-                  signal,
-                  Limits.saveTimeMs(site.spec),
-                  waitMs,
-                  any -> {
-                    if (any) {
-                      request = new Request(signal, loop.nowMs() + waitMs, changes);
-                    }
-                  });
+            signal -> {
+              if (conditions.shortage() == null) {
+                findAndSend(signal, waitMs, SEARCHES, this::noteUnanswered);
+              }
             });
   }
 
@@ -115,114 +120,270 @@ final class SaveChannel {
     return breach;
   }
 
-  Cause whyUnsaved() {
-    return request != null && changes() == request.changesBefore()
-        ? Cause.CAUSE_SIGNAL_UNANSWERED
-        : Cause.CAUSE_UNSPECIFIED;
-  }
-
+  /** The loss of files for which a save was dropped. */
   @Nullable Trouble loss() {
     return loss;
   }
 
-  /** Whether the command's end may be only its answer to the checkpoint signal. */
-  boolean mayHaveCaused(ProcessTree.Result end, boolean isPass) {
-    ended = true;
-    int signal = end.outcome() == Outcome.OUTCOME_UNSPECIFIED ? end.exitCode() - 128 : 0;
-    boolean asked = mustGo || request != null;
-    if (file != null && (asked ? signal == Signal.KILL.number() : signal > 0 && signal < 32)) {
-      file.onKilled();
+  Cause whyUnsaved() {
+    if (answered) {
+      return Cause.CAUSE_UNSPECIFIED;
     }
-    return mustGo
-        || (request != null
-            && (isPass
-                || signal == request.signal().number()
-                || loop.nowMs() < request.untilMs()
-                || changes() != request.changesBefore()));
+    if (site.spec.getCheckpointSignal().isEmpty()) {
+      return savedAfterSeal && mustGo ? Cause.CAUSE_SIGNAL_UNDECLARED : Cause.CAUSE_UNSPECIFIED;
+    }
+    return mustGo || request != null ? Cause.CAUSE_SIGNAL_UNANSWERED : Cause.CAUSE_UNSPECIFIED;
   }
 
-  /** Takes the last save, and runs a task once none is on its way. */
-  void close(Runnable then) {
+  /**
+   * Whether the command's end may be only an effect of the checkpoint signal. No pass follows that
+   * signal. A failure can, once the job has plainly ignored it.
+   */
+  boolean mayHaveCaused(ProcessTree.Result end, boolean isPass) {
+    if (request == null) {
+      return mustGo;
+    }
+    boolean ignored = request.isOverdue() && !answered && !mustGo;
+    boolean failedByItself =
+        end.outcome() != Outcome.OUTCOME_UNSPECIFIED
+            || (!isPass && request.wentToTheCommand() && !request.killedTheSaver());
+    return !(ignored && failedByItself);
+  }
+
+  /** Takes the last save. */
+  void seal() {
     if (file != null) {
-      file.finish();
+      file.catchUp();
     }
-    if (breach == Decision.Breach.TOO_LARGE) {
-      site.output.note(
-          "its checkpoint is too large: the limit is %d MiB. Store the data elsewhere and save its address."
-              .formatted(Limits.CHECKPOINT_BYTES >> 20));
+    sealed = true;
+    if (request != null) {
+      request.withdraw();
     }
-    CheckpointFile.explainFailedRename(site.folder.checkpoint(), site.output);
-    freshSaves.whenSettled(
+  }
+
+  /**
+   * Seals, and then runs a task that kills the job.
+   *
+   * @param willResume if so, a job with no checkpoint signal may first save on TERM, where that can
+   *     kill no test of its own
+   */
+  void sealThen(boolean willResume, Runnable kill) {
+    mustGo |= willResume && site.spec.getCheckpointSignal().isEmpty();
+    if (willResume
+        && !sealed
+        && request == null
+        && site.spec.getCheckpointSignal().isEmpty()
+        && send(findChildlessSaver(), site.machine.settings().grace().toMillis())) {
+      afterLastChance = kill;
+      return;
+    }
+    seal();
+    if (request != null && answered && request.saver.mayOnlyTidyUp()) {
+      request.awaitSaversEnd(
+          () -> {
+            settleAnswers();
+            kill.run();
+          });
+    } else {
+      kill.run();
+    }
+  }
+
+  /** Runs a task once no save is on its way. Call it when the job's processes are gone. */
+  void close(boolean byItself, boolean isPass, Runnable then) {
+    seal();
+    if (file != null) {
+      file.close();
+    }
+    settleAnswers();
+    SaveNotes.about(breach, byItself ? Cause.CAUSE_UNSPECIFIED : whyUnsaved(), site.spec)
+        .ifPresent(site.output::note);
+    if (byItself && isPass && breach == Decision.Breach.NONE) {
+      held.dropAll();
+    }
+    held.whenEmpty(then);
+  }
+
+  @Override
+  public void onSave(ByteString data) {
+    if (sealed) {
+      savedAfterSeal = true;
+    } else if (data.size() > Limits.CHECKPOINT_BYTES) {
+      onBreach(Decision.Breach.TOO_LARGE);
+    } else if (request != null && request.isOverdue() && mayHaveSeenSaverEnd(request)) {
+      endRequest();
+    } else {
+      answered = request != null && request.isSent();
+      hold(new HeldSaves.Save(data, loop.nowMs(), tree == null ? 0 : tree.ranMs(), answered));
+      // This save may have been under way already, so a save time that was asked for is kept.
+      if (answered && (site.spec.getSaveTimeMs() == 0 || requireNonNull(request).isOverdue())) {
+        sealed = true;
+        endRequest();
+      }
+    }
+  }
+
+  @Override
+  public void onWrittenInPlace() {
+    if (sealed) {
+      savedAfterSeal = true;
+    } else {
+      onBreach(Decision.Breach.IN_PLACE);
+    }
+  }
+
+  @Override
+  public void onSignalling() {
+    requireNonNull(file).catchUp();
+  }
+
+  @Override
+  public void onSaverEnded() {
+    seal();
+    endRequest();
+  }
+
+  @Override
+  public void onSaveTimeOver() {
+    requireNonNull(file).catchUp();
+    if (mustGo || answered || afterLastChance != null) {
+      endRequest();
+    } else {
+      noteUnanswered();
+      requireNonNull(request).resumeWaiters();
+    }
+  }
+
+  private static boolean mayHaveSeenSaverEnd(SaveRequest overdue) {
+    return !overdue.wentToTheCommand() && overdue.hasSaverEnded();
+  }
+
+  private void endRequest() {
+    loop.execute(
         () -> {
-          if (inCheck > 0) {
-            conditions.checkFilesForSave(_ -> then.run());
+          if (afterLastChance != null) {
+            sealThen(false, afterLastChance);
           } else {
-            then.run();
+            owner.handBack();
           }
         });
   }
 
-  private boolean withSignal(BiConsumer<ProcessTree, Signal> action) {
+  private void onBreach(Decision.Breach broken) {
+    breach = broken;
+    sealed = true;
+    owner.onBreach();
+  }
+
+  private void hold(HeldSaves.Save save) {
+    Trouble shortage = conditions.shortage();
+    if (shortage == null) {
+      held.add(save);
+    } else {
+      site.output.noteOnce(SaveNotes.dropped(shortage.what()));
+    }
+  }
+
+  private void settleAnswers() {
+    if (request != null && request.saver.mayOnlyTidyUp()) {
+      answered &= !request.killedTheSaver();
+      held.settleAnswers(answered);
+    }
+  }
+
+  private void onDue(HeldSaves.Save save, Runnable done) {
+    Supervisor supervisor = site.machine.supervisor();
+    if (supervisor.sentinel.deaths() != sentinelsBefore
+        && new TermLimits(site.lease).heedsSweeps(site.machine.settings().worker())) {
+      site.output.noteOnce(SaveNotes.dropped("TERM went to all of the worker's processes"));
+      done.run();
+    } else if (supervisor.wasToldToStop() && !save.answers()) {
+      done.run();
+    } else {
+      conditions.checkFilesForSave(
+          lost -> {
+            if (lost == null) {
+              passOn(save);
+            } else {
+              loss = lost;
+              owner.handBack();
+            }
+            done.run();
+          });
+    }
+  }
+
+  private void passOn(HeldSaves.Save save) {
+    ranMsAtSave = OptionalLong.of(save.ranMs());
+    events.savedUnasked(save.data());
+  }
+
+  private boolean withSignal(Consumer<Signal> action) {
     Optional<Signal> signal = Signal.named(site.spec.getCheckpointSignal());
     if (signal.isEmpty() || file == null) {
       return false;
     }
     var _ =
-        spawned.thenAcceptAsync(
-            running -> {
-              if (!ended) {
-                action.accept(running, signal.get());
+        spawned.thenRunAsync(
+            () -> {
+              if (!sealed) {
+                action.accept(signal.get());
               }
             },
             loop);
     return true;
   }
 
-  private long changes() {
-    return file == null ? 0 : file.changes();
+  private void noteUnanswered() {
+    site.output.noteOnce(SaveNotes.unanswered(site.spec.getCheckpointSignal()));
   }
 
-  private void onSave(ByteString save, CheckpointFile.Timing timing) {
-    if (save.size() > Limits.CHECKPOINT_BYTES) {
-      breach = Decision.Breach.TOO_LARGE;
-      owner.onBreach();
+  private void findAndSend(Signal signal, long saveMs, int tries, Runnable otherwise) {
+    if (search != null) {
+      search.cancel();
+    }
+    if (sealed || send(findSaver(signal), saveMs)) {
       return;
     }
-    long ranMs = tree == null ? 0 : tree.ranMs();
-    Runnable offer = () -> ifFilesAreWhole(() -> passOn(save, timing, ranMs));
-    if (tree != null && tree.isEasilyMisled()) {
-      freshSaves.hold(offer);
-      if (timing == CheckpointFile.Timing.SINCE_ASKED) {
-        freshSaves.settleNow();
+    if (tries > 1) {
+      search = loop.schedule(SEARCH_MS, () -> findAndSend(signal, saveMs, tries - 1, otherwise));
+    } else {
+      otherwise.run();
+    }
+  }
+
+  private boolean send(Optional<Saver> saver, long saveMs) {
+    if (saver.isPresent()) {
+      if (request != null) {
+        request.withdraw();
       }
-    } else {
-      offer.run();
+      held.withholdAnswers(saver.get().mayOnlyTidyUp());
+      request = new SaveRequest(loop, requireNonNull(tree), saver.get(), this);
+      request.send(saveMs);
     }
+    return saver.isPresent();
   }
 
-  private void passOn(ByteString save, CheckpointFile.Timing timing, long ranMs) {
-    ranMsAtSave = OptionalLong.of(ranMs);
-    if (timing == CheckpointFile.Timing.SINCE_ASKED) {
-      events.saved(save);
-    } else {
-      events.savedUnasked(save);
-    }
-    if (timing == CheckpointFile.Timing.UNDER_WAY && request != null) {
-      loop.schedule(Math.max(0, request.untilMs() - loop.nowMs()), owner::handBack);
-    }
+  private Optional<Saver> findSaver(Signal signal) {
+    return namedSaver(signal).or(() -> Saver.below(requireNonNull(tree).commandPid(), signal));
   }
 
-  private void ifFilesAreWhole(Runnable passOn) {
-    inCheck++;
-    conditions.checkFilesForSave(
-        lost -> {
-          inCheck--;
-          if (lost == null) {
-            passOn.run();
-          } else {
-            loss = lost;
-            owner.handBack();
-          }
-        });
+  private Optional<Saver> findChildlessSaver() {
+    List<Integer> members = requireNonNull(tree).members();
+    return namedSaver(Signal.TERM)
+        .filter(it -> Processes.children(it.pid()).isEmpty())
+        .or(() -> findSaver(Signal.TERM).filter(it -> members.stream().noneMatch(it::isBystander)));
+  }
+
+  private Optional<Saver> namedSaver(Signal signal) {
+    try {
+      return JobFile.read(site.folder.saver(), 0, site.machine.supervisor().chunk)
+          .map(text -> text.toStringUtf8().strip())
+          .filter(text -> text.matches("\\d{1,9}"))
+          .flatMap(
+              pid -> Saver.named(Integer.parseInt(pid), requireNonNull(tree).members(), signal));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 }

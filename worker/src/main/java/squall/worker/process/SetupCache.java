@@ -258,6 +258,7 @@ final class SetupCache {
       SpawnRequest command = new SpawnRequest(SetupScripts.command(spec), variables, folder);
       try {
         workspace.restore();
+        supervisor.sentinel.post();
         seal.toFile().createNewFile();
         ShippedFileCache.layOut(files, folder, settings.user());
         settings.user().giveAlone(folder);
@@ -337,6 +338,7 @@ final class SetupCache {
         fail();
         return;
       }
+      supervisor.sentinel.deaths();
       if (swept) {
         output.note("the setup script may have been cut short: TERM went to all processes.");
         giveUp();
@@ -354,9 +356,7 @@ final class SetupCache {
       succeeded = false;
       List<Setup> unused = unused();
       long unusedBytes = unused.stream().mapToLong(setup -> setup.bytes).sum();
-      if (users.isEmpty()
-          || unused.isEmpty()
-          || !health.mayHaveLackedSpace(output.tail(), unusedBytes)) {
+      if (users.isEmpty() || unused.isEmpty() || !health.mayHaveLackedSpace(unusedBytes)) {
         giveUp();
         return;
       }

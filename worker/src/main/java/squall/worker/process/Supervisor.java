@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -48,6 +47,7 @@ final class Supervisor {
   final EventLoop loop;
   final Duration grace;
   final Orphans orphans;
+  final Sentinel sentinel;
 
   /** Scratch space for reading pipes. */
   final byte[] chunk = new byte[Descriptor.CHUNK_BYTES];
@@ -62,8 +62,9 @@ final class Supervisor {
   private final Errands starters;
   private final Set<Long> stopSenders = ConcurrentHashMap.newKeySet();
   private ObjLongConsumer<ProcessTree> onEachStart = (_, _) -> {};
+  private int starts;
   private boolean reaping;
-  private long sweptAtMs = Long.MIN_VALUE;
+  private volatile boolean toldToStop;
 
   Supervisor(EventLoop loop, ProcessTags marks, Duration grace) throws IOException {
     this.loop = loop;
@@ -71,6 +72,7 @@ final class Supervisor {
     this.grace = grace;
     starters = new Errands(loop, "squall-starter");
     orphans = new Orphans(loop, this::charge);
+    sentinel = new Sentinel(loop);
     nothing = Descriptor.open(Path.of("/dev/null"));
   }
 
@@ -114,21 +116,6 @@ final class Supervisor {
   /** Tells of each new tree, and of when its start began. It may have run since then. */
   void onEachStart(ObjLongConsumer<ProcessTree> listener) {
     onEachStart = listener;
-  }
-
-  /** Has another thread find something out, and goes on without it if that takes too long. */
-  <T> void ask(Supplier<T> question, long limitMs, T otherwise, Consumer<T> then) {
-    CompletableFuture<T> answer = new CompletableFuture<>();
-    EventLoop.Timer limit = loop.schedule(limitMs, () -> answer.complete(otherwise));
-    starters.execute(() -> answer.complete(question.get()));
-    var _ =
-        answer.thenAccept(
-            it ->
-                loop.execute(
-                    () -> {
-                      limit.cancel();
-                      then.accept(it);
-                    }));
   }
 
   private Spawned spawn(SpawnRequest command, long mark) throws IOException {
@@ -206,6 +193,7 @@ final class Supervisor {
     meters.shutdown();
     surveyors.shutdown();
     starters.close();
+    sentinel.close();
   }
 
   private static ExecutorService threads(String name, int count) {
@@ -241,23 +229,23 @@ final class Supervisor {
 
   /** Any thread may call this. */
   void noteStopFrom(long mark) {
+    toldToStop = true;
     if (marks.isOurs(mark)) {
       stopSenders.add(mark);
     }
   }
 
-  /** Something has sent TERM to all of the worker's descendants. */
-  void onSwept() {
-    sweptAtMs = loop.nowMs();
-    trees().forEach(ProcessTree::onSwept);
-  }
-
-  long sweptAtMs() {
-    return sweptAtMs;
+  boolean wasToldToStop() {
+    return toldToStop;
   }
 
   List<ProcessTree> trees() {
     return List.copyOf(trees.values());
+  }
+
+  /** Whether any process runs, or is being started. */
+  boolean isBusy() {
+    return starts > 0 || !trees.isEmpty();
   }
 
   int treeCount() {
@@ -301,6 +289,7 @@ final class Supervisor {
 
     private Start(Consumer<Exception> onFailed) {
       this.onFailed = onFailed;
+      starts++;
       limit = giveUpIn(LONGEST_START.toMillis());
     }
 
@@ -329,6 +318,7 @@ final class Supervisor {
     /** Returns false if it had ended already. */
     private boolean end() {
       boolean first = !over;
+      starts -= first ? 1 : 0;
       over = true;
       limit.cancel();
       return first;

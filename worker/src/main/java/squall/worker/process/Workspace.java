@@ -22,7 +22,6 @@ import squall.api.FileTrees;
 import squall.worker.linux.Child;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.Disk;
-import squall.worker.linux.EventLoop;
 import squall.worker.linux.Hardware;
 import squall.worker.linux.Self;
 import squall.worker.linux.SpawnRequest;
@@ -35,9 +34,6 @@ import squall.worker.linux.Spawner;
  * worker ends, the pipe closes; the shell then kills every process with one of the worker's marks
  * and removes the folder, with {@link FileTrees}, as rm would go into mounts. If it was killed too,
  * the next worker to start finds the folder unlocked and does the same.
- *
- * <p>Until then it writes a line for each TERM that it gets, which only something that signals all
- * the worker's descendants would send it. Its name keeps it from those who end all shells.
  *
  * <p>The folders of one user's workers lie in one shared folder, so that hiding it from a job also
  * hides those of workers that start later. All names are short, since a socket's path in a job's
@@ -55,14 +51,10 @@ final class Workspace {
   /** Killed processes that nobody has reaped stay listed, so it stops when the list is steady. */
   private static final String WATCHDOG =
       """
-      trap '' PIPE
-      exec 2> /dev/null
-      trap 'waiting=1; echo' HUP INT TERM
-      printf squall-watchdog > /proc/$$/comm
-      waiting=1
-      while [ "$waiting" ]; do waiting=; read -r _; done
       trap '' HUP INT TERM
-      exec > /dev/null
+      exec > /dev/null 2>&1
+      printf squall-watchdog > /proc/$$/comm
+      read -r _
       killed=
       while marked=$(grep -lsE "^Max file locks +$2[0-9]{10} " /proc/[0-9]*/limits)
         [ "$marked" != "$killed" ]
@@ -215,21 +207,6 @@ final class Workspace {
     return folder.resolve(kind + "-" + ++made);
   }
 
-  /** Tells whenever the watchdog gets TERM, INT or HUP. Call it on the loop. */
-  void onWatchdogSignalled(EventLoop loop, Runnable listener) {
-    Descriptor voice = watchdog.voice();
-    loop.watch(
-        voice,
-        () -> {
-          int count = voice.read(new byte[64]);
-          if (count > 0) {
-            listener.run();
-          } else if (count == 0) {
-            voice.close();
-          }
-        });
-  }
-
   /** Kills whatever still runs, and removes the folder. */
   void close() throws InterruptedException {
     folder.resolve(SEAL).toFile().delete();
@@ -257,7 +234,7 @@ final class Workspace {
     return name.startsWith(namePrefix) && name.matches(namePrefix + ProcessTags.PREFIX_PATTERN);
   }
 
-  private record Watchdog(Child shell, Descriptor leash, Descriptor voice) {
+  private record Watchdog(Child shell, Descriptor leash) {
     static Watchdog start(Path folder) throws IOException {
       String name = String.valueOf(folder.getFileName());
       String prefix = name.substring(name.lastIndexOf('-') + 1);
@@ -265,13 +242,8 @@ final class Workspace {
           SpawnRequest.chore(
               WATCHDOG, folder.toString(), prefix, java(), classPath(), FileTrees.class.getName());
       Descriptor.Pipe leash = Descriptor.Pipe.open();
-      Descriptor.Pipe voice = Descriptor.Pipe.open();
-      try (Descriptor input = leash.reader();
-          Descriptor output = voice.writer()) {
-        return new Watchdog(
-            Spawner.spawn(command, Spawner.UNMARKED, input, output),
-            leash.writer(),
-            voice.reader());
+      try (Descriptor input = leash.reader()) {
+        return new Watchdog(Spawner.spawn(command, Spawner.UNMARKED, input, input), leash.writer());
       }
     }
 
@@ -291,7 +263,6 @@ final class Workspace {
         return;
       }
       leash.close();
-      voice.close();
       var _ = shell.await(CLEAR_UP_MS);
     }
   }

@@ -1,8 +1,6 @@
 package squall.worker.process;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNullElse;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -31,6 +29,7 @@ import squall.worker.Runner;
 /** A real runner for tests, with no worker or server around it. */
 abstract class Bench {
   static final String SECRET = "hunter2-licence";
+  static final String SAVE = "save() { printf \"$1\" > new; mv new $SQUALL_CHECKPOINT; }; ";
 
   /** A folder for a test's own files, which its jobs know as $DIR. */
   Path dir;
@@ -121,17 +120,6 @@ abstract class Bench {
     }
   }
 
-  /** A bash that does not export its table of traps, so that its script must be read. */
-  String closedBash() throws IOException {
-    Path bash = dir.resolve("bash");
-    if (!Files.exists(bash)) {
-      String program = Files.readString(Path.of("/bin/bash"), ISO_8859_1);
-      Files.writeString(bash, program.replace("trap_list\0", "trap_lost\0"), ISO_8859_1);
-      assertThat(bash.toFile().setExecutable(true)).isTrue();
-    }
-    return bash.toString();
-  }
-
   String read(String name) throws IOException {
     return Files.readString(dir.resolve(name));
   }
@@ -139,9 +127,6 @@ abstract class Bench {
   /** One attempt. */
   final class Job implements Runner.Events {
     final List<String> saves = new CopyOnWriteArrayList<>();
-
-    /** Those that would have the job stopped. */
-    final List<String> answers = new CopyOnWriteArrayList<>();
 
     final Runner.Run run;
     volatile @Nullable AttemptResult decided;
@@ -153,12 +138,6 @@ abstract class Bench {
 
     @Override
     public void saved(ByteString checkpoint) {
-      savedUnasked(checkpoint);
-      answers.add(checkpoint.toStringUtf8());
-    }
-
-    @Override
-    public void savedUnasked(ByteString checkpoint) {
       saves.add(checkpoint.toStringUtf8());
     }
 

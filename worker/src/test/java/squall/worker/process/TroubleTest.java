@@ -3,7 +3,6 @@ package squall.worker.process;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.api.Outcome.OUTCOME_TIMEOUT;
@@ -13,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,7 +90,7 @@ class TroubleTest extends Bench {
     Lease.Builder lease =
         script(
             "echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; echo 5 > n; mv n"
-                + " $SQUALL_CHECKPOINT");
+                + " $SQUALL_CHECKPOINT; sleep 60");
     lease.getSpecBuilder().setFilesDigest("d");
     Job job = start(lease).saying("ready");
     outside("find work -type f -delete; touch go");
@@ -200,16 +198,6 @@ class TroubleTest extends Bench {
 
     assertThat(job.end().trouble()).isNotNull().asString().contains("were removed");
     assertThat(run(command("false")).trouble()).isNull();
-  }
-
-  /** Refused forks stand in for a full disk. See journal/bugs/trouble-saved-as-a-failure.md. */
-  @Test
-  @Tag("known-issue")
-  void aFailureThatTroubleCausedIsSavedThoughTheAttemptIsHandedBack() throws Exception {
-    Job job = start(script("echo Cannot fork; printf failed > n; mv n $SQUALL_CHECKPOINT; exit 1"));
-    assertThat(job.end().trouble()).isNotNull();
-    assertThatThrownBy(() -> assertThat(job.saves).as("the saves").isEmpty())
-        .hasMessageContaining("the saves");
   }
 
   @Test

@@ -146,7 +146,9 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
   private static String whyHandedBack(Job job) {
     Attempt last = Iterables.getLast(job.getAttemptsList(), Attempt.getDefaultInstance());
     return last.getOutcome() == Outcome.OUTCOME_RELEASED && !last.getDetail().isEmpty()
-        ? " It was handed back, which used no retry: " + quote(last.getDetail()) + "."
+        ? " It was handed back, which used no retry: "
+            + quote(last.getDetail().lines().toList().getLast())
+            + "."
         : "";
   }
 

@@ -15,7 +15,7 @@ import squall.api.Attempt;
 import squall.api.Outcome;
 
 /** A TERM that was not meant for one job gives it no verdict, and keeps none from it for ever. */
-class StraySignalsTest {
+class TermLimitsTest {
   private final FakeServers cluster = new FakeServers(1);
   private final FakeTime time = cluster.time;
 
@@ -101,7 +101,7 @@ class StraySignalsTest {
     time.advance(100_000);
 
     assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED, OUTCOME_SUCCEEDED);
-    assertThat(job.attempts.getFirst().getDetail()).contains("exited with code 0 after TERM");
+    assertThat(job.attempts.getFirst().getDetail()).contains("TERM went to all");
     assertThat(machine.exit).isNull();
   }
 

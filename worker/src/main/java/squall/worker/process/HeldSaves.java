@@ -1,0 +1,101 @@
+package squall.worker.process;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import squall.worker.Runner;
+import squall.worker.linux.EventLoop;
+
+/**
+ * Holds each of an attempt's saves for a second. A shutdown may kill a test, and its suite save
+ * that, before the worker hears of the shutdown. Lives on the event loop.
+ */
+final class HeldSaves {
+  /**
+   * One save.
+   *
+   * @param ranMs how much of its time limit the command had used
+   * @param answers it was made after the checkpoint signal
+   */
+  record Save(ByteString data, long madeAtMs, long ranMs, boolean answers) {}
+
+  private final EventLoop loop;
+  private final BiConsumer<Save, Runnable> onDue;
+  private final Deque<Save> saves = new ArrayDeque<>();
+  private @Nullable Runnable afterLast;
+  private EventLoop.@Nullable Timer timer;
+  private boolean answersWait;
+  private boolean busy;
+
+  /** {@code onDue} gets one save at a time, and a task to run when it is done with it. */
+  HeldSaves(EventLoop loop, BiConsumer<Save, Runnable> onDue) {
+    this.loop = loop;
+    this.onDue = onDue;
+  }
+
+  /** The oldest stays, so that a job which never pauses still has one come due each second. */
+  void add(Save save) {
+    if (saves.size() > 1 && saves.getLast().answers() == save.answers()) {
+      saves.removeLast();
+    }
+    saves.add(save);
+    advance();
+  }
+
+  /** Holds answers until {@link #settleAnswers}. */
+  void withholdAnswers(boolean whether) {
+    answersWait = whether;
+  }
+
+  void settleAnswers(boolean theyCount) {
+    saves.removeIf(save -> answersWait && save.answers() && !theyCount);
+    answersWait = false;
+    advance();
+  }
+
+  void dropAll() {
+    saves.clear();
+  }
+
+  /** Runs a task once none is left. */
+  void whenEmpty(Runnable task) {
+    afterLast = task;
+    advance();
+  }
+
+  private void advance() {
+    if (busy) {
+      return;
+    }
+    Save oldest = saves.peek();
+    if (oldest == null) {
+      Runnable task = afterLast;
+      afterLast = null;
+      if (task != null) {
+        task.run();
+      }
+    } else if (!(answersWait && oldest.answers())) {
+      long leftMs = oldest.madeAtMs() + Runner.SHUTDOWN_RACE_MS - loop.nowMs();
+      if (leftMs <= 0) {
+        busy = true;
+        onDue.accept(saves.remove(), this::onDone);
+      } else {
+        wakeIn(leftMs);
+      }
+    }
+  }
+
+  private void wakeIn(long ms) {
+    if (timer != null) {
+      timer.cancel();
+    }
+    timer = loop.schedule(ms, this::advance);
+  }
+
+  private void onDone() {
+    busy = false;
+    advance();
+  }
+}

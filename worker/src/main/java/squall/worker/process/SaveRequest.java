@@ -1,0 +1,122 @@
+package squall.worker.process;
+
+import squall.worker.linux.EventLoop;
+import squall.worker.linux.Processes;
+import squall.worker.linux.Signal;
+
+/** Sends the checkpoint signal to a {@link Saver}, and watches that process. Lives on the loop. */
+final class SaveRequest {
+  private static final long LOOK_MS = 20;
+  private static final long LATE_LOOK_MS = 250;
+
+  /** A waiter that we may not signal never stops. */
+  private static final long STOP_MS = 1_000;
+
+  /** How long a process that may only be tidying up is given to die of the signal. */
+  private static final long TIDY_UP_MS = 2_000;
+
+  interface Listener {
+    /** The signal is about to be sent. */
+    void onSignalling();
+
+    void onSaverEnded();
+
+    void onSaveTimeOver();
+  }
+
+  final Saver saver;
+
+  private final EventLoop loop;
+  private final ProcessTree tree;
+  private final Listener listener;
+  private boolean sent;
+  private boolean overdue;
+  private boolean withdrawn;
+
+  SaveRequest(EventLoop loop, ProcessTree tree, Saver saver, Listener listener) {
+    this.loop = loop;
+    this.tree = tree;
+    this.saver = saver;
+    this.listener = listener;
+  }
+
+  void send(long saveMs) {
+    saver.waiters().forEach(Signal.STOP::sendTo);
+    sendOnceStopped(saveMs, loop.nowMs() + STOP_MS);
+  }
+
+  boolean isSent() {
+    return sent;
+  }
+
+  boolean isOverdue() {
+    return overdue;
+  }
+
+  boolean wentToTheCommand() {
+    return saver.pid() == tree.commandPid();
+  }
+
+  /** Lets the job run on. */
+  void resumeWaiters() {
+    saver.waiters().forEach(Signal.CONT::sendTo);
+  }
+
+  /** The listener hears no more. */
+  void withdraw() {
+    withdrawn = true;
+  }
+
+  /** Whether it did not want the signal after all. A stopped parent has not collected it. */
+  boolean killedTheSaver() {
+    int exitCode = wentToTheCommand() ? tree.exitCode() : Processes.exitCode(saver.pid());
+    return exitCode == 128 + saver.signal().number();
+  }
+
+  /** Ends whatever the saver may wait for, but not the saver: a TERM would hide how it ends. */
+  void awaitSaversEnd(Runnable then) {
+    tree.members().stream().filter(saver::isBystander).forEach(Signal.TERM::sendTo);
+    awaitSaversEnd(loop.nowMs() + TIDY_UP_MS, then);
+  }
+
+  private void awaitSaversEnd(long untilMs, Runnable then) {
+    if (hasSaverEnded() || loop.nowMs() >= untilMs) {
+      then.run();
+    } else {
+      loop.schedule(LOOK_MS, () -> awaitSaversEnd(untilMs, then));
+    }
+  }
+
+  boolean hasSaverEnded() {
+    return wentToTheCommand() ? !tree.rootLives() : saver.hasEnded();
+  }
+
+  private void sendOnceStopped(long saveMs, long untilMs) {
+    if (withdrawn) {
+      return;
+    }
+    if (loop.nowMs() < untilMs && !saver.waiters().stream().allMatch(Processes::isStopped)) {
+      loop.schedule(1, () -> sendOnceStopped(saveMs, untilMs));
+      return;
+    }
+    listener.onSignalling();
+    sent = true;
+    saver.signal().sendTo(saver.pid());
+    watch(loop.nowMs() + saveMs);
+  }
+
+  private void watch(long untilMs) {
+    if (withdrawn) {
+      return;
+    }
+    if (hasSaverEnded()) {
+      listener.onSaverEnded();
+      return;
+    }
+    if (!overdue && loop.nowMs() >= untilMs) {
+      overdue = true;
+      listener.onSaveTimeOver();
+    }
+    loop.schedule(overdue ? LATE_LOOK_MS : LOOK_MS, () -> watch(untilMs));
+  }
+}

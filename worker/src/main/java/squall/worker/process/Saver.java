@@ -1,0 +1,76 @@
+package squall.worker.process;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import squall.worker.linux.Processes;
+import squall.worker.linux.Signal;
+
+/**
+ * The one process of a job that gets its checkpoint signal.
+ *
+ * @param waiters the processes above it that only wait. They are stopped while it answers, so that
+ *     none can save its death as a test's result. A wrong choice therefore costs only a save.
+ * @param mayOnlyTidyUp it catches every signal, as does a bash with a trap on EXIT. That one runs
+ *     the trap, which may kill other processes of the job, and then dies of the signal.
+ */
+record Saver(int pid, Signal signal, List<Integer> waiters, boolean mayOnlyTidyUp) {
+  /** The process that the job named, if that is one of its own and takes the signal. */
+  static Optional<Saver> named(int pid, List<Integer> members, Signal signal) {
+    if (!members.contains(pid) || !takes(pid, signal)) {
+      return Optional.empty();
+    }
+    List<Integer> waiters = new ArrayList<>();
+    for (int up = Processes.parent(pid); members.contains(up); up = Processes.parent(up)) {
+      if (Processes.waitsForAChild(up)) {
+        waiters.add(up);
+      }
+    }
+    return Optional.of(new Saver(pid, signal, waiters, false));
+  }
+
+  /**
+   * Walks down from the command, through processes that wait for their only child. Takes the first
+   * that has asked for this signal in particular, or else the first that catches all signals.
+   */
+  static Optional<Saver> below(int command, Signal signal) {
+    List<Integer> chain = new ArrayList<>(List.of(command));
+    for (List<Integer> children = Processes.children(command);
+        children.size() == 1 && Processes.waitsForAChild(chain.getLast());
+        children = Processes.children(chain.getLast())) {
+      chain.addAll(children);
+    }
+    // A timeout catches a signal only to pass it to all below it, tests included.
+    List<Integer> candidates =
+        chain.stream().filter(pid -> !Processes.name(pid).equals("timeout")).toList();
+    return candidates.stream()
+        .filter(pid -> takes(pid, signal) && !takesAll(pid))
+        .findFirst()
+        .or(() -> candidates.stream().filter(pid -> Processes.hasHandler(pid, signal)).findFirst())
+        .map(pid -> new Saver(pid, signal, chain.subList(0, chain.indexOf(pid)), catchesAll(pid)));
+  }
+
+  private static boolean takes(int pid, Signal signal) {
+    return Processes.hasHandler(pid, signal)
+        || Processes.blocks(pid, signal)
+        || Processes.isInSigwait(pid);
+  }
+
+  private static boolean takesAll(int pid) {
+    return catchesAll(pid) || (Processes.blocks(pid, Signal.VTALRM) && !Processes.isInSigwait(pid));
+  }
+
+  /** Hardly any program asks for that one. */
+  private static boolean catchesAll(int pid) {
+    return Processes.hasHandler(pid, Signal.VTALRM);
+  }
+
+  /** Whether that process is neither this one nor stopped above it. */
+  boolean isBystander(int other) {
+    return other != pid && !waiters.contains(other);
+  }
+
+  boolean hasEnded() {
+    return Processes.hasEnded(pid);
+  }
+}
