@@ -12,3 +12,5 @@ or one that saves from one that sets a flag, and those jobs work today.
 **Tests.** `test_forked_saves.py`.
 
 **Cost.** If only the child has the current state and both have the saving handler, the parent's save now always wins, where it was a race. A program that writes the file itself must check its process ID, as `docs/jobs.md` says.
+
+**Closed [by rule](../saves-by-rule.md).** Helpers no longer get the signal, so the client's guard is gone. `test_saver.py` shows it.

@@ -72,3 +72,5 @@ and so it would if the worker watched for deaths. A job that saves only on TERM 
 gives the same signals, exits and file events, and its save is the very one that was asked for.
 
 **At a TERM to all,** the fix above misses a job whose first test began since the worker's last look, a suite that goes on beyond the grace period, and one with no handler whose own TERM comes late. The shipped unit keeps `KillMode=mixed`.
+
+**Closed [by rule](../saves-by-rule.md).** Saves are sealed before any kill, one process gets the signal, and every save waits for the sentinel. `TerminationTest` shows it.

@@ -18,3 +18,5 @@ Output and file events come by different ways, so their order is not known. The 
 
 **What was tried.** Believing "No space left on device" only if the worker had seen under 1 GiB free kept 12 of 12 such saves. But a tester, a model, filled the disk for a moment between two looks, and an empty save then
 replaced a whole one in 5 of 10 runs. That is the worse bug, so the change was undone.
+
+**Closed [by rule](../saves-by-rule.md).** Only a rename is a save, and output is never read. `CheckpointFileTest` shows it.

@@ -7,3 +7,5 @@ Open. Found by a tester, a model, after the last fixes. No fix was tried. No ver
 **Cause.** A slice signals only processes with a handler. `timeout` was one, and passed the signal on. It is now spared, since it [killed tests that way](killed-test-saved.md), and a false pass is worse.
 
 **Test.** `TerminationTest.suchAProgramIsToldThatItsSliceIsOver` is expected to fail.
+
+**Closed [by rule](../saves-by-rule.md).** Slices and reclaims pick their process by the same rule. `CheckpointSignalTest` shows it.

@@ -19,3 +19,5 @@ if the output since that save began names a failed write. The size alone would n
 
 **Open, with no fix possible,** if the job hides the error and lives on. Only the writer is told of it: 9,000 bytes cut at 512 leave the same events, file and output as a whole save of 512. The one way out
 would be to count no write in place, which the manual has always allowed. `MisjudgedSavesTest.aFailedWriteThatTheJobKeepsQuietAbout…` shows it.
+
+**Closed [by rule](../saves-by-rule.md).** A write in place now fails its job. `CheckpointFileTest` shows it.

@@ -16,3 +16,5 @@ The second rule also covers [shells whose traps cannot be read](sourcing-script-
 **Test.** `SignalledProcessesTest`.
 
 **Cost.** Such a process that does save on the signal, below `make` or a wrapper with a trap of its own, now gets it only if that passes it on. The job then resumes from an earlier save, which repeats work, where a killed test gave a wrong verdict.
+
+**Closed [by rule](../saves-by-rule.md).** One process gets the signal. `CheckpointSignalTest` shows it.

@@ -20,3 +20,5 @@ Such a shell is [spared if a process above it handles the signal](signal-kills-a
 **Tests.** `CheckpointFileTest.aBashIsJudgedByTheTraps…`, `aWrapperIsJudgedWith…` and `aWrapperThatChangesFolder…`, and the two `…though_it_uses_eval` of `faults/test_worker_saves.py`.
 
 **Cost.** Those files are read before the signal goes. One that has been rewritten since it was sourced is judged by its new text.
+
+**Closed [by rule](../saves-by-rule.md).** No script or memory is read: the wrapper is paused, and the program below it gets the signal. `CheckpointSignalTest` shows it.

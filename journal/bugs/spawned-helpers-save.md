@@ -13,3 +13,5 @@ That also silences a fork server which has imported the main file. To refuse eve
 
 **Cost.** It rests on two private names of `multiprocessing`, `_inheriting` and `_bootstrap`. A Python that lacks either behaves as before. So does a program that first imports `squall` inside a function.
 As with a fork, if only the helper has the current state and both have the handler, the parent's save always wins.
+
+**Closed [by rule](../saves-by-rule.md).** Helpers no longer get the signal, so the client's guard is gone. `test_saver.py` shows it.

@@ -15,3 +15,5 @@ Found by a tester, a model, whose suite saved after each test while a neighbour 
 **Test.** `TroubleTest.aFailureThatTroubleCausedIsSaved…` is expected to fail.
 
 **To avoid it,** exit at the first failure, before saving; or submit the job again.
+
+**Closed [by rule](../saves-by-rule.md).** No save counts after measured trouble. `test_a_save_that_a_full_disk_cut_short_is_not_kept` shows it.

@@ -29,3 +29,5 @@ Both cases turn on whether the process that closed the file had been killed, and
 | inotify | It names no process, and gives a close by death the same event |
 | fanotify | It names the process only to root outside a container. That may be a shell, which closes the file of a program that died |
 | The kernel's feed of process exits | Containers do not get it. It does not say who had the file open, and at a shutdown other processes die too |
+
+**Closed [by rule](../saves-by-rule.md).** Only a rename is a save, and one in the second before a TERM to all is dropped by rule, unacknowledged. `TerminationTest` shows it.

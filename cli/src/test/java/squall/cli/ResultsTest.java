@@ -309,8 +309,8 @@ class ResultsTest {
   @Test
   void reproducedJobHasItsParametersSetupFilesAndCheckpoint(@TempDir Path dir) {
     String script =
-        "printf %s \"$SQUALL_PARAM_TEST_NAME$A$1\" | cat - in/data \"$SQUALL_SETUP_DIR/s\""
-            + " \"$SQUALL_CHECKPOINT\" > seen; exit 3";
+        "echo $$ > \"$SQUALL_SAVER\" && printf %s \"$SQUALL_PARAM_TEST_NAME$A$1\" | cat - in/data"
+            + " \"$SQUALL_SETUP_DIR/s\" \"$SQUALL_CHECKPOINT\" > seen; exit 3";
     JobSpec.Builder spec =
         JobSpec.newBuilder()
             .addAllCommand(List.of("sh", "-c", script, "sh", "it's $(id)"))

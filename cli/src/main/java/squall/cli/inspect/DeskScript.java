@@ -57,6 +57,7 @@ final class DeskScript {
     script.add("cd \"$(dirname \"$0\")\"").add("desk=$PWD");
     needs(spec).forEach((variable, advice) -> script.add(require(variable, advice)));
     script.add("export SQUALL_CHECKPOINT=\"$desk/checkpoint\" SQUALL_RESULT=\"$desk/result.json\"");
+    script.add("export SQUALL_SAVER=\"$desk/saver\"");
     script.add("export SQUALL_JOB_DIR=\"$desk/work\" SQUALL_WORKER=\"$(uname -n)\"");
     script.add(REFUSE_MOUNTS);
     script.add("rm -rf work checkpoint result.json").add("cp -Rp files work");

@@ -1,0 +1,36 @@
+# Saves by rule
+
+## The problem
+
+The worker disturbed a job, and then guessed what the job had made of it. It read bash's table of traps from memory, parsed scripts, searched output for
+"No space left", and counted threads to tell whether a suite might save a killed test. Each guess that was mended made another wrong, and eight known issues
+were left. In one, a suite that always fails passed.
+
+Now a guess may cost work, but never a verdict. [Writing jobs](../docs/jobs.md#when-a-save-and-an-exit-count) has the rules, `SaveChannel` applies them, and `Decision` judges an attempt.
+
+## What was tried before, and failed
+
+| Guess | Why it cannot work |
+|---|---|
+| A write in place counts if the job lives 0.3 s longer | 9,000 bytes cut at 512 leave the same events as a whole save of 512 |
+| Drop it if the output names a full disk | Tests of full disks print that, and real errors go to log files |
+| Signal every process that has a handler | Tests have handlers too, and a bash with a trap on `EXIT` seems to have all |
+| Trust a save on TERM unless the job has threads or an event loop | A trap that only logs, or a loop on `poll`, goes on just as well |
+
+A prototype of the rules ran 14 shapes of job 60 times each, always with the intended result. It also showed that the second of waiting cannot go: with TERM sent to children
+first, 100 ms apart, 0 of 60 runs were right without it, and 60 with it.
+
+## Choices
+
+| Choice | Why, and what lost |
+|---|---|
+| The sentinel simply dies of TERM | The plan was to block TERM and read the pending bit. A fatal signal stays pending too, from the moment of `kill`, and a death also wakes the event loop. The next job gets a new one |
+| After TERM to all, jobs are handed back at once | They used to run on, though nothing that they did could count |
+| The first save ends the wait, unless `--save-time` was given | Always waiting would add 8 s to each slice and preemption of a job that saves and goes on. Telling a save that was under way by its draft's age missed uploads. Under the default, a job may now resume from a periodic save that ended after the signal |
+| A process that catches all signals is picked last, and its answer is dropped if it dies of the signal within 2 s | Go programs and a bash with a trap on `EXIT` look alike. Counting the answer only after a clean exit would be exact, but would lose the last save of every such job that goes on |
+| `timeout` is passed by name | It catches TERM only to send it to its whole group |
+| A command that takes no signal is not sent it | It could only die. It is sealed and stopped instead |
+| A kill for memory is trouble if it is in the worker's control group | The machine's counter includes strangers, and would erase real failures and seal saves on every shared host. It still explains exit code 137 |
+| Refused forks are read from `pids.events` | `ulimit -u` has no counter, so that failure is now the job's own unless other machines show otherwise |
+| A passing job's waiting saves are dropped | Nobody can resume from them, and its slot is free at once. A job that fails just after a save keeps its slot for up to a second |
+| The clients name the first living process that loads or saves | A program may save only in its handler, and a test that it starts must not take the signal from it |
