@@ -8,7 +8,7 @@ from queue import Empty, SimpleQueue
 
 from . import _keys, errors
 from ._json import Json
-from ._server import Attempt, NoAnswer, Outcome, Refusal, Request, Server, is_untrusted
+from ._server import Attempt, NoAnswer, Outcome, Position, Refusal, Request, Server, is_untrusted
 from ._settings import Settings
 from ._spares import Spares
 
@@ -32,8 +32,9 @@ class Cluster:
     """The servers. Calls start at the one that answered last. Any threads may share it."""
 
     def __init__(self, settings: Settings, give_up_after_s: float) -> None:
-        self.servers = [Server(url, settings) for url in settings.urls]
-        self.spares = Spares(settings)
+        position = Position()
+        self.servers = [Server(url, settings, position) for url in settings.urls]
+        self.spares = Spares(settings, position)
         self.favourite = random.choice(self.servers)
         self.give_up_after_s = give_up_after_s
 

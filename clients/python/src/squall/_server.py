@@ -54,6 +54,13 @@ class NoAnswer:
 Outcome = Json | Refusal | NoAnswer
 
 
+@dataclass
+class Position:
+    """How far the cluster had come at its last answer. A server that lacks that will not answer."""
+
+    text: str = "none"
+
+
 class Server:
     """A URL, or one of the addresses that its host has. Any number of threads may share one.
 
@@ -62,7 +69,9 @@ class Server:
             server that knows the token tells.
     """
 
-    def __init__(self, url: str, settings: Settings, address: str | None = None) -> None:
+    def __init__(
+        self, url: str, settings: Settings, position: Position, address: str | None = None
+    ) -> None:
         parts = urlsplit(url)
         if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
             raise ValueError(f"{url!r} is no server's URL. Write it as https://HOST:PORT.")
@@ -78,6 +87,7 @@ class Server:
             "Content-Type": "application/json",
         }
         self.listed = ""
+        self.position = position
         self._host = parts.hostname
         self._address = (address or parts.hostname, parts.port or (443 if secure else 80))
         self._pin = settings.pin
@@ -188,10 +198,13 @@ class Attempt:
         request = self._request
         connection.sock.settimeout(request.limit_s)
         method = "GET" if request.body is None else "POST"
-        connection.request(method, request.path, request.body, self._server.headers)
+        position = self._server.position
+        headers = {**self._server.headers, "Squall-Position": position.text}
+        connection.request(method, request.path, request.body, headers)
         response = connection.getresponse()
         body = response.read()
         self._server.listed = response.headers.get("Squall-Servers", self._server.listed)
+        position.text = response.headers.get("Squall-Position", position.text)
         if response.status != http.HTTPStatus.OK:
             return _refusal(response, body)
         reply: Json = json.loads(body)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from queue import SimpleQueue
 from urllib.parse import urlsplit
 
-from ._server import Attempt, Outcome, Request, Server
+from ._server import Attempt, Outcome, Position, Request, Server
 from ._settings import Settings
 
 _BETWEEN_SEARCHES_S = 5
@@ -24,7 +24,8 @@ class Spares:
     go only to those that have recognised the token. Any threads may share it.
     """
 
-    def __init__(self, settings: Settings) -> None:
+    def __init__(self, settings: Settings, position: Position) -> None:
+        self._position = position
         self._settings = settings
         self._found: dict[tuple[str, str | None], Server] = {}
         self._next_search_at = time.monotonic()
@@ -53,7 +54,7 @@ class Spares:
                     _in_background(self._greet, url, address)
 
     def _greet(self, url: str, address: str | None = None) -> None:
-        server = Server(url, self._settings, address)
+        server = Server(url, self._settings, self._position, address)
         outcomes: SimpleQueue[tuple[Server, Outcome]] = SimpleQueue()
         Attempt(server, _GREETING, outcomes)
         outcomes.get()

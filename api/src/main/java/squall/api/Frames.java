@@ -46,5 +46,11 @@ public final class Frames {
    */
   public static final byte SERVERS = 8;
 
+  /**
+   * Opaque text that says how far the cluster has come, outside any call. A client shows the last
+   * that it got from any server, or nothing. From then on this server sends it newer ones.
+   */
+  public static final byte POSITION = 9;
+
   private Frames() {}
 }

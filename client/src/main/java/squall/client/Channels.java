@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLException;
 import squall.api.Frames;
 
@@ -29,6 +30,7 @@ public final class Channels implements AutoCloseable {
   private final ConnectionSettings settings;
   private final SslProvider provider;
   private final Map<String, SslContext> tlsByProtocol = new ConcurrentHashMap<>();
+  private final AtomicReference<String> position = new AtomicReference<>("");
   private final HostNames hostNames;
   private final EventLoopGroup loops;
 
@@ -94,7 +96,7 @@ public final class Channels implements AutoCloseable {
       ServerUrl server, String protocol, EventLoop loop, ChannelFactory<NioSocketChannel> sockets) {
     var greeting =
         new FrameChannel.Greeting(
-            protocol, settings.token().secret(), server.tls() ? tls(protocol) : null);
+            protocol, settings.token().secret(), position, server.tls() ? tls(protocol) : null);
     return new FrameChannel(
         new Bootstrap().channelFactory(sockets), hostNames, loop, server, greeting);
   }

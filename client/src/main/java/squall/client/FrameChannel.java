@@ -41,6 +41,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Frames;
@@ -63,8 +64,13 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
   /** How long one of several addresses has to greet, in the first round. */
   private static final long GREETING_MS = 1_000;
 
-  /** How a connection begins. */
-  record Greeting(String protocol, String token, @Nullable SslContext tls) {}
+  /**
+   * How a connection begins.
+   *
+   * @param position the latest {@link Frames#POSITION} from any of the cluster's servers
+   */
+  record Greeting(
+      String protocol, String token, AtomicReference<String> position, @Nullable SslContext tls) {}
 
   private final Bootstrap bootstrap;
   private final HostNames hostNames;
@@ -203,6 +209,8 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     private List<InetAddress> addresses = List.of();
 
     private boolean connected;
+    private String sharedPosition = "";
+    private long shownNanos;
     private int silentChecks;
     private int lastId;
 
@@ -232,6 +240,21 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
         socket.pipeline().addFirst(handler);
       }
       write(frame(0, Frames.TOKEN, greeting.token()));
+      showPosition();
+    }
+
+    /** Thousands of connections may share a position, and no server goes back within a second. */
+    void showPositionIfNew() {
+      if (!greeting.position().get().equals(sharedPosition)
+          && System.nanoTime() - shownNanos >= SECONDS.toNanos(1)) {
+        showPosition();
+      }
+    }
+
+    private void showPosition() {
+      sharedPosition = greeting.position().get();
+      shownNanos = System.nanoTime();
+      write(frame(0, Frames.POSITION, sharedPosition));
     }
 
     void dial(List<InetAddress> candidates) {
@@ -343,6 +366,9 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
           byte kind = frame.readByte();
           if (call != null) {
             call.receive(kind, frame);
+          } else if (kind == Frames.POSITION) {
+            sharedPosition = frame.toString(UTF_8);
+            greeting.position().set(sharedPosition);
           } else if (kind == Frames.SERVERS) {
             hearServers(frame.toString(UTF_8));
           }
@@ -439,6 +465,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       }
       connect();
       Connection open = requireNonNull(connection);
+      open.showPositionIfNew();
       on = open;
       id = ++open.lastId;
       open.calls.put(id, this);

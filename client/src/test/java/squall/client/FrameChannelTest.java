@@ -9,6 +9,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.DefaultEventLoop;
 import java.net.InetAddress;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import squall.api.Frames;
@@ -23,7 +24,8 @@ final class FrameChannelTest {
         () -> {
           throw new ChannelException("Too many open files");
         };
-    var greeting = new FrameChannel.Greeting(Frames.WORKER_PROTOCOL, "token", null);
+    var greeting =
+        new FrameChannel.Greeting(Frames.WORKER_PROTOCOL, "token", new AtomicReference<>(""), null);
     try (DefaultEventLoop loop = new DefaultEventLoop();
         FrameChannel channel =
             new FrameChannel(

@@ -36,6 +36,22 @@ class GoneBackTest {
   }
 
   @Test
+  void aServerWithNoCopyRemembersWhatItsOwnCallersSaw() {
+    cluster = SimCluster.of(4, 1, 3);
+    List<String> voters = box("a").view().partitions().getFirst().voters();
+    Box front = cluster.boxes().stream().filter(it -> !voters.contains(it.name)).findAny().get();
+    List<SimDisk.Backup> old = voters.stream().map(it -> box(it).host.disk().backup()).toList();
+    cluster.write(front, 3);
+
+    voters.forEach(name -> box(name).losePower());
+    voters.forEach(name -> box(name).host.disk().restore(old.get(voters.indexOf(name))));
+    forgetHistory();
+    start(voters.toArray(String[]::new));
+
+    assertThat(cluster.query(front, 0).toString()).contains("gone back in time");
+  }
+
+  @Test
   void whatWasFoundOutlastsRestarts() {
     rollBackAWhileCIsAway().forEach(box("a").node()::requirePosition);
     assertWaits("a");

@@ -167,7 +167,7 @@ final class Route {
     call.id = id;
     call.server = leader;
     call.term = term;
-    call.required = seen.unchecked(group);
+    call.required = seen.required(group);
     sent.put(id, call);
     if (leader.equals(roster.self())) {
       replica.submit(

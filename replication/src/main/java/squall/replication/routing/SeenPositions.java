@@ -49,8 +49,14 @@ public final class SeenPositions {
     groups.updateAndGet(position.getGroup(), seen -> withUnchecked(seen, position));
   }
 
-  List<CommitPosition> unchecked(int group) {
-    return groups.get(group).unchecked();
+  /** The last answer is among them, since this server may outlive those that gave it. */
+  List<CommitPosition> required(int group) {
+    Seen seen = groups.get(group);
+    List<CommitPosition> all = new ArrayList<>(seen.unchecked());
+    if (seen.answered().getIndex() > 0) {
+      all.add(seen.answered());
+    }
+    return all;
   }
 
   /** A leader at this position has answered a call that carried those. */
@@ -59,9 +65,11 @@ public final class SeenPositions {
         group,
         seen ->
             new Seen(
-                position.getTerm() < seen.answered().getTerm() ? seen.answered() : position,
+                position.getTerm() < seen.answered().getTerm() && !carried.contains(seen.answered())
+                    ? seen.answered()
+                    : position,
                 nowMs,
-                carried.isEmpty()
+                seen.unchecked().isEmpty()
                     ? seen.unchecked()
                     : seen.unchecked().stream().filter(it -> !carried.contains(it)).toList()));
   }

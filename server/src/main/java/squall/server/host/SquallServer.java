@@ -90,6 +90,9 @@ public final class SquallServer {
                 divergences)
             .bindService());
     new Metrics(registry).addAll(platform, node, front.fleets(), divergences, tls);
+    api.checkPositions(
+        new SignedPositions(
+            config.cluster().secret(), loop::nowMs, node::seenPositions, node::requirePosition));
     api.start(services, () -> node.caughtUp() && !stopping);
     // Last, since on a starved server catching up would leave this thread little of the processor.
     node.join();

@@ -48,6 +48,7 @@ import squall.server.host.transport.BatchedReads;
 import squall.server.host.transport.CallGuard;
 import squall.server.host.transport.ClientConnection;
 import squall.server.host.transport.Connections;
+import squall.server.host.transport.Positions;
 
 /** A server's one port for clients: every service in every protocol, health and metrics. */
 public final class ApiServer implements AutoCloseable {
@@ -163,6 +164,11 @@ public final class ApiServer implements AutoCloseable {
   /** Sets the URLs of the cluster's servers, which workers and clients are told of. */
   public void advertise(List<String> urls) {
     guard.advertise(urls);
+  }
+
+  /** Before the start. Callers are then told how far the cluster has come, and heard on that. */
+  public void checkPositions(Positions by) {
+    guard.checkPositions(by);
   }
 
   /** Ends the calls whose token has been revoked since they began. */

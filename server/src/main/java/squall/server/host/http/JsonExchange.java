@@ -21,6 +21,7 @@ import squall.server.host.transport.ClientConnection;
 final class JsonExchange extends HttpExchange {
   private static final int LARGE_BYTES = 64 << 10;
   private static final AsciiString SERVERS = AsciiString.cached("squall-servers");
+  private static final AsciiString POSITION = AsciiString.cached("squall-position");
   private static final byte[] EMPTY = new byte[0];
 
   /** Names and defaults make a page of small jobs about this many times its size as protobuf. */
@@ -54,6 +55,10 @@ final class JsonExchange extends HttpExchange {
   @Override
   void opened() {
     context.setAdditionalResponseHeader(SERVERS, ClientConnection.of(channel).serverUrls());
+    String position = context.request().headers().get(POSITION);
+    if (position != null) {
+      ClientConnection.of(channel).hearPosition(position);
+    }
     var _ = channel.closeFuture().addListener(onClose);
     long declared = Math.max(0, context.request().headers().contentLength());
     if (makeRoom(declared, declared)) {
@@ -127,6 +132,9 @@ final class JsonExchange extends HttpExchange {
 
   private void respond(HttpResponse encoded, Runnable sent) {
     discard();
+    ClientConnection.of(channel)
+        .nextPosition()
+        .ifPresent(position -> context.setAdditionalResponseHeader(POSITION, position));
     response.complete(encoded);
     whenOver(sent);
   }

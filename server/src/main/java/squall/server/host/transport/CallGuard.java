@@ -35,6 +35,7 @@ public final class CallGuard {
   private final Map<EventLoop, CallLoop> loops = new ConcurrentHashMap<>();
   private volatile boolean starting = true;
   private volatile boolean shut;
+  private volatile Positions positions = Positions.NONE;
   private volatile String serverUrls = "";
   private @Nullable ByteString tokensChecked;
 
@@ -94,6 +95,14 @@ public final class CallGuard {
     if (!joined.equals(serverUrls)) {
       serverUrls = joined;
     }
+  }
+
+  public void checkPositions(Positions by) {
+    positions = by;
+  }
+
+  Positions positions() {
+    return positions;
   }
 
   String serverUrls() {

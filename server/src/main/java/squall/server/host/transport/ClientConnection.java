@@ -8,6 +8,7 @@ import io.netty.util.AttributeKey;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class ClientConnection {
   Runnable whenKnown = () -> {};
 
   private boolean known;
+  private boolean keepsPosition;
   private LongSupplier protocolBytes = () -> 0;
 
   /** Of the most important call that it has carried. The accepting thread reads it too. */
@@ -102,6 +104,17 @@ public final class ClientConnection {
   /** The cluster's servers, with commas between them. Empty for a stranger. */
   public String serverUrls() {
     return known ? loop.guard.serverUrls() : "";
+  }
+
+  /** Its caller has seen the cluster come this far, and wants to be told more. */
+  public void hearPosition(String position) {
+    keepsPosition = true;
+    loop.guard.positions().require(position);
+  }
+
+  /** What to tell its caller, with an answer. */
+  public Optional<String> nextPosition() {
+    return known && keepsPosition ? loop.guard.positions().issue() : Optional.empty();
   }
 
   private void becomeKnown() {

@@ -117,6 +117,11 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void tellPosition(String position) {
+    byte[] text = position.getBytes(UTF_8);
+    write(frame(0, Frames.POSITION, text.length).writeBytes(text), () -> {});
+  }
+
   private void pong() {
     if (channel.isWritable()) {
       write(frame(0, Frames.PING, 0), () -> {});
@@ -191,6 +196,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void flush() {
+    connection.nextPosition().ifPresent(this::tellPosition);
     tellServers();
     flushDue = false;
     channel.flush();
@@ -226,6 +232,8 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
         recognise(kind == Frames.TOKEN ? new String(payload, UTF_8) : "");
       } else if (kind == Frames.PING) {
         pong();
+      } else if (kind == Frames.POSITION) {
+        connection.hearPosition(new String(payload, UTF_8));
       } else if (kind == Frames.OPEN) {
         open(id, new String(payload, UTF_8), pass);
       } else if (call != null) {

@@ -1,0 +1,116 @@
+"""Workers and clients find out servers that have gone back in time."""
+
+import shutil
+import signal
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from faults.case import FaultTest
+from faults.cluster import Cluster
+from faults.processes import PROJECT, SQUALL, until
+
+CLIENT = """
+import time, squall
+client = squall.Client(give_up_after_s=2)
+job = client.submit(squall.JobSpec(["true"]))
+while True:
+    try:
+        print(client.job(job).state.value, flush=True)
+    except squall.SquallError as error:
+        print(type(error).__name__, error, flush=True)
+    time.sleep(0.1)
+"""
+
+
+def snapshot(cluster: Cluster, *folders: Path) -> Callable[[], None]:
+    """Returns what puts these folders back as they are now."""
+    copies = {folder: cluster.host.new_path("copy") for folder in folders}
+    for folder, copy in copies.items():
+        shutil.copytree(folder, copy, symlinks=True)
+
+    def put_back() -> None:
+        for folder, copy in copies.items():
+            shutil.rmtree(folder)
+            shutil.copytree(copy, folder, symlinks=True)
+
+    return put_back
+
+
+def is_found_out(cluster: Cluster, server: str) -> bool:
+    problems = cluster.call(server, "/v1/cluster").body.get("problems", [])
+    return any(f"Server {server} lacks acknowledged work" in problem for problem in problems)
+
+
+class GoneBackTest(FaultTest):
+    def test_a_machine_rolled_back_with_its_memory_denies_no_job_of_a_client(self) -> None:
+        cluster = Cluster(self.host, "abc")
+        memory = self.host.new_folder("memory")
+        machine = {"RUNTIME_DIRECTORY": str(memory)}
+        cluster.start("a", machine)
+        cluster.start("bc")
+        cluster.await_health()
+        cluster.stop("ab")
+        roll_back = snapshot(cluster, cluster.data("a"), memory)
+        cluster.start("a", machine)
+        (job,) = cluster.submit({"command": ["true"]})
+        env = {**cluster.env(), "PYTHONPATH": str(PROJECT / "clients/python/src")}
+        until(lambda: cluster.call("a", "/healthz").status == 200, 60, "a serves")
+        client = self.host.spawn(sys.executable, "-Pc", CLIENT, env=env, name="client")
+        until(lambda: "queued" in client.log, 60, "the client has seen its job")
+
+        cluster.stop("ac")
+        roll_back()
+        cluster.start("a", machine)
+        cluster.start("b")
+
+        until(lambda: "gone back in time" in client.log, 60, "the client is told why it waits")
+        until(lambda: is_found_out(cluster, "a"), 60, "the status names the loss")
+        self.assertNotIn("NotFoundError", client.log)
+        cluster.squall("cluster", "trust", "a", "--accept-loss")
+        until(lambda: "NotFoundError" in client.log, 60, "the same client is served again")
+        self.assertEqual(cluster.settle(f"/v1/jobs/{job}").status, 404)
+
+    def test_a_copy_from_before_growth_is_found_out_by_a_worker(self) -> None:
+        cluster = self.cluster("a", "--replicas", 3)
+        cluster.stop("a", signal.SIGTERM)
+        put_back = snapshot(cluster, cluster.data("a"))
+        cluster.start("a")
+        cluster.worker("--slots", 1)
+        cluster.await_state(cluster.submitted("--", "true"), "succeeded")
+        cluster.add("b")
+        cluster.add("c")
+        cluster.await_health()
+        job = cluster.submitted("--", "true")
+        cluster.await_state(job, "succeeded")
+
+        cluster.stop("a")
+        cluster.cut("a", "bc")
+        cluster.stop("bc")
+        put_back()
+        cluster.start("a", {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
+
+        until(lambda: is_found_out(cluster, "a"), 60, "the status names the loss")
+        self.assertEqual(cluster.call("a", f"/v1/jobs/{job}").status, 503)
+        cluster.start("bc")
+        cluster.heal()
+        self.assertEqual(cluster.servers["a"].wait(), 70)
+        self.assertIn("Keep this server's data folder", cluster.servers["a"].log)
+        self.assertEqual(cluster.state(job), "succeeded")
+
+    def test_a_single_server_on_an_old_disk_is_found_out_by_a_command_that_waits(self) -> None:
+        cluster = self.cluster("a")
+        cluster.stop("a", signal.SIGTERM)
+        put_back = snapshot(cluster, cluster.data("a"))
+        cluster.start("a")
+        command = (SQUALL, "submit", "--wait", "--", "true")
+        waiting = self.host.spawn(*command, env=cluster.env(), name="command")
+        until(lambda: waiting.log.startswith("j"), 60, "the command has its job's ID")
+
+        cluster.stop("a")
+        put_back()
+        cluster.start("a", {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
+
+        until(lambda: is_found_out(cluster, "a"), 60, "the status names the loss")
+        self.assertIn("--accept-loss", cluster.squall("cluster", "status", check=False).out)
+        self.assertTrue(waiting.running, waiting.log)

@@ -1,0 +1,65 @@
+package squall.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import squall.replication.wire.CommitPosition;
+
+class SignedPositionsTest {
+  private final List<CommitPosition> required = new ArrayList<>();
+  private long nowMs;
+
+  @Test
+  void onlyWhatThisClusterIssuedIsRequired() {
+    String position = server("secret", 13).issue().orElseThrow();
+    SignedPositions other = server("secret", 0);
+
+    other.require(server("restored", 13).issue().orElseThrow());
+    other.require("not a position");
+    for (int at = 0; at < position.length() - 4; at++) {
+      char changed = position.charAt(at) == 'A' ? 'B' : 'A';
+      other.require(position.substring(0, at));
+      other.require(position.substring(0, at) + changed + position.substring(at + 1));
+    }
+    assertThat(required).isEmpty();
+
+    other.require(position);
+    assertThat(required).isEqualTo(positions(13));
+  }
+
+  @Test
+  void ofManyPartitionsItTellsOfThoseThatFitAFrame() {
+    SignedPositions server = server("secret", 1025);
+
+    String position = server.issue().orElseThrow();
+    server.require(position);
+
+    assertThat(position).hasSizeLessThan(1024);
+    assertThat(required).hasSizeGreaterThan(30).isEqualTo(positions(required.size()));
+  }
+
+  @Test
+  void aBusyServerIssuesFiveHundredASecond() {
+    SignedPositions server = server("secret", 1);
+    int issued = 0;
+
+    for (int call = 0; call < 100_000; call++) {
+      nowMs = call / 10;
+      issued += server.issue().isPresent() && nowMs >= 9_000 ? 1 : 0;
+    }
+
+    assertThat(issued).isEqualTo(500);
+  }
+
+  private SignedPositions server(String secret, int groups) {
+    return new SignedPositions(secret, () -> nowMs, () -> positions(groups), required::add);
+  }
+
+  private static List<CommitPosition> positions(int groups) {
+    var position = CommitPosition.newBuilder().setTerm(40).setTermId(-1).setIndex(90_000_000);
+    return IntStream.range(0, groups).mapToObj(group -> position.setGroup(group).build()).toList();
+  }
+}
