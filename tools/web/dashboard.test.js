@@ -48,7 +48,7 @@ test("a campaign's progress shows without a reload", async () => {
   cluster.submit("true", "--array=1-40", "--name=regression", "--queue=nightly");
   await signIn();
   const campaign = row("Campaigns", "regression");
-  await sees(campaign, "waiting");
+  await sees(campaign, "held");
   await sees(row("Queues", "nightly"), "held");
 
   cluster.squall("release", "--queue=nightly");
@@ -74,7 +74,8 @@ test("a verdict that the forecast's range leaves open is only probable", async (
   const at = (/** @type {number} */ hours) => String(Date.now() + hours * 3_600_000);
   const forecast = { onTrack: true, earliestMs: at(1), finishMs: at(2), latestMs: at(4) };
   const sweep = { id: "s1", total: 9, running: 9, options: { deadlineMs: at(3) }, forecast };
-  await page.route("**/sweeps?*", (route) => route.fulfill({ json: { sweeps: [sweep] } }));
+  const sweeps = [{ ...sweep, outlook: { pace: "PACE_ON_TRACK" } }];
+  await page.route("**/sweeps?*", (route) => route.fulfill({ json: { sweeps } }));
   await signIn();
 
   await sees(row("Campaigns", "s1"), "probably on track");
@@ -190,8 +191,8 @@ test("while failures are being grouped, the page does not say that there are non
 
   await page.locator(".tile", { hasText: /^Failed[123]/ }).waitFor();
   assert.equal(await page.getByText("No job has failed").count(), 0);
-  await sees(page.locator(".alert").first(), "The finally script failed for 3 jobs");
-  await sees(page.locator(".alert").last(), "Background work was killed at the exit of 3 jobs");
+  await sees(page.locator(".alert"), "The finally script failed for 3 jobs");
+  await sees(page.locator(".alert"), "Background work was killed at the exit of 3 jobs");
 });
 
 test("a browser whose clock is wrong shows the cluster's times", async () => {
@@ -201,7 +202,7 @@ test("a browser whose clock is wrong shows the cluster's times", async () => {
 
   await page.locator(".tile", { hasText: /^Running1/ }).waitFor();
   await page.goto(`/#/${sweep}`);
-  await sees(card("Running longest"), /^[\d.]+ m?s$/);
+  await sees(card("Running longest"), /^at least [\d.]+ m?s$/);
   assert.equal(await page.getByText("overdue").count(), 0);
   cluster.squall("cancel", sweep);
 });

@@ -70,7 +70,7 @@ test("a sweep is not on track while a job is held or fits no machine", async () 
   assert.equal(await stuck.locator(".badge.good").count(), 0);
 
   cluster.squall("cancel", sweep);
-  await sees(stuck, /by admin/);
+  await sees(stuck, "asked for it");
   worker.kill("SIGKILL");
   await sees(page.locator(".alert"), "1 machine was lost");
 });

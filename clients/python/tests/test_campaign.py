@@ -226,6 +226,13 @@ class CampaignTest(unittest.TestCase):
         self.assertEqual((counts.all_succeeded, counts.flaky), (True, 1))
         self.assertEqual([job.flaky for job in self.client.results(family)], [True])
 
+    def test_jobs_whose_finally_script_failed_can_be_rerun(self) -> None:
+        job = JobSpec(["true"], finally_script="[ $SQUALL_INDEX != 2 ]")
+        sweep = self.client.sweep(job, array="1-3")
+        self.client.wait(sweep, timeout_s=60)
+        rerun = self.client.rerun(Selection(sweep, where={"state": "finally_failed"}))
+        self.assertEqual([job.id for job in self.client.as_ended(rerun)], [f"{rerun}:2"])
+
     def test_rows_from_a_generator_come_back_in_order_over_many_pages(self) -> None:
         def rows() -> Iterator[dict[str, str]]:
             return ({"test": f'é "{i}"\n', "pad": "x" * 100} for i in range(12_001))

@@ -10,7 +10,7 @@ from unittest import mock
 
 import squall
 from clusters import free_ports
-from squall import Client, JobSpec, Selection, _rows
+from squall import Client, JobSpec, Selection, _past_runs, _rows
 
 JOB = JobSpec(["true"])
 
@@ -23,6 +23,12 @@ class WithoutClusterTest(unittest.TestCase):
     def test_giving_up_names_the_server_and_the_cause(self) -> None:
         with self.assertRaisesRegex(squall.UnavailableError, f"{self.url}: .*refused"):
             self.client.submit(JOB)
+
+    def test_an_estimate_takes_a_lost_attempts_bound_and_not_its_dates(self) -> None:
+        lost = {"outcome": "OUTCOME_LOST", "endedMs": "3600000", "leastRunMs": "8000"}
+        resumed = {"startedMs": "3600000", "endedMs": "3600200"}
+        past = _past_runs.PastRuns([{"index": 1, "result": {}, "attempts": [lost, resumed]}], [])
+        self.assertEqual(past.estimate_ms({"index": 1}), 8200)
 
     def test_a_command_as_one_string_is_refused(self) -> None:
         with self.assertRaisesRegex(TypeError, r"\['echo', 'hi'\]"):

@@ -137,6 +137,11 @@ class CampaignTest {
     assertThat(cluster.squall("list", "--search=upload").ok().lines()).hasSize(2);
     assertThat(cluster.squall("list", "--late").err()).contains("No sweep matches");
     assertThat(cluster.squall("fleet").ok()).contains("versions: " + Release.VERSION + " on 1");
+
+    String rerun = cluster.squall("rerun", sweep, "--state=finally_failed", "--wait").ok();
+    assertThat(cluster.squall("list", rerun).ok())
+        .contains(rerun + ":2", rerun + ":3")
+        .doesNotContain(rerun + ":1");
   }
 
   @Test
