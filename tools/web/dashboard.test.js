@@ -144,6 +144,12 @@ test("losing a quarter of the machines raises a banner", async () => {
   await sees(page.locator(".alert"), "500 machines were lost");
 });
 
+test("so does losing one machine of three", async () => {
+  await signInTo({ machines: 3 }, { machines: 2, losses: 1 });
+
+  await sees(page.locator(".alert"), "1 machine was lost");
+});
+
 test("ordinary losses raise no banner while a new fleet grows", async () => {
   await signInTo({ machines: 0 }, { machines: 2000, joins: 2030, losses: 30 });
 

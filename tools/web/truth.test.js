@@ -72,7 +72,6 @@ test("a sweep is not on track while a job is held or fits no machine", async () 
   cluster.squall("cancel", sweep);
   await sees(stuck, "asked for it");
   worker.kill("SIGKILL");
-  await sees(page.locator(".alert"), "1 machine was lost");
 });
 
 test("a sweep says that its pool does not exist", async () => {
