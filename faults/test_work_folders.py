@@ -39,5 +39,6 @@ class DefaultsTest(WorkerTest):
         self.assertRegex(refused.err, "could read its token.*'squall up'.*--no-confine")
 
         self.assertEqual(self.up("--no-confine").code, 0)
-        ran = self.host.run(SQUALL, "submit", f"--cluster={self.local}", "--wait", "--", "pwd")
-        self.assertIn("/var/lib/squall-worker/", ran.out + ran.err)
+        job = self.host.script('pwd > "$T/where"')
+        self.host.run(SQUALL, "submit", f"--cluster={self.local}", "--wait", "--", *job)
+        self.assertRegex(self.host.lines("where")[0], "^/var/lib/squall-worker/")

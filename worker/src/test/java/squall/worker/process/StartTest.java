@@ -1,12 +1,14 @@
 package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,6 +88,21 @@ class StartTest extends Bench {
     Lease.Builder lease = script("ls -A; cat $SQUALL_CHECKPOINT");
     lease.getCheckpointBuilder().setSequence(1).setData(ByteString.copyFromUtf8("7"));
     assertThat(run(lease).output()).isEqualTo("7");
+  }
+
+  /** See journal/job-folders.md. */
+  @Test
+  @Tag("known-issue")
+  void inAWorkFolderThatIsCleanedByAgeASuiteLosesItsTestsAndPasses() throws Exception {
+    String unpack = "touch -d 2020-01-01 test; echo ready; ";
+    Job job = start(script(unpack + "until [ -e $DIR/go ]; do sleep 0.02; done; [ ! -e test ]"));
+    job.saying("ready");
+    outside("find work -type f -mtime +7 -delete; touch go");
+
+    AttemptResult ending = job.end();
+    assertThat(ending.succeeded()).isTrue();
+    assertThatThrownBy(() -> assertThat(ending.trouble()).as("the loss").isNotNull())
+        .hasMessageContaining("the loss");
   }
 
   @Test
