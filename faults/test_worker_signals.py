@@ -100,14 +100,15 @@ class SignalsTest(WorkerTest):
 
     def test_a_reclaimed_attempt_shows_its_output_and_that_its_signal_went_unanswered(self) -> None:
         worker = self.worker()
-        job = self.script(
-            'echo miscompare; touch "$T/ready"; sleep 600', "--checkpoint-signal=USR1"
-        )
+        text = 'echo miscompare; touch "$T/ready"; sleep 600'
+        sweep = self.script(text, "--checkpoint-signal=USR1", "--array=7-7")
+        job = f"{sweep}:7"
         self.await_file("ready")
         worker.stop(signal.SIGTERM)
         (attempt,) = self.one.job(job)["attempts"]
         self.assertEqual(attempt["cause"], "CAUSE_SIGNAL_UNANSWERED")
         self.assertRegex(attempt["detail"], r"(?s)^miscompare.*SQUALL_SAVER.*machine was leaving$")
+        self.assertRegex(self.one.squall("status", sweep).out, f"last save: 1.*{job}")
 
     def descendants(self, worker: Process) -> list[int]:
         found = self.children(worker)

@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Attempt;
+import squall.api.Cause;
 import squall.api.Durations;
 import squall.api.Outcome;
 import squall.api.RunTime;
@@ -384,7 +385,17 @@ public final class JobTransitions {
   }
 
   /** Adds an attempt that gave no result to the job's history, and ends its lease. */
+  private void countMissedSave(Started job, Cause cause) {
+    if (now.format >= 8
+        && job.batch.usage != null
+        && (cause == Cause.CAUSE_SIGNAL_UNANSWERED || cause == Cause.CAUSE_SIGNAL_UNDECLARED)) {
+      job.batch.usage.addMissedSave(job.index);
+      batches.changed(job.batch);
+    }
+  }
+
   private void endAttempt(Started job, Attempt.Builder attempt) {
+    countMissedSave(job, attempt.getCause());
     long heldMs = job.heldBeforeMs() + RunTime.of(attempt).ms();
     attempts.add(job, attempt.build());
     halt(job);

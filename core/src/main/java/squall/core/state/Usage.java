@@ -26,6 +26,8 @@ public final class Usage {
   private int finallyFailedIndex;
   private int leftProcesses;
   private int leftProcessesIndex;
+  private long missedSaves;
+  private int missedSaveIndex;
 
   Usage(UsageHistograms stored) {
     runMs = Codecs.histogram(stored.getRunMs());
@@ -39,6 +41,8 @@ public final class Usage {
     finallyFailedIndex = stored.getFinallyFailedIndex();
     leftProcesses = stored.getLeftProcesses();
     leftProcessesIndex = stored.getLeftProcessesIndex();
+    missedSaves = stored.getMissedSaves();
+    missedSaveIndex = stored.getMissedSaveIndex();
   }
 
   /** Takes a running job that has its result, and how long it has held slots in all. */
@@ -67,6 +71,12 @@ public final class Usage {
     }
   }
 
+  void addMissedSave(int index) {
+    if (missedSaves++ == 0) {
+      missedSaveIndex = index;
+    }
+  }
+
   long lastResultMs() {
     return lastResultMs;
   }
@@ -92,6 +102,8 @@ public final class Usage {
         .setFinallyFailedIndex(finallyFailedIndex)
         .setLeftProcesses(leftProcesses)
         .setLeftProcessesIndex(leftProcessesIndex)
+        .setMissedSaves(missedSaves)
+        .setMissedSaveIndex(missedSaveIndex)
         .build();
   }
 }

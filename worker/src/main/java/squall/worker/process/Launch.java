@@ -196,6 +196,8 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   public void onDecided(ProcessTree.Result soFar) {
     end = soFar;
     saves.seal();
+    // The worker must hear of a TERM to all first, though the sentinel may still wait for a core.
+    machine.supervisor().sentinel.deaths();
     if (!saves.mayHaveCaused(soFar, isPass())) {
       onOwnEnd();
     } else if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {

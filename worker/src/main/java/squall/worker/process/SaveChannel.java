@@ -298,6 +298,7 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
       site.output.noteOnce(SaveNotes.dropped("TERM went to all of the worker's processes"));
       done.run();
     } else if (supervisor.wasToldToStop() && !save.answers()) {
+      site.output.noteOnce(SaveNotes.BESIDE_TERM);
       done.run();
     } else {
       conditions.checkFilesForSave(

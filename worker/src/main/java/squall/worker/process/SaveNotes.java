@@ -7,6 +7,9 @@ import squall.api.Limits;
 
 /** What a job's output says when a save did not count, and how to mend that. */
 final class SaveNotes {
+  static final String BESIDE_TERM =
+      "a checkpoint was dropped, as the worker was told to stop before it was a second old.";
+
   private static final String IN_PLACE =
       "the checkpoint was written in place, or copied there from another mount, and only a rename"
           + " is a save. Write \"$SQUALL_CHECKPOINT.new\", close it, and rename it onto"

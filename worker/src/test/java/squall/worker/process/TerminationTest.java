@@ -122,6 +122,7 @@ class TerminationTest extends Bench {
     job.end();
 
     assertThat(job.saves).isEqualTo(target.equals("nobody") ? List.of("x") : List.of());
+    assertThat(job.end().output().contains("dropped")).isEqualTo(job.saves.isEmpty());
     assertThat(heard).hasValue(target.equals("sentinel") ? 1 : 0);
   }
 

@@ -7,6 +7,7 @@ import static squall.server.call.Refusal.Kind.NOT_FOUND;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
@@ -126,7 +127,24 @@ public final class SweepReads {
     Forecaster.fromEstimates(sweep, capacity, runMs, lengths, loop.wallMs(), deadlineMs)
         .or(() -> Forecaster.forecast(sweep, capacity, runMs, startedMs, loop.wallMs(), deadlineMs))
         .ifPresent(outlook::setForecast);
+    missedSaves(standing).ifPresent(outlook::addNotes);
     return outlook.build();
+  }
+
+  private static Optional<String> missedSaves(Standing standing) {
+    long count = standing.parts().stream().mapToLong(it -> it.getUsage().getMissedSaves()).sum();
+    return standing.parts().stream()
+        .map(Part::getUsage)
+        .filter(usage -> usage.getMissedSaves() > 0)
+        .findFirst()
+        .map(usage -> new JobId(standing.batch(), usage.getMissedSaveIndex()))
+        .map(
+            job ->
+                "Attempts handed back without a last save: "
+                    + count
+                    + ". Their checkpoint signal went unanswered, or they need one. See squall"
+                    + " status "
+                    + job);
   }
 
   static Sweep.Builder summary(Standing standing) {
