@@ -39,7 +39,6 @@ final class Supervisor {
   private static final int REMOVERS = 4;
   private static final int INSPECTORS = 2;
   private static final int METERS = 2;
-  private static final int SURVEYORS = 2;
   private static final long REMOVE_AGAIN_MS = 5_000;
 
   private record Spawned(long mark, Child root, Descriptor pipe) {}
@@ -58,7 +57,6 @@ final class Supervisor {
   private final ExecutorService removers = threads("squall-remover", REMOVERS);
   private final ExecutorService inspectors = threads("squall-inspector", INSPECTORS);
   private final ExecutorService meters = threads("squall-meter", METERS);
-  private final ExecutorService surveyors = threads("squall-surveyor", SURVEYORS);
   private final Errands starters;
   private final Set<Long> stopSenders = ConcurrentHashMap.newKeySet();
   private ObjLongConsumer<ProcessTree> onEachStart = (_, _) -> {};
@@ -173,11 +171,6 @@ final class Supervisor {
     answerOn(meters, question, then);
   }
 
-  /** The same for a routine look at a running script's files, which holds up no start or save. */
-  <T> void survey(Supplier<T> question, Consumer<T> then) {
-    answerOn(surveyors, question, then);
-  }
-
   private <T> void answerOn(ExecutorService threads, Supplier<T> question, Consumer<T> then) {
     threads.execute(
         () -> {
@@ -191,7 +184,6 @@ final class Supervisor {
     removers.shutdown();
     inspectors.shutdown();
     meters.shutdown();
-    surveyors.shutdown();
     starters.close();
     sentinel.close();
   }
