@@ -38,8 +38,11 @@ public interface Cluster {
   void query(
       int partition, ByteString query, long timeoutMs, Executor on, Consumer<Answer> callback);
 
-  /** The servers of the cluster, this one included, as last heard. */
+  /** The servers of the cluster, this one included, but for those that are lost or replaced. */
   List<Member> members();
+
+  /** Whether this server's links are far slower than those between the others. */
+  boolean onSlowLink();
 
   /**
    * The voters that are down to half their reserve of disk, if the partition has no majority within
@@ -84,7 +87,7 @@ public interface Cluster {
   /**
    * One server.
    *
-   * @param reachable whether it was heard from in the last seconds
+   * @param reachable whether it was heard from in the last seconds, and is on no slow link
    * @param diskFull whether it had no room to write, when it was last heard
    */
   record Member(

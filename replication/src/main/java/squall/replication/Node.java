@@ -1,5 +1,6 @@
 package squall.replication;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static com.google.common.base.Preconditions.checkElementIndex;
 import static squall.replication.Tuning.PULSE_MS;
 
@@ -48,6 +49,8 @@ import squall.replication.wire.Report;
 public final class Node implements Cluster {
   /** After a handover, time for calls on their way here to be sent on to the new leaders. */
   private static final long LINGER_MS = 2 * PULSE_MS;
+
+  private static final long SAVE_PATIENCE_MS = 500;
 
   private final Platform platform;
   private final NodeConfig config;
@@ -228,7 +231,7 @@ public final class Node implements Cluster {
       String name, boolean lost, Receipt receipt, Executor on, Consumer<Answer> callback) {
     control.execute(
         lost
-            ? () -> directory.declareLost(name, receipt, via(on, callback))
+            ? () -> directory.declareLost(name, receipt, via(this::onceSaved, via(on, callback)))
             : () -> directory.remove(name, receipt, via(on, callback)));
   }
 
@@ -326,6 +329,7 @@ public final class Node implements Cluster {
   public List<Member> members() {
     return roster.directory().getServersList().stream()
         .filter(s -> !roster.lost(s.getName()))
+        .filter(s -> !s.getReplaced() || s.getName().equals(self()) || roster.reachable(s.getName()))
         .map(
             s ->
                 new Member(
@@ -333,9 +337,14 @@ public final class Node implements Cluster {
                     s.getUrl(),
                     s.getPeerAddress(),
                     s.getZone(),
-                    s.getName().equals(self()) || roster.reachable(s.getName()),
+                    s.getName().equals(self()) || (roster.reachable(s.getName()) && !roster.onSlowLink(s.getName())),
                     roster.pulse(s.getName()).getDiskFull()))
         .toList();
+  }
+
+  @Override
+  public boolean onSlowLink() {
+    return roster.onSlowLink(self());
   }
 
   @Override
@@ -399,6 +408,19 @@ public final class Node implements Cluster {
     } else {
       control.schedule(LINGER_MS, done);
     }
+  }
+
+  /** Waits for the identity file, unless the disk hangs, so that a loss outlasts a power cut. */
+  private void onceSaved(Runnable task) {
+    AtomicBoolean due = new AtomicBoolean(true);
+    Runnable once =
+        () -> {
+          if (due.getAndSet(false)) {
+            task.run();
+          }
+        };
+    upkeep.execute(once);
+    control.schedule(SAVE_PATIENCE_MS, once);
   }
 
   private static <T> Consumer<T> via(Executor on, Consumer<T> callback) {

@@ -75,6 +75,11 @@ final class TestClusterPort implements Cluster {
   }
 
   @Override
+  public boolean onSlowLink() {
+    return false;
+  }
+
+  @Override
   public List<Member> members() {
     return all.servers.stream()
         .map(

@@ -1,5 +1,6 @@
 package squall.platform.sim;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,6 +18,20 @@ public final class SimNetwork {
   /** A message on its way. */
   public record Envelope(String from, String to, Traffic traffic, ByteString message) {}
 
+  /**
+   * A bad link, as TCP shows it: messages are late and keep their order.
+   *
+   * @param lossChance that a message must be sent again, after a timeout that doubles each time
+   * @param bytesPerSecond for each stream
+   */
+  public record BadLink(double lossChance, long bytesPerSecond) {}
+
+  private static final long RESEND_MICROS = 200_000;
+
+  /** A message that would wait longer on a bad link is dropped, as from a full queue. */
+  private static final long LONGEST_WAIT_MICROS = 4_000_000;
+
+  private final Map<String, BadLink> badLinks = new HashMap<>();
   private final World world;
   private final RandomGenerator random;
   private final Map<String, Map<String, Link>> links = new HashMap<>();
@@ -49,6 +64,11 @@ public final class SimNetwork {
   public void setReordering(double chance, long maxLateMs) {
     reorderChance = chance;
     maxLateMicros = maxLateMs * 1000;
+  }
+
+  /** Slows all that a host sends and receives. Null mends it. */
+  public void setBadLink(Host host, @Nullable BadLink how) {
+    badLinks.compute(host.address(), (_, _) -> how);
   }
 
   /** Shows every message to a test as it is sent. Those that it says false to are dropped. */
@@ -112,6 +132,10 @@ public final class SimNetwork {
     if (!filter.test(envelope) || link.cut || happens(lossChance)) {
       return;
     }
+    BadLink bad = badLinks.getOrDefault(envelope.from(), badLinks.get(envelope.to()));
+    if (bad != null && !holdUp(link, envelope, bad)) {
+      return;
+    }
     world.at(
         drawArrivalMicros(link, envelope.traffic()),
         () -> {
@@ -130,6 +154,24 @@ public final class SimNetwork {
     int stream = traffic.ordinal();
     link.lastArrivalMicros[stream] = Math.max(arrival, link.lastArrivalMicros[stream]);
     return link.lastArrivalMicros[stream];
+  }
+
+  /** Makes a message's stream wait for it, unless that would take too long. */
+  @SuppressWarnings("EnumOrdinal") // An index in memory, never stored.
+  private boolean holdUp(Link link, Envelope envelope, BadLink bad) {
+    int stream = envelope.traffic().ordinal();
+    long resendMicros = 0;
+    while (resendMicros <= LONGEST_WAIT_MICROS && happens(bad.lossChance())) {
+      resendMicros = 2 * resendMicros + RESEND_MICROS;
+    }
+    long arrival =
+        Math.max(world.nowMicros() + resendMicros, link.lastArrivalMicros[stream])
+            + envelope.message().size() * 1_000_000L / bad.bytesPerSecond();
+    if (arrival - world.nowMicros() > LONGEST_WAIT_MICROS) {
+      return false;
+    }
+    link.lastArrivalMicros[stream] = arrival;
+    return true;
   }
 
   private long drawDelayMicros() {

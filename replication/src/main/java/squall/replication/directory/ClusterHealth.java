@@ -64,6 +64,7 @@ public final class ClusterHealth {
         roster.directory().getVersion() > 0
             && roster.admitted(roster.self())
             && roster.names().stream().noneMatch(roster::lost)
+            && roster.names().stream().noneMatch(roster::onSlowLink)
             && whole()
             && LostHistories.problems(roster).isEmpty()
             && reports().noneMatch(Report::getOutvoted)
@@ -183,7 +184,11 @@ public final class ClusterHealth {
     blamed(Report::getWaitsForList)
         .forEach((name, groups) -> problems.add(describeWait(name, groups)));
     for (String name : roster.names()) {
-      if (!roster.reachable(name) && !roster.lost(name)) {
+      if (roster.onSlowLink(name)) {
+        problems.add(
+            "Server %s is on a slow link, so the others take its partitions and workers. Check its network for lost packets and a lack of bandwidth. It is taken back once that works."
+                .formatted(name));
+      } else if (!roster.reachable(name) && !roster.lost(name)) {
         problems.add("Server %s cannot be reached. %s".formatted(name, ifGone(name)));
       } else if (!roster.pulse(name).getDiskFault().isEmpty()) {
         problems.add(

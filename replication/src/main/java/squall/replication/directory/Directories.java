@@ -29,7 +29,7 @@ public final class Directories {
     List<String> names = config.seeds().stream().map(Server::name).sorted().toList();
     Layout layout = new Layout(directory);
     for (int group = 0; group <= config.partitions(); group++) {
-      for (int i = 0; i < Replicas.wanted(directory, group, names.size()); i++) {
+      for (int i = 0; i < Replicas.wanted(directory, group, names.size(), _ -> true); i++) {
         layout.addBest(group, names);
       }
     }

@@ -63,7 +63,7 @@ public final class PlacementController {
     for (Listing server : directory.getServersList()) {
       String name = server.getName();
       fitMs.put(name, roster.fit(name) ? fitMs.getOrDefault(name, 0L) + PLAN_MS : 0);
-      boolean empty = server.getLeaving() && holdsNothing(name);
+      boolean empty = server.getLeaving() && holdsNone(name, groups());
       emptyMs.put(name, empty ? emptyMs.getOrDefault(name, 0L) + PLAN_MS : 0);
     }
     Report own = roster.report(roster.self(), directory.getPartitions());
@@ -93,6 +93,7 @@ public final class PlacementController {
         directory.getServersList().stream()
             .filter(server -> !roster.lost(server.getName()))
             .filter(server -> emptyMs.getOrDefault(server.getName(), 0L) < STEADY_MS)
+            .map(server -> server.toBuilder().setReplaced(isReplaced(server)).build())
             .toList();
     List<String> staying = roster.staying();
     List<String> steady = staying.stream().filter(this::steady).toList();
@@ -210,8 +211,17 @@ public final class PlacementController {
     return fitMs.getOrDefault(server, 0L) >= STEADY_MS;
   }
 
-  private boolean holdsNothing(String server) {
-    return groups()
+  /** A new leader of the directory has not timed the silence, so only a return takes it back. */
+  private boolean isReplaced(Listing server) {
+    String name = server.getName();
+    return server.getReplaced()
+        ? !roster.reachable(name)
+        : roster.apartMs(name) >= tuning.replaceMs()
+            && holdsNone(name, IntStream.range(0, roster.directory().getPartitions()));
+  }
+
+  private boolean holdsNone(String server, IntStream groups) {
+    return groups
         .allMatch(
             group -> {
               Report leader = roster.leaderReport(group);

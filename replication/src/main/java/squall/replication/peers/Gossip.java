@@ -1,5 +1,6 @@
 package squall.replication.peers;
 
+import squall.replication.wire.Probe;
 import static java.util.Objects.requireNonNull;
 import static squall.replication.Tuning.PULSE_MS;
 
@@ -47,6 +48,7 @@ public final class Gossip {
   private final Network network;
   private final Roster roster;
   private final Owner owner;
+  private final SlowLinks slowLinks;
   private final AtomicBoolean pulseDue = new AtomicBoolean();
   private final Map<String, Long> informedAtMs = new HashMap<>();
   private final List<Spread> spreads = new ArrayList<>();
@@ -56,11 +58,14 @@ public final class Gossip {
     this.network = network;
     this.roster = roster;
     this.owner = owner;
+    this.slowLinks = new SlowLinks(roster);
   }
 
   public void tick() {
     roster.tick(loop.nowMs());
+    roster.setOnSlowLinks(slowLinks.tick());
     pulse();
+    probe();
     checkSpreads();
     informedAtMs.values().removeIf(atMs -> loop.nowMs() - atMs >= RESEND_MS);
     loop.schedule(PULSE_MS, this::tick);
@@ -133,6 +138,10 @@ public final class Gossip {
     compareDirectories(from, address, pulse.getDirectoryVersion());
   }
 
+  public void receiveProbe(String from, Probe probe) {
+    slowLinks.receive(from, probe);
+  }
+
   public void disconnected(String name) {
     roster.disconnected(name);
   }
@@ -203,12 +212,23 @@ public final class Gossip {
     checkSpreads();
   }
 
+  private void probe() {
+    for (Listing server : roster.directory().getServersList()) {
+      String name = server.getName();
+      if (!name.equals(roster.self()) && roster.reachable(name)) {
+        Frame frame = roster.sign(Frame.newBuilder()).setProbe(slowLinks.probeFor(name)).build();
+        network.send(server.getPeerAddress(), Traffic.DATA, frame);
+      }
+    }
+  }
+
   private Frame.Builder describe() {
     Pulse.Builder pulse =
         owner
             .describe()
             .setDirectoryVersion(roster.directory().getVersion())
             .putAllLosses(roster.losses())
+            .putAllLateProbes(slowLinks.latePercents())
             .addAllUnheard(roster.unheard())
             .addAllReached(roster.reached());
     return roster.sign(Frame.newBuilder()).setPulse(pulse);

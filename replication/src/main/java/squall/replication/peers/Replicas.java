@@ -1,5 +1,7 @@
 package squall.replication.peers;
 
+import squall.replication.wire.Listing;
+import java.util.function.Predicate;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import squall.replication.wire.Directory;
@@ -10,22 +12,22 @@ public final class Replicas {
 
   private Replicas() {}
 
-  /** For one group, in a cluster of some size. */
-  public static int wanted(Directory directory, int group, int servers) {
+  /** For one group, in a cluster of some size. Only the zones of the servers {@code counted} matter. */
+  public static int wanted(Directory directory, int group, int servers, Predicate<Listing> counted) {
     int odd = servers > 2 && servers % 2 == 0 ? servers - 1 : servers;
     return group < directory.getPartitions()
         ? Math.min(directory.getReplicas(), servers)
-        : Math.min(fiveWouldCrowdAZone(directory) ? 3 : OF_THE_DIRECTORY, odd);
+        : Math.min(fiveWouldCrowdAZone(directory, counted) ? 3 : OF_THE_DIRECTORY, odd);
   }
 
   /**
    * Whether one zone would have most of five voters, where each partition has a copy in each of
    * three zones. The directory must outlast the loss of a zone if the partitions do.
    */
-  private static boolean fiveWouldCrowdAZone(Directory directory) {
+  private static boolean fiveWouldCrowdAZone(Directory directory, Predicate<Listing> counted) {
     Multiset<String> zones = HashMultiset.create();
     directory.getServersList().stream()
-        .filter(server -> !server.getLeaving())
+        .filter(server -> !server.getLeaving() && counted.test(server))
         .forEach(s -> zones.add(s.getZone().isEmpty() ? "@" + s.getName() : s.getZone()));
     int places = zones.entrySet().stream().mapToInt(zone -> Math.min(2, zone.getCount())).sum();
     return directory.getReplicas() <= 3

@@ -1,5 +1,6 @@
 package squall.replication.peers;
 
+import java.util.Set;
 import static squall.replication.Tuning.PULSE_MS;
 
 import com.google.common.collect.ImmutableMap;
@@ -45,6 +46,7 @@ public final class Roster {
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private volatile Listed listed;
   private volatile long cutMs;
+  private volatile Set<String> onSlowLinks = Set.of();
   private volatile Tick lastTick = new Tick(Long.MAX_VALUE / 2, 0);
   private volatile ImmutableSortedMap<String, Integer> losses;
 
@@ -81,13 +83,24 @@ public final class Roster {
 
   /**
    * Fewer than configured only if fewer servers are left: silence changes nothing. Servers that are
-   * leaving count for as long as too few stay.
+   * leaving count for as long as too few stay. One that has been replaced counts for a place that it still has, but makes no group grow.
    */
   public int wantedVoters(int group) {
     Directory directory = directory();
     int left = (int) names().stream().filter(this::admitted).count();
-    int servers = Math.max(staying().size(), Math.min(left, directory.getReplicas()));
-    return Replicas.wanted(directory, group, servers);
+    int fewest = Math.min(left, directory.getReplicas());
+    List<String> staying = staying();
+    int active = (int) staying.stream().filter(name -> !replaced(name)).count();
+    int placed = (int) placement(group).getServersList().stream().filter(staying::contains).count();
+    return Math.min(
+        Replicas.wanted(directory, group, Math.max(staying.size(), fewest), _ -> true),
+        Math.max(placed, Replicas.wanted(directory, group, Math.max(active, fewest), server -> !server.getReplaced())));
+  }
+
+  /** Long silent, and others have all its partitions. */
+  public boolean replaced(String name) {
+    Listing listing = listing(name);
+    return listing != null && listing.getReplaced();
   }
 
   /** The servers that are neither leaving nor lost. */
@@ -166,7 +179,7 @@ public final class Roster {
 
   /** Prompt, and able to lead. */
   public boolean fit(String name) {
-    return prompt(name) && pulse(name).getFit();
+    return prompt(name) && pulse(name).getFit() && !onSlowLink(name);
   }
 
   /** For how long the two servers have not both heard each other. */
@@ -214,6 +227,15 @@ public final class Roster {
    */
   public boolean linkCut() {
     return cutMs >= CUT_MS;
+  }
+
+  /** Whether that server's links are far slower than those between the others. */
+  public boolean onSlowLink(String name) {
+    return onSlowLinks.contains(name);
+  }
+
+  void setOnSlowLinks(Set<String> names) {
+    onSlowLinks = names;
   }
 
   List<String> reached() {

@@ -46,7 +46,9 @@ final class MembershipReconciler {
         placed.stream().allMatch(server -> voters.contains(server) && caughtUp(server));
     Predicate<String> unwanted = server -> !placed.contains(server) || !roster.admitted(server);
     // Data of earlier releases may have too few voters. Absent members then count again at once.
-    boolean tooFew = voters.size() / 2 < placed.size() / 2 && heardAreMajorityOf(voters.size() + 1);
+    // But a directory that grows past the configured replicas waits until each has its copy.
+    int promised = Math.min(placed.size(), roster.directory().getReplicas());
+    boolean tooFew = voters.size() / 2 < promised / 2 && heardAreMajorityOf(voters.size() + 1);
     Predicate<String> owed = server -> tooFew && !roster.reachable(server);
     return change(Change.REMOVE, learners, unwanted)
         || (voters.size() > roster.wantedVoters(seat.group)

@@ -176,8 +176,19 @@ final class Participant implements Consensus.Owner {
       follower.leaderCommitted(report.getEra(), report.getCommit());
     } else if (leader != null) {
       leader.heardPulse(from, report);
+    } else if (hasResignedOnASlowLink(from, report)) {
+      consensus.observeTerm(report.getTerm());
     }
     changed();
+  }
+
+  /** Its old entries may trickle in for a minute yet, and each would put off the election. */
+  private boolean hasResignedOnASlowLink(String server, Report report) {
+    return seat.site.roster.onSlowLink(server)
+        && server.equals(consensus.leader())
+        && report.getEra() == log.era()
+        && report.getTerm() > log.term()
+        && !report.getPolling();
   }
 
   /** If only this link broke, the other voters still hear the leader and refuse the pre-vote. */

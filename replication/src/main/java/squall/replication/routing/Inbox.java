@@ -66,6 +66,10 @@ public final class Inbox implements Network.Receiver {
         && roster.admitted(from)
         && !roster.lost(roster.self())
         && roster.fits(frame)) {
+      if (frame.hasProbe()) {
+        control.execute(() -> gossip.receiveProbe(from, frame.getProbe()));
+        return;
+      }
       groups.receive(from, frame.getEnvelopesList());
       services.receive(from, frame.getEnvelopesList());
     }

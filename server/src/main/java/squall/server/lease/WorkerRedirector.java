@@ -7,7 +7,7 @@ import squall.server.FrontParts;
 /**
  * Sends workers that have room away from a server that is cut off from a partition. A worker leaves
  * by itself only when its own leases cannot be renewed, so an idle one would wait here for ever.
- * The front's loop owns it.
+ * A server on a slow link sends all its workers away. The front's loop owns it.
  */
 public final class WorkerRedirector {
   private static final int STEP_MS = 1_000;
@@ -29,15 +29,16 @@ public final class WorkerRedirector {
 
   /** Takes a step, now and from now on. */
   public void start() {
+    boolean slow = parts.cluster().onSlowLink();
     boolean cutOff =
         parts.board().anyStalled()
             && !parts.cluster().members().stream().allMatch(Cluster.Member::reachable);
-    stepsCutOff = cutOff ? stepsCutOff + 1 : 0;
-    if (stepsCutOff > PATIENCE_STEPS) {
+    stepsCutOff = cutOff || slow ? stepsCutOff + 1 : 0;
+    if (slow || stepsCutOff > PATIENCE_STEPS) {
       sessions
           .all()
           .filter(session -> session.id() % SHARES == stepsCutOff % SHARES)
-          .filter(session -> session.pull().freeSlots() > 0)
+          .filter(session -> slow || session.pull().freeSlots() > 0)
           .forEach(session -> session.order(Order.ORDER_MOVE));
     }
     parts.loop().schedule(STEP_MS, this::start);

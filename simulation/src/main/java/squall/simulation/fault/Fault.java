@@ -24,6 +24,8 @@ public enum Fault {
   ONE_WAY_CUTS,
   /** Lost, late and reordered messages. */
   BAD_NETWORK,
+  /** One server's links lose packets or are narrow, for long enough that it hands over. */
+  BAD_LINK,
   /** A cut, a crash or a pause just as a vote, a change of members or the like is sent. */
   AT_A_DELICATE_MOMENT,
   /** A split in two, at a change of members that is brought on for the purpose. */

@@ -82,6 +82,7 @@ public final class Nemesis {
       case SPLIT_IN_TWO -> network.splitInTwo();
       case ONE_WAY_CUTS -> network.cutOneWay();
       case BAD_NETWORK -> network.degrade();
+      case BAD_LINK -> network.spoilLinksOf(target());
       case AT_A_DELICATE_MOMENT ->
           lookout.atNext(stage.any(List.of(Moment.values())), this::strike);
       case AT_A_CHANGE_OF_MEMBERS -> strikeAtAChangeOfMembers();

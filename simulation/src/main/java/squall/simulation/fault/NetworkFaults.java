@@ -1,5 +1,6 @@
 package squall.simulation.fault;
 
+import squall.platform.sim.Host;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
@@ -78,6 +79,15 @@ final class NetworkFaults {
           network.setReordering(0, 0);
           network.setDelay(0.2, 2);
         });
+  }
+
+  void spoilLinksOf(SimServer server) {
+    SimNetwork network = stage.world().network();
+    Host host = server.host();
+    var how = new SimNetwork.BadLink(stage.between(0, 40) / 100.0, stage.anyScale(5_000, 200_000));
+    network.setBadLink(host, how);
+    spells.cast(
+        server + " has " + how, stage.between(3_000, 12_000), () -> network.setBadLink(host, null));
   }
 
   /** None is lost, and the rest are prompt. */

@@ -88,6 +88,11 @@ final class SettingsOnlyCluster implements Cluster {
   }
 
   @Override
+  public boolean onSlowLink() {
+    return false;
+  }
+
+  @Override
   public List<Member> members() {
     return List.of(member("a", true), member("b", hearsOthers), member("c", hearsOthers));
   }

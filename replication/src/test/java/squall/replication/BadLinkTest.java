@@ -1,0 +1,76 @@
+package squall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.platform.sim.SimNetwork.BadLink;
+import squall.replication.SimCluster.Box;
+
+class BadLinkTest {
+  private static final BadLink NARROW = new BadLink(0, 6_000);
+
+  private final SimCluster cluster = SimCluster.of(3, 3, 3, Tuning.DEFAULT);
+  private final Box slow = cluster.box("a");
+  private final List<Box> sound = cluster.others(slow);
+  private final SteadyLoad load = new SteadyLoad(cluster, sound, 5);
+
+  @ParameterizedTest
+  @CsvSource({"0, 6000", "0.2, 10000"})
+  void itHandsOverIsNamedAndIsTakenBack(double loss, long bytesPerSecond) {
+    setLink(slow, new BadLink(loss, bytesPerSecond));
+    cluster.world.runFor(15_000);
+    load.failures.clear();
+    load.slowestMs = 0;
+    cluster.world.runFor(15_000);
+
+    assertThat(load.failures).isEmpty();
+    assertThat(load.slowestMs).isLessThan(100);
+    assertThat(sound.getFirst().view().problems())
+        .singleElement()
+        .asString()
+        .startsWith("Server a is on a slow link");
+
+    setLink(slow, null);
+    cluster.within(40_000, this::leadsAgain);
+    load.stop();
+    assertThat(cluster.settle().problems()).isEmpty();
+  }
+
+  @Test
+  void whereAllLinksAreSlowNoLeaderMoves() {
+    long before = elections();
+    cluster.boxes().forEach(box -> setLink(box, NARROW));
+    cluster.world.runFor(40_000);
+    assertThat(load.slowestMs).isGreaterThan(1_000);
+    assertThat(elections()).isEqualTo(before);
+  }
+
+  @Test
+  void aRelapseLengthensItsWait() {
+    long firstMs = failAndReturnMs();
+    assertThat(failAndReturnMs()).isGreaterThan(firstMs + 5_000);
+  }
+
+  private long failAndReturnMs() {
+    setLink(slow, NARROW);
+    cluster.world.runFor(12_000);
+    setLink(slow, null);
+    return cluster.within(60_000, this::leadsAgain);
+  }
+
+  private boolean leadsAgain() {
+    return slow.view().partitions().stream().anyMatch(it -> it.leader().equals(slow.name));
+  }
+
+  private long elections() {
+    return cluster.boxes().stream().mapToLong(box -> box.node().counters().elections()).sum();
+  }
+
+  private void setLink(Box box, @Nullable BadLink how) {
+    cluster.world.network().setBadLink(box.host, how);
+  }
+}
