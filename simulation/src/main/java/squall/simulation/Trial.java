@@ -94,6 +94,7 @@ final class Trial {
     }
     workers.add(new SimWorker(stage, simulation.servers(), RESCUE_SLOTS));
     simulation.await("the last repair", () -> nemesis.isDone() && steerer.isIdle());
+    steerer.waiveLosses(simulation.truth()::awaitsWaiver);
     if (plan.lastingFault()) {
       workDespiteOneServer(nemesis);
     }

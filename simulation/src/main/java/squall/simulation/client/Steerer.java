@@ -131,6 +131,15 @@ public final class Steerer {
     }
   }
 
+  /** Until then, the dependants of a sweep from before a loss wait. */
+  public void waiveLosses(Predicate<String> awaitsWaiver) {
+    for (Receipt receipt : submitter.receipts()) {
+      if (!receipt.sweep().isEmpty() && awaitsWaiver.test(receipt.sweep())) {
+        act(Verb.VERB_WAIVE_LOSS, Selector.newBuilder().setId(receipt.sweep()).build(), () -> {});
+      }
+    }
+  }
+
   /** The reply is checked as a read that follows the cancel. */
   public void cancel(String id) {
     JobRequest request = JobRequest.newBuilder().setId(id).build();
