@@ -30,6 +30,7 @@ final class SlowLinks {
   private static final class Timing {
     long heard;
     long echoed;
+    boolean late;
     double lateShare;
   }
 
@@ -78,12 +79,13 @@ final class SlowLinks {
     return percents;
   }
 
-  /** Silence is no slowness, or every pause and restart would count against a server. */
+  /** In a silence the last sample stands, or every pause would count against a server. */
   private void sample(String peer, Timing timing) {
-    if (roster.prompt(peer) || !roster.reachable(peer)) {
-      boolean late = roster.prompt(peer) && tick - timing.echoed >= LATE_TICKS;
-      timing.lateShare += ((late ? 1 : 0) - timing.lateShare) / AVERAGED_TICKS;
-    }
+    timing.late =
+        roster.prompt(peer)
+            ? tick - timing.echoed >= LATE_TICKS
+            : timing.late && roster.reachable(peer);
+    timing.lateShare += ((timing.late ? 1 : 0) - timing.lateShare) / AVERAGED_TICKS;
   }
 
   /**
