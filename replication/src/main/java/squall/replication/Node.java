@@ -1,6 +1,5 @@
 package squall.replication;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static com.google.common.base.Preconditions.checkElementIndex;
 import static squall.replication.Tuning.PULSE_MS;
 
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -329,7 +329,8 @@ public final class Node implements Cluster {
   public List<Member> members() {
     return roster.directory().getServersList().stream()
         .filter(s -> !roster.lost(s.getName()))
-        .filter(s -> !s.getReplaced() || s.getName().equals(self()) || roster.reachable(s.getName()))
+        .filter(
+            s -> !s.getReplaced() || s.getName().equals(self()) || roster.reachable(s.getName()))
         .map(
             s ->
                 new Member(
@@ -337,7 +338,8 @@ public final class Node implements Cluster {
                     s.getUrl(),
                     s.getPeerAddress(),
                     s.getZone(),
-                    s.getName().equals(self()) || (roster.reachable(s.getName()) && !roster.onSlowLink(s.getName())),
+                    s.getName().equals(self())
+                        || (roster.reachable(s.getName()) && !roster.onSlowLink(s.getName())),
                     roster.pulse(s.getName()).getDiskFull()))
         .toList();
   }

@@ -55,7 +55,8 @@ class DirectoryVotersTest {
     cluster
         .world
         .network()
-        .setFilter(it -> watch(it) && (it.traffic() == Traffic.CONTROL || founders.contains(it.to())));
+        .setFilter(
+            it -> watch(it) && (it.traffic() == Traffic.CONTROL || founders.contains(it.to())));
     List<Box> added = List.of(addOne(cluster), addOne(cluster));
     cluster.within(10_000, () -> members.getLearnersCount() > 0);
     added.forEach(Box::losePower);

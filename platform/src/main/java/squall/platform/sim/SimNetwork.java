@@ -1,12 +1,12 @@
 package squall.platform.sim;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import squall.platform.Network;
 import squall.platform.Network.Traffic;
 

@@ -221,14 +221,13 @@ public final class PlacementController {
   }
 
   private boolean holdsNone(String server, IntStream groups) {
-    return groups
-        .allMatch(
-            group -> {
-              Report leader = roster.leaderReport(group);
-              return leader != null
-                  && !Memberships.members(leader.getMembership()).contains(server)
-                  && !roster.placement(group).getServersList().contains(server);
-            });
+    return groups.allMatch(
+        group -> {
+          Report leader = roster.leaderReport(group);
+          return leader != null
+              && !Memberships.members(leader.getMembership()).contains(server)
+              && !roster.placement(group).getServersList().contains(server);
+        });
   }
 
   private IntStream groups() {

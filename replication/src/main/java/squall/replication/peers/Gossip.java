@@ -1,6 +1,5 @@
 package squall.replication.peers;
 
-import squall.replication.wire.Probe;
 import static java.util.Objects.requireNonNull;
 import static squall.replication.Tuning.PULSE_MS;
 
@@ -18,6 +17,7 @@ import squall.replication.NodeConfig;
 import squall.replication.wire.Directory;
 import squall.replication.wire.Frame;
 import squall.replication.wire.Listing;
+import squall.replication.wire.Probe;
 import squall.replication.wire.Pulse;
 
 /**

@@ -1,10 +1,10 @@
 package squall.replication.peers;
 
-import squall.replication.wire.Listing;
-import java.util.function.Predicate;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.function.Predicate;
 import squall.replication.wire.Directory;
+import squall.replication.wire.Listing;
 
 /** How many replicas groups should have. */
 public final class Replicas {
@@ -12,8 +12,11 @@ public final class Replicas {
 
   private Replicas() {}
 
-  /** For one group, in a cluster of some size. Only the zones of the servers {@code counted} matter. */
-  public static int wanted(Directory directory, int group, int servers, Predicate<Listing> counted) {
+  /**
+   * For one group, in a cluster of some size. Only the zones of the servers {@code counted} matter.
+   */
+  public static int wanted(
+      Directory directory, int group, int servers, Predicate<Listing> counted) {
     int odd = servers > 2 && servers % 2 == 0 ? servers - 1 : servers;
     return group < directory.getPartitions()
         ? Math.min(directory.getReplicas(), servers)

@@ -1,12 +1,12 @@
 package squall.replication.peers;
 
-import java.util.Set;
 import static squall.replication.Tuning.PULSE_MS;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +83,8 @@ public final class Roster {
 
   /**
    * Fewer than configured only if fewer servers are left: silence changes nothing. Servers that are
-   * leaving count for as long as too few stay. One that has been replaced counts for a place that it still has, but makes no group grow.
+   * leaving count for as long as too few stay. One that has been replaced counts for a place that
+   * it still has, but makes no group grow.
    */
   public int wantedVoters(int group) {
     Directory directory = directory();
@@ -94,7 +95,10 @@ public final class Roster {
     int placed = (int) placement(group).getServersList().stream().filter(staying::contains).count();
     return Math.min(
         Replicas.wanted(directory, group, Math.max(staying.size(), fewest), _ -> true),
-        Math.max(placed, Replicas.wanted(directory, group, Math.max(active, fewest), server -> !server.getReplaced())));
+        Math.max(
+            placed,
+            Replicas.wanted(
+                directory, group, Math.max(active, fewest), server -> !server.getReplaced())));
   }
 
   /** Long silent, and others have all its partitions. */

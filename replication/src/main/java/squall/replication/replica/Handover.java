@@ -10,9 +10,9 @@ import squall.replication.log.GroupLog;
 
 /**
  * Passes leadership on: to the preferred leader, or to anyone fit if this server is stopping,
- * leaving, or has a stalled disk, a cut or slow link or a copy that is outvoted. A server below its reserve
- * of disk passes it to one with room. New commands wait while those in the log are answered, so
- * that no caller is left in doubt.
+ * leaving, or has a stalled disk, a cut or slow link or a copy that is outvoted. A server below its
+ * reserve of disk passes it to one with room. New commands wait while those in the log are
+ * answered, so that no caller is left in doubt.
  */
 final class Handover {
   /** How long to wait for answers alone, and then for the successor's log. */
@@ -68,10 +68,10 @@ final class Handover {
 
   /**
    * Whether to give up office with no successor, checked once a tick. A leader with a stalled disk
-   * may be unable either to commit or to make the snapshot that a follower needs. One on a slow link commits, but no successor may ever have all its log.
+   * may be unable either to commit or to make the snapshot that a follower needs.
    */
   boolean shouldResign() {
-    boolean stuck = seat.site.roster.onSlowLink(seat.site.self) || (!seat.site.fit() && log.commit() == lastCommit && lastCommit < log.lastIndex());
+    boolean stuck = !seat.site.fit() && log.commit() == lastCommit && lastCommit < log.lastIndex();
     stuckMs = stuck ? stuckMs + PULSE_MS : 0;
     lastCommit = log.commit();
     List<FollowerProgress> others = feeds.voters();

@@ -98,7 +98,11 @@ public final class NodeContext {
 
   /** Whether this server should lead. */
   public boolean fit() {
-    return !stopping.get() && !diskFull() && !stalled() && !roster.linkCut() && !roster.onSlowLink(self);
+    return !stopping.get()
+        && !diskFull()
+        && !stalled()
+        && !roster.linkCut()
+        && !roster.onSlowLink(self);
   }
 
   /** What is wrong with the disk, unless that is only a lack of room. */

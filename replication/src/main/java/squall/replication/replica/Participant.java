@@ -29,6 +29,9 @@ final class Participant implements Consensus.Owner {
   /** After a start, how long the others leave the first election to the preferred leader. */
   private static final long DEFER_MS = 600;
 
+  /** How long a leader on a slow link has to hand over by itself. */
+  private static final long SLOW_LEADER_MS = 2000;
+
   /** The replica around it. */
   interface Owner {
     long nowMs();
@@ -64,6 +67,7 @@ final class Participant implements Consensus.Owner {
   /** The start whose ballot is being answered. */
   private long asker;
 
+  private long slowLeaderMs;
   private boolean closed;
 
   /** The applier is null if the replica is blank. */
@@ -132,6 +136,26 @@ final class Participant implements Consensus.Owner {
       leader.tick();
     } else {
       countLeadersSilence();
+      deposeASlowLeader();
+    }
+  }
+
+  /**
+   * No successor may ever have all the log of a leader on a slow link, and its word that it resigns
+   * would be slow too. So its followers end the term, if they can elect another without it.
+   */
+  private void deposeASlowLeader() {
+    slowLeaderMs = seat.site.roster.onSlowLink(consensus.leader()) ? slowLeaderMs + PULSE_MS : 0;
+    if (slowLeaderMs >= SLOW_LEADER_MS && mayLead()) {
+      List<String> voters = log.membership().getVotersList();
+      long able =
+          voters.stream()
+              .filter(voter -> seat.site.roster.fit(voter) && !seat.reportOf(voter).getPolling())
+              .count();
+      if (2 * able > voters.size()) {
+        slowLeaderMs = 0;
+        moveToTerm(log.term() + 1);
+      }
     }
   }
 
@@ -176,19 +200,8 @@ final class Participant implements Consensus.Owner {
       follower.leaderCommitted(report.getEra(), report.getCommit());
     } else if (leader != null) {
       leader.heardPulse(from, report);
-    } else if (hasResignedOnASlowLink(from, report)) {
-      consensus.observeTerm(report.getTerm());
     }
     changed();
-  }
-
-  /** Its old entries may trickle in for a minute yet, and each would put off the election. */
-  private boolean hasResignedOnASlowLink(String server, Report report) {
-    return seat.site.roster.onSlowLink(server)
-        && server.equals(consensus.leader())
-        && report.getEra() == log.era()
-        && report.getTerm() > log.term()
-        && !report.getPolling();
   }
 
   /** If only this link broke, the other voters still hear the leader and refuse the pre-vote. */

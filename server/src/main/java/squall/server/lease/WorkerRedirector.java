@@ -6,8 +6,8 @@ import squall.server.FrontParts;
 
 /**
  * Sends workers that have room away from a server that is cut off from a partition. A worker leaves
- * by itself only when its own leases cannot be renewed, so an idle one would wait here for ever.
- * A server on a slow link sends all its workers away. The front's loop owns it.
+ * by itself only when its own leases cannot be renewed, so an idle one would wait here for ever. A
+ * server on a slow link sends all its workers away. The front's loop owns it.
  */
 public final class WorkerRedirector {
   private static final int STEP_MS = 1_000;

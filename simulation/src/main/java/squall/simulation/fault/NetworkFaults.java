@@ -1,12 +1,12 @@
 package squall.simulation.fault;
 
-import squall.platform.sim.Host;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
+import squall.platform.sim.Host;
 import squall.platform.sim.SimNetwork;
 import squall.simulation.cluster.Servers;
 import squall.simulation.cluster.SimServer;
