@@ -222,3 +222,16 @@ class SavesTest(WorkerTest):
         broken.unlink()
         (self.host.folder / "mended").touch()
         self.assertEqual(self.output(job), "whole")
+
+    def test_a_kill_or_a_refused_fork_in_the_workers_group_drops_saves_and_failure(self) -> None:
+        group = self.host.new_folder("group")
+        counters = {"memory.events": "oom_kill", "pids.events": "max"}
+        for file, counter in counters.items():
+            (group / file).write_text(f"{counter} 3\n")
+        self.host.run("mount", "--bind", group, "/sys/fs/cgroup")
+        self.worker()
+        for file, counter in counters.items():
+            job = self.script(f"""[ "$SQUALL_ATTEMPT" = 1 ] || exec test ! -e "$SQUALL_CHECKPOINT"
+                echo {counter} 4 > {group / file}; echo > n; mv n "$SQUALL_CHECKPOINT"; exit 1""")
+            self.output(job)
+            self.assertEqual(self.one.job(job)["attempts"][0]["cause"], "CAUSE_SHORTAGE")
