@@ -89,6 +89,9 @@ Removing n machines costs n²/40 machine-seconds: 11,100 hours for 40,000. The b
 At first, workers were no longer told to hand back once the budget was short, so those that booted during the long removal took jobs. At 3,000 hours, 118,016 jobs were on machines as they
 were removed. Telling them in every round left 1,664, which their machines must hand back as they shut down.
 
+All idle workers were at first retired at once, though their machines had to wait for EC2. A sweep that came just then to 20,000 machines ran nothing for 16 minutes, and the group had to grow from 10 again.
+Now only one round's worth is retired at a time, and 18,810 machines took that sweep at once. Removing 40,000 still takes 34 minutes.
+
 ## The token in user data
 
 A job could ask the metadata service for the boot script. A rule of nftables now rejects the jobs' user there. It spares DNS, which Google Cloud serves at the same address,

@@ -171,6 +171,9 @@ class Scaler:
             lost = self._one_round(self._machines.without_worker(view))
             self._remove(lost, "that have no worker")
             wasted += self._machines.count_new(lost)
+            # A machine that must wait for the cloud keeps its worker, since more jobs may come.
+            exited = (self._retiring.keys() & names) - view.loads.keys()
+            idle = self._one_round(idle, len(lost | exited))
             retired = self._one_round(self._retire(names - lost, view, idle), len(lost))
             self._remove(retired, "that are idle")
             wasted += self._machines.count_new(retired) if need.machines else 0
@@ -248,7 +251,7 @@ class Scaler:
 
     def _one_round(self, names: set[str], removed: int = 0) -> set[str]:
         """As many as can go before the budget and the jobs need another look."""
-        room = self._budget.removals_per_s * REMOVAL_ROUND_S - removed
+        room = max(0, self._budget.removals_per_s * REMOVAL_ROUND_S - removed)
         return names if len(names) <= room else set(sorted(names)[: int(room)])
 
     def _remove(self, names: set[str], why: str) -> None:

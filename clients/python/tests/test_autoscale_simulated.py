@@ -224,6 +224,14 @@ class SimulatedTest(unittest.TestCase):
         world.run(world.scaler(), 60 + 6_000 / 20)
         self.assertEqual(world.size, 0)
 
+    def test_machines_that_wait_for_a_slow_removal_take_new_jobs(self) -> None:
+        world = World(removals_per_s=20)
+        world.add(6_000)
+        world.run(world.scaler(), 90)
+        world.sweeps.append(Sweep(3_000_000))
+        world.sleep(1)
+        self.assertTrue(3_000 < world.working() == world.size < 6_000, world.working())
+
     def test_the_machine_hours_hold_while_the_cluster_is_down(self) -> None:
         world = self.busy_world(100)
         world.is_down = True
