@@ -5,5 +5,8 @@ public final class Release {
   /** A test keeps it equal to the version in pom.xml. */
   public static final String VERSION = "0.3.0";
 
+  /** As in {@link ClusterStatus#getApiLevel}. */
+  public static final int API_LEVEL = 1;
+
   private Release() {}
 }

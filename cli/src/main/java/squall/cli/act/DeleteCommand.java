@@ -75,6 +75,9 @@ final class DeleteCommand extends ActCommand {
 
   @Override
   protected int run(SquallClient client) throws IOException {
+    if (olderThan != null) {
+      OlderServers.refuse(client, "delete jobs of any age");
+    }
     if (export == null) {
       return super.run(client);
     }

@@ -45,7 +45,7 @@ final class ClusterStatuses {
 
   private CompletableFuture<ClusterStatus> status(ClusterView view) {
     ClusterStatus.Builder status =
-        ClusterStatus.newBuilder()
+        ClusterStatus.newBuilder().setApiLevel(Release.API_LEVEL)
             .setClusterId(view.clusterId())
             .setHealthy(view.healthy())
             .setBalanced(view.balanced())

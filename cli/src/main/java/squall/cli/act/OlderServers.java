@@ -1,0 +1,20 @@
+package squall.cli.act;
+
+import squall.api.AdminGrpc;
+import squall.api.ClusterStatusRequest;
+import squall.api.Release;
+import squall.cli.CliException;
+import squall.client.SquallClient;
+
+/** A server passes over fields that it does not know, and carries out the rest of the request. */
+final class OlderServers {
+  private OlderServers() {}
+
+  static void refuse(SquallClient client, String harm) {
+    var request = ClusterStatusRequest.getDefaultInstance();
+    if (client.call(AdminGrpc.getGetClusterMethod(), request).getApiLevel() < Release.API_LEVEL) {
+      throw CliException.usage(
+          "The servers are older than this command, and would %s. Upgrade them first.", harm);
+    }
+  }
+}
