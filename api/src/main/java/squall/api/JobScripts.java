@@ -29,9 +29,11 @@ public final class JobScripts {
   private static final Pattern SHELL = Pattern.compile("(?:.*/)?" + Script.SHELL);
   private static final Pattern OPTION_WITH_SCRIPT = Pattern.compile("-[abd-z]*+c[a-z]*+");
   private static final Set<String> BEFORE_PROGRAM =
-      Set.of("exec", "env", "time", "nice", "nohup", "if", "then", "else", "do");
+      Set.of("exec", "env", "time", "nice", "nohup", "timeout", "if", "then", "else", "do");
+  private static final CharMatcher OPTION_OR_NUMBER = CharMatcher.anyOf("-0123456789");
   private static final Pattern QUOTED = Pattern.compile("'[^']*+'|\"[^\"]*+\"");
-  private static final Pattern JOB_FOLDER = Pattern.compile("^(\\.|\\$\\{?SQUALL_JOB_DIR}?)/");
+  private static final Pattern JOB_FOLDER = Pattern.compile("^(\\.|\\$\\w++|\\$\\{[^}]*+})/");
+  private static final Pattern OWN_FOLDER = Pattern.compile("\\$\\((?:dirname|pwd)[^()]*+\\)\"?");
 
   private final String indexes;
   private final Map<String, File> files = new HashMap<>();
@@ -98,6 +100,7 @@ public final class JobScripts {
     if (script.isShell() && hasOthers) {
       // Neither a continued line nor an array starts a command.
       String text = script.text().replace("\\\n", " ").replace("=(", " ");
+      text = text.contains("$(") ? OWN_FOLDER.matcher(text).replaceAll(".") : text;
       for (String statement : STATEMENTS.split(text)) {
         findRuns(WORDS.splitToList(statement));
       }
@@ -108,11 +111,16 @@ public final class JobScripts {
     for (Need need : needs) {
       String variable = need.variable();
       if (!job.containsEnv(variable)
+ && !(need.orArgument() && mayPassArguments(job, need.script()))
           && job.getCommandList().stream().noneMatch(word -> word.matches(variable + "=\\w+"))
-          && own.stream().noneMatch(script -> OtherSchedulers.provides(script, variable))) {
+          && own.stream().noneMatch(script -> OtherSchedulers.isSetByCommand(script, variable))) {
         throw need.refusal();
       }
     }
+  }
+
+  private static boolean mayPassArguments(JobSpec job, String script) {
+    return !String.join(" ", job.getCommandList()).strip().endsWith(script);
   }
 
   /** Notes the files that one command runs. Gives the place of the script of its "sh -c", or -1. */
@@ -124,7 +132,7 @@ public final class JobScripts {
           || (isProgram && (word.equals(".") || word.equals("source")))) {
         return findShellsScript(words, i + 1);
       }
-      if (isProgram && !BEFORE_PROGRAM.contains(word) && !word.contains("=")) {
+      if (isProgram && !mayPrecedeProgram(word)) {
         isProgram = false;
         if (word.contains("/")) {
           noteRun(word, true);
@@ -134,13 +142,18 @@ public final class JobScripts {
     return -1;
   }
 
+  /** As in "A=b timeout -k 1 9m ./a". */
+  private static boolean mayPrecedeProgram(String word) {
+    return BEFORE_PROGRAM.contains(word) || word.contains("=") || OPTION_OR_NUMBER.indexIn(word) == 0;
+  }
+
   private int findShellsScript(List<String> words, int first) {
     boolean isInline = false;
     for (int i = first; i < words.size(); i++) {
       String word = words.get(i);
-      if (word.startsWith("-")) {
+      if (word.startsWith("-") || word.startsWith("+") || word.equals("<")) {
         isInline |= OPTION_WITH_SCRIPT.matcher(word).matches();
-        i += word.endsWith("o") ? 1 : 0; // As in "-o pipefail".
+        i += word.endsWith("o") || word.endsWith("O") ? 1 : 0; // As in "-o pipefail".
       } else if (isInline) {
         return i;
       } else {

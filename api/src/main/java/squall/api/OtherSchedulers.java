@@ -1,6 +1,8 @@
 package squall.api;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,11 +27,26 @@ final class OtherSchedulers {
           "NOMAD_ALLOC_INDEX");
 
   private static final Pattern DIRECTIVE =
-      Pattern.compile("#(?:SBATCH|PBS|BSUB|MSUB|COBALT|OAR|PJM|HQ|\\$| ?(?i:flux):)[ \\t]++-.*");
+      Pattern.compile("#(?:SBATCH|PBS|BSUB|MSUB|COBALT|OAR|PJM|HQ|\\$| ?(?i:flux):)[ \\t]*+--?\\w.*");
 
   private static final Pattern ARRAY =
       Pattern.compile(
           "#(?:SBATCH\\s+(?:--array[=\\s]|-a)|PBS\\s+-[Jt]|\\$\\s+-t)\\s*+(\\S++)\\s*+");
+
+  private static final String OWN = "SQUALL_INDEX|SQUALL_PARAM_\\w{1,64}+";
+  private static final String OWN_OR_ARGUMENT = OWN + "|(?<=\\$\\{?)[1-9]|argv";
+  private static final String OWN_OR_PLACEHOLDER = OWN + "|(?<!\\$)\\{\\w++}";
+
+  /** As in VAR=$((OWN + 1)) and environ["VAR"] = ..., but not in "echo VAR=$VAR". */
+  private static final String SETTING =
+      "(?:VAR(?::?=|[\"']] ?= ?)|setenv VAR |setdefault\\([\"']VAR)"
+          + "(?![=\"']?\\$\\{?VAR(?!:?-)|=)[^;&|]{0,60}?(?:OWN)";
+
+  /** What joins two choices, as in ${A:-${B:-$C}} and get("A") or get("B"). */
+  private static final String OR =
+      "(?:(?:\\w{0,64}+:?-\"?\\$\\{?){1,9}|[\"'][)\\]]?(?: or | \\|\\| |, ?)[\\w.(\\[\"']{0,30}?)";
+
+  private static final String FALLBACK = "VAR" + OR + "(?:OWN)|(?:OWN)" + OR + "VAR|unset VAR";
 
   private static final int QUOTED_CHARS = 80;
 
@@ -61,8 +78,12 @@ final class OtherSchedulers {
     }
   }
 
-  /** A script reads a variable which none of the job's scripts provides. */
-  record Need(String script, String variable) {
+  /**
+   * A script reads a variable which none of the job's scripts sets.
+   *
+   * @param orArgument an argument of the script would do instead
+   */
+  record Need(String script, String variable, boolean orArgument) {
     IllegalArgumentException refusal() {
       return new IllegalArgumentException(
           ("%s uses %s, which only another scheduler sets, so every job would do the same work."
@@ -75,35 +96,40 @@ final class OtherSchedulers {
     if (scripts.isEmpty() || scripts.stream().noneMatch(script -> mayUseIndex(script.text()))) {
       return List.of();
     }
-    return INDEX_VARIABLES.stream()
-        .filter(variable -> scripts.stream().noneMatch(script -> provides(script, variable)))
-        .flatMap(
-            variable ->
-                scripts.stream()
-                    .filter(script -> script.mentions(variable))
-                    .limit(1)
-                    .map(script -> new Need(script.name(), variable)))
-        .toList();
+    List<Need> needs = new ArrayList<>();
+    for (String variable : INDEX_VARIABLES) {
+      List<Script> users = scripts.stream().filter(script -> script.mentions(variable)).toList();
+      if (users.isEmpty() || users.stream().anyMatch(script -> sets(script, variable, OWN))) {
+        continue;
+      }
+      List<Script> setters =
+          users.stream().filter(script -> sets(script, variable, OWN_OR_ARGUMENT)).toList();
+      setters.forEach(script -> needs.add(new Need(script.name(), variable, true)));
+      for (Script script : users) {
+        if (setters.isEmpty() && reads(script, variable, OWN)) {
+          needs.add(new Need(script.name(), variable, !reads(script, variable, OWN_OR_ARGUMENT)));
+        }
+      }
+    }
+    return needs;
   }
 
-  /**
-   * It sets the variable from an argument or one of Squall's, or has one fall back on the other. A
-   * constant default does not count, since every job would get that.
-   */
-  static boolean provides(Script script, String variable) {
-    if (!script.text().contains(variable)) {
-      return false;
-    }
-    String own = "(?:SQUALL_INDEX|SQUALL_PARAM_\\w++|[1-9])";
-    Pattern provision =
-        Pattern.compile(
-            String.join(
-                    "|",
-                    "VAR(?::?[-=])[\"']?(?:\\{\\w|\\$(?:\\{|\\(\\( ?\\$?)?OWN)",
-                    "\\$\\{OWN:?-\"?\\$\\{?VAR",
-                    "VAR[\"']] ?= ?[\\w.]++[(\\[][\"']OWN")
-                .replace("OWN", own)
-                .replace("VAR", variable));
-    return script.linesWith(variable).anyMatch(provision.asPredicate());
+  /** Placeholders are filled only in a job's own command. */
+  static boolean isSetByCommand(Script command, String variable) {
+    return sets(command, variable, OWN_OR_PLACEHOLDER);
+  }
+
+  /** A constant does not count, since every job would get that. */
+  private static boolean sets(Script script, String variable, String own) {
+    return script.linesWith(variable).anyMatch(finder(SETTING, variable, own));
+  }
+
+  /** A fallback serves only its own line. */
+  private static boolean reads(Script script, String variable, String own) {
+    return !script.linesWith(variable).allMatch(finder(FALLBACK, variable, own));
+  }
+
+  private static Predicate<String> finder(String pattern, String variable, String own) {
+    return Pattern.compile(pattern.replace("OWN", own).replace("VAR", variable)).asPredicate();
   }
 }

@@ -19,11 +19,11 @@ public record Script(String name, String text, boolean isShell) {
   private static final String BYTE_ORDER_MARK = "(?:\\xEF\\xBB\\xBF|\\xFF\\xFE|\\xFE\\xFF)";
   private static final Pattern MARKED = Pattern.compile(BYTE_ORDER_MARK + "|\\uFEFF");
   private static final Pattern SHEBANG = Pattern.compile(BYTE_ORDER_MARK + "?#! */");
-  private static final Pattern SHELL_SHEBANG = Pattern.compile(SHEBANG + ".*\\b" + SHELL + "\\b");
+  private static final Pattern SHELL_SHEBANG = Pattern.compile(SHEBANG + ".*\\b" + SHELL + "\\b(?!/)");
   private static final Pattern SHELL_NAME =
       Pattern.compile("\\.(" + SHELL + "|sbatch|slurm|pbs|sge|lsf)$");
-  private static final Pattern OTHER_NAME = Pattern.compile("\\.(py|pl|rb|R|jl|js|lua|tcl)$");
-  private static final Pattern COMMENT = Pattern.compile("^\\s*+#.*|\\s#[^#\"']*+$");
+  private static final Pattern OTHER_NAME = Pattern.compile("(\\.(py|pl|rb|[Rr]|jl|m|m?js|java|php|lua|tcl|mk)|[Mm]akefile)$");
+  private static final Pattern COMMENT = Pattern.compile("^\\s*+(#|//).*|\\s#[^#\"']*+$");
 
   /** Linux reads no more of a "#!" line. */
   private static final int SHEBANG_BYTES = 256;
@@ -76,7 +76,10 @@ public record Script(String name, String text, boolean isShell) {
     }
     int firstReturn = text.indexOf('\r');
     boolean inFirstLine = firstReturn >= 0 && text.lastIndexOf('\n', firstReturn) < 0;
-    if ((inFirstLine && text.startsWith("#")) || (isShell && text.contains("\r\n"))) {
+    // A script that unpacks itself ends in binary data.
+    int lineEnd = isShell ? text.indexOf("\r\n") : -1;
+    boolean inShell = lineEnd >= 0 && text.lastIndexOf('\0', lineEnd) < 0;
+    if ((inFirstLine && text.startsWith("#")) || inShell) {
       throw new IllegalArgumentException(
           name
               + " has carriage returns at its line ends (Windows, CRLF), so it would not run as"

@@ -21,6 +21,7 @@ class JobScriptsTest {
         "#SBATCH -t 1-3",
         "#PBS -l walltime=1:00:00",
         "#$ -t 1-10",
+        "#$-t 1-10",
         "#BSUB -J \"a[1-3]\"",
         "# flux: -N1"
       })
@@ -66,6 +67,11 @@ class JobScriptsTest {
       strings = {
         "run ${SGE_TASK_ID:-1}",
         ": ${SGE_TASK_ID:=1}",
+        "run ${1:-$SGE_TASK_ID}",
+        "SGE_TASK_ID=$1\nrun $SGE_TASK_ID",
+        "log=${SGE_TASK_ID:-$SQUALL_INDEX}\nrun $SGE_TASK_ID",
+        "i = getenv('SGE_TASK_ID', 0)\nprint(f'SGE_TASK_ID={i}')",
+        "echo SGE_TASK_ID=$SGE_TASK_ID in $SQUALL_INDEX",
         "echo SGE_TASK_ID=$SGE_TASK_ID",
         "[ -n \"$SGE_TASK_ID\" ] || SGE_TASK_ID=1",
         "run $SGE_TASK_ID >out.$SQUALL_INDEX",
@@ -82,6 +88,13 @@ class JobScriptsTest {
         "export SGE_TASK_ID=\"$SQUALL_INDEX\"\nrun $SGE_TASK_ID",
         "SGE_TASK_ID=$((SQUALL_INDEX + 1))\nrun $SGE_TASK_ID",
         "SGE_TASK_ID=$1\nrun $SGE_TASK_ID",
+        "run ${1:-$SGE_TASK_ID}",
+        "SGE_TASK_ID=$(expr ${SQUALL_INDEX} - 1)\nrun $SGE_TASK_ID",
+        "SGE_TASK_ID=${SGE_TASK_ID:-$SQUALL_INDEX}\nrun $SGE_TASK_ID",
+        "run ${SGE_TASK_ID:-${PBS_ARRAYID:-$SQUALL_INDEX}}",
+        "i = os.getenv('SQUALL_INDEX') or os.getenv('SGE_TASK_ID')",
+        "i = os.environ.get('SGE_TASK_ID', sys.argv[1])",
+        "unset SGE_TASK_ID",
         "run ${SGE_TASK_ID:-$SQUALL_INDEX}",
         "run ${SQUALL_INDEX:-${SGE_TASK_ID}}",
         "os.environ['SGE_TASK_ID'] = os.environ['SQUALL_INDEX']",
@@ -89,7 +102,7 @@ class JobScriptsTest {
         "run $MY_SGE_TASK_ID"
       })
   void aScriptMaySetTheIndexItself(String script) {
-    assertThat(refusal(job("./a.sh"), file("a.sh", script))).isEmpty();
+    assertThat(refusal(job("./a.sh", "{index}"), file("a.sh", script))).isEmpty();
   }
 
   @Test
@@ -100,6 +113,10 @@ class JobScriptsTest {
                 refusal(job("make"), file("a", "#!/usr/bin/env bash\n" + CRLF)),
                 refusal(job("make"), file("a", "#!/bin/sh\rfalse\r")),
                 refusal(job("./a"), file("a", CRLF)),
+                refusal(job("timeout", "-k", "1", "9m", "./a"), file("a", CRLF)),
+                refusal(job("sh", "-c", "bash +x < a"), file("a", CRLF)),
+                refusal(job("sh", "-c", ". \"$(dirname \"$0\")/fw.env\""), file("fw.env", CRLF)),
+                refusal(job("sh", "-c", ". $HERE/fw.env"), file("fw.env", CRLF)),
                 refusal(job("timeout", "9", "bash", "-eo", "pipefail", "a"), file("a", CRLF)),
                 refusal(job("sh", "-c", "cd . && A=b ./a"), file("a", CRLF)),
                 refusal(job("./a.sh"), file("a.sh", ". ./fw.conf"), file("fw.conf", CRLF)),
@@ -130,6 +147,7 @@ class JobScriptsTest {
                 refusal(job("sh", "-c", "printf 'a\r\nb'")),
                 refusal(
                     job("sh", "-c", "all=(\n./cases.csv\n)"), data.clone().setExecutable(false)),
+                refusal(job("./a"), file("a", "#!/bin/sh\nunpack $0\nexit\n\0\r\n")),
                 refusal(job("printf", "GET /\r\n"))))
         .containsOnly("");
   }

@@ -50,7 +50,7 @@ final class PlainJobs {
         request.getJobsCount(),
         Limits.JOBS_IN_SUBMISSION);
     PlainJobs jobs = new PlainJobs(SubmittedFiles.of(request.getFiles()), token);
-    JobScripts scripts = new JobScripts(request.getFiles(), "");
+    JobScripts scripts = Checks.parsed(() -> new JobScripts(request.getFiles(), ""));
     for (int i = 0; i < request.getJobsCount(); i++) {
       try {
         JobSpec job = request.getJobs(i);
