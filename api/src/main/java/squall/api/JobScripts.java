@@ -111,7 +111,7 @@ public final class JobScripts {
     for (Need need : needs) {
       String variable = need.variable();
       if (!job.containsEnv(variable)
- && !(need.orArgument() && mayPassArguments(job, need.script()))
+          && !(need.orArgument() && mayPassArguments(job, need.script()))
           && job.getCommandList().stream().noneMatch(word -> word.matches(variable + "=\\w+"))
           && own.stream().noneMatch(script -> OtherSchedulers.isSetByCommand(script, variable))) {
         throw need.refusal();
@@ -144,7 +144,9 @@ public final class JobScripts {
 
   /** As in "A=b timeout -k 1 9m ./a". */
   private static boolean mayPrecedeProgram(String word) {
-    return BEFORE_PROGRAM.contains(word) || word.contains("=") || OPTION_OR_NUMBER.indexIn(word) == 0;
+    return BEFORE_PROGRAM.contains(word)
+        || word.contains("=")
+        || OPTION_OR_NUMBER.indexIn(word) == 0;
   }
 
   private int findShellsScript(List<String> words, int first) {

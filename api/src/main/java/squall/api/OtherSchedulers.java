@@ -2,8 +2,8 @@ package squall.api;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.function.Predicate;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -27,7 +27,8 @@ final class OtherSchedulers {
           "NOMAD_ALLOC_INDEX");
 
   private static final Pattern DIRECTIVE =
-      Pattern.compile("#(?:SBATCH|PBS|BSUB|MSUB|COBALT|OAR|PJM|HQ|\\$| ?(?i:flux):)[ \\t]*+--?\\w.*");
+      Pattern.compile(
+          "#(?:SBATCH|PBS|BSUB|MSUB|COBALT|OAR|PJM|HQ|\\$| ?(?i:flux):)[ \\t]*+--?\\w.*");
 
   private static final Pattern ARRAY =
       Pattern.compile(

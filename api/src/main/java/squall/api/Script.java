@@ -19,10 +19,12 @@ public record Script(String name, String text, boolean isShell) {
   private static final String BYTE_ORDER_MARK = "(?:\\xEF\\xBB\\xBF|\\xFF\\xFE|\\xFE\\xFF)";
   private static final Pattern MARKED = Pattern.compile(BYTE_ORDER_MARK + "|\\uFEFF");
   private static final Pattern SHEBANG = Pattern.compile(BYTE_ORDER_MARK + "?#! */");
-  private static final Pattern SHELL_SHEBANG = Pattern.compile(SHEBANG + ".*\\b" + SHELL + "\\b(?!/)");
+  private static final Pattern SHELL_SHEBANG =
+      Pattern.compile(SHEBANG + ".*\\b" + SHELL + "\\b(?!/)");
   private static final Pattern SHELL_NAME =
       Pattern.compile("\\.(" + SHELL + "|sbatch|slurm|pbs|sge|lsf)$");
-  private static final Pattern OTHER_NAME = Pattern.compile("(\\.(py|pl|rb|[Rr]|jl|m|m?js|java|php|lua|tcl|mk)|[Mm]akefile)$");
+  private static final Pattern OTHER_NAME =
+      Pattern.compile("(\\.(py|pl|rb|[Rr]|jl|m|m?js|java|php|lua|tcl|mk)|[Mm]akefile)$");
   private static final Pattern COMMENT = Pattern.compile("^\\s*+(#|//).*|\\s#[^#\"']*+$");
 
   /** Linux reads no more of a "#!" line. */

@@ -7,14 +7,14 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.JobSpec;
 
 /**
- * Folds a sweep and its reruns into one. Jobs with the same index and parameters are runs of one
- * test, and one of them stands for it: the newest that has not ended, or else the newest that
- * passed or failed, or else the newest that was skipped, or else the newest. A job with other
- * parameters is another test. A job whose record was lost may have failed, so it ranks with those.
- * The newest is the last to be submitted, but a failure also stands over results that came before
- * it.
+ * Folds a sweep and its reruns into one. Jobs with the same index, parameters and inputs are runs
+ * of one test, and one of them stands for it: the newest that has not ended, or else the newest
+ * that passed or failed, or else the newest that was skipped, or else the newest. Any other job is
+ * another test. A job whose record was lost may have failed, so it ranks with those. The newest is
+ * the last to be submitted, but a failure also stands over results that came before it.
  */
 public final class Fold {
   /** Why such a job is cancelled. Stored data and exports have these very words. */
@@ -49,7 +49,7 @@ public final class Fold {
         Runs<S> older = standing.get(place);
         if (RoaringBitmap.intersects(older.jobs, unmatched)) {
           RoaringBitmap both = RoaringBitmap.and(older.jobs, unmatched);
-          RoaringBitmap tests = withSameParameters(older.member, member, both);
+          RoaringBitmap tests = sameTests(older.member, member, both);
           unmatched.andNot(tests);
           newer.replace(older, tests);
         }
@@ -70,7 +70,7 @@ public final class Fold {
     RoaringBitmap rest = jobs;
     for (int place = 0; !rest.isEmpty(); place++) {
       JobSet older = members.get(place);
-      RoaringBitmap same = withSameParameters(older, member, RoaringBitmap.and(rest, older.all()));
+      RoaringBitmap same = sameTests(older, member, RoaringBitmap.and(rest, older.all()));
       if (!same.isEmpty()) {
         parts.put(place, same);
         rest = RoaringBitmap.andNot(rest, same);
@@ -79,9 +79,15 @@ public final class Fold {
     return parts;
   }
 
-  /** Those of some indexes at which two members have the same parameters. */
-  public static RoaringBitmap withSameParameters(JobSet one, JobSet other, RoaringBitmap among) {
-    if (among.isEmpty()) {
+  /** Another setup script or other files may hold another build, whatever the parameters say. */
+  public static boolean haveSameInputs(JobSpec one, JobSpec other) {
+    return one.getSetupScript().equals(other.getSetupScript())
+        && one.getFilesDigest().equals(other.getFilesDigest());
+  }
+
+  /** Those of some indexes at which two members have the same parameters and inputs. */
+  public static RoaringBitmap sameTests(JobSet one, JobSet other, RoaringBitmap among) {
+    if (among.isEmpty() || !haveSameInputs(one.spec(), other.spec())) {
       return new RoaringBitmap();
     }
     var overrides = Maps.difference(one.overrides(), other.overrides());

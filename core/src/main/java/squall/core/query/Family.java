@@ -55,11 +55,14 @@ public record Family(List<Batch> members) {
     return members.getFirst();
   }
 
-  /** Whether folding may have to look at each job's parameters. */
+  /** Whether an index may have several tests, so that folding looks at each job's parameters. */
   boolean comparesParameters() {
     var overrides = original().header().getSweep().getOverridesMap();
     return members.stream()
-        .anyMatch(it -> !it.header().getSweep().getOverridesMap().equals(overrides));
+        .anyMatch(
+            it ->
+                !it.header().getSweep().getOverridesMap().equals(overrides)
+                    || !Fold.haveSameInputs(it.spec(), original().spec()));
   }
 
   /** The jobs that stand at some of the original's indexes and pass a filter, oldest first. */
@@ -106,9 +109,7 @@ public record Family(List<Batch> members) {
         }
         RoaringBitmap failed = RoaringBitmap.and(chosen, member.failed());
         runs.computeIfAbsent(member.id, _ -> new RoaringBitmap())
-            .or(
-                Fold.withSameParameters(
-                    selection.jobsOf(share.batch), selection.jobsOf(member), failed));
+            .or(Fold.sameTests(selection.jobsOf(share.batch), selection.jobsOf(member), failed));
       }
     }
     return runs;

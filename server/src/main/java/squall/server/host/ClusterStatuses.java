@@ -45,7 +45,8 @@ final class ClusterStatuses {
 
   private CompletableFuture<ClusterStatus> status(ClusterView view) {
     ClusterStatus.Builder status =
-        ClusterStatus.newBuilder().setApiLevel(Release.API_LEVEL)
+        ClusterStatus.newBuilder()
+            .setApiLevel(Release.API_LEVEL)
             .setClusterId(view.clusterId())
             .setHealthy(view.healthy())
             .setBalanced(view.balanced())

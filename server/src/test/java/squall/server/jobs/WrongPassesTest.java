@@ -55,6 +55,33 @@ class WrongPassesTest {
   }
 
   @Test
+  void aSetupOrFilesThatAreGivenAgainUnchangedAreStillKept() {
+    Files old = file("fw.bin", "old");
+    var fetched = newFirmware(product(2, 1).setJob(job("test").setSetupScript("fetch latest")));
+    var shipped = newFirmware(product(2, 1).setFiles(old));
+
+    assertRefused(400, () -> send(fetched.setSetupScript("fetch latest"))).contains("setup script");
+    assertRefused(400, () -> send(shipped.setFiles(old))).contains("fw.bin");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPassWithOtherInputsClearsNoFailureThoughTheValueIsTheSame(boolean bySetup) {
+    String sweep = desk.submit(product(2, 1).setFiles(file("fw.bin", "bad")));
+    desk.run(_ -> 1);
+    String same = desk.get(sweep + ":1").getParamsOrThrow("firmware");
+    var rerun = RerunRequest.newBuilder().setSelector(id(sweep)).putSet("firmware", same);
+    send(
+        bySetup
+            ? rerun.setSetupScript("fetch good").setReuse(true)
+            : rerun.setFiles(file("fw.bin", "good")));
+    desk.run(_ -> 0);
+
+    assertThat(desk.count(id(sweep).setWithReruns(true).putWhere("state", "failed"))).isEqualTo(2);
+    assertThat(desk.list(id(sweep).setWithReruns(true), 1)).hasSize(4).doesNotHaveDuplicates();
+  }
+
+  @Test
   void aNewValueMustBeSeenToReachTheJobs() {
     var sweep = product(2, 1).setJob(job("./run.sh"));
     var fixed = newFirmware(sweep.setFiles(file("run.sh", "test fw0 # SQUALL_PARAM_FIRMWARE")));
@@ -72,6 +99,8 @@ class WrongPassesTest {
     var jobs = SubmitRequest.newBuilder().addJobs(job("true"));
 
     assertRefused(400, () -> desk.submit(jobs.clone().setFiles(slurm))).contains("#SBATCH");
+    assertRefused(400, () -> desk.submit(jobs.clone().setFiles(file("a.sh", "true\r\n"))))
+        .contains("CRLF");
     assertRefused(400, () -> desk.submit(jobs.addJobs(job("sh", "-c", "run $SGE_TASK_ID"))))
         .contains("jobs[1]", "SGE_TASK_ID");
     assertRefused(400, () -> desk.submit(array("1-3").setFiles(slurm))).contains("#SBATCH");

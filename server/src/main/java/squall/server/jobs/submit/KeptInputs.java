@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import squall.api.Columns;
 import squall.api.Files;
 import squall.api.JobSpec;
-import squall.api.RerunRequest;
 import squall.api.RowSetting;
 import squall.api.Script;
 import squall.api.SweepOptions;
@@ -23,14 +22,15 @@ import squall.core.proto.BatchHeader;
  * one, so the caller must replace those or vouch for them. See
  * journal/wrong-passes-at-submission.md.
  *
+ * @param rerun its job, in which a setup or files that were given again unchanged are still kept
  * @param files those that the rerun will have
  */
-record KeptInputs(BatchHeader original, RerunRequest request, Files files) {
+record KeptInputs(BatchHeader original, JobSpec rerun, Files files) {
 
   void check(Set<String> changedColumns) {
     for (String column : changedColumns) {
       Optional<String> doubt = isSetting(column) ? Optional.empty() : doubt(column);
-      if (doubt.isPresent() && !request.getReuse()) {
+      if (doubt.isPresent()) {
         throw INVALID.because(
             ("The jobs might still test the old %s, since %s If they do go by the new value, add"
                     + " --reuse (in the API, `reuse`).")
@@ -41,16 +41,17 @@ record KeptInputs(BatchHeader original, RerunRequest request, Files files) {
 
   private Optional<String> doubt(String column) {
     JobSpec spec = original.getSpec();
-    if (!spec.getSetupScript().isEmpty() && !request.hasSetupScript()) {
-      return Optional.of("they keep the original's setup script. Replace it with --setup.");
+    boolean hasSetup = !rerun.getSetupScript().isEmpty();
+    if (hasSetup && rerun.getSetupScript().equals(spec.getSetupScript())) {
+      return Optional.of("they keep the original's setup script. Give another with --setup.");
     }
     if (!spec.getCwd().isEmpty()) {
       return Optional.of("they run in the original's folder, " + quote(spec.getCwd()) + ".");
     }
-    if (request.hasFiles()) {
+    if (files.getFilesCount() > 0 && !rerun.getFilesDigest().equals(spec.getFilesDigest())) {
       return Optional.empty();
     }
-    if (!request.hasSetupScript() && !isUsed(column)) {
+    if (!hasSetup && !isUsed(column)) {
       return Optional.of(
           "no argument or shipped script uses {%s} or %s."
               .formatted(column, Columns.variable(column)));
@@ -60,7 +61,7 @@ record KeptInputs(BatchHeader original, RerunRequest request, Files files) {
         .findFirst()
         .map(
             file ->
-                "they keep the original's file %s. Replace all files with --file."
+                "they keep the original's file %s. Name all files, with the new ones, in --file."
                     .formatted(quote(file.getPath())));
   }
 

@@ -76,7 +76,9 @@ record Reruns(Finder finder, Intake intake) {
                         (original, shipped) ->
                             checked(
                                 derive(original, request, files, token),
-                                new KeptInputs(original, request, shipped)))
+                                original,
+                                request,
+                                shipped))
                     .thenCompose(this::withDependencies)
                     .thenCompose(
                         header ->
@@ -94,16 +96,18 @@ record Reruns(Finder finder, Intake intake) {
         .thenApply(reply -> Codecs.parse(Files.parser(), reply.getFiles()));
   }
 
-  private static BatchHeader checked(BatchHeader rerun, KeptInputs inputs) {
-    RerunRequest request = inputs.request();
-    inputs.check(byExactName(request.getSetMap(), rerun.getSweep()).keySet());
+  private static BatchHeader checked(
+      BatchHeader rerun, BatchHeader original, RerunRequest request, Files files) {
+    JobSpec spec = rerun.getSpec();
+    if (!request.getReuse()) {
+      new KeptInputs(original, spec, files)
+          .check(byExactName(request.getSetMap(), rerun.getSweep()).keySet());
+    }
     if (request.hasSetupScript() || request.hasFiles()) {
-      JobSpec spec = rerun.getSpec();
       Checks.noNul("the setup script", spec.getSetupScript());
       Specs.checkCommand(spec);
       Checks.passes(() -> Placeholders.check(spec, rerun.getSweep().getColumnsList()));
-      Checks.passes(
-          () -> new JobScripts(inputs.files(), rerun.getSweep().getIndexes()).check(spec));
+      Checks.passes(() -> new JobScripts(files, rerun.getSweep().getIndexes()).check(spec));
     }
     return rerun;
   }
