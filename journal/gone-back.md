@@ -49,12 +49,14 @@ So proof must come from someone who was there: a caller, or a server that return
 
 - We first let any signed position stop a group. But a stray copy signs with the same secret, so its callers would have stopped the real cluster. Positions of former voters now count for nothing.
 - We then told former voters by the index of their membership. `GoneBackTest.neitherSuchACopy…` failed: the copy heard the real directory, added learners, and so had the later membership. Only a change of voters counts now, and the copy can promote nobody.
+- A stray copy that had changed 30 settings had the higher version of the directory, and the real servers took it for news. Versions now skip when a single server grows. A cluster that grew under an earlier release lacks that lead.
 - In the first design the returning server stopped as soon as most had parted from it. After a rollback it holds the only good copy, so it now stays until an operator has chosen.
 - Recovery read only memberships' bodies from the log, so a restart forgot the terms' IDs and sound replicas stopped. 68 of 293 tests failed.
 
 ## Evidence
 
 `StormTest` now carries positions from server to server every 50 ms, and no seed stops a server or a group. `faults/test_gone_back.py` has a worker, the Python client and the command each find out real servers.
+On 0.3.0 all three fail, and the client is told 482 times that its job does not exist.
 
 [The model](restart-model) gained what each replica knows to be committed, the rule on votes, and a check that no two replicas part. It has no callers, no order of trusts and no lost servers: `GoneBackTest` holds those.
 Each search was 20 s of random walks, with `terms=9 entries=4 restarts=4 reboots=4 backups=2` and the options below, as in `java journal/restart-model/Check.java walk OPTIONS`.

@@ -2,6 +2,7 @@ package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,9 @@ class GoneBackTest {
   void neitherSuchACopyNorItsCallersStopTheRealCluster() {
     bootACopyFromBeforeGrowth();
     cluster.write(box("a"), 30);
+    for (int i = 0; i < 30; i++) {
+      changeSetting(box("a"), "key " + i);
+    }
     forgetHistory();
 
     box("a").node().seenPositions().forEach(box("b").node()::requirePosition);
@@ -267,6 +271,16 @@ class GoneBackTest {
           assertThat(halt.reason()).contains("Keep this server's data folder");
           stopped.add(halt.host().address());
         });
+  }
+
+  private void changeSetting(Box via, String key) {
+    Answer answer =
+        cluster.await(
+            done ->
+                via.node()
+                    .changeSetting(
+                        key, null, ByteString.EMPTY, Receipt.NONE, cluster.clients, done));
+    assertThat(answer).isInstanceOf(Answer.Value.class);
   }
 
   private void add(Box via, Box box) {

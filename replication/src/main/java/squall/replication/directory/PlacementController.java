@@ -33,6 +33,9 @@ public final class PlacementController {
 
   private static final long VERSIONS_SKIPPED_AFTER_A_LOSS = 1_000_000;
 
+  /** A copy of the single server may yet run by itself, and make versions of its own. */
+  private static final long VERSIONS_SKIPPED_AT_GROWTH = 500_000;
+
   /**
    * Versions begin with the directory group's era, so none that lost servers made outranks them.
    */
@@ -118,11 +121,14 @@ public final class PlacementController {
     }
     evenLeaders(layout);
     boolean loss = roster.names().stream().anyMatch(roster::lost);
+    int own = directory.getPartitions();
+    boolean grows = roster.placement(own).getServersCount() == 1 && layout.servers(own).size() > 1;
+    long skipped = loss ? VERSIONS_SKIPPED_AFTER_A_LOSS : grows ? VERSIONS_SKIPPED_AT_GROWTH : 0;
     long shortOfEra = ((long) era << BITS_OF_VERSIONS_IN_AN_ERA) - directory.getVersion();
     return DirectoryChange.Plan.newBuilder()
         .addAllServers(kept)
         .addAllPlacements(layout.placements())
-        .setVersionsSkipped(Math.max(shortOfEra, loss ? VERSIONS_SKIPPED_AFTER_A_LOSS : 0))
+        .setVersionsSkipped(Math.max(shortOfEra, skipped))
         .build();
   }
 
