@@ -3,12 +3,11 @@
 import signal
 
 from faults.processes import until
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 
 class BlameTest(WorkerTest):
-    def test_a_failure_in_doubt_marks_a_pass_on_another_machine_as_flaky(self) -> None:
+    def test_a_provisional_failure_stands_when_its_machine_leaves(self) -> None:
         self.worker("--slots", 4, "--name", "full")
         self.one.await_state(self.script("await room", "--slots", 4), "running")
         text = """
@@ -30,11 +29,10 @@ class BlameTest(WorkerTest):
         self.assertEqual(doubter.stop(signal.SIGTERM), 0)
         (self.host.folder / "room").touch()
         for job in filter(doubts, jobs):
-            self.output(job)
-            self.assertTrue(self.one.job(job).get("flaky"), f"{job} is a clean pass")
+            self.one.await_state(job, "failed")
+            self.assertEqual(self.one.job(job)["result"]["output"], "data miscompare\n")
             self.assertEqual(doubts(job), [(3, "data miscompare\n")])
 
-    @KnownIssue("leases-5", "all 200 have failed")
     def test_a_failing_sweep_ends_while_the_other_machine_is_full(self) -> None:
         self.worker("--slots", 64)
         self.one.await_state(self.script("await never", "--slots", 64), "running")
@@ -44,7 +42,6 @@ class BlameTest(WorkerTest):
         counts = f"/v1/sweeps/{sweep}"
         until(lambda: self.one.ok(counts).get("failed") == 200, 60, "all 200 have failed")
 
-    @KnownIssue("failed-setup-hidden-by-a-per-job-variable", "all 50 have failed")
     def test_a_failing_sweep_with_a_seed_ends_while_its_setup_fails_elsewhere(self) -> None:
         self.worker("--slots", 4, "--name", "unfit")
         setup = '[ "$SQUALL_WORKER" != unfit ]'

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from audit.api import state_of
-from audit.check.history import History, Job, epoch_of, epoch_that_ran
+from audit.check.history import History, Job, epoch_of, epochs_that_ran
 from audit.check.outages import Span, until_recovery
 from audit.record import Json
 
@@ -87,10 +87,15 @@ def _are_all(view: Json, job: Job, lapses: list[Span], starts: list[int]) -> boo
 def _as_run(job: Job, view: Json, attempt: Json) -> bool:
     """A real worker's reports are not in the record, but the command's exit code is known."""
     outcome, epoch = attempt.get("outcome", "").removeprefix("OUTCOME_"), epoch_of(attempt)
+    if outcome == "MACHINE_IN_DOUBT":
+        # No machine is broken, so no failure may be erased.
+        kept = bool(attempt.get("failedInDoubt")) and epoch != job.winner
+        return kept and attempt.get("exitCode") == job.real_exit_code(epoch)
     if outcome not in ("SUCCEEDED", "FAILED"):
         return outcome in ("LOST", "RELEASED") and epoch != job.winner
-    code = job.real_exit_code(epoch_that_ran(view, epoch))
-    agrees = attempt.get("exitCode", 0) == code and (code == 0) == (outcome == "SUCCEEDED")
+    code = attempt.get("exitCode", 0)
+    codes = map(job.real_exit_code, epochs_that_ran(view, epoch))
+    agrees = code in codes and (code == 0) == (outcome == "SUCCEEDED")
     return agrees and (code != 0 or epoch == job.winner)
 
 

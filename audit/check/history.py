@@ -124,7 +124,18 @@ def epoch_of(fields: Json) -> int:
     return int(fields.get("epoch", 0))
 
 
-def epoch_that_ran(view: Json, epoch: int) -> int:
+def epochs_that_ran(view: Json, epoch: int) -> list[int]:
+    """The runs whose verdict an attempt may have recorded. Any provisional failure may stand."""
+    ran = [_last_that_ran(view, epoch)]
+    for attempt in reversed([one for one in view.get("attempts", []) if epoch_of(one) < epoch]):
+        if attempt.get("outcome") == "OUTCOME_FAILED":
+            break
+        if attempt.get("failedInDoubt"):
+            ran.append(epoch_of(attempt))
+    return ran
+
+
+def _last_that_ran(view: Json, epoch: int) -> int:
     """An attempt records, without running, the failure that a lost one before it had left."""
     ran = epoch
     for attempt in reversed([one for one in view.get("attempts", []) if epoch_of(one) < epoch]):

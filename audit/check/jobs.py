@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from audit.api import FINAL, state_of
-from audit.check.history import History, Job, epoch_of, epoch_that_ran, mark_of, sequence_of
+from audit.check.history import History, Job, epoch_of, epochs_that_ran, mark_of, sequence_of
 from audit.check.order import life_of, sequences_of, steps_back
 from audit.record import Call, Json
 
@@ -63,10 +63,13 @@ def _is_its_holders(job: Job, seen: Call, view: Json) -> bool:
     ):
         return False
     if job.worker_kind == "finally":
-        return verdict[0] == job.real_exit_code(epoch) and mark_of(job.spec) in verdict[1]
+        codes = map(job.real_exit_code, [epoch, *epochs_that_ran(view, epoch)[1:]])
+        return verdict[0] in codes and mark_of(job.spec) in verdict[1]
     if job.on_real_workers:
-        ran = epoch_that_ran(view, epoch)
-        return verdict == (job.real_exit_code(ran), f"{mark_of(job.spec)} {ran}\n")
+        return any(
+            verdict == (job.real_exit_code(ran), f"{mark_of(job.spec)} {ran}\n")
+            for ran in epochs_that_ran(view, epoch)
+        )
     if state_of(view) == "failed" and verdict[0] in job.spec.get("skipOn", []):
         # The server adds why the skip does not count.
         own, note, _ = verdict[1].partition("\nsquall: this attempt skipped itself")

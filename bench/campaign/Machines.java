@@ -36,7 +36,7 @@ void main(String[] args) throws InterruptedException {
     Runner runner =
         (lease, events) ->
             start(scheduler, scheduler.random().nextLong(shortestMs, longestMs + 1), lease, events);
-    scheduler.execute(new Worker(settings, scheduler, link, runner, link, IO::println)::start);
+    scheduler.execute(new Worker(settings, scheduler, link, runner, IO::println)::start);
   }
   Thread.currentThread().join();
 }

@@ -32,7 +32,8 @@ public final class JobCounts {
         .setHeld(sum.getHeld() + more.getHeld())
         .setFlaky(sum.getFlaky() + more.getFlaky())
         .setSkipped(sum.getSkipped() + more.getSkipped())
-        .setWaived(sum.getWaived() + more.getWaived());
+        .setWaived(sum.getWaived() + more.getWaived())
+        .setProvisional(sum.getProvisional() + more.getProvisional());
   }
 
   public static boolean hasEnded(Job job) {

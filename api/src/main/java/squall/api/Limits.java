@@ -3,7 +3,7 @@ package squall.api;
 /** What servers accept. Past a limit a call is refused, and the refusal names it. */
 public final class Limits {
   /** The version of the Work stream's rules. */
-  public static final int WORK_PROTOCOL = 2;
+  public static final int WORK_PROTOCOL = 3;
 
   public static final int REQUEST_BYTES = 8 << 20;
 

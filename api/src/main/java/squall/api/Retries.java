@@ -16,6 +16,14 @@ public final class Retries {
     };
   }
 
+  /** As far as the attempts in a lease tell. */
+  public static boolean anyLeft(Lease lease) {
+    JobSpec spec = lease.getSpec();
+    return spec.getRetries() > 0
+        && lease.getAttemptsList().stream().filter(it -> usesOne(it, spec)).count()
+            < spec.getRetries();
+  }
+
   /** After such an attempt, a skip is one more failure. */
   public static boolean isFailure(Attempt attempt, JobSpec spec) {
     return attempt.getFailedInDoubt() || usesOne(attempt, spec);

@@ -21,6 +21,7 @@ public final class JobStates {
         .setFlaky(sweep.getFlaky())
         .setSkipped(sweep.getSkipped())
         .setWaived(sweep.getWaived())
+        .setProvisional(sweep.getProvisional())
         .build();
   }
 

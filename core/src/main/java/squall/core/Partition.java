@@ -59,15 +59,7 @@ public final class Partition {
 
   private Partition(State state) {
     this.state = state;
-    leases =
-        new Leases(
-            state.now,
-            state.batches,
-            state.ledger,
-            state.timers,
-            state.checkpoints,
-            state.records,
-            state.failureLimits);
+    leases = new Leases(state);
     view = new PartitionView(state);
     RowFilters rowFilters = new RowFilters(view);
     grants = new Grants(state.now, state.batches, state.queues, state.ledger, new JobViews(view));

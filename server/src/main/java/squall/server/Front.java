@@ -17,7 +17,7 @@ import squall.server.chores.PermitBroker;
 import squall.server.fleet.Disks;
 import squall.server.fleet.FleetsService;
 import squall.server.fleet.Heaps;
-import squall.server.fleet.Machines;
+import squall.server.fleet.Inquiries;
 import squall.server.fleet.Preemptions;
 import squall.server.fleet.QueueSettings;
 import squall.server.fleet.SurveyedMachines;
@@ -53,7 +53,8 @@ public final class Front {
     new Heaps(parts).start();
     new Disks(parts).start();
     new Preemptions(parts, sessions).start();
-    Machines machines = new SurveyedMachines(parts, sessions);
+    SurveyedMachines machines = new SurveyedMachines(parts, sessions);
+    sessions.onInquiry(new Inquiries(parts, sessions, machines)::answer);
     jobs = new JobsService(parts, courier, machines);
     leases = new LeasesService(parts, sessions);
     fleets = new FleetsService(parts, sessions, machines, new QueueSettings(parts, courier));

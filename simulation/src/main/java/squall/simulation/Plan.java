@@ -21,6 +21,7 @@ import squall.simulation.fault.Fault;
  * @param stormMs how long faults and submissions go on
  * @param mishapChance that a client's call or its answer is lost or late
  * @param lastingFault after the storm, more jobs must end while one server stays broken
+ * @param brokenMachine one more worker fails every job of the campaign
  */
 record Plan(
     Setup setup,
@@ -36,7 +37,8 @@ record Plan(
     boolean caps,
     boolean following,
     boolean floods,
-    boolean lastingFault) {
+    boolean lastingFault,
+    boolean brokenMachine) {
   private static final int SMALL_BUFFER_BYTES = 64 << 10;
   private static final long HEAP_BYTES = 1L << 30;
 
@@ -69,7 +71,8 @@ record Plan(
         caps,
         random.nextInt(4) == 0,
         setup.bufferBytes() == SMALL_BUFFER_BYTES && random.nextInt(3) == 0,
-        setup.replicas() > 1 && random.nextInt(4) == 0);
+        setup.replicas() > 1 && random.nextInt(4) == 0,
+        random.nextInt(4) == 0);
   }
 
   private static Setup setup(RandomGenerator random) {

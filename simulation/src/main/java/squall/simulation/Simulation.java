@@ -240,6 +240,7 @@ public final class Simulation {
   private void readBack(Job job, long sentMs) {
     stage.history().read(job, sentMs);
     trace.require(job.equals(truth().job(job.getId())), Check.SAVED, "The last read gave %s", job);
+    stage.audit().verdicts().ended(job);
     boolean timedOut =
         job.getAttemptsList().stream().anyMatch(a -> a.getOutcome() == Outcome.OUTCOME_TIMEOUT);
     trace.require(!timedOut, Check.TIMEOUTS, "%s was timed out.", job.getId());

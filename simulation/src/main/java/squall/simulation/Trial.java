@@ -226,6 +226,14 @@ final class Trial {
     for (int i = 0; i < plan.workers(); i++) {
       workers.add(new SimWorker(stage, simulation.servers(), stage.between(2, 8)));
     }
+    if (plan.brokenMachine()) {
+      workers.add(new SimWorker(stage, simulation.servers(), stage.between(2, 8)));
+      workers
+          .getLast()
+          .breakFor(
+              lease -> Campaign.QUEUES.contains(lease.getSpec().getQueue()),
+              stage.anyScale(5, 2_000));
+    }
     for (int i = 0; i < plan.unrulyWorkers(); i++) {
       unruly.add(new UnrulyWorker(stage, simulation.servers(), plan.mishapChance()));
     }

@@ -14,6 +14,7 @@ import squall.api.Outcome;
 import squall.api.Outputs;
 import squall.api.ReleaseRequest;
 import squall.api.Report;
+import squall.api.Retries;
 
 /** One lease, from its grant until the servers have its last report and its job is gone. */
 final class HeldLease {
@@ -30,7 +31,7 @@ final class HeldLease {
 
   final LeaseRef ref;
   final String queue;
-  final String family;
+  final WorkKind kind;
   final int slots;
   final int memoryMib;
   final Map<String, Integer> use;
@@ -38,6 +39,11 @@ final class HeldLease {
   final boolean hasFinally;
   final List<Integer> skipOn;
   final TermLimits signals;
+  final List<Integer> retryOn;
+  final boolean hasRetryLeft;
+
+  /** Its job has a provisional failure, so a pass is no verdict. */
+  final boolean isSecondRun;
 
   /** It has a checkpoint signal. */
   final boolean signalled;
@@ -69,9 +75,6 @@ final class HeldLease {
 
   /** The same, without the wait for its process to start. */
   long runsFromMs = Long.MAX_VALUE;
-
-  /** Set if its job has failed on this machine before, and was handed back in doubt. */
-  Doubts.@Nullable Charge charge;
 
   /** Its job's exit was put down to the machine's leaving. */
   boolean voided;
@@ -143,7 +146,10 @@ final class HeldLease {
     suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
     sequence = lease.getCheckpoint().getSequence();
     queue = lease.getSpec().getQueue();
-    family = Failure.Background.family(lease);
+    kind = WorkKind.of(lease);
+    retryOn = List.copyOf(lease.getSpec().getRetryOnList());
+    hasRetryLeft = Retries.anyLeft(lease);
+    isSecondRun = lease.getSecondRun();
     saveTimeMs = Limits.saveTimeMs(lease.getSpec());
     hasFinally = !lease.getSpec().getFinallyScript().isEmpty();
     skipOn = List.copyOf(lease.getSpec().getSkipOnList());
@@ -160,6 +166,14 @@ final class HeldLease {
   /** Whether its job runs, and has come to no end by itself. */
   boolean isInterruptible() {
     return run != null && !stopping && verdict == null;
+  }
+
+  /** Whether its command runs, or has passed and is being tidied up. */
+  boolean isUnfailed() {
+    return run != null
+        && !stopping
+        && commandAtMs != Long.MAX_VALUE
+        && (verdict == null || verdict.succeeded());
   }
 
   /** Whether its job runs, and is not on its way out. */
@@ -232,21 +246,15 @@ final class HeldLease {
             .build();
   }
 
-  /** The charge is fixed before the job starts, so any thread may ask. */
-  AttemptResult asRecorded(AttemptResult thisAttempt) {
-    return charge == null ? thisAttempt : charge.on(thisAttempt);
-  }
-
-  Report completion(AttemptResult thisAttempt) {
-    AttemptResult ending = asRecorded(thisAttempt);
+  Report completion(AttemptResult ending) {
     CompleteRequest.Builder complete =
         CompleteRequest.newBuilder()
             .setId(jobId())
             .setEpoch(ref.getEpoch())
             .setOutcome(ending.outcome())
             .setExitCode(ending.exitCode())
-            .setFinallyFailed(thisAttempt.finallyFailed())
-            .addAllKilledProcesses(thisAttempt.killedProcesses())
+            .setFinallyFailed(ending.finallyFailed())
+            .addAllKilledProcesses(ending.killedProcesses())
             .setOutputOffset(ending.outputOffset())
             .setCpuMs(ending.cpuMs())
             .setPeakMemoryMib(ending.peakMemoryMib());

@@ -3,6 +3,8 @@ package squall.worker;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import squall.api.Finding;
+import squall.api.Inquiry;
 import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.Outcome;
@@ -19,7 +21,7 @@ final class HeldLeases {
   final HandBacks handBacks;
   final Slices slices;
   final Evictions evictions;
-  final Judge judge;
+  final Blame blame;
   final SlotThrottle throttle;
   final FailedSetups failedSetups;
   final Troubles troubles;
@@ -46,7 +48,6 @@ final class HeldLeases {
       WorkerConfig settings,
       Scheduler scheduler,
       Runner runner,
-      Witness witness,
       Observer observer,
       Renewals renewals,
       Runnable onChange) {
@@ -66,18 +67,16 @@ final class HeldLeases {
     slices = new Slices(scheduler, handBacks, renewals::renewNow);
     evictions = new Evictions(room, handBacks, byJob.values(), this::startIfReady, reports::refuse);
     losses = new CrashLimit(worker);
-    judge =
-        new Judge(
+    blame =
+        new Blame(
             scheduler,
-            witness,
             observer,
-            room::busySlots,
-            test -> byJob.values().stream().anyMatch(it -> it.run != null && test.test(it)),
-            reports::report,
-            (claim, ending) -> outbox.postProvisional(claim, ending, () -> {}),
+            byJob.values(),
+            room,
+            new FailureReports(reports, outbox),
             onChange);
     throttle = new SlotThrottle(settings.slots(), scheduler, observer, onChange);
-    troubles = new Troubles(throttle, witness, room::busySlots, reports::report);
+    troubles = new Troubles(scheduler, throttle, room::busySlots, reports::report, this::inquire);
     failedSetups = new FailedSetups(scheduler, onChange);
   }
 
@@ -91,16 +90,22 @@ final class HeldLeases {
 
   /** The leases that run or wait for the servers. */
   int backlog() {
-    return byJob.size() - reports.held();
+    return byJob.size() - reports.held() - blame.held();
   }
 
   /** Why this machine has taken itself out, or "". */
   String quarantine() {
-    return judge.quarantine().isEmpty() ? throttle.whyClosed() : judge.quarantine();
+    return blame.quarantine().isEmpty() ? throttle.whyClosed() : blame.quarantine();
   }
 
-  boolean isInDoubt() {
-    return judge.isInDoubt();
+  private void inquire(Inquiry inquiry) {
+    blame.inquiries().add(inquiry);
+    onChange.run();
+  }
+
+  void onFinding(Finding finding) {
+    blame.onFinding(finding);
+    troubles.onFinding(finding);
   }
 
   boolean isEmpty() {
@@ -129,10 +134,10 @@ final class HeldLeases {
   void admit(Lease lease, boolean mayHaveExpired) {
     HeldLease claim = new HeldLease(lease);
     claim.admittedAtMs = scheduler.nowMs();
-    claim.charge = judge.doubts.chargeFor(lease);
+
     boolean doubtful = mayHaveExpired || losses.needsRenewal(lease);
     boolean fits = room.spare().covers(claim);
-    boolean preempts = !fits && lease.getSpec().getPreempt();
+    boolean preempts = !fits && !lease.hasProvisional() && lease.getSpec().getPreempt();
     hasHadPreemptor |= lease.getSpec().getPreempt();
     if (preempts) {
       evictions.admit(claim);
@@ -149,11 +154,7 @@ final class HeldLeases {
       replace(old, claim);
     }
     String accusation = losses.accusation(lease) + claim.signals.accusation();
-    AttemptResult unrecorded = lease.hasProvisional() ? null : judge.doubts.takeUnrecorded(lease);
-    if (unrecorded != null) {
-      reports.finish(
-          claim, claim.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, unrecorded.output(), unrecorded));
-    } else if (lease.hasProvisional()) {
+    if (lease.hasProvisional()) {
       reports.finish(claim, claim.completion(lease.getProvisional()));
     } else if (shutdown.isLeaving()) {
       reports.release(claim);
@@ -235,6 +236,7 @@ final class HeldLeases {
     if (lease != null) {
       claim.unstarted = null;
       running++;
+      blame.onStart();
       slices.onStart(claim, lease);
       claim.run = runner.start(lease, new RunningAttempt(this, scheduler, claim, lease));
     }

@@ -1,6 +1,7 @@
 package squall.worker;
 
 import squall.api.Cause;
+import squall.api.CompleteRequest;
 import squall.api.Outcome;
 import squall.api.ReleaseRequest;
 import squall.api.Report;
@@ -75,10 +76,24 @@ final class LastReports {
       if (last.hasComplete() && claim.verdict != null && claim.verdict.succeeded()) {
         claim.checkpoint = null;
       }
-      claim.last = withTimes(last, claim);
+      claim.last = unlessSecondRunPassed(withTimes(last, claim), claim);
       room.freeUnstarted(claim);
       outbox.post(claim);
     }
+  }
+
+  /** Such a pass counts only if the machine that failed the job is found broken. */
+  private static Report unlessSecondRunPassed(Report last, HeldLease claim) {
+    CompleteRequest result = last.getComplete();
+    if (!claim.isSecondRun
+        || !last.hasComplete()
+        || !AttemptResult.of(result.getOutcome(), result.getExitCode(), "").passed(claim.skipOn)) {
+      return last;
+    }
+    Report.Builder report =
+        claim.release(Outcome.OUTCOME_RELEASED, "it passed, as a second run", UNUSED).toBuilder();
+    report.getReleaseBuilder().setProvisional(result).setRanMs(result.getRanMs());
+    return report.build();
   }
 
   static void passOnSave(HeldLease claim) {
@@ -98,7 +113,7 @@ final class LastReports {
           .setWithheldMs((int) (nowMs - endedAtMs))
           .setRanMs(endedAtMs - claim.admittedAtMs);
     } else if (last.hasRelease()) {
-      timed.getReleaseBuilder().setRanMs(nowMs - claim.admittedAtMs);
+      timed.getReleaseBuilder().setRanMs(endedAtMs - claim.admittedAtMs);
     }
     return timed.build();
   }

@@ -109,11 +109,6 @@ public interface Runner {
       begin.run();
     }
 
-    /** What is recorded if the attempt ends so. Unlike the events, this is asked on any thread. */
-    default AttemptResult asRecorded(AttemptResult ending) {
-      return ending;
-    }
-
     /** The last event. Nothing of the job is left, so its slots are free. */
     void ended(AttemptResult ending);
   }

@@ -12,7 +12,7 @@ final class RunningAttempt implements Runner.Events {
   private final HeldLeases leases;
   private final Scheduler scheduler;
   private final HeldLease claim;
-  private final Failure.Background background;
+  private final Troubles.Past pastTroubles;
   private final String setupKey;
   private final OptionalLong clearedAfterMs;
 
@@ -20,7 +20,7 @@ final class RunningAttempt implements Runner.Events {
     this.leases = leases;
     this.scheduler = scheduler;
     this.claim = claim;
-    background = Failure.Background.of(lease, leases.worker);
+    pastTroubles = Troubles.Past.of(lease, leases.worker);
     setupKey = lease.getSetupKey();
     clearedAfterMs = claim.suspect ? CrashLimit.clearedAfterMs(lease) : OptionalLong.empty();
     if (setupKey.isEmpty()) {
@@ -33,13 +33,8 @@ final class RunningAttempt implements Runner.Events {
   private void onCommand() {
     claim.commandAtMs = scheduler.nowMs();
     claim.runsFromMs = claim.commandAtMs;
-    leases.judge.onCommand(claim, background);
-    clearedAfterMs.ifPresent(ms -> scheduler.schedule(ms, () -> leases.clearSuspect(claim)));
-  }
 
-  @Override
-  public AttemptResult asRecorded(AttemptResult ending) {
-    return claim.asRecorded(ending);
+    clearedAfterMs.ifPresent(ms -> scheduler.schedule(ms, () -> leases.clearSuspect(claim)));
   }
 
   @Override
@@ -74,7 +69,7 @@ final class RunningAttempt implements Runner.Events {
       boolean awaited = claim.withheldSave != null;
       claim.withheldSave = checkpoint;
       leases.slices.onSave(claim);
-      if (!awaited || !leases.judge.withholdsSaves(claim)) {
+      if (!awaited || !leases.blame.withholdsSaves(claim)) {
         reviewSave();
       }
     }
@@ -84,7 +79,7 @@ final class RunningAttempt implements Runner.Events {
     if (claim.withheldSave == null || claim.closed) {
       return;
     }
-    if (leases.judge.withholdsSaves(claim)) {
+    if (leases.blame.withholdsSaves(claim)) {
       scheduler.schedule(REVIEW_SAVE_MS, this::reviewSave);
     } else {
       LastReports.passOnSave(claim);
@@ -138,17 +133,13 @@ final class RunningAttempt implements Runner.Events {
 
   private void weigh(AttemptResult ending) {
     if (ending.trouble() != null) {
-      leases.troubles.onTrouble(failure(ending), ending.trouble());
+      leases.troubles.onTrouble(claim, pastTroubles, ending, ending.trouble());
     } else if (ending.succeeded()) {
       leases.reports.report(claim, claim.completion(ending));
       leases.troubles.onSuccess();
-      leases.judge.onSuccess(claim, background);
+      leases.blame.onPass(claim);
     } else {
-      leases.judge.onFailure(failure(ending));
+      leases.blame.onFailure(claim, ending);
     }
-  }
-
-  private Failure failure(AttemptResult ending) {
-    return new Failure(claim, background, ending, claim.ranMs(scheduler.nowMs()));
   }
 }

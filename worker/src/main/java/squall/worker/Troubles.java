@@ -1,7 +1,17 @@
 package squall.worker;
 
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import squall.api.Attempt;
+import squall.api.Finding;
+import squall.api.Inquiry;
+import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.Report;
 
@@ -19,28 +29,59 @@ final class Troubles {
   /** After so many jobs in a row were blamed, the rest of their sweep is not tried again. */
   private static final int ENOUGH_BLAMED = 3;
 
-  /** Begins the detail of an attempt whose trouble counts against its job. */
-  static final String IN_DOUBT = "it met trouble: ";
+  /** Or after so many, if all were. */
+  private static final int MOST_DOUBTS = 15;
+
+  private static final long ANSWER_MS = 3_000;
+
+  /**
+   * How many of a job's earlier attempts met trouble that it may have caused, and how many here.
+   */
+  record Past(int troubles, int here) {
+    private static final Past NONE = new Past(0, 0);
+
+    static Past of(Lease lease, String worker) {
+      if (lease.getAttemptsCount() == 0) {
+        return NONE;
+      }
+      List<String> workers =
+          lease.getAttemptsList().stream()
+              .filter(
+                  it ->
+                      it.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT
+                          && Trouble.isBehind(it.getCause()))
+              .map(Attempt::getWorker)
+              .toList();
+      return new Past(workers.size(), Collections.frequency(workers, worker));
+    }
+  }
 
   private static final String VOID_PASS =
       "squall: its exit code does not count as a pass, as it may have found nothing to run.\n";
 
+  private final Scheduler scheduler;
   private final SlotThrottle throttle;
-  private final Witness witness;
   private final IntSupplier busySlots;
   private final BiConsumer<HeldLease, Report> report;
-  private String blamedFamily = "";
+  private final Consumer<Inquiry> inquire;
+
+  /** By job: what is to hear whether another machine could run it. */
+  private final Map<String, Consumer<Boolean>> asking = new HashMap<>();
+
+  private @Nullable WorkKind blamedKind;
   private int blamedInARow;
 
   Troubles(
+      Scheduler scheduler,
       SlotThrottle throttle,
-      Witness witness,
       IntSupplier busySlots,
-      BiConsumer<HeldLease, Report> report) {
+      BiConsumer<HeldLease, Report> report,
+      Consumer<Inquiry> inquire) {
+    this.scheduler = scheduler;
     this.throttle = throttle;
-    this.witness = witness;
     this.busySlots = busySlots;
     this.report = report;
+    this.inquire = inquire;
   }
 
   void onSuccess() {
@@ -48,60 +89,68 @@ final class Troubles {
     throttle.onSuccess();
   }
 
-  void onTrouble(Failure failure, Trouble trouble) {
-    Failure.Background job = failure.background();
+  void onTrouble(HeldLease lease, Past past, AttemptResult ending, Trouble trouble) {
     boolean likeTheLast =
-        blamedInARow >= ENOUGH_BLAMED && job.family().equals(blamedFamily) && !isVoidPass(failure);
-    if (trouble.mayBeJobsDoing() && (likeTheLast || isProvenElsewhere(job))) {
-      blame(failure);
+        blamedInARow >= ENOUGH_BLAMED
+            && lease.kind.equals(blamedKind)
+            && !isVoidPass(lease, ending);
+    boolean proven =
+        past.troubles() >= (past.troubles() > past.here() ? ENOUGH_DOUBTS : MOST_DOUBTS);
+    if (trouble.mayBeJobsDoing() && (likeTheLast || proven)) {
+      blame(lease, ending);
       return;
     }
     throttle.onTrouble(trouble, busySlots.getAsInt());
-    if (trouble.mayBeJobsDoing() && job.troubles() >= ENOUGH_DOUBTS) {
-      witness.fleet(
-          fleet -> {
-            if (fleet.isOnlyMachine()) {
-              blame(failure);
-            } else {
-              handBack(failure, trouble);
-            }
-          });
-    } else {
-      handBack(failure, trouble);
+    if (!trouble.mayBeJobsDoing() || past.troubles() < ENOUGH_DOUBTS) {
+      handBack(lease, ending, trouble);
+      return;
+    }
+    asking.put(
+        lease.jobId(),
+        anotherMayFit -> {
+          if (anotherMayFit) {
+            handBack(lease, ending, trouble);
+          } else {
+            blame(lease, ending);
+          }
+        });
+    inquire.accept(
+        Inquiry.newBuilder().setJobId(lease.jobId()).setEpoch(lease.ref.getEpoch()).build());
+    scheduler.schedule(ANSWER_MS, () -> answer(lease.jobId(), true));
+  }
+
+  void onFinding(Finding finding) {
+    answer(finding.getJobId(), finding.getOthers() > 0 || finding.getMayMissOthers());
+  }
+
+  private void answer(String jobId, boolean anotherMayFit) {
+    Consumer<Boolean> asker = asking.remove(jobId);
+    if (asker != null) {
+      asker.accept(anotherMayFit);
     }
   }
 
-  private static boolean isProvenElsewhere(Failure.Background job) {
-    return job.troubles()
-        >= (job.troubles() > job.ourTroubles() ? ENOUGH_DOUBTS : Judge.MOST_DOUBTS);
-  }
-
-  private void blame(Failure failure) {
-    String family = failure.background().family();
-    blamedInARow = family.equals(blamedFamily) ? blamedInARow + 1 : 1;
-    blamedFamily = family;
+  private void blame(HeldLease lease, AttemptResult ending) {
+    blamedInARow = lease.kind.equals(blamedKind) ? blamedInARow + 1 : 1;
+    blamedKind = lease.kind;
     throttle.forgive();
-    AttemptResult ending = failure.ending();
-    if (isVoidPass(failure)) {
-      ending =
-          AttemptResult.of(Outcome.OUTCOME_FAILED, -1, Texts.detail(ending.output()) + VOID_PASS);
-    }
-    report.accept(failure.claim(), failure.claim().completion(ending));
+    AttemptResult verdict =
+        isVoidPass(lease, ending)
+            ? AttemptResult.of(
+                Outcome.OUTCOME_FAILED, -1, Texts.detail(ending.output()) + VOID_PASS)
+            : ending;
+    report.accept(lease, lease.completion(verdict));
   }
 
-  private static boolean isVoidPass(Failure failure) {
-    AttemptResult ending = failure.ending();
-    return ending.trouble() != null
-        && ending.trouble().voidsPass()
-        && ending.passed(failure.claim().skipOn);
+  private static boolean isVoidPass(HeldLease lease, AttemptResult ending) {
+    return ending.trouble() != null && ending.trouble().voidsPass() && ending.passed(lease.skipOn);
   }
 
   /** Only a doubt counts against the job. */
-  private void handBack(Failure failure, Trouble trouble) {
+  private void handBack(HeldLease lease, AttemptResult ending, Trouble trouble) {
     Outcome outcome =
         trouble.mayBeJobsDoing() ? Outcome.OUTCOME_MACHINE_IN_DOUBT : Outcome.OUTCOME_RELEASED;
-    HeldLease claim = failure.claim();
-    String detail = (trouble.mayBeJobsDoing() ? IN_DOUBT : "") + trouble.what();
-    report.accept(claim, claim.release(outcome, detail, failure.ending()));
+    String detail = (trouble.mayBeJobsDoing() ? "it met trouble: " : "") + trouble.what();
+    report.accept(lease, lease.release(outcome, detail, ending));
   }
 }

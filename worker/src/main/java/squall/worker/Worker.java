@@ -64,15 +64,13 @@ public final class Worker {
       Scheduler scheduler,
       ServerTransport link,
       Runner runner,
-      Witness witness,
       Observer observer) {
     this.settings = settings;
     this.scheduler = scheduler;
     this.observer = observer;
     connection = new Connection(scheduler, link, new Ear(), observer);
     renewals = new Renewals(scheduler, connection, this::flushSoon);
-    claims =
-        new HeldLeases(settings, scheduler, runner, witness, observer, renewals, this::flushSoon);
+    claims = new HeldLeases(settings, scheduler, runner, observer, renewals, this::flushSoon);
     departure = new Departure(scheduler, claims, () -> exit(new Exit.Left()));
     idle = new Alarm(scheduler, this::onIdle);
     statusDue = new Alarm(scheduler, this::onStatusDue);
@@ -152,7 +150,8 @@ public final class Worker {
       leavesWhenMovable = false;
       obey(Order.ORDER_LEAVE);
     }
-    if (!claims.isEmpty()) {
+    claims.blame.setPlans(draining, departure.isAnnounced());
+    if (!claims.isEmpty() || (claims.blame.provisionalFailures() > 0 && !departure.isAnnounced())) {
       idle.clear();
     } else if (departure.isAnnounced() && (quiet || !connection.isOpen())) {
       if (quiet) {
@@ -166,20 +165,26 @@ public final class Worker {
     if (connection.isOpen()) {
       sendNews();
     }
+    claims.blame.inquiries().clear();
   }
 
   private void sendNews() {
     Offer offer =
-        claims.room.offer(takesJobs() ? claims.judge.allowed(claims.throttle.slots()) : 0);
+        claims.room.offer(takesJobs() ? claims.blame.allowed(claims.throttle.slots()) : 0);
     boolean newOffer = sentOffer == null || !offer.equals(sentOffer);
     quiet &= !newOffer;
     WorkerStatus status = status();
     boolean newStatus = !status.equals(sentStatus);
-    if (!newOffer && !renewals.isDue() && !claims.outbox.isDue() && !(newStatus && statusOverdue)) {
+    if (!newOffer
+        && !renewals.isDue()
+        && !claims.outbox.isDue()
+        && claims.blame.inquiries().isEmpty()
+        && !(newStatus && statusOverdue)) {
       timeStatus(status);
       return;
     }
     WorkerMessage.Builder message = WorkerMessage.newBuilder();
+    claims.blame.inquiries().forEach(message::addInquiries);
     if (!greeted) {
       greeted = true;
       message.setHello(hello());
@@ -211,7 +216,9 @@ public final class Worker {
         .setBusySlots(claims.room.busySlots())
         .putAllBusyResources(claims.room.busyResources())
         .setQuarantine(claims.quarantine())
-        .setInDoubt(claims.isInDoubt())
+        .setInDoubt(claims.blame.isInDoubt())
+        .setProvisionalFailures(claims.blame.provisionalFailures())
+        .setOnlySecondRuns(claims.blame.takesOnlySecondRuns())
         .setLeaving(draining || departure.isAnnounced())
         .setIdleExit(idleExit)
         .addAllFailedSetups(claims.failedSetups.all())
@@ -219,8 +226,13 @@ public final class Worker {
         .addAllPassedSetups(claims.setups.passed())
         .setMovable(claims.movable())
         .addAllPreemptible(
-            claims.throttle.slots() < settings.slots() ? List.of() : claims.evictions.preemptible())
-        .setEmptied(quiet && claims.isEmpty())
+            claims.throttle.slots() < settings.slots() || claims.blame.takesOnlySecondRuns()
+                ? List.of()
+                : claims.evictions.preemptible())
+        .setEmptied(
+            quiet
+                && claims.isEmpty()
+                && (claims.blame.provisionalFailures() == 0 || departure.isAnnounced()))
         .build();
   }
 
@@ -303,6 +315,7 @@ public final class Worker {
       }
       message.getRejectedList().forEach(claims.outbox::onRejected);
       message.getCreditsList().forEach(claims.outbox::onCredit);
+      message.getFindingsList().forEach(claims::onFinding);
       // Before the answers to renewals, which say nothing of the age of what came with them.
       message.getLeasesList().forEach(Worker.this::admit);
       for (RenewalAnswer answer : message.getRenewalsList()) {

@@ -85,7 +85,7 @@ class CreditTest {
     time.advance(100);
     machine.copies.get(1).save(SMALL);
     machine.copies.get(2).save(SMALL);
-    machine.copies.get(2).endIn(10, AttemptResult.exited(1, "failed"));
+    machine.copies.get(2).endIn(10, AttemptResult.of(OUTCOME_FAILED, 1, "failed"));
     time.advance(5_000);
 
     assertThat(sequences()).containsExactly(1L, 0L, 1L, 0L);
@@ -113,14 +113,14 @@ class CreditTest {
 
   @Test
   void aCheckpointThatIsTurnedAwayIsSentAgainAndHoldsUpNoResult() {
-    time.advance(10_000); // A quicker failure would wait for the worker to judge its machine.
+    time.advance(10_000);
     cluster.reportsToBounce = 1;
     machine.copies.get(1).save(SMALL);
     while (cluster.reportsToBounce > 0) {
       time.advance(10);
     }
     machine.copies.get(2).save(SMALL);
-    machine.copies.get(2).endIn(10, AttemptResult.exited(1, "failed"));
+    machine.copies.get(2).endIn(10, AttemptResult.of(OUTCOME_FAILED, 1, "failed"));
     time.advance(100);
     assertThat(jobs.get(2).outcomes()).containsExactly(OUTCOME_FAILED);
     assertThat(sequences()).containsExactly(0L, 0L, 1L, 0L);

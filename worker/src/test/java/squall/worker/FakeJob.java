@@ -20,11 +20,8 @@ final class FakeJob {
   final List<Attempt> attempts = new ArrayList<>();
   int exitCode;
 
-  /** So many of its first executions fail at once, on any machine. */
-  int earlyFailures;
-
   int lastExitCode;
-  boolean flaky;
+
   boolean failedInDoubt;
   int diskNeed;
   int losses;

@@ -3,7 +3,6 @@ package squall.worker;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Lease;
 import squall.api.Outcome;
@@ -12,7 +11,6 @@ import squall.api.WorkerMessage;
 
 /** The real worker on a fake cluster, with jobs that only pretend to run. */
 final class FakeMachine implements Runner {
-  private static final String ALL_FAILED = "all tests failed";
 
   final FakeTime.Cpu process;
   final Worker worker;
@@ -20,16 +18,6 @@ final class FakeMachine implements Runner {
   final List<Copy> copies = new ArrayList<>();
   @Nullable Exit exit;
   boolean broken;
-  boolean lacksProgram;
-
-  /** How long each next job takes to fail while it is broken. */
-  LongSupplier failMs = () -> 10;
-
-  /** How long they wait for a process before that. */
-  long startMs;
-
-  /** While it is broken its jobs save that their tests have failed. */
-  boolean savesFailures;
 
   /** Its jobs stand for processes, which a shutdown can reach. */
   boolean realProcesses;
@@ -37,16 +25,13 @@ final class FakeMachine implements Runner {
   /** Between a job's end and its report, as for a finally script. */
   long tidyMs;
 
-  /** How long a setup script takes that passes, or 0 if a broken machine fails it. */
-  long setupMs;
-
   /** It cannot start a job while this many run. */
   int roomForJobs = Integer.MAX_VALUE;
 
   int disk = 100;
   long stopMs = 10;
   long saveMs = 500;
-  private long setUpAtMs = Long.MAX_VALUE;
+
   private final FakeServers cluster;
 
   FakeMachine(FakeServers cluster, int slots) {
@@ -58,12 +43,7 @@ final class FakeMachine implements Runner {
     process = cluster.time.new Cpu();
     worker =
         new Worker(
-            settings,
-            process,
-            cluster.linkFor(process, sessions::add),
-            this,
-            cluster,
-            why -> exit = why);
+            settings, process, cluster.linkFor(process, sessions::add), this, why -> exit = why);
     worker.start();
   }
 
@@ -93,33 +73,15 @@ final class FakeMachine implements Runner {
       copy.ended = true;
       AttemptResult unstarted = AttemptResult.of(Outcome.OUTCOME_LAUNCH_FAILED, 127, "");
       process.execute(() -> events.ended(unstarted.with(new Trouble("no descriptors", false))));
-    } else if (lacksProgram) {
-      copy.endIn(1, AttemptResult.of(Outcome.OUTCOME_LAUNCH_FAILED, 127, "no such program"));
+
     } else if (job.diskNeed > disk) {
       copy.endIn(
           job.runMs, AttemptResult.exited(1, "").with(new Trouble("the disk is full", true)));
-    } else if (setupMs > 0) {
-      setUpAtMs = Math.min(setUpAtMs, cluster.time.nowMs() + setupMs);
-      long waitMs = Math.max(0, setUpAtMs - cluster.time.nowMs());
-      process.schedule(waitMs, events::setUp);
-      copy.endIn(
-          waitMs + (broken ? 10 : job.runMs), AttemptResult.exited(broken ? 1 : job.exitCode, ""));
-    } else if (job.executions <= job.earlyFailures) {
-      copy.endIn(10, AttemptResult.exited(1, "data miscompare"));
+
     } else if (broken && !lease.getSetupKey().isEmpty()) {
       copy.endIn(10, AttemptResult.of(Outcome.OUTCOME_SETUP_FAILED, 1, "no image"));
-    } else if (lease.getCheckpoint().getData().toStringUtf8().equals(ALL_FAILED)) {
-      copy.endIn(10, AttemptResult.exited(1, ALL_FAILED));
-    } else if (broken && savesFailures) {
-      long ms = failMs.getAsLong();
-      process.schedule(ms - 1, () -> copy.save(ALL_FAILED));
-      copy.endIn(ms, AttemptResult.exited(1, ALL_FAILED));
     } else if (broken) {
-      if (startMs > 0) {
-        events.starting();
-        process.schedule(startMs, events::started);
-      }
-      copy.endIn(startMs + failMs.getAsLong(), AttemptResult.exited(1, "disk is read-only\n"));
+      copy.endIn(10, AttemptResult.exited(1, "disk is read-only\n"));
     } else {
       copy.endIn(job.runMs, AttemptResult.exited(job.exitCode, "done"));
     }

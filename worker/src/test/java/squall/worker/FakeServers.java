@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -15,9 +14,8 @@ import squall.api.Checkpoint;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.Credit;
-import squall.api.FitReply;
-import squall.api.Job;
-import squall.api.JobSpec;
+import squall.api.Finding;
+import squall.api.Inquiry;
 import squall.api.JobSpecOrBuilder;
 import squall.api.JobState;
 import squall.api.LeaseRef;
@@ -28,13 +26,12 @@ import squall.api.ReleaseRequest;
 import squall.api.Renewal;
 import squall.api.RenewalAnswer;
 import squall.api.Report;
-import squall.api.Result;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
 
 /** Three servers that keep the Work stream's rules, on simulated time, and can misbehave. */
-final class FakeServers implements Witness {
+final class FakeServers {
   static final int SERVERS = 3;
   static final long LATENCY_MS = 2;
 
@@ -56,19 +53,6 @@ final class FakeServers implements Witness {
   int reportsToBounce;
   int renewalsInLease = 6;
   boolean countsLosses;
-  int maxRunning = Integer.MAX_VALUE;
-
-  /**
-   * A machine gets another's jobs last, as when each server favours other partitions. DispatchTest
-   * holds the real servers to the exception: one that was just in doubt gets the oldest.
-   */
-  boolean sticky;
-
-  /** Until then questions about the fleet get no answer. */
-  long censusFromMs;
-
-  /** The count of the fleet shows so many more busy slots, as when statuses lag. */
-  int staleBusySlots;
 
   /** The queues that get no credit, with "" for light saves. */
   final Set<String> paced = new HashSet<>();
@@ -128,43 +112,6 @@ final class FakeServers implements Witness {
     };
   }
 
-  @Override
-  public void fleet(Consumer<Census> answer) {
-    List<Session> open = sessions.stream().filter(Session::isCounted).toList();
-    boolean whole = sessions.stream().noneMatch(it -> it.open && it.late);
-    long busy = staleBusySlots + open.stream().mapToLong(it -> it.status.getBusySlots()).sum();
-    if (time.nowMs() < censusFromMs) {
-      time.after(3_000, () -> answer.accept(Census.UNKNOWN));
-    } else {
-      time.after(2 * LATENCY_MS, () -> answer.accept(new Census(open.size(), busy, whole)));
-    }
-  }
-
-  @Override
-  public void fitting(JobSpec needs, Consumer<Optional<FitReply>> answer) {
-    List<Session> fit = sessions.stream().filter(it -> it.isCounted() && it.suits(needs)).toList();
-    int inDoubt = (int) fit.stream().filter(it -> it.status.getInDoubt()).count();
-    FitReply reply = FitReply.newBuilder().setFitting(fit.size()).setInDoubt(inDoubt).build();
-    time.after(2 * LATENCY_MS, () -> answer.accept(Optional.of(reply)));
-  }
-
-  @Override
-  public void jobs(List<String> ids, Consumer<List<Job>> answer) {
-    List<Job> found =
-        ids.stream()
-            .filter(jobs::containsKey)
-            .map(
-                id ->
-                    Job.newBuilder()
-                        .setId(id)
-                        .setState(job(id).state)
-                        .setEpoch(job(id).epoch)
-                        .setResult(Result.newBuilder().setExitCode(job(id).lastExitCode))
-                        .build())
-            .toList();
-    time.after(2 * LATENCY_MS, () -> answer.accept(found));
-  }
-
   private FakeJob add(FakeJob job) {
     jobs.put(job.id, job);
     time.after(0, this::dispatch);
@@ -185,23 +132,17 @@ final class FakeServers implements Witness {
   /** Deals the oldest jobs out, one to each machine in turn. */
   private void dispatch() {
     List<Session> takers = new ArrayList<>(sessions.stream().filter(Session::wantsWork).toList());
-    long permits =
-        maxRunning - (takers.isEmpty() || maxRunning == Integer.MAX_VALUE ? 0 : running());
+
     for (FakeJob job : jobs.values()) {
       takers.removeIf(session -> !session.wantsWork());
-      if (takers.isEmpty() || permits == 0) {
+      if (takers.isEmpty()) {
         return;
       }
       if (job.state == JobState.JOB_STATE_QUEUED && takers.getFirst().accepts(job)) {
         takers.getFirst().grant(job);
         takers.add(takers.removeFirst());
-        permits--;
       }
     }
-  }
-
-  private long running() {
-    return jobs.values().stream().filter(job -> job.state == JobState.JOB_STATE_RUNNING).count();
   }
 
   /** One stream, as its server sees it. */
@@ -222,7 +163,6 @@ final class FakeServers implements Witness {
     private Offer offer = Offer.getDefaultInstance();
     private long slotsGranted;
     private long suspectsGranted;
-    private long byAgeUntilMs;
 
     private Session(int server, Scheduler worker, ServerTransport.Listener listener) {
       this.server = server;
@@ -282,19 +222,24 @@ final class FakeServers implements Witness {
       return labels.entrySet().containsAll(spec.getRequireMap().entrySet());
     }
 
-    private boolean isFavoured(FakeJob job) {
-      String name = received.getFirst().getHello().getWorker();
-      return job.state == JobState.JOB_STATE_QUEUED
-          && (job.attempts.isEmpty() || job.holder.equals(name));
+    /** It knows of no other machine, so it gives no second runs. The simulation's tests do. */
+    private Finding find(Inquiry inquiry) {
+      FakeJob job = job(inquiry.getJobId());
+      return Finding.newBuilder()
+          .setJobId(job.id)
+          .setEpoch(inquiry.getEpoch())
+          .setFailedOn(1)
+          .setStage(
+              job.isHeldWith(inquiry.getEpoch())
+                  ? Finding.Stage.STAGE_HELD
+                  : Finding.Stage.STAGE_CLOSED)
+          .setMayMissOthers(sessions.stream().filter(Session::isCounted).count() > 1)
+          .build();
     }
 
     private boolean accepts(FakeJob job) {
       String setup = job.spec.getSetupScript();
       return suits(job.spec)
-          && (!sticky
-              || time.nowMs() < byAgeUntilMs
-              || isFavoured(job)
-              || jobs.values().stream().noneMatch(this::isFavoured))
           && offer.getSlots() - slotsGranted >= job.spec.getSlots()
           && (job.losses < 3 || offer.getSuspects() > suspectsGranted)
           && status.getFailedSetupsList().stream()
@@ -313,7 +258,7 @@ final class FakeServers implements Witness {
       if (message.hasHello()) {
         answer.setRenewEveryMs(leaseMs / renewalsInLease).setGatherMs(gatherMs);
       }
-      byAgeUntilMs = status.getInDoubt() ? time.nowMs() + 10_000 : byAgeUntilMs;
+      message.getInquiriesList().forEach(inquiry -> answer.addFindings(find(inquiry)));
       status = message.hasStatus() ? message.getStatus() : status;
       offer = message.hasOffer() ? message.getOffer() : offer;
       answer.setQuiet(message.getOffer().getClosed());
@@ -425,7 +370,7 @@ final class FakeServers implements Witness {
       } else if (result.getExitCode() != 0 && !skips) {
         job.endAttempt(Outcome.OUTCOME_FAILED, JobState.JOB_STATE_FAILED);
       } else {
-        job.flaky = job.failedInDoubt;
+
         job.endAttempt(Outcome.OUTCOME_SUCCEEDED, JobState.JOB_STATE_SUCCEEDED);
       }
       return true;

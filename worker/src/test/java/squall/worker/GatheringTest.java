@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import squall.api.JobState;
+import squall.api.Outcome;
 import squall.api.WorkerMessage;
 
 /** On a large fleet the servers ask workers to say the same in fewer messages. */
@@ -42,7 +43,7 @@ class GatheringTest {
   void aResultDoesNotWaitBehindAGatheringCheckpoint() {
     FakeMachine.Copy copy = machine.copies.getFirst();
     copy.save("last");
-    copy.endIn(10, AttemptResult.exited(1, "failed"));
+    copy.endIn(10, AttemptResult.of(Outcome.OUTCOME_FAILED, 1, "failed"));
     time.advance(30);
 
     assertThat(jobs.getFirst().checkpoint.getSequence()).isOne();

@@ -39,21 +39,6 @@ class VerdictsTest {
   }
 
   @Test
-  void aTestMaySkipItselfAfterAMachineLackedItsProgram() {
-    machine(4).lacksProgram = true;
-    machine(4);
-    List<FakeJob> jobs = cluster.sweep(100, 200);
-    jobs.forEach(job -> job.spec.addSkipOn(77));
-    IntStream.range(0, 50).forEach(i -> jobs.get(2 * i).exitCode = 77);
-    time.advance(200_000);
-
-    assertThat(jobs)
-        .anyMatch(
-            job -> job.exitCode == 77 && job.outcomes().contains(Outcome.OUTCOME_MACHINE_IN_DOUBT))
-        .allMatch(job -> job.state == JOB_STATE_SUCCEEDED && !job.flaky);
-  }
-
-  @Test
   void aJobThatSavedOnAShutdownAndExitedWithZeroKeepsThatSave() {
     FakeMachine machine = machine(4);
     FakeJob job = cluster.submit(60_000);

@@ -25,7 +25,7 @@ import squall.cli.output.Text;
 import squall.cli.select.JobSource;
 import squall.cli.select.Selectors;
 import squall.client.JobStates;
-import squall.core.failures.Inquiry;
+import squall.core.failures.FailuresQuery;
 import squall.core.filter.Fold;
 import squall.core.filter.Scopes;
 import squall.core.model.BatchIds;
@@ -123,9 +123,9 @@ public final class ExportedJobs implements JobSource, Closeable {
   @Override
   public FailuresReply failures(FailuresRequest request) {
     Scope scope = scope(request.getSelector());
-    Inquiry.check(scope, request);
+    FailuresQuery.check(scope, request);
     checkCovers(Selectors.inAnyState(request.getSelector()));
-    return Inquiry.answer(new Scans(excerpt), scope, request).join();
+    return FailuresQuery.answer(new Scans(excerpt), scope, request).join();
   }
 
   @Override
@@ -207,7 +207,7 @@ public final class ExportedJobs implements JobSource, Closeable {
         file, Text.line(id), exported.isEmpty() ? "a whole cluster" : exported);
   }
 
-  private record Scans(Excerpt excerpt) implements Inquiry.Jobs {
+  private record Scans(Excerpt excerpt) implements FailuresQuery.Jobs {
     @Override
     public CompletableFuture<?> each(Scope scope, int bytesAtOnce, Consumer<Job> visitor) {
       excerpt.select(scope).forEach(visitor);

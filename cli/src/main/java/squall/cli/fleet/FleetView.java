@@ -132,12 +132,21 @@ final class FleetView {
       return "quarantined: " + status.getQuarantine();
     }
     if (status.getLeaving() || machine.getDraining()) {
-      return status.getLeaving() ? "leaving" : "draining";
+      return (status.getLeaving() ? "leaving" : "draining") + provisionalFailures(status);
     }
     String failedSetups = status.getFailedSetupsCount() == 0 ? "" : ", a setup script failed";
     return (status.getBusySlots() == 0 ? "idle" : "working")
         + busyResources(machine)
-        + failedSetups;
+        + failedSetups
+        + provisionalFailures(status);
+  }
+
+  private static String provisionalFailures(WorkerStatus status) {
+    return status.getProvisionalFailures() == 0
+        ? ""
+        : ", "
+            + Text.count(status.getProvisionalFailures(), "provisional failure")
+            + (status.getOnlySecondRuns() ? ": no new work until others have tried them" : "");
   }
 
   private static String busyResources(Machine machine) {

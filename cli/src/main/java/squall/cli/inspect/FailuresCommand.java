@@ -4,6 +4,7 @@ import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import squall.api.BrokenMachine;
 import squall.api.Counts;
 import squall.api.FailureGroup;
 import squall.api.FailuresReply;
@@ -88,7 +89,18 @@ final class FailuresCommand extends ReadingCommand {
     if (shown < reply.getFailed()) {
       text.add(Text.count(reply.getFailed() - shown) + " more are in smaller groups; see --limit.");
     }
+    reply.getBrokenMachinesList().forEach(machine -> text.add(onBroken(machine)));
     return text.toString();
+  }
+
+  private static String onBroken(BrokenMachine machine) {
+    int more = machine.getFailed() - machine.getJobsCount();
+    return "%s failed on %s, which was later found broken, and may be sound. To run again:\n  %s%s"
+        .formatted(
+            Text.count(machine.getFailed(), "job"),
+            Text.line(machine.getWorker()),
+            String.join(" ", machine.getJobsList()),
+            more > 0 ? " and " + Text.count(more) + " more" : "");
   }
 
   private static String waived(int jobs) {

@@ -25,6 +25,7 @@ public final class JobText {
     return Text.word(job.getState())
         + aside(
             job.getState() == JobState.JOB_STATE_FAILED ? ending(job) : "",
+            job.getProvisionalFailure() ? "provisional failure" : "",
             job.hasWaiver() ? "waived" : "",
             job.getResult().getSkipped() ? "skipped" : "",
             job.getFlaky() ? "flaky" : "",
@@ -63,7 +64,11 @@ public final class JobText {
         some(counts.getFlaky(), "flaky"));
     part(states, counts.getFailed(), "failed", some(counts.getWaived(), "waived"));
     part(states, counts.getCancelled(), "cancelled");
-    return Text.count(counts.getTotal(), "job") + states;
+    return Text.count(counts.getTotal(), "job")
+        + states
+        + (counts.getProvisional() == 0
+            ? ""
+            : "; " + Text.count(counts.getProvisional(), "provisional failure"));
   }
 
   /** Such as "2 flaky", or nothing for 0. */

@@ -60,10 +60,12 @@ final class JsonLayout implements Layout {
     }
     json.writeStringField("cancelReason", job.getCancelReason());
     json.writeBooleanField("flaky", job.getFlaky());
+
     if (job.hasWaiver()) {
       json.writeFieldName("waiver");
       ProtoJson.write(json, job.getWaiver());
     }
+    json.writeBooleanField("provisionalFailure", job.getProvisionalFailure());
   }
 
   private static void result(JsonGenerator json, Result result) throws IOException {
@@ -140,7 +142,9 @@ final class JsonLayout implements Layout {
     json.writeBooleanField("shutDown", attempt.getShutDown());
     json.writeNumberField("detailOffset", attempt.getDetailOffset());
     json.writeBooleanField("failedInDoubt", attempt.getFailedInDoubt());
+
     json.writeStringField("cause", attempt.getCause().name());
+    json.writeBooleanField("erased", attempt.getErased());
     json.writeNumberField("spentMs", attempt.getSpentMs());
     if (attempt.hasLeastRunMs()) {
       json.writeNumberField("leastRunMs", attempt.getLeastRunMs());

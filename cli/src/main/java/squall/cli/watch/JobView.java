@@ -59,7 +59,10 @@ final class JobView {
           JobText.runTime(RunTime.of(attempt)),
           attempt.getCpuMs() == 0 ? "-" : Text.duration(attempt.getCpuMs()),
           memory == 0 ? "-" : Text.bytes(memory),
-          running ? "-" : JobText.ending(attempt.getOutcome(), attempt.getExitCode()),
+          running
+              ? "-"
+              : JobText.ending(attempt.getOutcome(), attempt.getExitCode())
+                  + JobText.aside(attempt.getErased() ? "erased: it was broken" : ""),
           Text.clip(String.join("", detail), DETAIL_WIDTH));
     }
     return table;

@@ -81,7 +81,7 @@ final class WorkerProcess implements Observer {
       settings.secrets().forEach(Self::blot);
       Worker worker =
           rehearsal == null
-              ? new Worker(settings, scheduler, link, runner, link, this)
+              ? new Worker(settings, scheduler, link, runner, this)
               : rehearsing(rehearsal, link, runner);
       scheduler.execute(worker::start);
       StopSignals.listen((mark, isInterrupt) -> onSignal(worker, runner, mark, isInterrupt));
@@ -105,7 +105,7 @@ final class WorkerProcess implements Observer {
   private Worker rehearsing(String role, NetworkLink link, ProcessRunner runner)
       throws IOException {
     Rehearsal rig = new Rehearsal(role, scheduler, terminal.in(), terminal.out());
-    return new Worker(settings, scheduler, rig.wrap(link), rig.wrap(runner), link, this);
+    return new Worker(settings, scheduler, rig.wrap(link), rig.wrap(runner), this);
   }
 
   @Override

@@ -175,7 +175,7 @@ class WorkerProcessTest extends OnACluster {
 
     assertThat(yard.endedSweep(sweep))
         .allMatch(job -> job.getState() == JOB_STATE_SUCCEEDED)
-        .allMatch(job -> job.getFlaky() == (job.getAttemptsCount() > 1));
+        .noneMatch(Job::getFlaky);
     eventually(() -> !quarantined().isEmpty());
     assertThat(quarantined()).containsExactly("bad");
     assertThat(cluster.squall("fleet").ok()).contains("no libsim");
@@ -195,14 +195,13 @@ class WorkerProcessTest extends OnACluster {
   }
 
   @Test
-  void aSmallFailingSweepRunsEachJobAsOftenAsItsRetriesSay() throws Exception {
-    startWorkers("one", "two");
+  void onOneMachineAFailingSweepRunsEachJobAsOftenAsItsRetriesSay() throws Exception {
+    startWorkers("one");
     yard.endedSweep(
         yard.submit("echo $SQUALL_INDEX >> $DIR/runs; exit 1", "--array", "1-3", "--retries", "6"));
     assertThat(yard.lines("runs")).hasSize(21);
   }
 
-  /** From four jobs on, timing decides whether one is doubted. BadMachineTest fixes the timing. */
   @Test
   void aFailingSweepRunsAJobBeyondItsRetriesOnlyForADoubtOnRecord() throws Exception {
     startWorkers("one", "two");

@@ -78,7 +78,7 @@ public final class Grants {
         break;
       }
       Bucket bucket =
-          batch == null || isSetAside(batch) ? null : batch.bucket(lane.bucketKind(batch));
+          batch == null || isSetAside(lane, batch) ? null : batch.bucket(lane.bucketKind(batch));
       if (batch == null || bucket == null) {
         lane.removeFirst();
         skipsLeft--;
@@ -103,9 +103,9 @@ public final class Grants {
     return isNew ? (bucket.jobs().getContainerCount() - 1L) * CONTAINER_BYTES : 0;
   }
 
-  /** A lane does not count the jobs of a blocked batch, which gets new entries when it is freed. */
-  private boolean isSetAside(Batch batch) {
-    return batch.blocked() && now.format() >= 4;
+  /** A lane does not count the jobs of a blocked or stopped batch, which gets new entries later. */
+  private boolean isSetAside(Lane lane, Batch batch) {
+    return !batch.isStartable(lane.bucketKind(batch)) && now.format() >= 4;
   }
 
   /**

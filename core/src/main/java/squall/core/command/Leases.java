@@ -10,6 +10,7 @@ import squall.api.Outcome;
 import squall.api.Retries;
 import squall.core.proto.Ended;
 import squall.core.proto.Finish;
+import squall.core.proto.Phase;
 import squall.core.proto.Ruling;
 import squall.core.proto.Save;
 import squall.core.proto.Verdict;
@@ -22,6 +23,7 @@ import squall.core.state.FailureLimits;
 import squall.core.state.JobTransitions;
 import squall.core.state.Records;
 import squall.core.state.Started;
+import squall.core.state.State;
 import squall.core.state.Timers;
 
 /**
@@ -49,22 +51,17 @@ public final class Leases {
   private final Checkpoints checkpoints;
   private final Records records;
   private final FailureLimits failureLimits;
+  final Reviews reviews;
 
-  public Leases(
-      ApplyContext now,
-      Batches batches,
-      JobTransitions ledger,
-      Timers timers,
-      Checkpoints checkpoints,
-      Records records,
-      FailureLimits failureLimits) {
-    this.now = now;
-    this.batches = batches;
-    this.ledger = ledger;
-    this.timers = timers;
-    this.checkpoints = checkpoints;
-    this.records = records;
-    this.failureLimits = failureLimits;
+  public Leases(State state) {
+    now = state.now;
+    batches = state.batches;
+    ledger = state.ledger;
+    timers = state.timers;
+    checkpoints = state.checkpoints;
+    records = state.records;
+    failureLimits = state.failureLimits;
+    reviews = new Reviews(state);
   }
 
   /** The fence. Returns the job if that is its lease, and otherwise null. */
@@ -115,12 +112,24 @@ public final class Leases {
       return Ruling.RULING_STALE;
     }
     if (finish.getProvisional()) {
-      ledger.keepProvisionalResult(job, finish.getVerdict());
+      reviews.onProvisional(job, finish.getVerdict(), wouldFail(job, finish.getVerdict()));
       return Ruling.RULING_ACCEPTED;
     }
     Verdict verdict = withSkip(job, finish.getVerdict());
-    if (!isRelease(verdict) || verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
-      ledger.dropProvisionalResult(job);
+    boolean inDoubt = verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT;
+    if (finish.hasForReview() && inDoubt) {
+      reviews.onFailure(job, finish.getForReview());
+    } else if (finish.hasForReview()) {
+      reviews.onPass(job, finish.getForReview());
+    } else if (inDoubt || isExcused(job, verdict)) {
+      reviews.voidAttempt(job);
+    } else if (!isRelease(verdict)) {
+      reviews.close(job);
+    }
+    if (finish.getErased()) {
+      reviews.erase(job, job.worker());
+      ledger.requeue(job, attempt(job, verdict).setErased(true), 0);
+      return Ruling.RULING_ACCEPTED;
     }
     if (now.format() >= 4 && finish.getShutDown() && !job.progressed()) {
       requeueAfterShutdown(job, attempt(job, verdict).setShutDown(true));
@@ -185,7 +194,7 @@ public final class Leases {
     boolean harmless =
         code == 0 || spec.getSkipOnList().contains(code) || spec.getRetryOnList().contains(code);
     return verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT
-        && !(finish.getExited() && harmless);
+        && (finish.hasForReview() || !(finish.getExited() && harmless));
   }
 
   /** Only a job's own exit can skip it: not a timeout, whatever code that left. */
@@ -268,6 +277,8 @@ public final class Leases {
       }
       if (job.isRunning()) {
         expire(job);
+      } else if (job.phase() == Phase.PHASE_WAITING || job.isParked()) {
+        reviews.lapse(job);
       } else {
         ledger.resume(job);
       }
@@ -325,19 +336,34 @@ public final class Leases {
     if (outcome == Outcome.OUTCOME_SUCCEEDED || outcome == Outcome.OUTCOME_KILLS_MACHINES) {
       return false;
     }
-    JobSpec spec = job.batch.spec();
-    int excuses = spec.getRetryOnLimit() == 0 ? DEFAULT_EXCUSES : spec.getRetryOnLimit();
-    boolean excusable =
-        outcome == Outcome.OUTCOME_FAILED && spec.getRetryOnList().contains(verdict.getExitCode());
-    if (excusable && job.excuses() < excuses) {
+    if (isExcused(job, verdict)) {
       ledger.countRetry(job, true);
       return true;
     }
-    if (job.failures() < spec.getRetries()) {
+    if (job.failures() < job.batch.spec().getRetries()) {
       ledger.countRetry(job, false);
       return true;
     }
     return false;
+  }
+
+  private static boolean isExcused(Started job, Verdict verdict) {
+    if (verdict.getOutcome() != Outcome.OUTCOME_FAILED) {
+      return false;
+    }
+    JobSpec spec = job.batch.spec();
+    int excuses = spec.getRetryOnLimit() == 0 ? DEFAULT_EXCUSES : spec.getRetryOnLimit();
+    return spec.getRetryOnList().contains(verdict.getExitCode()) && job.excuses() < excuses;
+  }
+
+  /** Whether the job would end as failed, if this were recorded. */
+  private static boolean wouldFail(Started job, Verdict verdict) {
+    JobSpec spec = job.batch.spec();
+    return verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED
+        && !(verdict.getOutcome() == Outcome.OUTCOME_FAILED
+            && spec.getSkipOnList().contains(verdict.getExitCode()))
+        && !isExcused(job, verdict)
+        && job.failures() >= spec.getRetries();
   }
 
   /** Doubles with each try, and differs between jobs so that they do not all return at once. */

@@ -118,6 +118,7 @@ public final class Orders {
             .setNotice(state.policies.set(order.getSetPolicy(), recorded))
             .setChanged(order.getSetPolicy().getChanged());
       }
+      case INQUIRE -> reply.setReview(leases.reviews.inquire(order.getInquire()));
       case SET_BRAKED -> {
         state.queues.changeTotals().setBraked(order.getSetBraked());
         reply.setNotice(state.outbox.post(Notice.newBuilder().setBraked(order.getSetBraked())));

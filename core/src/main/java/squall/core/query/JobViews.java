@@ -91,6 +91,8 @@ public final class JobViews {
     }
     if (job.hasProvisionalResult()) {
       own.setProvisional(completion(state.provisionalResult(job)));
+    } else if (job.review() != null) {
+      own.setSecondRun(true);
     }
     return own.build().toByteString().concat(sharedPart(job, params));
   }
@@ -141,6 +143,7 @@ public final class JobViews {
       job.setIndex(index);
     }
     Started started = batch.started(index);
+    job.setProvisionalFailure(started != null && started.review() != null);
     Bucket.Kind ofRow =
         started == null && batch.hasRowSettings()
             ? Bucket.Kind.ofRow(withRowSettings(batch, batch.spec(), params(batch, index)))

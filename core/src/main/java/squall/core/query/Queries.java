@@ -79,6 +79,8 @@ public final class Queries {
       case ACTIONS -> actions(query.getActions(), reply);
       case OUTBOX -> reply.setOutbox(state.outbox(query.getOutbox()));
       case PLACE -> place(query.getPlace(), reply);
+      case LIKE_WORK -> reply.setGetsOn(LikeWork.getsOn(state, query.getLikeWork()));
+      case BROKEN_MACHINES -> reply.putAllBrokenAtMs(state.brokenMachines());
       case SET_ASIDE -> reply.addAllBatches(state.setAside(query.getSetAside()));
       default -> {}
     }
@@ -127,7 +129,11 @@ public final class Queries {
       reply.setMissing(true);
       return;
     }
-    Place.Builder place = reply.getPlaceBuilder().setBlocked(batch.blocked());
+    Place.Builder place =
+        reply
+            .getPlaceBuilder()
+            .setBlocked(batch.blocked())
+            .setStopped(batch.mayHaveReachedFailureLimit());
     Bucket bucket = batch.bucketOf(ref.getIndex());
     place.setAwaiting(bucket != null && bucket.kind().awaiting());
     if (bucket != null && batch.isStartable(bucket.kind())) {

@@ -50,6 +50,21 @@ final class Attempts {
         all.set(place, next.toBuilder().setUnlistedRunMs(ms).build());
       }
     }
+    write(job, all);
+  }
+
+  /** Marks the attempts that failed in doubt of a machine, which has been found broken. */
+  void erase(Started job, String worker) {
+    List<Attempt> all = new ArrayList<>(of(job));
+    all.replaceAll(
+        it ->
+            it.getFailedInDoubt() && it.getWorker().equals(worker)
+                ? it.toBuilder().setFailedInDoubt(false).setErased(true).build()
+                : it);
+    write(job, all);
+  }
+
+  private void write(Started job, List<Attempt> all) {
     byte[] bytes = encode(all);
     boolean stored = isStored(job) || bytes.length > BYTES_IN_MEMORY;
     if (stored) {

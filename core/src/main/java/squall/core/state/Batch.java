@@ -27,6 +27,7 @@ import squall.core.proto.BatchProgress;
 import squall.core.proto.Cancelled;
 import squall.core.proto.LaneKey;
 import squall.core.proto.Phase;
+import squall.core.proto.Review;
 import squall.core.proto.Shape;
 import squall.core.proto.StoredPool;
 import squall.core.proto.UsageHistograms;
@@ -86,6 +87,14 @@ public final class Batch {
 
   /** It waits for its `after`, so its buckets are in no lane. */
   boolean blocked;
+
+  /**
+   * It {@linkplain #mayHaveReachedFailureLimit may have reached} its limit, so only second runs
+   * start.
+   */
+  boolean stopped;
+
+  private @Nullable OpenReviews reviews;
 
   /** It reflects the {@link PendingQueueActions} up to this entry of the log. */
   long asOf;
@@ -204,8 +213,12 @@ public final class Batch {
       progress.setHeader(header());
     }
     for (Bucket bucket : buckets) {
+      StoredPool.Builder stored = StoredPool.newBuilder();
+      if (bucket.kind().placement() != null) {
+        stored.setPlacement(bucket.kind().placement());
+      }
       progress.addBuckets(
-          StoredPool.newBuilder()
+          stored
               .setPriority(bucket.kind().priority())
               .setHeld(bucket.kind().held())
               .setSuspect(bucket.kind().suspect())
@@ -284,18 +297,38 @@ public final class Batch {
     if (traits.rowSettings) {
       shape = shape.toBuilder().setSlots(kind.slots()).setMemoryMib(kind.memoryMib()).build();
     }
+    if (kind.placement() != null) {
+      shape = shape.toBuilder().setPlacement(kind.placement()).build();
+    }
     return LaneKey.newBuilder()
         .setQueue(queue())
         .setPriority(kind.priority())
         .setShape(kind.suspect() ? shape.toBuilder().setSuspect(true).build() : shape)
         .setSweep(ownLanes ? id : 0)
-        .setPreempt(spec().getPreempt())
+        .setPreempt(spec().getPreempt() && kind.placement() == null)
         .build();
   }
 
   /** Whether its jobs of this kind wait in a lane. */
   public boolean isStartable(Bucket.Kind kind) {
-    return !blocked && !kind.held() && !kind.awaiting();
+    return !blocked && !kind.held() && !kind.awaiting() && (!stopped || kind.placement() != null);
+  }
+
+  @Nullable Review review(int index) {
+    return reviews == null ? null : reviews.get(index);
+  }
+
+  void setReview(int index, @Nullable Review review) {
+    OpenReviews open = reviews == null ? new OpenReviews() : reviews;
+    open.put(index, review);
+    reviews = open.size() == 0 ? null : open;
+  }
+
+  /** Whether its sweep is to be cancelled if the provisional failures here stand. */
+  public boolean mayHaveReachedFailureLimit() {
+    int provisional = reviews == null ? 0 : reviews.unrefuted();
+    int limit = provisional == 0 ? 0 : header().getSweep().getOptions().getMaxFailures();
+    return limit > 0 && failed.getCardinality() + provisional >= limit;
   }
 
   /** How many of its jobs wait for their own in its {@code after_each}. */
@@ -549,6 +582,7 @@ public final class Batch {
         .setFlaky(flaky.getCardinality())
         .setSkipped(skipped.getCardinality())
         .setWaived(waived().getCardinality())
+        .setProvisional(reviews == null ? 0 : reviews.size())
         .build();
   }
 
@@ -560,7 +594,12 @@ public final class Batch {
     Counts counts = counts(false);
     return !hasStarted()
         ? counts
-        : counts.toBuilder().setQueued(total - ended).setRunning(0).setHeld(heldCount(0)).build();
+        : counts.toBuilder()
+            .setQueued(total - ended)
+            .setRunning(0)
+            .clearProvisional()
+            .setHeld(heldCount(0))
+            .build();
   }
 
   private int heldCount(int queued) {
@@ -589,7 +628,8 @@ public final class Batch {
             stored.getSuspect(),
             stored.getSlots(),
             stored.getMemoryMib(),
-            stored.getAwaiting());
+            stored.getAwaiting(),
+            stored.hasPlacement() ? stored.getPlacement() : null);
     return new Bucket(kind, Codecs.bitmap(stored.getJobs()));
   }
 

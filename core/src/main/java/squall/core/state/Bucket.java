@@ -1,9 +1,11 @@
 package squall.core.state;
 
+import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpecOrBuilder;
+import squall.core.proto.Placement;
 
 /** The queued jobs of one batch that are alike in where they wait. */
 public final class Bucket {
@@ -12,9 +14,16 @@ public final class Bucket {
    *
    * @param slots 0 unless its sweep has settings by row, and so is {@code memoryMib}
    * @param awaiting each waits for the job with its index in another sweep
+   * @param placement only for jobs with a provisional failure
    */
   public record Kind(
-      int priority, boolean held, boolean suspect, int slots, int memoryMib, boolean awaiting) {
+      int priority,
+      boolean held,
+      boolean suspect,
+      int slots,
+      int memoryMib,
+      boolean awaiting,
+      @Nullable Placement placement) {
     /** Those of one size are neighbours. */
     static final Comparator<Kind> ORDER =
         Comparator.comparingInt(Kind::slots)
@@ -22,10 +31,11 @@ public final class Bucket {
             .thenComparingInt(Kind::priority)
             .thenComparing(Kind::held)
             .thenComparing(Kind::suspect)
-            .thenComparing(Kind::awaiting);
+            .thenComparing(Kind::awaiting)
+            .thenComparing(Kind::placementBytes, ByteString.unsignedLexicographicalComparator());
 
     public Kind(int priority, boolean held, boolean suspect, int slots, int memoryMib) {
-      this(priority, held, suspect, slots, memoryMib, false);
+      this(priority, held, suspect, slots, memoryMib, false, null);
     }
 
     /** Of a new job that has the settings of its row. */
@@ -34,15 +44,25 @@ public final class Bucket {
     }
 
     public Kind withPriority(int other) {
-      return new Kind(other, held, suspect, slots, memoryMib, awaiting);
+      return new Kind(other, held, suspect, slots, memoryMib, awaiting, placement);
     }
 
     public Kind withHeld(boolean other) {
-      return new Kind(priority, other, suspect, slots, memoryMib, awaiting);
+      return new Kind(priority, other, suspect, slots, memoryMib, awaiting, placement);
     }
 
     Kind withAwaiting(boolean other) {
-      return new Kind(priority, held, suspect, slots, memoryMib, other);
+      return new Kind(priority, held, suspect, slots, memoryMib, other, placement);
+    }
+
+    Kind withPlacement(@Nullable Placement other) {
+      return other == null && placement == null
+          ? this
+          : new Kind(priority, held, suspect, slots, memoryMib, awaiting, other);
+    }
+
+    private ByteString placementBytes() {
+      return placement == null ? ByteString.EMPTY : placement.toByteString();
     }
   }
 

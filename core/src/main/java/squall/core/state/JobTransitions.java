@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,9 @@ import squall.api.Durations;
 import squall.api.Outcome;
 import squall.api.RunTime;
 import squall.core.proto.Ended;
+import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
+import squall.core.proto.Review;
 import squall.core.proto.Save;
 import squall.core.proto.StoredStarted;
 import squall.core.proto.Totals;
@@ -29,6 +32,9 @@ public final class JobTransitions {
   private static final Verdict CANCELLED =
       Verdict.newBuilder().setOutcome(Outcome.OUTCOME_CANCELLED).build();
 
+  /** For how long a verdict waits to be recorded by the machine that came to it. */
+  private static final long RECORDER_MS = 5_000;
+
   private final ApplyContext now;
   private final AttemptClock clock;
   private final Batches batches;
@@ -39,6 +45,7 @@ public final class JobTransitions {
   private final Checkpoints checkpoints;
   private final Attempts attempts;
   private final ProvisionalResults provisionalResults;
+  private final ReviewTable reviews;
   private final Prerequisites prerequisites;
   private final StartOrder order;
   private final RowGroupIndex rowGroups;
@@ -61,6 +68,7 @@ public final class JobTransitions {
       Checkpoints checkpoints,
       Attempts attempts,
       ProvisionalResults provisionalResults,
+      ReviewTable reviews,
       Prerequisites prerequisites,
       StartOrder order,
       RowGroupIndex rowGroups) {
@@ -76,11 +84,12 @@ public final class JobTransitions {
     this.checkpoints = checkpoints;
     this.attempts = attempts;
     this.provisionalResults = provisionalResults;
+    this.reviews = reviews;
     this.prerequisites = prerequisites;
   }
 
   public boolean hasTimers() {
-    return timed > 0;
+    return timed > 0 || !reviews.isEmpty();
   }
 
   public int started() {
@@ -236,6 +245,41 @@ public final class JobTransitions {
     provisionalResults.drop(job);
   }
 
+  /** Null ends it. If the job waits, this may change where only within {@link #reroute}. */
+  public void setReview(Started job, @Nullable Review review) {
+    if (!Objects.equals(review, job.review())) {
+      reviews.put(job, review);
+      updateStop(job.batch);
+    }
+  }
+
+  /** Makes a change to a job's review, and moves the job to where it is then to wait. */
+  public void reroute(Started job, Runnable change) {
+    boolean waits = !job.isRunning();
+    if (job.phase() == Phase.PHASE_WAITING) {
+      Bucket bucket = Objects.requireNonNull(job.batch.bucketOf(job.index));
+      var _ = takeFromBucket(job.batch, bucket, RoaringBitmap.bitmapOf(job.index));
+    }
+    change.run();
+    if (waits) {
+      resume(job);
+    }
+  }
+
+  /** Sets the deadline of a job that has a review and does not run. */
+  public void timeReview(Started job) {
+    timers.set(
+        job,
+        Objects.requireNonNull(job.review()).getFailuresList().stream()
+            .mapToLong(OpenFailure::getStandsAtMs)
+            .min()
+            .orElse(now.clockMs + RECORDER_MS));
+  }
+
+  public void eraseFailedAttempts(Started job, String worker) {
+    attempts.erase(job, worker);
+  }
+
   /** Ends a running job's attempt. After a pause, if any, it goes to the head of its lane. */
   public void requeue(Started job, Attempt.Builder attempt, long pauseMs) {
     if (attempt.getEndedMs() == 0) {
@@ -263,7 +307,15 @@ public final class JobTransitions {
   /** Puts a job that is not running at the head of its lane. */
   public void resume(Started job) {
     halt(job);
-    addToBucket(job.batch, job.bucketKind(), RoaringBitmap.bitmapOf(job.index), true);
+    if (job.isParked()) {
+      job.setPhase(Phase.PHASE_BACKING_OFF);
+      timed++;
+    } else {
+      addToBucket(job.batch, job.bucketKind(), RoaringBitmap.bitmapOf(job.index), true);
+    }
+    if (job.review() != null) {
+      timeReview(job);
+    }
   }
 
   /** Records a running job's one result. A success with an exit code is a skip. */
@@ -285,6 +337,7 @@ public final class JobTransitions {
     journal.add(batch.id, job.index);
     prerequisites.ended(batch, job.index);
     countEnded(batch, 1);
+    updateStop(batch);
   }
 
   /** Cancels those of the jobs that have not ended, and returns how many. */
@@ -356,6 +409,7 @@ public final class JobTransitions {
     attempts.of(job).forEach(record::addEarlier);
     attempts.drop(job);
     provisionalResults.drop(job);
+    setReview(job, null);
     if (verdict != null) {
       AttemptClock.Reading end =
           clock.end(job, verdict.getOutcome() == Outcome.OUTCOME_CANCELLED ? null : verdict);
@@ -429,6 +483,26 @@ public final class JobTransitions {
       counted.countRunning(change, job.slots(), use);
       queues.dropIfIdle(counted);
     }
+  }
+
+  /** Takes a sweep's new jobs out of their lanes, or puts them back, as its failure limit asks. */
+  private void updateStop(Batch batch) {
+    if (batch.stopped == batch.mayHaveReachedFailureLimit()) {
+      return;
+    }
+    boolean stops = !batch.stopped;
+    batch.stopped = false;
+    for (Bucket bucket : batch.buckets) {
+      if (bucket.kind().placement() == null) {
+        int jobs = bucket.jobs().getCardinality();
+        joinLane(batch, bucket.kind(), stops ? -jobs : jobs, !stops, true);
+        if (!stops) {
+          updateLength(batch, bucket);
+        }
+      }
+    }
+    batch.stopped = stops;
+    queues.noteSetAside(batch, batch.hasSetAside());
   }
 
   private void updateRoom(Batch batch) {

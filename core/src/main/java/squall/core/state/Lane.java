@@ -80,10 +80,16 @@ public final class Lane {
 
   public Bucket.Kind bucketKind(Batch batch) {
     Shape shape = key.getShape();
-    return batch.hasRowSettings()
-        ? new Bucket.Kind(
-            key.getPriority(), false, shape.getSuspect(), shape.getSlots(), shape.getMemoryMib())
-        : new Bucket.Kind(key.getPriority(), false, shape.getSuspect(), 0, 0);
+    Bucket.Kind kind =
+        batch.hasRowSettings()
+            ? new Bucket.Kind(
+                key.getPriority(),
+                false,
+                shape.getSuspect(),
+                shape.getSlots(),
+                shape.getMemoryMib())
+            : new Bucket.Kind(key.getPriority(), false, shape.getSuspect(), 0, 0);
+    return kind.withPlacement(shape.hasPlacement() ? shape.getPlacement() : null);
   }
 
   void addFirst(Batch batch) {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
@@ -93,6 +94,18 @@ public final class PartitionView {
     return job.attempt().setLeastRunMs(new AttemptClock(state.now).leastSoFarMs(job));
   }
 
+  /** A job of the batch that has held its lease for so long, and has no provisional result. */
+  public @Nullable Started runningFor(Batch batch, long ms) {
+    long sinceMs = state.now.clockMs - ms;
+    return state
+        .batches
+        .started()
+        .anyOf(
+            batch,
+            job ->
+                job.isRunning() && job.startedClockMs() <= sinceMs && !job.hasProvisionalResult());
+  }
+
   public List<Attempt> attempts(Started job) {
     return state.attempts.of(job);
   }
@@ -107,6 +120,10 @@ public final class PartitionView {
   }
 
   /** The job must have one. */
+  public Map<String, Long> brokenMachines() {
+    return state.reviews.brokenAtMs();
+  }
+
   public Verdict provisionalResult(Started job) {
     return state.provisionalResults.of(job);
   }

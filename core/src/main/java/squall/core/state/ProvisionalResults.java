@@ -6,8 +6,8 @@ import squall.core.model.Store;
 import squall.core.proto.Verdict;
 
 /**
- * How commands ended whose finally scripts still run. If the holder is then lost, each later lease
- * carries that, for its holder to record without running the job.
+ * How commands ended whose results are not yet recorded. Each later lease of the job carries that,
+ * for its holder to record without running the job.
  */
 final class ProvisionalResults {
   private final Store store;

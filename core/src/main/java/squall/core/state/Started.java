@@ -8,8 +8,12 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.CheckpointInfo;
 import squall.api.Limits;
+import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
+import squall.core.proto.Placement;
+import squall.core.proto.Review;
 import squall.core.proto.Save;
+import squall.core.proto.Shape;
 import squall.core.proto.StoredStarted;
 
 /**
@@ -76,7 +80,7 @@ public final class Started {
     set(Column.SHIPMENT, 0);
   }
 
-  String worker() {
+  public String worker() {
     return page.worker(row);
   }
 
@@ -269,7 +273,55 @@ public final class Started {
 
   Bucket.Kind bucketKind() {
     return new Bucket.Kind(
-        priority(), held(), isSuspect(), (int) get(Column.SLOTS), (int) get(Column.MEMORY_MIB));
+            priority(), held(), isSuspect(), (int) get(Column.SLOTS), (int) get(Column.MEMORY_MIB))
+        .withPlacement(placement());
+  }
+
+  /** What it needs of any machine. */
+  public Shape shape() {
+    return batch.laneKey(bucketKind().withPlacement(null)).getShape();
+  }
+
+  /** Null unless it has a provisional failure. */
+  public @Nullable Review review() {
+    return batch.review(index);
+  }
+
+  /**
+   * It has passed since all its provisional failures, and waits in no lane to hear what that means.
+   */
+  public boolean isParked() {
+    Review review = review();
+    return review != null
+        && !isRunning()
+        && !hasProvisionalResult()
+        && review.getNextOn().isEmpty()
+        && review.getFailuresList().stream().allMatch(OpenFailure::getRefuted);
+  }
+
+  /** A job that waits has one only if that wait depends on some machine's staying alive. */
+  boolean hasDeadline() {
+    Review review = phase() == Phase.PHASE_WAITING ? review() : null;
+    return review == null
+        ? phase() != Phase.PHASE_WAITING
+        : !hasProvisionalResult() || (review.getDecided() && !review.getNextOn().isEmpty());
+  }
+
+  private @Nullable Placement placement() {
+    Review review = review();
+    if (review == null) {
+      return null;
+    }
+    Placement.Builder placement = Placement.newBuilder().setRecords(hasProvisionalResult());
+    if (!hasProvisionalResult() && review.getNextOn().isEmpty()) {
+      review.getFailuresList().stream()
+          .map(OpenFailure::getWorker)
+          .sorted()
+          .forEach(placement::addNotOn);
+    } else if (!hasProvisionalResult() || review.getDecided()) {
+      placement.setOnlyOn(review.getNextOn());
+    }
+    return placement.build();
   }
 
   void setSize(int slots, int memoryMib) {

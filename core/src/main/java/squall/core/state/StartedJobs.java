@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +127,17 @@ public final class StartedJobs {
       jobs.add(job(slot));
     }
     return jobs;
+  }
+
+  /** One of a batch's jobs that passes a test, if any does. */
+  @Nullable Started anyOf(Batch batch, Predicate<Started> test) {
+    for (int slot = batch.firstStarted; slot != NONE; slot = next.getInt(slot)) {
+      Started job = job(slot);
+      if (test.test(job)) {
+        return job;
+      }
+    }
+    return null;
   }
 
   /** Visits the jobs whose number in a column is from {@code least} to {@code most}. */

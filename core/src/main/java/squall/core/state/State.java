@@ -51,6 +51,7 @@ public final class State {
   public final Repairs repairs;
   final Attempts attempts;
   final ProvisionalResults provisionalResults;
+  public final ReviewTable reviews;
   public final StartedImage started;
 
   /** The serial number of the last batch at home here. */
@@ -91,6 +92,7 @@ public final class State {
     checkpoints = new Checkpoints(store, now, batches.started());
     attempts = new Attempts(store, now);
     provisionalResults = new ProvisionalResults(store);
+    reviews = new ReviewTable(store);
     outbox = new NoticeOutbox(store, now, queues, image.getOutbox());
     losses = new SweepLosses(store, now);
     prerequisites = new Prerequisites(store, now, batches, families, outbox, losses);
@@ -107,6 +109,7 @@ public final class State {
             checkpoints,
             attempts,
             provisionalResults,
+            reviews,
             prerequisites,
             new StartOrder(lengths),
             rowGroups);
@@ -123,6 +126,7 @@ public final class State {
     repairs = new Repairs(now, batches, queues, outbox, policies, dependants, image.getRepairs());
     started = new StartedImage(store, batches.started(), checkpoints, image.getChunks());
     started.restore(ledger);
+    reviews.restore(batches.started());
     if (image.getFormat() > 0 && image.getFormat() < 4) {
       SweepLists.complete(store, batches);
       families.complete(store);

@@ -16,6 +16,8 @@ final class TableKeys {
   static final byte[] LATE_ACTIONS = {'a'};
   static final byte[] JOURNAL = {'J'};
   static final byte[] UNCLAIMED_ROWS = {'T'};
+  static final byte[] REVIEWS = {'V'};
+  static final byte[] BROKEN_MACHINES = {'b'};
 
   private TableKeys() {}
 
@@ -57,6 +59,18 @@ final class TableKeys {
 
   static byte[] provisionalResult(long batch, int index) {
     return table('v', 12).putLong(batch).putInt(index).array();
+  }
+
+  static byte[] brokenMachine(String worker) {
+    return named('b', ByteString.copyFromUtf8(worker));
+  }
+
+  static byte[] review(long batch, int index) {
+    return table('V', 12).putLong(batch).putInt(index).array();
+  }
+
+  static byte[] reviewedVerdict(long batch, int index, int epoch) {
+    return table('v', 16).putLong(batch).putInt(index).putInt(epoch).array();
   }
 
   /** It lies after all of the batch's records, and goes with them. No index starts with 0xff. */

@@ -2,7 +2,6 @@ package squall.core.state;
 
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
-import squall.core.proto.Phase;
 
 /**
  * Finds the started jobs whose deadline has come, earliest first. A renewal only writes a number.
@@ -54,7 +53,7 @@ public final class Timers {
     while (!soon.isEmpty() && soon.element().atMs <= now.clockMs) {
       Due first = soon.element();
       Started job = started.find(first.batch, first.index);
-      if (job != null && job.phase() != Phase.PHASE_WAITING && job.deadlineMs() == first.atMs) {
+      if (job != null && job.hasDeadline() && job.deadlineMs() == first.atMs) {
         return job;
       }
       soon.remove();
@@ -63,7 +62,7 @@ public final class Timers {
   }
 
   private void note(Started job) {
-    if (job.deadlineMs() <= horizonMs && job.phase() != Phase.PHASE_WAITING) {
+    if (job.deadlineMs() <= horizonMs && job.hasDeadline()) {
       soon.add(new Due(job.deadlineMs(), job.batchId(), job.index));
     }
   }

@@ -12,7 +12,6 @@ import squall.rig.part.Script;
 import squall.rig.scenario.Seeds;
 import squall.worker.Exit;
 import squall.worker.Scheduler;
-import squall.worker.Witness;
 import squall.worker.Worker;
 import squall.worker.WorkerConfig;
 import squall.worker.network.NetworkLink;
@@ -53,8 +52,7 @@ final class SimulatedMachine implements Machine, Scheduler {
             List.of(),
             Map.of(),
             Duration.ofMillis(script.scenario().fleet().idleExitMs()));
-    worker =
-        new Worker(settings, this, link, new SleepingRunner(harness), Witness.NONE, this::onExit);
+    worker = new Worker(settings, this, link, new SleepingRunner(harness), this::onExit);
     execute(worker::start);
   }
 

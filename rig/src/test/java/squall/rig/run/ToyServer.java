@@ -20,11 +20,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import squall.api.Checkpoint;
+import squall.api.Finding;
 import squall.api.Fleet;
 import squall.api.FleetRequest;
 import squall.api.FleetsGrpc;
 import squall.api.GetJobsReply;
 import squall.api.GetJobsRequest;
+import squall.api.Inquiry;
 import squall.api.Job;
 import squall.api.JobRequest;
 import squall.api.JobSpec;
@@ -215,11 +217,18 @@ final class ToyServer implements AutoCloseable {
         message.getRenewal().getLeasesList().forEach(lease -> renew(lease, answer));
       }
       for (Report report : message.getReportsList()) {
-        if (apply(report)) {
+        if (report.hasProvisional() || apply(report)) {
           reply.addAccepted(report.getId());
         } else {
           reply.addRejectedBuilder().setId(report.getId()).setKind(Rejection.Kind.KIND_STALE);
         }
+      }
+      for (Inquiry inquiry : message.getInquiriesList()) {
+        reply
+            .addFindingsBuilder()
+            .setJobId(inquiry.getJobId())
+            .setEpoch(inquiry.getEpoch())
+            .setStage(Finding.Stage.STAGE_HELD);
       }
       if (message.hasOffer()) {
         offered = message.getOffer().getSlots();

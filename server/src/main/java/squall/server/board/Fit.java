@@ -1,14 +1,16 @@
 package squall.server.board;
 
 import java.util.Set;
+import java.util.function.Predicate;
 import squall.api.Limits;
 
 /** What a machine can take, in the respects in which the lines of one {@link ShapeGroup} differ. */
-public record Fit(long memoryMib, Set<String> failedSetups) {
-  static final Fit ANY = new Fit(Long.MAX_VALUE, Set.of());
+public record Fit(long memoryMib, Set<String> failedSetups, Predicate<Line> admits) {
+  static final Fit ANY = new Fit(Long.MAX_VALUE, Set.of(), _ -> true);
 
   public boolean allows(Line line) {
     return line.memoryMib <= memoryMib
+        && admits.test(line)
         && (!line.isOutranked() || equals(ANY))
         && (failedSetups.isEmpty() || !bars(failedSetups, line.key.getShape().getSetupKey()));
   }

@@ -68,6 +68,7 @@ public final class Line extends Ranking.Member<Line> {
   }
 
   private long leaseBytes;
+  private long offeredMs;
 
   /** 0 until it is first needed. */
   private int shapeHash;
@@ -79,6 +80,7 @@ public final class Line extends Ranking.Member<Line> {
     contender = family.contender;
     this.id = id;
     this.seenMs = seenMs;
+    offeredMs = seenMs;
     this.seenGrants = seenGrants;
     priority = key.getPriority();
     memoryMib = Integer.toUnsignedLong(key.getShape().getMemoryMib());
@@ -188,6 +190,23 @@ public final class Line extends Ranking.Member<Line> {
   /** Since when, on this server's monotonic clock, it has had jobs. */
   public long seenMs() {
     return seenMs;
+  }
+
+  /** When it last came to have jobs to give, as when a cap made room. */
+  public long offeredMs() {
+    return offeredMs;
+  }
+
+  public void noteOffered(long nowMs) {
+    offeredMs = nowMs;
+    if (key.getShape().hasPlacement() && !key.getShape().getPlacement().getRecords()) {
+      queue().secondRunOfferedMs = nowMs;
+    }
+  }
+
+  /** The same for any second run of its queue. */
+  public long secondRunOfferedMs() {
+    return queue().secondRunOfferedMs;
   }
 
   /** About how large its leases have lately been, or 0 before the first. */

@@ -28,6 +28,7 @@ public final class QueueView {
   private long unfinished;
   private long running;
   private long runningSlots;
+  long secondRunOfferedMs = Long.MIN_VALUE / 2;
   private final PassedOver passedOver = new PassedOver();
 
   /** For each shape, the highest priority of its lanes whose claims have been cut. */

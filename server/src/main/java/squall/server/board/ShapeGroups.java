@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import squall.core.proto.Placement;
 import squall.core.proto.Shape;
 
 /**
@@ -27,12 +28,12 @@ final class ShapeGroups {
 
   /** The group for jobs of this shape, made if need be. */
   ShapeGroup of(Shape shape) {
-    Shape shared =
-        shape.toBuilder()
-            .clearSetupKey()
-            .setMemoryMib(Integer.highestOneBit(shape.getMemoryMib()))
-            .build();
-    return byShape.computeIfAbsent(shared, this::add);
+    Shape.Builder shared =
+        shape.toBuilder().clearSetupKey().setMemoryMib(Integer.highestOneBit(shape.getMemoryMib()));
+    if (shape.hasPlacement()) {
+      shared.setPlacement(Placement.newBuilder().setRecords(shape.getPlacement().getRecords()));
+    }
+    return byShape.computeIfAbsent(shared.build(), this::add);
   }
 
   void remove(ShapeGroup group) {

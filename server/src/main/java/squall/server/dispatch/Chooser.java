@@ -16,7 +16,8 @@ import squall.server.board.ShapeGroup;
  * Decides which line a pull is served from: the best ranked that fits, with two exceptions for wide
  * jobs. A large hole goes to the widest job that is not far ahead of its turn, since a hole that is
  * split costs idle slots to rebuild. And when wide jobs fall behind, a few machines keep their
- * slots for them as they come free. So they do with resources, for jobs that use several.
+ * slots for them as they come free. So they do with resources, for jobs that use several. A second
+ * run comes first within its priority, since a verdict and a machine wait for it.
  */
 final class Chooser {
   /** How long a new line of wide jobs waits for a hole to turn up by itself. */
@@ -54,6 +55,7 @@ final class Chooser {
     Rank fitting = null;
     Rank widest = null;
     Rank tooWide = null;
+    Rank secondRun = null;
     Rank shortOfResources = null;
     Rank keptFor = pull.awaitedForResources();
     long contenders = 0;
@@ -78,8 +80,15 @@ final class Chooser {
       }
       if (rank != null) {
         fitting = Rank.better(fitting, rank);
+        secondRun = group.shape().hasPlacement() ? Rank.better(secondRun, rank) : secondRun;
         widest = widest == null || isWider(rank, widest) ? rank : widest;
       }
+    }
+    if (secondRun != null
+        && fitting != null
+        && !isUrgent(fitting, secondRun)
+        && pull.awaited() == null) {
+      return new Choice(secondRun.line(), 1);
     }
     Rank chosen = keptFor != null ? fitting : decide(pull, fitting, widest, tooWide);
     if (chosen != null

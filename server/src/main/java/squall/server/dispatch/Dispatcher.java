@@ -8,12 +8,15 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.api.Hello;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
+import squall.core.proto.Placement;
 import squall.core.proto.Shape;
 import squall.platform.Loop;
 import squall.server.FrontParts;
@@ -50,6 +53,7 @@ public final class Dispatcher {
   private final Partitions partitions;
   private final Chooser chooser;
   private final LanePicker picker;
+  private final Function<String, @Nullable Pull> byName;
   private final Parking parking = new Parking();
   private final MachineKinds kinds = new MachineKinds();
   private final SequencedSet<Pull> fresh = new LinkedHashSet<>();
@@ -74,8 +78,13 @@ public final class Dispatcher {
     void vet(Hello machine, List<ByteString> leases, Consumer<List<ByteString>> pass);
   }
 
-  /** {@code machines} counts those connected to this server. */
-  public Dispatcher(FrontParts parts, IntSupplier machines) {
+  /**
+   * {@code machines} counts those connected to this server, and {@code byName} finds one that takes
+   * jobs.
+   */
+  public Dispatcher(
+      FrontParts parts, IntSupplier machines, Function<String, @Nullable Pull> byName) {
+    this.byName = byName;
     loop = parts.loop();
     board = parts.board();
     partitions = parts.partitions();
@@ -85,7 +94,8 @@ public final class Dispatcher {
     picker = new LanePicker(parts.cluster(), loop);
     board.onNewWork(
         line -> {
-          if (!parking.isEmpty()) {
+          line.noteOffered(loop.nowMs());
+          if (!parking.isEmpty() || line.key().getShape().hasPlacement()) {
             newWork.add(line);
             queueRound();
           }
@@ -170,7 +180,11 @@ public final class Dispatcher {
   private int wake(Line line) {
     int wanted = (int) Math.min(PULLS_IN_ROUND, line.available());
     Shape shape = line.key().getShape();
-    List<Pull> pulls = parking.find(shape, pull -> couldTake(pull, shape), wanted);
+    if (!shape.getPlacement().getOnlyOn().isEmpty()) {
+      return wakeNamed(line);
+    }
+    List<Pull> pulls =
+        parking.find(shape, pull -> couldTake(pull, shape) && pull.admits(line), wanted);
     int woken = 0;
     while (woken < pulls.size() && line.hasAvailable() && bytesInFlight < maxBytesInFlight) {
       serve(pulls.get(woken++));
@@ -183,6 +197,25 @@ public final class Dispatcher {
       }
     }
     return woken;
+  }
+
+  /** To record a verdict takes no room, so that waits for none. */
+  private int wakeNamed(Line line) {
+    Placement placement = line.key().getShape().getPlacement();
+    Pull pull = byName.apply(placement.getOnlyOn());
+    if (pull == null || held) {
+      return 0;
+    }
+    if (!placement.getRecords()) {
+      serve(pull);
+    } else if (!pull.taker.isBackedUp()) {
+      for (LaneView lane : List.copyOf(line.lanes())) {
+        if (lane.available() > 0) {
+          send(pull, line, lane, (int) Math.min(lane.available(), MAX_JOBS_IN_GRANT), 0);
+        }
+      }
+    }
+    return 1;
   }
 
   /** A pull that keeps its room for wide jobs looks again at its next renewal or result. */
@@ -214,7 +247,7 @@ public final class Dispatcher {
   }
 
   private void ask(Pull pull, Line line, long rivals, long roomAtFirst) {
-    LaneView lane = picker.pick(line, pull.oneOff || loop.nowMs() < pull.byAgeUntilMs);
+    LaneView lane = picker.pick(line, pull.oneOff);
     Shape shape = line.key().getShape();
     long biteSlots =
         rivals == 1

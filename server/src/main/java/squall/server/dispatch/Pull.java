@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
 import squall.api.Limits;
 import squall.api.Preemptible;
+import squall.api.WorkerStatus;
 import squall.core.proto.Shape;
 import squall.server.board.Fit;
+import squall.server.board.Line;
 import squall.server.board.Line.Rank;
 import squall.server.board.PlacementKeys;
 import squall.server.board.ShapeGroup;
@@ -66,7 +68,8 @@ public final class Pull {
 
   int grantsInFlight;
   long openUntilMs;
-  long byAgeUntilMs = Long.MIN_VALUE;
+
+  private final Eligibility eligibility;
 
   /** When {@link MachineKinds} last took note of it. */
   long notedMs = Long.MIN_VALUE;
@@ -82,6 +85,7 @@ public final class Pull {
     traits = PlacementKeys.of(machine);
     this.taker = taker;
     this.oneOff = oneOff;
+    eligibility = new Eligibility(machine, oneOff);
     memoryMib = machine.getMemoryMib() == 0 ? UNLIMITED : 0;
   }
 
@@ -121,9 +125,13 @@ public final class Pull {
     failedSetups = setupKeys;
   }
 
-  /** Until then it gets the same jobs as it would at any other server. */
-  public void serveByAge(long untilMs) {
-    byAgeUntilMs = untilMs;
+  /** Takes in what its worker says of its own failures. */
+  public void hear(WorkerStatus status, long nowMs) {
+    eligibility.hear(status, nowMs);
+  }
+
+  boolean admits(Line line) {
+    return eligibility.test(line);
   }
 
   public long freeSlots() {
@@ -188,11 +196,11 @@ public final class Pull {
   }
 
   Fit fitNow() {
-    return new Fit(Math.clamp(memoryMib, 0, wholeMemoryMib(machine)), failedSetups);
+    return new Fit(Math.clamp(memoryMib, 0, wholeMemoryMib(machine)), failedSetups, eligibility);
   }
 
   Fit fitIfEmpty() {
-    return new Fit(wholeMemoryMib(machine), failedSetups);
+    return new Fit(wholeMemoryMib(machine), failedSetups, eligibility);
   }
 
   private static long wholeMemoryMib(Hello machine) {
@@ -223,12 +231,14 @@ public final class Pull {
   }
 
   boolean suits(Shape shape) {
-    return lack(shape) == null;
+    return eligibility.mayNowTake(shape) && lack(shape) == null;
   }
 
   /** Why the machine could not run such a job even if it were empty, or null if it could. */
   public @Nullable Lack lack(Shape shape) {
-    return lack(machine, failedSetups, shape);
+    return shape.hasPlacement() && !eligibility.isAmong(shape.getPlacement())
+        ? Lack.PLACEMENT
+        : lack(machine, failedSetups, shape);
   }
 
   static @Nullable Lack lack(Hello machine, Set<String> failedSetups, Shape shape) {
@@ -267,6 +277,7 @@ public final class Pull {
     LABELS,
     SECRETS,
     RESOURCES,
-    SETUP
+    SETUP,
+    PLACEMENT
   }
 }

@@ -107,6 +107,7 @@ final class Consolidator {
     sessions
         .alive()
         .filter(session -> !session.isDraining() && session.status().getQuarantine().isEmpty())
+        .filter(session -> session.status().getProvisionalFailures() == 0)
         .filter(session -> session.status().getBusySlots() > 0 && session.pull().freeSlots() > 0)
         .forEach(session -> answer.addMachines(occupancy(session)));
     examined.removeIf(Session::isClosed);

@@ -27,6 +27,7 @@ final class Headcount {
 
   private static final Comparator<Machine> NEEDS_ATTENTION_FIRST =
       comparing((Machine machine) -> machine.getStatus().getQuarantine().isEmpty())
+          .thenComparing(machine -> !machine.getStatus().getInDoubt())
           .thenComparing(machine -> machine.getStatus().getFailedSetupsCount() == 0)
           .thenComparing(machine -> !machine.getDraining())
           .thenComparing(machine -> machine.getHello().getWorker());

@@ -46,6 +46,23 @@ public final class SurveyedMachines implements Machines {
     return fits.ask(shape).thenApply(results -> merge(results.answers().values()));
   }
 
+  /** How many fit, how many of those are in doubt, and whether that may not be all. */
+  CompletableFuture<FitCount> count(Shape shape) {
+    return fits.ask(shape)
+        .thenApply(
+            results -> {
+              Collection<FitCount> parts = results.answers().values();
+              FitReply sum = merge(parts);
+              return FitCount.newBuilder()
+                  .setFitting(sum.getFitting())
+                  .setInDoubt(sum.getInDoubt())
+                  .setIncomplete(
+                      !results.silent().isEmpty()
+                          || parts.stream().anyMatch(FitCount::getIncomplete))
+                  .build();
+            });
+  }
+
   @Override
   public CompletableFuture<Optional<Tail>> tail(String worker, String jobId) {
     return tails
@@ -90,7 +107,7 @@ public final class SurveyedMachines implements Machines {
         addLack(lacks, lack, 1);
       }
     }
-    return count.putAllLacks(lacks).build();
+    return count.putAllLacks(lacks).setIncomplete(sessions.countLate() > 0).build();
   }
 
   private static boolean isShortOfMemory(Pull pull, Shape shape) {
@@ -144,6 +161,7 @@ public final class SurveyedMachines implements Machines {
                   .collect(joining(", ", "lack a label of ", ""));
       case SECRETS -> "lack a secret of " + String.join(", ", shape.getSecretsList());
       case RESOURCES -> "lack the resource " + CountedThings.describe(shape.getUseMap());
+      case PLACEMENT -> "may not give it a second run";
       case SETUP ->
           session.status().getFailedSetupsList().stream()
               .filter(failure -> Fit.bars(Set.of(failure.getSetupKey()), shape.getSetupKey()))

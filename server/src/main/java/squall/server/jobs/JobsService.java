@@ -85,7 +85,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     listing = new Listing(finder);
     counting = new Counting(loop, finder);
     following = new Following(parts, finder);
-    failures = new Failures(finder);
+    failures = new Failures(parts, finder);
     explainer = new Explainer(parts, finder, obstacles);
     acts = new Acts(parts, finder, courier);
     actionLog = new ActionLog(finder);

@@ -151,7 +151,11 @@ final class Reports {
             .setVerdict(verdict)
             .setExited(request.hasExitCode())
             .setShutDown(request.getShutDown() && outcome == Outcome.OUTCOME_RELEASED)
+            .setErased(request.getErased() && outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT)
             .setCancelled(request.getCancelled());
+    if (request.hasProvisional()) {
+      finish.setForReview(verdict(request.getProvisional()));
+    }
     return finish(request.getId(), request.getEpoch(), finish);
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Credit;
 import squall.api.FleetCounts;
 import squall.api.Hello;
+import squall.api.Inquiry;
 import squall.api.LeaseRef;
 import squall.api.Limits;
 import squall.api.Offer;
@@ -19,6 +20,7 @@ import squall.api.SetupFailure;
 import squall.api.Tail;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
+import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Pull;
 import squall.server.jobs.input.Checks;
@@ -28,8 +30,9 @@ import squall.server.jobs.input.Checks;
  * but no leases: those live in the partitions, and outlast it. The front's loop owns it.
  */
 public final class Session implements Pull.Taker, Credits.Asker {
-  /** A worker's status shows no doubt while it takes the first jobs after a pause. */
-  private static final long AFTER_DOUBT_MS = 10_000;
+
+  /** The worker repeats those that are dropped. */
+  private static final int MOST_INQUIRIES = 1_024;
 
   final Answers answers;
   private final Sessions sessions;
@@ -43,6 +46,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   private long renewedMs;
   private int renewEveryMs;
   private int gatherMs;
+  private int inquiries;
   private WorkerStatus status = WorkerStatus.getDefaultInstance();
 
   /** The last offer that was not closed. */
@@ -101,6 +105,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
     }
     message.getWantedList().forEach(this::ask);
     message.getTailsList().forEach(sessions.tails::answer);
+    message.getInquiriesList().forEach(this::inquire);
     if (renewal != null || message.hasStatus() || message.hasOffer()) {
       updatePull();
     }
@@ -114,10 +119,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
               .filter(key -> !key.isEmpty())
               .collect(toUnmodifiableSet()));
     }
-    if (now.getInDoubt() || status.getInDoubt()) {
-      // Machines that each got only their own failures back would never give a second opinion.
-      pull.serveByAge(now.getInDoubt() ? Long.MAX_VALUE : sessions.loop.nowMs() + AFTER_DOUBT_MS);
-    }
+
     sessions.statusBytes -= status.getSerializedSize();
     status =
         sessions.statusBytes + now.getSerializedSize() > sessions.inboxLimitBytes
@@ -150,6 +152,21 @@ public final class Session implements Pull.Taker, Credits.Asker {
             name, now.getResourcesOrDefault(name, 0) - offer.getResourcesOrDefault(name, 0));
       }
       offer = now;
+    }
+  }
+
+  private void inquire(Inquiry inquiry) {
+    if (inquiries < MOST_INQUIRIES) {
+      inquiries++;
+      Calls.whenDone(
+          sessions.inquiries.apply(inquiry),
+          finding -> {
+            inquiries--;
+            if (!closed) {
+              answers.soon().addFindings(finding);
+            }
+          },
+          _ -> inquiries--);
     }
   }
 
@@ -194,6 +211,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
       sessions.dispatcher.close(pull);
       settled();
     } else if (pull.freeSlots() > 0 || pull.awaitsGrants()) {
+      pull.hear(status, sessions.loop.nowMs());
       sessions.dispatcher.open(pull, lapsesAtMs());
     }
   }

@@ -1,17 +1,22 @@
 package squall.server.lease;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import squall.api.Finding;
 import squall.api.Hello;
+import squall.api.Inquiry;
 import squall.api.Order;
 import squall.core.model.EncodedLeases;
 import squall.platform.Loop;
@@ -20,6 +25,7 @@ import squall.server.Thresholds;
 import squall.server.board.Board;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Dispatcher;
+import squall.server.dispatch.Pull;
 import squall.server.route.Partitions;
 
 /**
@@ -59,6 +65,8 @@ public final class Sessions {
   /** Of the statuses that sessions keep. They may take as much as the inbox. */
   long statusBytes;
 
+  Function<Inquiry, CompletableFuture<Finding>> inquiries = _ -> new CompletableFuture<>();
+
   /** The single calls that wait for jobs. */
   final Set<Acquisition> acquisitions = new LinkedHashSet<>();
 
@@ -68,6 +76,7 @@ public final class Sessions {
   private final int leaseMs;
   private final Thresholds thresholds;
   private final Map<Long, Session> open = new LinkedHashMap<>();
+  private final Map<String, Session> newestByName = new HashMap<>();
   private Consumer<Session> onJoin = _ -> {};
   private Predicate<Hello> drained = _ -> false;
   private volatile int count;
@@ -89,7 +98,7 @@ public final class Sessions {
     singleLeases = new SingleLeases(loop, absentees);
     thresholds = parts.config().thresholds();
     inboxLimitBytes = parts.config().bufferBytes() / 8;
-    dispatcher = new Dispatcher(parts, open::size);
+    dispatcher = new Dispatcher(parts, open::size, this::pullOf);
     reports = new Reports(parts.partitions());
     renewer = new Renewer(parts.partitions(), loop, Math.min(2_500, leaseMs / 5));
     tails = new Tails(loop);
@@ -106,6 +115,17 @@ public final class Sessions {
   /** Is shown each session before it can be given any job. */
   public void onJoin(Consumer<Session> listener) {
     onJoin = listener;
+  }
+
+  public void onInquiry(Function<Inquiry, CompletableFuture<Finding>> answer) {
+    inquiries = answer;
+  }
+
+  private @Nullable Pull pullOf(String worker) {
+    Session session = newestByName.get(worker);
+    return session != null && session.takesJobs() && session.isAlive(loop.nowMs())
+        ? session.pull()
+        : null;
   }
 
   /** Says which workers' single calls get no job. Streams are given orders instead. */
@@ -146,6 +166,7 @@ public final class Sessions {
     session.id = ++lastId;
     session.heardMs = loop.nowMs();
     open.put(session.id, session);
+    newestByName.put(session.hello().getWorker(), session);
     count = open.size();
     slots += session.hello().getSlots();
     joins += session.hello().getReconnect() ? 0 : 1;
@@ -157,6 +178,7 @@ public final class Sessions {
 
   void remove(Session session) {
     open.remove(session.id);
+    newestByName.remove(session.hello().getWorker(), session);
     sliceEnds.forget(session);
     statusBytes -= session.status().getSerializedSize();
     count = open.size();

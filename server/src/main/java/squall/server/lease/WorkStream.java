@@ -183,6 +183,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
         + message.getRenewal().getLeasesCount()
         + message.getRenewal().getDueCount()
         + message.getWantedCount()
+        + message.getInquiriesCount()
         + message.getTailsCount();
   }
 

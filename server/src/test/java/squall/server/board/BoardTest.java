@@ -41,7 +41,7 @@ final class BoardTest {
     int found = 0;
     for (int step = 0; step < 3_000; step++) {
       change();
-      Fit fit = new Fit(1_000 + random.nextInt(4_000), Set.of("s" + random.nextInt(4)));
+      Fit fit = new Fit(1_000 + random.nextInt(4_000), Set.of("s" + random.nextInt(4)), _ -> true);
       Rank best = null;
       for (ShapeGroup group : board.groupsFor(PlacementKeys.of(MACHINE), 2)) {
         best = Rank.better(best, group.best(fit));

@@ -17,7 +17,6 @@ import squall.api.Lease;
 import squall.api.LeaseRequest;
 import squall.api.SetFleetRequest;
 import squall.api.SetQueueRequest;
-import squall.api.SubmitRequest;
 import squall.server.TestCluster;
 import squall.server.ToyFleet;
 import squall.server.ToyMachine;
@@ -335,23 +334,5 @@ class DispatchTest {
     cluster.advance(2_000);
 
     assertThat(machine.granted).map(Lease::getJobId).isEqualTo(plain);
-  }
-
-  @Test
-  void machinesThatWereJustInDoubtGetTheOldestJobsAtEveryServer() {
-    fleet.submit(job("q", 4_000), 12);
-    fleet.add(3, 4);
-    List<String> oldest = fleet.submit(job("q", FOR_EVER_MS), 100);
-    for (int i = 0; i < 20; i++) {
-      cluster.advance(1);
-      var younger = SubmitRequest.newBuilder().setKey("k" + i).addJobs(job("q", FOR_EVER_MS));
-      cluster.call(cluster.front(0).jobs()::submit, younger.build());
-    }
-    fleet.machines.forEach(machine -> machine.status.setInDoubt(true));
-    cluster.advance(1_000);
-    fleet.machines.forEach(machine -> machine.status.setInDoubt(false));
-    cluster.advance(5_000);
-
-    assertThat(fleet.running()).map(Lease::getJobId).hasSize(12).isSubsetOf(oldest);
   }
 }

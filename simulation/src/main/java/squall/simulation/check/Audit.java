@@ -21,6 +21,7 @@ public final class Audit {
   private final Truth truth;
   private final StartRules starts;
   private final CutRules cuts;
+  private final VerdictRules verdicts;
   private final List<LeaseRules> leases;
   private boolean watching = true;
 
@@ -31,6 +32,7 @@ public final class Audit {
     this.trace = trace;
     truth = new Truth(partitions);
     starts = new StartRules(trace, truth);
+    verdicts = new VerdictRules(trace);
     cuts = new CutRules(world, trace, partitions);
     leases =
         IntStream.range(0, partitions)
@@ -40,6 +42,10 @@ public final class Audit {
 
   public Truth truth() {
     return truth;
+  }
+
+  public VerdictRules verdicts() {
+    return verdicts;
   }
 
   public StartRules starts() {

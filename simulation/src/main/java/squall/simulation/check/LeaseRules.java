@@ -2,6 +2,8 @@ package squall.simulation.check;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,8 +56,13 @@ final class LeaseRules {
   private final Map<Held, Renewed> live = new LinkedHashMap<>();
   private final Map<JobId, Integer> lastEpochs = new HashMap<>();
   private final Map<JobId, Verdict> provisional = new HashMap<>();
+
+  /** The exit codes of jobs with provisional failures, any of which a later lease may carry. */
+  private final SetMultimap<JobId, Integer> underReview = HashMultimap.create();
+
   private long calmMs;
   private boolean restored;
+  private final Set<JobId> secondRunsOfOriginal = new HashSet<>();
 
   /** The time up to the last entry, without outages. */
   private long workingMs;
@@ -142,6 +149,10 @@ final class LeaseRules {
       Held lease = new Held(new JobId(end.getBatch(), end.getIndex()), end.getEpoch());
       trace.count("slices", end.getVerdict().getSliced() ? 1 : 0);
       trace.count("victims", end.getVerdict().getOutput().startsWith(MADE_WAY) ? 1 : 0);
+      if (replies.getFinishes(i) == Ruling.RULING_ACCEPTED && end.hasForReview()) {
+        underReview.put(lease.job, end.getForReview().getExitCode());
+        trace.count("results sent for review", 1);
+      }
       if (replies.getFinishes(i) != Ruling.RULING_ACCEPTED) {
         trace.count("stale reports refused", 1);
       } else if (end.getProvisional()) {
@@ -169,11 +180,17 @@ final class LeaseRules {
       int exitCode = granted.getProvisional().getExitCode();
       provisional.put(lease.job, Verdict.newBuilder().setExitCode(exitCode).build());
     }
+    if (restored && before == 0 && granted.getSecondRun()) {
+      secondRunsOfOriginal.add(lease.job);
+    }
     Verdict earned = provisional.get(lease.job);
     boolean carried =
         granted.hasProvisional()
-            ? earned != null && granted.getProvisional().getExitCode() == earned.getExitCode()
-            : earned == null;
+            ? underReview.containsEntry(lease.job, granted.getProvisional().getExitCode())
+                || secondRunsOfOriginal.contains(lease.job)
+                || (earned != null
+                    && granted.getProvisional().getExitCode() == earned.getExitCode())
+            : earned == null || granted.getSecondRun();
     trace.require(carried, Check.ONE_RESULT, "%s lacks or invents a provisional result.", lease);
     trace.count("results passed to the next holder", granted.hasProvisional() ? 1 : 0);
   }

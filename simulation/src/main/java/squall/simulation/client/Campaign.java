@@ -20,8 +20,12 @@ import squall.worker.Runner;
 
 /** Makes up submissions of every kind. */
 public final class Campaign {
-  static final List<String> QUEUES = List.of("north", "south", "east");
+  public static final List<String> QUEUES = List.of("north", "south", "east");
   public static final List<String> POOLS = List.of("seats", "boards");
+
+  /** Most jobs are sound, some are flaky, and a few always fail. */
+  private static final List<Integer> FAIL_PERCENTS =
+      List.of(0, 0, 0, 0, 0, 0, 0, 0, 0, 40, 40, 100);
 
   /** Just enough jobs that a sweep is dealt over all partitions. */
   private static final int SPREAD = 1_025;
@@ -190,7 +194,7 @@ public final class Campaign {
         hasLargeJobs && stage.oneIn(4)
             ? stage.anyScale(LARGE_BYTES / 8, LARGE_BYTES)
             : Script.SMALL_CHECKPOINT_BYTES;
-    return new Script(runMs, saveEveryMs, stage.oneIn(4) ? 40 : 0, checkpointBytes);
+    return new Script(runMs, saveEveryMs, stage.any(FAIL_PERCENTS), checkpointBytes);
   }
 
   private JobSpec anySettings(int jobs) {

@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import squall.api.CountedThings;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.rig.check.Evidence;
 import squall.simulation.check.Check;
 import squall.simulation.check.Trace;
 import squall.worker.AttemptResult;
@@ -26,6 +29,7 @@ final class ScriptRunner implements Runner {
   private final Set<String> devicesInUse = new HashSet<>();
   private final List<Lease> started = new ArrayList<>();
   private int running;
+  Function<Lease, @Nullable Fate> fates = _ -> null;
   private int freeSlots;
 
   ScriptRunner(Scheduler scheduler, Trace trace, int slots) {
@@ -50,7 +54,14 @@ final class ScriptRunner implements Runner {
     trace.require(
         ownsThem, Check.MAY_START, "%s began with the devices %s.", lease.getJobId(), devices);
     Copy copy = new Copy(new Progress(lease), devices, events);
-    copy.work();
+    Fate fate = fates.apply(lease);
+    if (fate == null) {
+      copy.work();
+    } else {
+      String output = Evidence.output(lease.getJobId(), lease.getEpoch(), fate.exitCode());
+      scheduler.schedule(
+          fate.afterMs(), () -> copy.exitAsAProcess(AttemptResult.exited(fate.exitCode(), output)));
+    }
     long timeoutMs = lease.getSpec().getTimeoutMs();
     if (timeoutMs > 0) {
       scheduler.schedule(
@@ -109,6 +120,14 @@ final class ScriptRunner implements Runner {
     @Override
     public String tail() {
       return "";
+    }
+
+    /** The worker then holds the verdict for a moment, in case a shutdown caused it. */
+    void exitAsAProcess(AttemptResult ending) {
+      if (!ended) {
+        events.decided(ending);
+      }
+      exit(ending);
     }
 
     private void exit(AttemptResult ending) {

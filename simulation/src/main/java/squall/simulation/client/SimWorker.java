@@ -3,8 +3,11 @@ package squall.simulation.client;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import squall.api.Lease;
 import squall.rig.check.WorkerTap;
 import squall.rig.history.Mark;
@@ -16,7 +19,6 @@ import squall.simulation.cluster.Stage;
 import squall.simulation.cluster.Wire;
 import squall.worker.Exit;
 import squall.worker.Scheduler;
-import squall.worker.Witness;
 import squall.worker.Worker;
 import squall.worker.WorkerConfig;
 
@@ -42,15 +44,31 @@ public final class SimWorker {
     List<String> devices = IntStream.rangeClosed(0, slots / 2).mapToObj(Integer::toString).toList();
     WorkerConfig settings =
         new WorkerConfig(
-            "w" + number,
+            name(),
             slots,
             0,
             Map.of(),
             List.of(),
             Map.of(ScriptRunner.RESOURCE, devices),
             Duration.ZERO);
-    worker = new Worker(settings, scheduler, link, runner, Witness.NONE, this::exited);
+    worker = new Worker(settings, scheduler, link, runner, this::exited);
     scheduler.execute(worker::start);
+  }
+
+  public String name() {
+    return "w" + number;
+  }
+
+  /** From now on an attempt here follows its script only if it is given no fate. */
+  public void decideFates(Function<Lease, @Nullable Fate> fates) {
+    runner.fates = fates;
+  }
+
+  /** From now on it fails every such job after so long. */
+  public void breakFor(Predicate<Lease> victims, int afterMs) {
+    stage.audit().verdicts().noteBroken(name());
+    Function<Lease, @Nullable Fate> before = runner.fates;
+    decideFates(lease -> victims.test(lease) ? new Fate(afterMs, 127) : before.apply(lease));
   }
 
   public SimLink link() {

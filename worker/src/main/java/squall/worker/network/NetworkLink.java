@@ -13,16 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Files;
-import squall.api.FitReply;
-import squall.api.Fleet;
-import squall.api.FleetCounts;
-import squall.api.FleetRequest;
-import squall.api.FleetsGrpc;
-import squall.api.GetJobsReply;
-import squall.api.GetJobsRequest;
-import squall.api.Job;
 import squall.api.JobRequest;
-import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
 import squall.api.ServerMessage;
@@ -31,14 +22,13 @@ import squall.client.Channels;
 import squall.client.FrameChannel;
 import squall.client.ServerUrl;
 import squall.worker.ServerTransport;
-import squall.worker.Witness;
 
 /**
  * One worker's link over real sockets. Each stream has a connection of its own, and the worker's
  * few other calls borrow the newest, so it never holds more than one.
  */
-public final class NetworkLink implements ServerTransport, Witness {
-  private static final long QUESTION_MS = 3_000;
+public final class NetworkLink implements ServerTransport {
+
   private static final long FILES_MS = 30_000;
 
   /** Lends a link the channel for each of its streams. */
@@ -111,37 +101,6 @@ public final class NetworkLink implements ServerTransport, Witness {
         lender.done(channel);
       }
     };
-  }
-
-  @Override
-  public void fleet(Consumer<Census> answer) {
-    ask(
-        FleetsGrpc.getGetFleetMethod(),
-        FleetRequest.getDefaultInstance(),
-        QUESTION_MS,
-        reply -> answer.accept(reply.map(NetworkLink::census).orElse(Census.UNKNOWN)));
-  }
-
-  static Census census(Fleet fleet) {
-    FleetCounts total = fleet.getTotal();
-    return new Census(
-        total.getMachines(),
-        total.getBusySlots(),
-        fleet.getSilentServersCount() == 0 && fleet.getLateMachines() == 0);
-  }
-
-  @Override
-  public void fitting(JobSpec needs, Consumer<Optional<FitReply>> answer) {
-    ask(FleetsGrpc.getFitMethod(), needs, QUESTION_MS, answer);
-  }
-
-  @Override
-  public void jobs(List<String> ids, Consumer<List<Job>> answer) {
-    ask(
-        JobsGrpc.getGetJobsMethod(),
-        GetJobsRequest.newBuilder().addAllIds(ids).setBrief(true).build(),
-        QUESTION_MS,
-        reply -> answer.accept(reply.map(GetJobsReply::getJobsList).orElse(List.of())));
   }
 
   /** Fetches the files shipped with a job, or nothing if that fails. Any thread may call this. */

@@ -304,11 +304,10 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   private void runFinally(Decision decision) {
-    AttemptResult own = AttemptResult.of(decision.outcome(), decision.exitCode(), "");
-    AttemptResult told = decided ? events.asRecorded(own) : own;
+
     finallyScript.run(
-        interruption == Outcome.OUTCOME_UNSPECIFIED ? told.outcome() : interruption,
-        told.exitCode(),
+        interruption == Outcome.OUTCOME_UNSPECIFIED ? decision.outcome() : interruption,
+        decision.exitCode(),
         () -> afterFinally(decision));
   }
 

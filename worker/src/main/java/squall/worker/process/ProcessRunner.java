@@ -143,11 +143,6 @@ public final class ProcessRunner implements Runner {
       }
 
       @Override
-      public AttemptResult asRecorded(AttemptResult ending) {
-        return events.asRecorded(ending);
-      }
-
-      @Override
       public void ended(AttemptResult ending) {
         scheduler.execute(() -> events.ended(ending));
       }

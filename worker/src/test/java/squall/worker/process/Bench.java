@@ -1,6 +1,5 @@
 package squall.worker.process;
 
-import static java.util.Objects.requireNonNullElse;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -37,7 +36,7 @@ abstract class Bench {
   final AtomicInteger fetches = new AtomicInteger();
   volatile squall.api.Files shipped = squall.api.Files.getDefaultInstance();
   private final CompletableFuture<AttemptResult> crash = new CompletableFuture<>();
-  volatile @Nullable AttemptResult recordedInstead;
+
   ProcessRunner runner;
 
   @BeforeEach
@@ -144,11 +143,6 @@ abstract class Bench {
     @Override
     public void decided(AttemptResult soFar) {
       decided = soFar;
-    }
-
-    @Override
-    public AttemptResult asRecorded(AttemptResult own) {
-      return requireNonNullElse(recordedInstead, own);
     }
 
     @Override

@@ -171,14 +171,6 @@ class ScriptsTest extends Bench {
   }
 
   @Test
-  void andOfTheFailureThatIsRecordedInPlaceOfAPass() throws Exception {
-    recordedInstead = AttemptResult.exited(3, "");
-    String tell = "echo $SQUALL_OUTCOME $SQUALL_EXIT_CODE > $DIR/told";
-    run(script("true").setSpec(JobSpec.newBuilder().setFinallyScript(tell)));
-    assertThat(read("told")).isEqualTo("failed 3\n");
-  }
-
-  @Test
   void aFinallyThatHangsIsStoppedAndChangesNoVerdict() throws Exception {
     AttemptResult ending =
         run(script("echo fine").setSpec(JobSpec.newBuilder().setFinallyScript("sleep 60")));

@@ -96,6 +96,7 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
         "running",
         "It is not waiting: it has run on %s for at least %s."
                 .formatted(quote(attempt.getWorker()), Durations.format(Duration.ofMillis(forMs)))
+            + (job.getProvisionalFailure() ? " " + ProvisionalFailures.whileRunning(job) : "")
             + (job.getSpec().getPreempt()
                 ? " If it preempts jobs there, its command starts once they have made way."
                 : ""));
@@ -127,6 +128,12 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
 
   private CompletableFuture<ExplainReply> unhindered(Job job, Place place) {
     JobSpec spec = job.getSpec();
+    if (job.getProvisionalFailure()) {
+      return completedFuture(because("provisional", ProvisionalFailures.whileQueued(job, place)));
+    }
+    if (place.getStopped()) {
+      return completedFuture(because("provisional", ProvisionalFailures.AT_LIMIT));
+    }
     if (place.getBackoffMs() > 0) {
       String pause = Durations.format(Duration.ofMillis(place.getBackoffMs()));
       return completedFuture(
@@ -184,6 +191,20 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
   }
 
   private CompletableFuture<ExplainReply> unhindered(Standing sweep) {
+    Counts counts = sweep.counts();
+    int limit = sweep.header().getSweep().getOptions().getMaxFailures();
+    if (counts.getProvisional() == 0) {
+      return behindOthers(sweep);
+    }
+    String note = ProvisionalFailures.ofSweep(counts.getProvisional());
+    if (limit > 0 && counts.getFailed() + counts.getProvisional() >= limit) {
+      return completedFuture(because("provisional", note + " " + ProvisionalFailures.AT_LIMIT));
+    }
+    return behindOthers(sweep)
+        .thenApply(found -> because(found.getReason(), found.getText() + "\n" + note));
+  }
+
+  private CompletableFuture<ExplainReply> behindOthers(Standing sweep) {
     JobSpec spec = sweep.header().getSpec();
     return sweep.parts().stream()
         .flatMap(part -> part.getLanesList().stream())

@@ -164,6 +164,7 @@ public final class SweepReads {
         .setFlaky(toIntExact(counts.getFlaky()))
         .setSkipped(toIntExact(counts.getSkipped()))
         .setWaived(toIntExact(counts.getWaived()))
+        .setProvisional(toIntExact(counts.getProvisional()))
         .setMayLackRuns(standing.mayLackRuns())
         .setCancelReason(
             Collections.max(

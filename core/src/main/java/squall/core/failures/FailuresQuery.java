@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -23,7 +24,7 @@ import squall.core.proto.Scope;
  * One request to group failed jobs by cause. It reads every one of them, and compares each group
  * with a sample of all the jobs that ended.
  */
-public final class Inquiry {
+public final class FailuresQuery {
   private static final List<String> STATES = List.of("failed", "waived", "flaky");
   private static final int DEFAULT_GROUPS = 20;
   private static final int MAX_GROUPS = 10_000;
@@ -41,14 +42,21 @@ public final class Inquiry {
 
     /** Of a sweep. */
     CompletableFuture<RoaringBitmap> indexes(Scope scope);
+
+    /** When each machine was last found broken, if that is known. */
+    default CompletableFuture<Map<String, Long>> brokenMachines() {
+      return completedFuture(Map.of());
+    }
   }
 
   private final Jobs jobs;
   private final Causes causes;
   private final FailureGroups groups;
+  private final BrokenMachineFailures onBroken;
   private final Roaring64NavigableMap passedInRerun = new Roaring64NavigableMap();
 
-  private Inquiry(Jobs jobs, Causes causes) {
+  private FailuresQuery(Jobs jobs, Causes causes, Map<String, Long> brokenAtMs) {
+    onBroken = new BrokenMachineFailures(brokenAtMs);
     this.jobs = jobs;
     this.causes = causes;
     groups = new FailureGroups(causes);
@@ -67,7 +75,9 @@ public final class Inquiry {
       Jobs jobs, Scope scope, FailuresRequest request) {
     long asked = Integer.toUnsignedLong(request.getLimit());
     int limit = asked == 0 ? DEFAULT_GROUPS : (int) Math.min(MAX_GROUPS, asked);
-    return new Inquiry(jobs, Causes.of(request)).answer(scope, limit);
+    return jobs.brokenMachines()
+        .thenCompose(
+            broken -> new FailuresQuery(jobs, Causes.of(request), broken).answer(scope, limit));
   }
 
   private CompletableFuture<FailuresReply> answer(Scope scope, int limit) {
@@ -84,10 +94,15 @@ public final class Inquiry {
     CommonTraits all = new CommonTraits(SAMPLE_JOBS);
     Scope ended = Scopes.inStates(scope, "succeeded", "failed");
     return done.thenCompose(_ -> groups.isEmpty() ? completedFuture(true) : sample(ended, all::add))
-        .thenApply(_ -> groups.largest(limit, all));
+        .thenApply(
+            _ ->
+                groups.largest(limit, all).toBuilder()
+                    .addAllBrokenMachines(onBroken.largest())
+                    .build());
   }
 
   private void add(Job job, boolean hasReruns) {
+    onBroken.add(job);
     if (groups.add(job)) {
       return;
     }

@@ -1,0 +1,233 @@
+package squall.core.command;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import squall.api.Finding.Stage;
+import squall.core.model.BatchIds;
+import squall.core.proto.Inquire;
+import squall.core.proto.OpenFailure;
+import squall.core.proto.Review;
+import squall.core.proto.ReviewStatus;
+import squall.core.proto.Verdict;
+import squall.core.state.ApplyContext;
+import squall.core.state.Batches;
+import squall.core.state.JobTransitions;
+import squall.core.state.ReviewTable;
+import squall.core.state.Started;
+import squall.core.state.State;
+
+/**
+ * What becomes of a job with provisional failures. It fails if any one of them stands, and passes
+ * only if all are erased. The worker that reported a failure says which, from what other machines
+ * made of its jobs. If that worker falls silent, its failure stands.
+ */
+final class Reviews {
+  /** A worker asks after each of its failures at least three times in this. */
+  private static final long SILENCE_MS = 60_000;
+
+  private final ApplyContext now;
+  private final Batches batches;
+  private final JobTransitions ledger;
+  private final ReviewTable table;
+
+  Reviews(State state) {
+    now = state.now;
+    batches = state.batches;
+    ledger = state.ledger;
+    table = state.reviews;
+  }
+
+  /** Keeps how a running job's command ended, in case its machine is lost. */
+  void onProvisional(Started job, Verdict verdict, boolean wouldFailJob) {
+    Review review = of(job);
+    if (review.getDecided() || (review.getFailuresCount() > 0 && !wouldFailJob)) {
+      return;
+    }
+    ledger.keepProvisionalResult(job, verdict);
+    if (now.format() >= 8 && wouldFailJob) {
+      ledger.setReview(job, review);
+    }
+  }
+
+  /** The attempt in hand no longer counts. What earlier ones found still does. */
+  void voidAttempt(Started job) {
+    if (!of(job).getDecided()) {
+      ledger.dropProvisionalResult(job);
+      if (of(job).getFailuresCount() == 0) {
+        ledger.setReview(job, null);
+      }
+    }
+  }
+
+  /** A failure is recorded, or has used a retry. */
+  void close(Started job) {
+    ledger.dropProvisionalResult(job);
+    ledger.setReview(job, null);
+  }
+
+  /** A running job has failed, and another machine is to try it. */
+  void onFailure(Started job, Verdict verdict) {
+    if (of(job).getDecided()) {
+      return;
+    }
+    ledger.dropProvisionalResult(job);
+    table.keepVerdict(job, verdict);
+    Review.Builder review = without(of(job), job.worker());
+    if (of(job).getNextOn().equals(job.worker())) {
+      // Failures are quick and passes slow, so one pass is to answer all the machines in doubt.
+      review.getFailuresList().stream()
+          .filter(OpenFailure::getRefuted)
+          .findFirst()
+          .ifPresent(next -> review.setNextOn(next.getWorker()));
+    }
+    review
+        .addFailuresBuilder()
+        .setWorker(job.worker())
+        .setEpoch(job.epoch())
+        .setStandsAtMs(now.clockMs() + SILENCE_MS);
+    ledger.setReview(job, review.build());
+  }
+
+  /** A second run has passed. On a machine that had failed the job, that shows it to be flaky. */
+  void onPass(Started job, Verdict verdict) {
+    if (of(job).getDecided()) {
+      return;
+    }
+    Optional<OpenFailure> own = find(job, failure -> failure.getWorker().equals(job.worker()));
+    if (own.isPresent()) {
+      decide(job, table.verdict(job, own.get().getEpoch()), job.worker());
+    } else if (of(job).getFailuresCount() == 0) {
+      decide(job, verdict, job.worker());
+    } else {
+      table.keepVerdict(job, verdict);
+      Review.Builder review = of(job).toBuilder();
+      review.getFailuresBuilderList().forEach(failure -> failure.setRefuted(true));
+      ledger.setReview(job, review.setPassedEpoch(job.epoch()).setPassedOn(job.worker()).build());
+    }
+  }
+
+  /** The deadline of a job that waits has come. */
+  void lapse(Started job) {
+    Review review = requireNonNull(job.review());
+    if (review.getDecided()) {
+      ledger.reroute(job, () -> ledger.setReview(job, review.toBuilder().clearNextOn().build()));
+    } else {
+      OpenFailure first =
+          Collections.min(review.getFailuresList(), comparingLong(OpenFailure::getStandsAtMs));
+      decide(job, table.verdict(job, first.getEpoch()), "");
+    }
+  }
+
+  ReviewStatus.Builder inquire(Inquire inquiry) {
+    Started job = batches.started(inquiry.getBatch(), inquiry.getIndex());
+    ReviewStatus.Builder status = ReviewStatus.newBuilder().setStage(Stage.STAGE_CLOSED);
+    if (job == null || of(job).getDecided() || (job.hasProvisionalResult() && !job.isRunning())) {
+      return status;
+    }
+    Predicate<OpenFailure> asked = failure -> failure.getEpoch() == inquiry.getEpoch();
+    find(job, asked).ifPresent(failure -> act(job, failure, inquiry));
+    Optional<OpenFailure> open = find(job, asked);
+    if (open.isPresent()) {
+      status.setStage(stage(job)).setRefuted(open.get().getRefuted());
+      of(job).getFailuresList().forEach(failure -> status.addFailedOn(failure.getWorker()));
+    } else if (job.isRunning() && job.epoch() == inquiry.getEpoch()) {
+      status.setStage(Stage.STAGE_HELD).addFailedOn(job.worker());
+      without(of(job), job.worker())
+          .getFailuresList()
+          .forEach(failure -> status.addFailedOn(failure.getWorker()));
+    }
+    boolean sweepPasses =
+        BatchIds.isSweep(job.batch.id) && job.batch.counts(true).getSucceeded() > 0;
+    return status
+        .setLikeWorkPassed(sweepPasses || of(job).getPassedEpoch() != 0)
+        .setShape(job.shape())
+        .setQueue(job.batch.queue());
+  }
+
+  /** The machine was found broken, so its failure of this job, if it has one, does not count. */
+  void erase(Started job, String worker) {
+    table.noteBroken(worker, now.wallMs());
+    if (find(job, failure -> failure.getWorker().equals(worker)).isEmpty()) {
+      return;
+    }
+    ledger.eraseFailedAttempts(job, worker);
+    Review rest = without(of(job), worker).build();
+    if (rest.getFailuresCount() > 0) {
+      ledger.reroute(job, () -> ledger.setReview(job, rest));
+    } else if (job.isRunning()) {
+      // The run in hand may yet fail, and the earlier pass must not outweigh that.
+      ledger.setReview(job, job.hasProvisionalResult() ? Review.getDefaultInstance() : null);
+    } else if (rest.getPassedEpoch() != 0) {
+      decide(job, table.verdict(job, rest.getPassedEpoch()), rest.getPassedOn());
+    } else {
+      ledger.reroute(job, () -> ledger.setReview(job, null));
+    }
+  }
+
+  private void act(Started job, OpenFailure failure, Inquire inquiry) {
+    switch (inquiry.getStep()) {
+      case STEP_STAND -> decide(job, table.verdict(job, failure.getEpoch()), failure.getWorker());
+      case STEP_ERASE -> erase(job, failure.getWorker());
+      case STEP_RETURN -> {
+        keepOpen(job, failure);
+        if (job.isParked()) {
+          Review returning = of(job).toBuilder().setNextOn(failure.getWorker()).build();
+          ledger.reroute(job, () -> ledger.setReview(job, returning));
+        }
+      }
+      case STEP_UNSPECIFIED, UNRECOGNIZED -> keepOpen(job, failure);
+    }
+  }
+
+  private void keepOpen(Started job, OpenFailure failure) {
+    Review.Builder review = of(job).toBuilder();
+    review
+        .getFailuresBuilder(of(job).getFailuresList().indexOf(failure))
+        .setStandsAtMs(now.clockMs() + SILENCE_MS);
+    ledger.setReview(job, review.build());
+    if (!job.isRunning()) {
+      ledger.timeReview(job);
+    }
+  }
+
+  /** The job's next holder records the verdict without running it. */
+  private void decide(Started job, Verdict verdict, String recorder) {
+    ledger.reroute(
+        job,
+        () -> {
+          ledger.keepProvisionalResult(job, verdict);
+          ledger.setReview(job, Review.newBuilder().setDecided(true).setNextOn(recorder).build());
+        });
+  }
+
+  private static Stage stage(Started job) {
+    if (!of(job).getNextOn().isEmpty()) {
+      return Stage.STAGE_RETURNING;
+    }
+    if (job.isRunning()) {
+      return Stage.STAGE_RUNNING;
+    }
+    return job.isParked() ? Stage.STAGE_PASSED : Stage.STAGE_WAITING;
+  }
+
+  private static Optional<OpenFailure> find(Started job, Predicate<OpenFailure> test) {
+    return of(job).getFailuresList().stream().filter(test).findFirst();
+  }
+
+  private static Review.Builder without(Review review, String worker) {
+    List<OpenFailure> others =
+        review.getFailuresList().stream().filter(it -> !it.getWorker().equals(worker)).toList();
+    Review.Builder rest = review.toBuilder().clearFailures().addAllFailures(others);
+    return review.getNextOn().equals(worker) ? rest.clearNextOn() : rest;
+  }
+
+  private static Review of(Started job) {
+    return requireNonNullElse(job.review(), Review.getDefaultInstance());
+  }
+}

@@ -1,0 +1,79 @@
+package squall.server.dispatch;
+
+import java.util.function.Predicate;
+import squall.api.Hello;
+import squall.api.WorkerStatus;
+import squall.core.proto.Placement;
+import squall.core.proto.Shape;
+import squall.server.board.Line;
+
+/**
+ * Which work a machine may take, given its own and others' provisional failures. Broken machines
+ * are always free, so one that is in doubt lets the others go first.
+ */
+final class Eligibility implements Predicate<Line> {
+  private static final int PROTOCOL_WITH_SECOND_RUNS = 3;
+
+  /** A job that so many machines have failed is not helped by one more that is in doubt. */
+  private static final int ENOUGH_IN_DOUBT = 3;
+
+  private static final long SECOND_RUN_DEFERRED_MS = 500;
+
+  /** Under a cap, a new job would take the place that a second run needs. */
+  private static final long NEW_JOB_DEFERRED_MS = 2_000;
+
+  private static final int FEW_PLACES = 64;
+
+  private final String worker;
+  private final boolean knowsSecondRuns;
+  private boolean inDoubt;
+  private boolean onlySecondRuns;
+  private boolean quarantined;
+  private long heardMs;
+
+  Eligibility(Hello machine, boolean oneOff) {
+    worker = machine.getWorker();
+    knowsSecondRuns = !oneOff && machine.getProtocol() >= PROTOCOL_WITH_SECOND_RUNS;
+  }
+
+  /** It hears this with each renewal, which is when it looks again at what it has deferred. */
+  void hear(WorkerStatus status, long nowMs) {
+    inDoubt = status.getInDoubt();
+    onlySecondRuns = status.getOnlySecondRuns();
+    quarantined = !status.getQuarantine().isEmpty();
+    heardMs = nowMs;
+  }
+
+  boolean isAmong(Placement placement) {
+    return (placement.getRecords() || knowsSecondRuns)
+        && !placement.getNotOnList().contains(worker)
+        && (placement.getOnlyOn().isEmpty() || placement.getOnlyOn().equals(worker));
+  }
+
+  boolean mayNowTake(Shape shape) {
+    if (!shape.hasPlacement()) {
+      return !onlySecondRuns;
+    }
+    Placement placement = shape.getPlacement();
+    return placement.getRecords()
+        || !(quarantined || (inDoubt && placement.getNotOnCount() >= ENOUGH_IN_DOUBT));
+  }
+
+  @Override
+  public boolean test(Line line) {
+    Shape shape = line.key().getShape();
+    return mayNowTake(shape)
+        && (!shape.hasPlacement() || isAmong(shape.getPlacement()))
+        && !(inDoubt && defers(line));
+  }
+
+  private boolean defers(Line line) {
+    Shape shape = line.key().getShape();
+    if (shape.getPlacement().getNotOnCount() > 0) {
+      return heardMs < line.offeredMs() + SECOND_RUN_DEFERRED_MS;
+    }
+    return !shape.hasPlacement()
+        && heardMs < line.secondRunOfferedMs() + NEW_JOB_DEFERRED_MS
+        && line.available() <= FEW_PLACES;
+  }
+}

@@ -1,0 +1,127 @@
+package squall.server.fleet;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import squall.api.Finding;
+import squall.api.Finding.Stage;
+import squall.api.Inquiry;
+import squall.core.model.BatchIds;
+import squall.core.model.JobId;
+import squall.core.proto.Inquire;
+import squall.core.proto.LikeWorkQuery;
+import squall.core.proto.Order;
+import squall.core.proto.Placement;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.ReviewStatus;
+import squall.core.proto.Shape;
+import squall.server.FrontParts;
+import squall.server.call.Calls;
+import squall.server.lease.Sessions;
+import squall.server.proto.FitCount;
+
+/**
+ * Tells a worker what has become of a failure that it reported, and who else could run the job. The
+ * front's loop owns it.
+ */
+public final class Inquiries {
+  /** For how long one look at the fleet serves all who ask. */
+  private static final int KEEP_MS = 200;
+
+  private static final int KEEP_IN_CROWD_MS = 2_000;
+
+  /** Among so many machines at one server, the few that have failed a job do not show. */
+  private static final int CROWD = 100;
+
+  private final FrontParts parts;
+  private final Sessions sessions;
+  private final SurveyedMachines machines;
+  private final Map<Shape, CompletableFuture<FitCount>> counts = new HashMap<>();
+  private final Map<LikeWorkQuery, CompletableFuture<Boolean>> likeWork = new HashMap<>();
+
+  public Inquiries(FrontParts parts, Sessions sessions, SurveyedMachines machines) {
+    this.parts = parts;
+    this.sessions = sessions;
+    this.machines = machines;
+  }
+
+  public CompletableFuture<Finding> answer(Inquiry inquiry) {
+    Finding.Builder finding =
+        Finding.newBuilder().setJobId(inquiry.getJobId()).setEpoch(inquiry.getEpoch());
+    int partitions = parts.partitions().count();
+    JobId job = JobId.parse(inquiry.getJobId(), partitions);
+    if (job == null) {
+      return completedFuture(finding.setStage(Stage.STAGE_CLOSED).build());
+    }
+    Inquire.Builder inquire =
+        Inquire.newBuilder()
+            .setBatch(job.batch())
+            .setIndex(job.index())
+            .setEpoch(inquiry.getEpoch())
+            .setStepValue(inquiry.getStepValue());
+    return parts
+        .partitions()
+        .order(job.partition(partitions), Order.newBuilder().setInquire(inquire).build())
+        .thenCompose(reply -> describe(finding, job, inquiry, reply.getReview()));
+  }
+
+  private CompletableFuture<Finding> describe(
+      Finding.Builder finding, JobId job, Inquiry inquiry, ReviewStatus status) {
+    finding
+        .setStage(status.getStage())
+        .setRefuted(status.getRefuted())
+        .setLikeWorkPassed(status.getLikeWorkPassed())
+        .setFailedOn(status.getFailedOnCount());
+    if (status.getStage() != Stage.STAGE_HELD && status.getStage() != Stage.STAGE_WAITING) {
+      return completedFuture(finding.build());
+    }
+    Shape.Builder shape = status.getShape().toBuilder();
+    if (sessions.count() < CROWD) {
+      shape.setPlacement(Placement.newBuilder().addAllNotOn(status.getFailedOnList()));
+    }
+    LikeWorkQuery.Builder like =
+        LikeWorkQuery.newBuilder().setForMs(Math.ceilDiv(inquiry.getOutlastMs(), 1_000) * 1_000);
+    if (BatchIds.isSweep(job.batch())) {
+      like.setSweep(job.batch());
+    } else {
+      like.setQueue(status.getQueue()).setProgram(inquiry.getProgram());
+    }
+    return shared(counts, shape.build(), machines::count)
+        .thenCombine(
+            shared(likeWork, like.build(), this::getsOn),
+            (others, getsOn) ->
+                finding
+                    .setOthers(others.getFitting())
+                    .setOthersInDoubt(others.getInDoubt())
+                    .setMayMissOthers(others.getIncomplete())
+                    .setLikeWorkGetsOn(getsOn)
+                    .build());
+  }
+
+  private CompletableFuture<Boolean> getsOn(LikeWorkQuery like) {
+    Query query = Query.newBuilder().setLikeWork(like).build();
+    IntStream asked =
+        like.getSweep() == 0 || BatchIds.isSpread(like.getSweep())
+            ? IntStream.range(0, parts.partitions().count())
+            : IntStream.of(BatchIds.home(like.getSweep()));
+    return Calls.all(
+            asked
+                .filter(partition -> !parts.board().isStalled(partition))
+                .mapToObj(partition -> parts.partitions().query(partition, query))
+                .toList())
+        .thenApply(replies -> replies.stream().anyMatch(QueryReply::getGetsOn));
+  }
+
+  private <Q, A> CompletableFuture<A> shared(
+      Map<Q, CompletableFuture<A>> recent, Q question, Function<Q, CompletableFuture<A>> ask) {
+    if (recent.isEmpty()) {
+      parts.loop().schedule(sessions.count() < CROWD ? KEEP_MS : KEEP_IN_CROWD_MS, recent::clear);
+    }
+    return recent.computeIfAbsent(question, ask);
+  }
+}

@@ -1,0 +1,38 @@
+package squall.simulation.check;
+
+import java.util.HashSet;
+import java.util.Set;
+import squall.api.Attempt;
+import squall.api.Job;
+import squall.api.JobState;
+
+/** Knows which machines are broken, as no server does, and holds verdicts against that. */
+public final class VerdictRules {
+  private final Trace trace;
+  private final Set<String> broken = new HashSet<>();
+
+  VerdictRules(Trace trace) {
+    this.trace = trace;
+  }
+
+  public void noteBroken(String worker) {
+    broken.add(worker);
+  }
+
+  public void ended(Job job) {
+    for (Attempt attempt : job.getAttemptsList()) {
+      trace.count("failures erased", attempt.getErased() ? 1 : 0);
+      boolean failedByItself =
+          (attempt.getFailedInDoubt() || attempt.getErased())
+              && !broken.contains(attempt.getWorker());
+      boolean passed =
+          job.getState() == JobState.JOB_STATE_SUCCEEDED && job.getSpec().getRetries() == 0;
+      trace.require(
+          !(failedByItself && passed),
+          Check.VERDICTS,
+          "%s passed, though it failed on %s, which is sound.",
+          job.getId(),
+          attempt.getWorker());
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package squall.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.JobState;
+import squall.api.SubmitReply;
+import squall.simulation.client.Script;
+import squall.simulation.client.SimWorker;
+import squall.simulation.client.Submission;
+
+/** A failure on a sound machine stands, soon and at little cost. */
+final class TrueFailuresTest {
+  private final JudgedFleet fleet = new JudgedFleet(1);
+  private final Lab lab = fleet.lab;
+
+  @Test
+  void failuresAmongPassesSeldomRunAgain() {
+    fleet.fails = JudgedFleet.percent(2);
+    fleet.failMs = fleet.passMs;
+    IntStream.range(0, 4).forEach(_ -> fleet.sound(16));
+    fleet.submit(1_000);
+
+    awaitRightVerdicts(120_000);
+    assertThat(fleet.jobs()).anyMatch(job -> job.getState() == JobState.JOB_STATE_FAILED);
+    assertThat(fleet.secondRunMs).isLessThan(fleet.slotMs / 500);
+  }
+
+  @Test
+  void aLoneLongFailureRunsOnce() {
+    fleet.fails = _ -> true;
+    fleet.failMs = 61_000;
+    IntStream.range(0, 3).forEach(_ -> fleet.sound(1));
+    fleet.submit(1);
+
+    awaitRightVerdicts(63_000);
+    assertThat(fleet.runs).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "9, false", "1, true", "9, true"})
+  void aLoneQuickFailureHasItsVerdictWithinSeconds(int machines, boolean busy) {
+    var _ = busy && machines > 1 ? lab.busyWorkers(machines - 1, 1) : lab.workers(machines - 1, 1);
+    var _ = fleet.sound(1);
+    int number = lab.sim.submitter().nextNumber();
+    var job = new Script(10, 0, 100).job(number, "0").setCommand(0, "false").setPriority(1);
+    Submission<SubmitReply> submission = Submission.plain(number, List.of(job.build()));
+    long fromMs = lab.stage.nowMs();
+    String id =
+        lab.sim.awaitAnswer(
+            done -> lab.sim.submitter().submit(submission, it -> done.accept(it.ids().getFirst())));
+    if (busy) {
+      var _ = lab.submit(5, Lab.ENDLESS);
+    }
+
+    lab.sim.await("a verdict", () -> lab.truth.job(id).getState() == JobState.JOB_STATE_FAILED);
+    assertThat(lab.stage.nowMs() - fromMs).isLessThan(4_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12, 100})
+  void passesElsewhereDoNotEraseFlakyFailures(int tests) {
+    fleet.fails = lease -> lease.getAttempt() == 1;
+    IntStream.range(0, 3).forEach(_ -> fleet.sound(16));
+    fleet.submit(tests);
+
+    awaitRightVerdicts(120_000);
+  }
+
+  @Test
+  void aFailureOutlivesItsMachine() {
+    fleet.fails = lease -> lease.getAttempt() == 1;
+    List<SimWorker> machines = List.of(fleet.sound(1), fleet.sound(1));
+    fleet.submit(1);
+    lab.sim.await("a second run", () -> fleet.runs == 2);
+    machines.stream()
+        .filter(it -> it.started().getFirst().getAttempt() == 1)
+        .forEach(SimWorker::vanish);
+
+    awaitRightVerdicts(70_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 10})
+  void aSweepThatFailsEverywhereBansNoMachine(int machines) {
+    fleet.fails = _ -> true;
+    IntStream.range(0, machines).forEach(_ -> fleet.sound(4));
+    fleet.submit(300);
+
+    awaitRightVerdicts(40_000);
+    assertThat(fleet.quarantined()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFailingSweepEndsThoughAnotherMachineStaysFull(int free) {
+    fleet.full(Integer.MAX_VALUE);
+    IntStream.range(0, free).forEach(_ -> fleet.sound(4));
+    fleet.submit(1);
+    awaitRightVerdicts(10_000);
+    String passed = fleet.jobs().getFirst().getId();
+    fleet.fails = lease -> !lease.getJobId().equals(passed);
+    fleet.submit(200);
+
+    awaitRightVerdicts(60_000);
+  }
+
+  @Test
+  void provisionalFailuresStopNewStartsAtTheFailureLimit() {
+    fleet.fails = _ -> true;
+    fleet.failMs = 3_000;
+    IntStream.range(0, 3).forEach(_ -> fleet.sound(1));
+    fleet.submit(100, sweep -> sweep.getOptionsBuilder().setMaxFailures(3));
+    var _ = fleet.awaitVerdicts(60_000);
+
+    assertThat(fleet.jobs()).filteredOn(job -> job.getEpoch() > 0).hasSizeLessThanOrEqualTo(6);
+    assertThat(fleet.jobs())
+        .filteredOn(job -> job.getState() == JobState.JOB_STATE_CANCELLED)
+        .hasSize(97);
+  }
+
+  @Test
+  void aBrokenMachineDoesNotTripTheFailureLimit() {
+    fleet.broken(4);
+    fleet.sound(4);
+    fleet.submit(30, sweep -> sweep.getOptionsBuilder().setMaxFailures(1));
+
+    awaitRightVerdicts(120_000);
+  }
+
+  private void awaitRightVerdicts(long limitMs) {
+    var _ = fleet.awaitVerdicts(limitMs);
+    assertThat(fleet.misjudged()).isEmpty();
+  }
+}

@@ -1,0 +1,377 @@
+package squall.worker;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import squall.api.Finding;
+import squall.api.Finding.Stage;
+import squall.api.Inquiry;
+import squall.api.Inquiry.Step;
+import squall.api.Outcome;
+
+/**
+ * Keeps this machine's doubtful failures provisional until there is evidence. One stands once the
+ * machine passes like work that began no earlier, or once {@link SecondRuns} sees no point in more
+ * runs elsewhere. All are erased if enough of them first pass elsewhere, and fail here again.
+ */
+final class Blame {
+  /** A failure that took longer is doubtful only as one of several in a row. */
+  static final long QUICK_MS = 60_000;
+
+  private static final int SEVERAL = 5;
+
+  /** This machine is broken if so many runs fail here and then pass elsewhere... */
+  private static final int REFUTATIONS = 8;
+
+  /** ...and so many come back and fail again. A test that fails only its first run would not. */
+  private static final int RELAPSES = 4;
+
+  private static final int MOST_OPEN = 512;
+  private static final int KINDS_REMEMBERED = 256;
+  private static final long REVIEW_MS = 250;
+  private static final long ASK_AGAIN_MS = 3_000;
+  private static final long LONGEST_SILENCE_MS = 15_000;
+
+  private final Scheduler scheduler;
+  private final Collection<HeldLease> leases;
+  private final WorkerCapacity room;
+  private final FailureReports reports;
+  private final Runnable onChange;
+  private final MachineQuarantine quarantine;
+  private final Alarm alarm;
+  private final Map<String, ProvisionalFailure> byJob = new LinkedHashMap<>();
+  private final List<Inquiry> inquiries = new ArrayList<>();
+
+  /** The kinds of work of which the last job to end here passed. */
+  private final SequencedSet<WorkKind> passing = new LinkedHashSet<>();
+
+  private int failedInARow;
+
+  /** Failures that have stood since a job last passed, here or after failing here. */
+  private int stoodInARow;
+
+  private boolean everPassed;
+  private boolean waitedInVain;
+  private boolean draining;
+  private boolean leaving;
+
+  // What a trial must match: the widest and the longest of the failures that were erased.
+  private int trialSlots;
+  private long trialMs;
+
+  Blame(
+      Scheduler scheduler,
+      Observer observer,
+      Collection<HeldLease> leases,
+      WorkerCapacity room,
+      FailureReports reports,
+      Runnable onChange) {
+    this.scheduler = scheduler;
+    this.leases = leases;
+    this.room = room;
+    this.reports = reports;
+    this.onChange = onChange;
+    quarantine = new MachineQuarantine(scheduler, observer, onChange);
+    alarm = new Alarm(scheduler, this::review);
+  }
+
+  int provisionalFailures() {
+    return byJob.size();
+  }
+
+  /** How many of those still have their leases. */
+  int held() {
+    return byJob.isEmpty() ? 0 : (int) open().filter(it -> !it.referred).count();
+  }
+
+  boolean isInDoubt() {
+    return !byJob.isEmpty() && open().anyMatch(it -> it.referred || failedInARow >= SEVERAL);
+  }
+
+  /** Whether it has failed enough to be judged by. Failures that stand earn it more. */
+  boolean takesOnlySecondRuns() {
+    return byJob.size() >= REFUTATIONS + room.busySlots() + Math.min(stoodInARow, MOST_OPEN);
+  }
+
+  String quarantine() {
+    return quarantine.reason();
+  }
+
+  /** How many of so many slots the machine may use. */
+  int allowed(int slots) {
+    return quarantine.allowed(slots, room.busySlots(), trialSlots);
+  }
+
+  /** A machine that drains can run no job again, and one that leaves can await nothing. */
+  void setPlans(boolean draining, boolean leaving) {
+    boolean changed = draining != this.draining || leaving != this.leaving;
+    this.draining = draining;
+    this.leaving = leaving;
+    if (changed) {
+      review();
+    }
+  }
+
+  /** Those that are due. Whoever sends them clears the list. */
+  List<Inquiry> inquiries() {
+    return inquiries;
+  }
+
+  void onStart() {
+    quarantine.onStart();
+    if (quarantine.isOn()) {
+      alarm.setUnlessSet(REVIEW_MS);
+    }
+  }
+
+  /**
+   * Whether a job's saves should stay on this machine for now. A second run that resumed from them
+   * would only repeat what a broken machine had found.
+   */
+  boolean withholdsSaves(HeldLease lease) {
+    if (lease.verdict != null) {
+      return mayComeOfMachine(lease, lease.verdict)
+          && !lease.verdict.succeeded()
+          && !hasRun(lease, QUICK_MS);
+    }
+    boolean wary = quarantine.isOn() || !byJob.isEmpty();
+    return lease.isInterruptible() && !lease.askedToSave && !hasRun(lease, wary ? 5_000 : 1_000);
+  }
+
+  void onPass(HeldLease lease) {
+    everPassed = true;
+    failedInARow = 0;
+    stoodInARow = 0;
+    passing.addLast(lease.kind);
+    if (passing.size() > KINDS_REMEMBERED) {
+      passing.removeFirst();
+    }
+    if (quarantine.isTrial(lease)) {
+      quarantine.end();
+    }
+    if (byJob.isEmpty()) {
+      waitedInVain = false;
+    } else {
+      open().filter(it -> it.isVouchedForBy(lease)).toList().forEach(this::stand);
+    }
+  }
+
+  void onFailure(HeldLease lease, AttemptResult ending) {
+    if (!mayComeOfMachine(lease, ending)) {
+      reports.complete(lease, ending);
+      return;
+    }
+    failedInARow++;
+    ProvisionalFailure failure = new ProvisionalFailure(lease, ending, scheduler.nowMs());
+    boolean wouldBeFinal = failure.ranMs < QUICK_MS && !lease.hasRetryLeft;
+    if (quarantine.isOn()) {
+      reports.erase(lease, ending);
+    } else if (wouldBeFinal || failedInARow >= SEVERAL || lease.isSecondRun) {
+      ProvisionalFailure before = byJob.put(lease.jobId(), failure);
+      failure.rounds = before == null || !lease.isSecondRun ? 0 : before.refutations();
+      alarm.setBy(scheduler.nowMs());
+    } else {
+      passing.remove(lease.kind);
+      reports.complete(lease, ending);
+    }
+  }
+
+  void onFinding(Finding finding) {
+    ProvisionalFailure failure = byJob.get(finding.getJobId());
+    if (failure == null || failure.lease.ref.getEpoch() != finding.getEpoch()) {
+      return;
+    }
+    long nowMs = scheduler.nowMs();
+    failure.hear(finding, nowMs);
+    long pauseMs = Math.clamp((nowMs - failure.waitsSinceMs) / 4, REVIEW_MS, LONGEST_SILENCE_MS);
+    failure.askAtMs = nowMs + (failure.isOpen() ? pauseMs : REVIEW_MS);
+    if (finding.getRefuted()) {
+      stoodInARow = 0;
+    }
+    waitedInVain &= !finding.getRefuted() && !finding.getLikeWorkGetsOn();
+    Stage waiting = failure.referred ? Stage.STAGE_WAITING : Stage.STAGE_HELD;
+    if (finding.getStage() == Stage.STAGE_CLOSED) {
+      stand(failure);
+      byJob.remove(finding.getJobId());
+    } else if (finding.getStage() == waiting && failure.isOpen()) {
+      awaitAnotherOrStand(failure, nowMs);
+    }
+    alarm.setBy(nowMs);
+  }
+
+  private static boolean mayComeOfMachine(HeldLease lease, AttemptResult ending) {
+    return ending.outcome() == Outcome.OUTCOME_LAUNCH_FAILED
+        || (ending.outcome() == Outcome.OUTCOME_UNSPECIFIED
+            && !lease.skipOn.contains(ending.exitCode())
+            && !lease.retryOn.contains(ending.exitCode()));
+  }
+
+  private void awaitAnotherOrStand(ProvisionalFailure failure, long nowMs) {
+    SecondRuns.TrackRecord machine =
+        new SecondRuns.TrackRecord(
+            looksSound(failure), isRefuted(), failedInARow >= SEVERAL, everPassed, waitedInVain);
+    long patienceMs = SecondRuns.patienceMs(failure, machine, nowMs);
+    if (nowMs - failure.waitsSinceMs >= patienceMs) {
+      waitedInVain |= patienceMs > 0 && failure.referred && machine.failsAll();
+      passing.remove(failure.lease.kind);
+      stand(failure);
+    } else if (!failure.referred && failure.finding.getOthers() > 0) {
+      passing.remove(failure.lease.kind);
+      reports.refer(failure);
+    }
+  }
+
+  private boolean looksSound(ProvisionalFailure failure) {
+    WorkKind kind = failure.lease.kind;
+    return !failure.referred
+        && (passing.contains(kind)
+            || runs(it -> it.kind.equals(kind) && hasRun(it, failure.outlastMs())))
+        && open().noneMatch(it -> !it.equals(failure) && it.lease.kind.equals(kind))
+        && failure.rounds == 0;
+  }
+
+  private void review() {
+    long nowMs = scheduler.nowMs();
+    byJob.values().removeIf(it -> !it.referred && (it.lease.closed || it.lease.last != null));
+    if (runs(it -> quarantine.isTrial(it) && hasRun(it, trialMs))) {
+      quarantine.end();
+      failedInARow = 0;
+    }
+    boolean wary = failedInARow >= SEVERAL || isRefuted();
+    for (ProvisionalFailure failure : open().toList()) {
+      long enoughMs = asGoodAsAPassMs(failure, wary);
+      if (runs(it -> failure.isVouchedForBy(it) && hasRun(it, enoughMs))) {
+        failedInARow = 0;
+        stand(failure);
+      } else if (leaving || cannotRunAgain(failure, nowMs)) {
+        stand(failure);
+      }
+    }
+    weighRefutations();
+    byJob.values().forEach(failure -> pursue(failure, nowMs));
+    if (!byJob.isEmpty() || (quarantine.isOn() && room.busySlots() > 0)) {
+      alarm.setBy(nowMs + REVIEW_MS);
+    }
+    onChange.run();
+  }
+
+  private static long asGoodAsAPassMs(ProvisionalFailure failure, boolean wary) {
+    long surelyMs = QUICK_MS + 2 * failure.ranMs;
+    return wary ? surelyMs : Math.min(surelyMs, 10_000 + 10 * failure.ranMs);
+  }
+
+  private boolean cannotRunAgain(ProvisionalFailure failure, long nowMs) {
+    return (failure.step == Step.STEP_RETURN || failure.finding.getStage() == Stage.STAGE_RETURNING)
+        && (draining || nowMs - failure.waitsSinceMs > SecondRuns.LONGEST_MS);
+  }
+
+  /** Once there are enough, or too few to come, the jobs that passed elsewhere run here again. */
+  private void weighRefutations() {
+    List<ProvisionalFailure> refuted =
+        open().filter(it -> it.refutations() > 0 && !runs(it::isVouchedForBy)).toList();
+    int refutations = refuted.stream().mapToInt(ProvisionalFailure::refutations).sum();
+    if (refutations >= REFUTATIONS
+        && refuted.stream().mapToInt(it -> it.rounds).sum() >= RELAPSES) {
+      convict(refutations, refuted.getLast().ending);
+    } else if (refutations >= REFUTATIONS
+        || refutations + open().filter(Blame::mayYetBeRefuted).count() < REFUTATIONS) {
+      for (ProvisionalFailure failure : refuted) {
+        if (failure.finding.getStage() == Stage.STAGE_PASSED) {
+          take(failure, Step.STEP_RETURN);
+        }
+      }
+    }
+  }
+
+  private static boolean mayYetBeRefuted(ProvisionalFailure failure) {
+    Finding found = failure.finding;
+    return !found.getRefuted()
+        && (found.getStage() != Stage.STAGE_WAITING || found.getFailedOn() == 1);
+  }
+
+  private void convict(int refutations, AttemptResult example) {
+    String said = Texts.lastLine(example.output());
+    quarantine.begin(
+        "%d runs failed here and then passed elsewhere. The last exited with %d%s"
+            .formatted(refutations, example.exitCode(), said.isEmpty() ? "." : ": " + said));
+    trialSlots = open().mapToInt(it -> it.lease.slots).max().orElseThrow();
+    trialMs = open().mapToLong(it -> asGoodAsAPassMs(it, true)).max().orElseThrow();
+    for (ProvisionalFailure failure : open().toList()) {
+      take(failure, Step.STEP_ERASE);
+      if (!failure.referred) {
+        byJob.remove(failure.lease.jobId());
+        reports.erase(failure.lease, failure.ending);
+      }
+    }
+  }
+
+  private void stand(ProvisionalFailure failure) {
+    if (!failure.isOpen()) {
+      return;
+    }
+    stoodInARow++;
+    take(failure, Step.STEP_STAND);
+    if (failure.referred) {
+      leases.stream()
+          .filter(it -> it.isSecondRun && it.jobId().equals(failure.lease.jobId()))
+          .findAny()
+          .ifPresent(reports::cutShort);
+    } else {
+      byJob.remove(failure.lease.jobId());
+      reports.complete(failure.lease, failure.ending);
+    }
+  }
+
+  private void take(ProvisionalFailure failure, Step step) {
+    if (failure.step != step) {
+      failure.step = step;
+      failure.askAtMs = scheduler.nowMs();
+      alarm.setBy(failure.askAtMs);
+    }
+  }
+
+  /** Nothing leaves this machine while a shutdown could still void the exit. */
+  private void pursue(ProvisionalFailure failure, long nowMs) {
+    if (nowMs < failure.lease.verdictStandsAtMs()) {
+      alarm.setBy(failure.lease.verdictStandsAtMs());
+      return;
+    }
+    reports.post(failure);
+    if (nowMs >= failure.askAtMs && (failure.referred || !mayYetBeVouchedFor(failure, nowMs))) {
+      failure.askAtMs = nowMs + ASK_AGAIN_MS;
+      inquiries.add(failure.inquiry());
+    }
+  }
+
+  /** A second run costs about what the first did, so a busy machine waits a while for like work. */
+  private boolean mayYetBeVouchedFor(ProvisionalFailure failure, long nowMs) {
+    boolean moreMayCome =
+        room.busySlots() > 0
+            && failedInARow < SEVERAL
+            && !failure.lease.isSecondRun
+            && nowMs - failure.endedAtMs < Math.min(2 * failure.ranMs, QUICK_MS / 2);
+    return moreMayCome || runs(failure::isVouchedForBy);
+  }
+
+  private boolean isRefuted() {
+    return open().anyMatch(it -> it.refutations() > 0);
+  }
+
+  private boolean runs(Predicate<HeldLease> test) {
+    return leases.stream().anyMatch(it -> it.isUnfailed() && test.test(it));
+  }
+
+  private boolean hasRun(HeldLease lease, long ms) {
+    return lease.ranMs(scheduler.nowMs()) >= ms;
+  }
+
+  private Stream<ProvisionalFailure> open() {
+    return byJob.values().stream().filter(ProvisionalFailure::isOpen);
+  }
+}

@@ -1,0 +1,59 @@
+package squall.worker;
+
+import squall.api.Outcome;
+import squall.api.Report;
+
+/** The ways in which the servers hear of a failed attempt. */
+final class FailureReports {
+  private final LastReports reports;
+  private final ReportSender outbox;
+
+  FailureReports(LastReports reports, ReportSender outbox) {
+    this.reports = reports;
+    this.outbox = outbox;
+  }
+
+  void complete(HeldLease lease, AttemptResult ending) {
+    reports.report(lease, lease.completion(ending));
+  }
+
+  /** Leaves it with the servers, once, and keeps the lease. */
+  void post(ProvisionalFailure failure) {
+    if (!failure.posted) {
+      failure.posted = true;
+      outbox.postProvisional(failure.lease, failure.ending, () -> {});
+    }
+  }
+
+  /** Hands the job back with its failure, for another machine to run. */
+  void refer(ProvisionalFailure failure) {
+    HeldLease lease = failure.lease;
+    AttemptResult ending = failure.ending;
+    Report.Builder report = inDoubt(lease, ending);
+    report.getReleaseBuilder().setProvisional(lease.completion(ending).getComplete());
+    failure.referred = true;
+    failure.ending = AttemptResult.exited(ending.exitCode(), Texts.detail(ending.output()));
+    reports.report(lease, report.build());
+  }
+
+  /** Hands the job back as if it had not run. */
+  void erase(HeldLease lease, AttemptResult ending) {
+    Report.Builder report = inDoubt(lease, ending);
+    report.getReleaseBuilder().setErased(true);
+    reports.report(lease, report.build());
+  }
+
+  /** Stops a second run that can no longer change anything. */
+  void cutShort(HeldLease lease) {
+    if (lease.isInterruptible()) {
+      lease.releaseMark = release -> release.setDetail("an earlier failure stands");
+      lease.stopForRelease();
+    }
+  }
+
+  /** A run that resumed from its last save would only repeat what a broken machine had found. */
+  private static Report.Builder inDoubt(HeldLease lease, AttemptResult ending) {
+    lease.withheldSave = null;
+    return lease.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, ending.output(), ending).toBuilder();
+  }
+}

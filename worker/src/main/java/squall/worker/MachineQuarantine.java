@@ -1,0 +1,61 @@
+package squall.worker;
+
+/** Keeps a machine that was found broken to one trial job at a time, ever more seldom. */
+final class MachineQuarantine {
+  private static final long FIRST_WAIT_MS = 10_000;
+  private static final long LONGEST_WAIT_MS = 600_000;
+
+  private final Scheduler scheduler;
+  private final Observer observer;
+  private final Alarm nextTrial;
+  private String reason = "";
+  private long sinceMs;
+  private long waitMs;
+
+  MachineQuarantine(Scheduler scheduler, Observer observer, Runnable onChange) {
+    this.scheduler = scheduler;
+    this.observer = observer;
+    nextTrial = new Alarm(scheduler, onChange);
+  }
+
+  boolean isOn() {
+    return !reason.isEmpty();
+  }
+
+  String reason() {
+    return reason;
+  }
+
+  void begin(String why) {
+    reason = why;
+    sinceMs = scheduler.nowMs();
+    waitMs = FIRST_WAIT_MS;
+    nextTrial.setIn(waitMs);
+    observer.onNote("Quarantined until a trial job passes. " + why);
+  }
+
+  /** How many of so many slots the machine may use. */
+  int allowed(int slots, int busySlots, int trialSlots) {
+    if (!isOn()) {
+      return slots;
+    }
+    return nextTrial.leftMs() > 0 ? 0 : Math.min(slots, busySlots + trialSlots);
+  }
+
+  void onStart() {
+    if (isOn() && nextTrial.leftMs() <= 0) {
+      waitMs = Math.min(2 * waitMs, LONGEST_WAIT_MS);
+      nextTrial.setIn(waitMs);
+    }
+  }
+
+  boolean isTrial(HeldLease lease) {
+    return isOn() && lease.commandAtMs > sinceMs;
+  }
+
+  void end() {
+    reason = "";
+    nextTrial.clear();
+    observer.onNote("A trial job got on well, so the quarantine is over.");
+  }
+}

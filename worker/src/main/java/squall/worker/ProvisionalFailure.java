@@ -1,0 +1,83 @@
+package squall.worker;
+
+import squall.api.Finding;
+import squall.api.Finding.Stage;
+import squall.api.Inquiry;
+import squall.api.Inquiry.Step;
+
+/** An attempt that failed here, from its end until the servers know whether it counts. */
+final class ProvisionalFailure {
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+  final HeldLease lease;
+  final long ranMs;
+  final long endedAtMs;
+
+  /** Only the end of its output is kept once it is referred. */
+  AttemptResult ending;
+
+  /** Its lease was handed back, for another machine to run the job. */
+  boolean referred;
+
+  /** The servers were sent it, so that it outlives this machine. */
+  boolean posted;
+
+  /** How often the job has failed here and passed elsewhere, and then come back. */
+  int rounds;
+
+  Step step = Step.STEP_UNSPECIFIED;
+  Finding finding = Finding.getDefaultInstance();
+  long askAtMs;
+
+  /** Since when no machine has been found to run it. */
+  long waitsSinceMs = Long.MAX_VALUE;
+
+  long sawOthersAtMs = LONG_AGO;
+  long sawLikeWorkAtMs = LONG_AGO;
+
+  ProvisionalFailure(HeldLease lease, AttemptResult ending, long nowMs) {
+    this.lease = lease;
+    this.ending = ending;
+    ranMs = lease.ranMs(nowMs);
+    endedAtMs = nowMs;
+  }
+
+  void hear(Finding news, long nowMs) {
+    boolean waits = news.getStage() == Stage.STAGE_HELD || news.getStage() == Stage.STAGE_WAITING;
+    boolean same =
+        news.getStage() == finding.getStage() && news.getFailedOn() == finding.getFailedOn();
+    waitsSinceMs = same ? Math.min(waitsSinceMs, nowMs) : nowMs;
+    sawOthersAtMs = waits && news.getOthers() > 0 ? nowMs : sawOthersAtMs;
+    sawLikeWorkAtMs = news.getLikeWorkGetsOn() ? nowMs : sawLikeWorkAtMs;
+    finding = news;
+  }
+
+  /** It neither stands nor is erased yet. */
+  boolean isOpen() {
+    return step != Step.STEP_STAND && step != Step.STEP_ERASE;
+  }
+
+  int refutations() {
+    return rounds + (finding.getRefuted() ? 1 : 0);
+  }
+
+  /** Whether a pass of that attempt shows that the machine could have passed this one. */
+  boolean isVouchedForBy(HeldLease other) {
+    return other.kind.equals(lease.kind) && other.commandAtMs >= lease.commandAtMs;
+  }
+
+  /** Like work that has run for this long has got past the point at which this failed. */
+  long outlastMs() {
+    return 2_000 + ranMs * 3 / 2;
+  }
+
+  Inquiry inquiry() {
+    return Inquiry.newBuilder()
+        .setJobId(lease.jobId())
+        .setEpoch(lease.ref.getEpoch())
+        .setStep(step)
+        .setOutlastMs(outlastMs())
+        .setProgram(lease.kind.program())
+        .build();
+  }
+}

@@ -1,0 +1,78 @@
+package squall.worker;
+
+import squall.api.Finding;
+
+/**
+ * Says for how long one more machine's run of a failed job is worth waiting for. After that the
+ * failure stands. journal/other-machines-judge.md has the reasons for each number.
+ */
+final class SecondRuns {
+  /** So many machines that fail a job settle it, unless all of them may be broken. */
+  private static final int QUORUM = 3;
+
+  private static final int MOST_MACHINES = 8;
+
+  /** For a lone job, whose submitter may be watching. */
+  private static final long BRIEF_MS = 1_000;
+
+  /** For a machine that may only be moving between servers. */
+  private static final long ABSENCE_MS = 5_000;
+
+  private static final long PATIENT_MS = 20_000;
+
+  /** Longer than most jobs keep a full machine busy. */
+  static final long LONGEST_MS = 3_600_000;
+
+  /**
+   * What is known of the machine that failed the job.
+   *
+   * @param sound it has just passed or is getting on with like work, and has failed no other
+   * @param refuted a job that it failed has passed elsewhere
+   * @param failsAll it has failed several jobs in a row
+   * @param waitedInVain its last wait for another machine ran out
+   */
+  record TrackRecord(
+      boolean sound, boolean refuted, boolean failsAll, boolean everPassed, boolean waitedInVain) {}
+
+  private SecondRuns() {}
+
+  static long patienceMs(ProvisionalFailure failure, TrackRecord machine, long nowMs) {
+    Finding found = failure.finding;
+    boolean quorum = found.getFailedOn() >= QUORUM;
+    if (found.getFailedOn() >= MOST_MACHINES || (quorum && machine.sound())) {
+      return 0;
+    }
+    boolean lone = !failure.lease.kind.isSweep() && !machine.failsAll() && !machine.refuted();
+    long patientMs = PATIENT_MS + 2 * failure.ranMs;
+    if (found.getOthers() == 0) {
+      boolean mayReturn = found.getMayMissOthers() || nowMs - failure.sawOthersAtMs < ABSENCE_MS;
+      long absentSinceMs = Math.max(failure.sawOthersAtMs, failure.waitsSinceMs);
+      return mayReturn && !lone ? absentSinceMs - failure.waitsSinceMs + ABSENCE_MS : 0;
+    }
+    boolean getsOnElsewhere = !lone && nowMs - failure.sawLikeWorkAtMs < 2 * patientMs;
+    boolean allFail = 10L * found.getOthersInDoubt() > 9L * found.getOthers();
+    if (quorum && allFail) {
+      // Whoever runs that work has by then shown that it is sound, and is no longer in doubt.
+      return getsOnElsewhere || machine.refuted() ? Blame.QUICK_MS + patientMs : 0;
+    }
+    if (getsOnElsewhere) {
+      return Long.MAX_VALUE;
+    }
+    if (machine.refuted()) {
+      return LONGEST_MS;
+    }
+    if (quorum && !machine.failsAll() && !found.getLikeWorkPassed() && !failure.referred) {
+      return 0;
+    }
+    if (lone) {
+      return BRIEF_MS;
+    }
+    if (machine.waitedInVain()) {
+      // Just long enough to see whether like work has begun to get on.
+      return failure.outlastMs() + 2 * BRIEF_MS;
+    }
+    // To wait for a machine that has passed nothing costs no more than not to have had it.
+    boolean untried = found.getFailedOn() == 1 && machine.failsAll() && !machine.everPassed();
+    return untried ? LONGEST_MS : patientMs;
+  }
+}
