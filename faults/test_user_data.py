@@ -1,15 +1,37 @@
-"""The firewall of deploy/boot-worker.sh, with a mock of the metadata service on loopback."""
+"""The firewall of deploy/boot-worker.sh, with a mock of the metadata service."""
 
 import shutil
 import subprocess
+import sys
 import threading
 from datetime import datetime, timedelta, timezone
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 from faults.processes import PROJECT
 from faults.workers import WorkerTest
 
 MOCK = "127.0.0.2"
+
+# Runs a command as a container would: at 10.9.$0.2, in a network that is routed through this one.
+IN_OWN_NETWORK = """
+ip link add inner type veth peer name "outer$0" netns $PPID
+nsenter --net --target $PPID sh -c "ip addr add 10.9.$0.1/24 dev outer$0 && ip link set outer$0 up"
+ip addr add "10.9.$0.2/24" dev inner
+ip link set inner up
+ip route add default via "10.9.$0.1"
+exec "$@"
+"""
+
+
+def in_own_network(number: int, *command: str) -> list[str]:
+    return ["unshare", "--net", "sh", "-ec", IN_OWN_NETWORK, str(number), *command]
+
+
+def load_rules(mock: str) -> None:
+    shipped = (PROJECT / "deploy/hide-metadata.nft").read_text()
+    rules = shipped.replace("169.254.169.254", mock).replace("squall-job", "nobody")
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
 
 class Metadata(BaseHTTPRequestHandler):
@@ -37,10 +59,8 @@ class UserData(WorkerTest):
         worker = self.worker("--job-user=nobody", "--notice=aws", f"--notice-url=http://{MOCK}")
         self.assertIn("the-token", self.fetched_by_a_job(MOCK))
 
-        shipped = (PROJECT / "deploy/hide-metadata.nft").read_text()
-        rules = shipped.replace("169.254.169.254", MOCK).replace("squall-job", "nobody")
         for _ in range(2):  # The unit loads them at every start.
-            subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+            load_rules(MOCK)
 
         self.assertIn("Failed to connect", self.fetched_by_a_job(MOCK))
         self.assertIn("Failed to connect", self.fetched_by_a_job(f"[::ffff:{MOCK}]"))
@@ -48,3 +68,20 @@ class UserData(WorkerTest):
         self.assertIn("the-token", self.fetched_by_a_job("127.0.0.3"))
         Metadata.reclaimed.set()
         self.assertEqual(worker.wait(), 0, worker.log)
+
+    def test_a_container_cannot_reach_it(self) -> None:
+        if not shutil.which("nft"):
+            self.skipTest("it needs nft")
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        serve = "import socket; s = socket.create_server(('', 80)); print(); open(0).read()"
+
+        def connect(network: int) -> str:
+            command = in_own_network(network, "bash", "-c", ": </dev/tcp/10.9.1.2/80")
+            return subprocess.run(command, capture_output=True, text=True, check=False).stderr
+
+        command = in_own_network(1, sys.executable, "-uc", serve)
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as mock:
+            self.assertTrue(mock.stdout and mock.stdout.readline())
+            self.assertEqual(connect(2), "")
+            load_rules("10.9.1.2")
+            self.assertIn("refused", connect(3))
