@@ -44,3 +44,5 @@ verdict occupies no slot.
 An all-failing sweep of 400 jobs a machine runs under 20% extra, and one of up to about 20 a machine runs exactly once.
 The slow case is a machine with no recent success that gets four or more truly failing jobs while all others are full:
 their verdicts wait for a free slot elsewhere, or for a success here, however long that takes ([leases-5](bugs/leases-5.md)).
+
+This design was replaced: see `other-machines-judge.md`.

@@ -31,3 +31,5 @@ included the wait for its process to start, and with 32 starting at once on that
 over quick failures while a server is down. Servers of an earlier release refuse `Fit`, so with them the first two causes remain.
 
 **Limits.** Two broken machines that alone have room confirm each other after five pauses. Jobs that save after a second and then fail, before any other has, keep that save. Under a cap [some jobs fail](cap-hides-a-broken-machine.md) before the machine is caught. The others are in [workers.md](../../docs/workers.md#trouble-that-it-cannot-see).
+
+**End.** The worker no longer judges itself: see `../other-machines-judge.md`. `BrokenMachinesTest` and `TrueFailuresTest` replace `BadMachineTest`.

@@ -18,3 +18,5 @@ It also counted neighbours that had been handed back, whose held verdicts look l
 **Cost.** Under a cap, true failures on two machines with no recent success may [wait for a third that is full of the same sweep](capped-failures-wait-for-a-long-job.md), as they do without a cap.
 
 **Limit.** Each broken machine still fails [its first three](cap-hides-a-broken-machine.md).
+
+**End.** The worker no longer judges itself: see `../other-machines-judge.md`. `BrokenMachinesTest` and `TrueFailuresTest` replace `BadMachineTest`.

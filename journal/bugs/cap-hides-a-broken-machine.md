@@ -25,3 +25,5 @@ Both doubts are meant, so the test was wrong. It now counts exactly for three jo
 | Doubt the first failure | It looks just like one test's true failure. If that test then passed elsewhere, the sweep would pass, and a false pass is the worse harm |
 | Always wait from the fourth | Four failing tests in a row would stop a sound bench for as long as the other is full |
 | [Excuse a sweep only on better evidence](mostly-failing-sweep-excuses-a-broken-machine.md) | These verdicts stand before any other machine is asked. Until the 21st, the worker sees the same as in `someTrueFailuresAmongPasses…`, which must not wait |
+
+**End.** The worker no longer judges itself: see `../other-machines-judge.md`. `BrokenMachinesTest` and `TrueFailuresTest` replace `BadMachineTest`.

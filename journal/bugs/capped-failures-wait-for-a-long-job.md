@@ -13,3 +13,5 @@ Until the long jobs end, two sound machines here see just what two broken ones s
 **To avoid it.** Free a slot on the full machine, or submit the long jobs as a sweep of their own.
 
 **Test.** `BadMachineTest.twoMachinesSettleFailuresUnderACap…` is expected to fail. It also checks that every verdict comes in the end. Its mix takes 372 s on simulated time, and 6 s with the worker of f32f5017.
+
+**End.** The worker no longer judges itself: see `../other-machines-judge.md`. `BrokenMachinesTest` and `TrueFailuresTest` replace `BadMachineTest`.

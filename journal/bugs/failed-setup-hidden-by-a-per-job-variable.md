@@ -18,3 +18,5 @@ So the keys differ, the other machine seems able to run the jobs, and the first 
 **To avoid it.** Mend or stop the machine whose setup fails, or have the job read `$SQUALL_INDEX` in place of the variable.
 
 **Test.** `test_a_failing_sweep_with_a_seed…` in `faults/test_worker_blame.py` is expected to fail.
+
+**End.** The worker no longer judges itself: see `../other-machines-judge.md`. `BrokenMachinesTest` and `TrueFailuresTest` replace `BadMachineTest`.

@@ -15,3 +15,5 @@ The weaker rules that were tried are listed there.
 **To avoid it.** Free a slot on the full machine, or add a worker.
 
 **Test.** `BadMachineTest.aFewFlakyJobs…` has the mix of 235 s, and is expected to fail. It also checks that every true failure gets its verdict in the end.
+
+**End.** The worker no longer judges itself: see `../other-machines-judge.md`. `BrokenMachinesTest` and `TrueFailuresTest` replace `BadMachineTest`.

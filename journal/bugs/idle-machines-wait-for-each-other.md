@@ -39,3 +39,5 @@ Servers of an earlier release do not steer, so upgrade them before the workers.
 
 **Still open.** A reviewer, a model, measured that wait on simulated time: beside a full third, two machines took 72 minutes for 3,000 failing jobs, or 9 minutes of work. `twoMachinesKeepUp…` is expected to fail.
 A longer excuse would be quicker, and would let two broken machines fail more.
+
+**End.** The worker no longer judges itself: see `../other-machines-judge.md`. `BrokenMachinesTest` and `TrueFailuresTest` replace `BadMachineTest`.

@@ -22,3 +22,5 @@ Any rule that reports the one reports the other. So one of the two must suffer, 
 
 **Rows that only seem to differ.** A tester, a model, gave a failing sweep a setup script and `--env SEED={index}`. Each row then counted as having needs of its own, so the one machine that fitted gave 27 of 300 verdicts in 480 s
 beside a busy one. That is mended: a setup never gets per-job variables, so `Failure.Background.needs` leaves them out. The test is `BadMachineTest.rowsThatDifferOnlyInVariables…`.
+
+**End.** The worker no longer judges itself: see `../other-machines-judge.md`. `BrokenMachinesTest` and `TrueFailuresTest` replace `BadMachineTest`.

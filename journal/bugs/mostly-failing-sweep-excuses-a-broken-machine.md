@@ -35,3 +35,5 @@ A sweep in which 19 jobs of 20 fail and the rest are flaky can keep a sound mach
 
 **Still open.** If the first victims of a broken machine all truly fail, it is excused, and fails the sound jobs behind them. Up to there it has seen just what a sound machine sees of a sweep that fails everywhere,
 so only running every failure twice would tell them apart. `BadMachineTest.aBlockOfTrueFailures…` is expected to fail.
+
+**End.** The worker no longer judges itself: see `../other-machines-judge.md`. `BrokenMachinesTest` and `TrueFailuresTest` replace `BadMachineTest`.

@@ -1,0 +1,77 @@
+# Other machines judge a machine
+
+This replaces the judge of `bad-machines.md`. The rule itself is in `docs/workers.md`.
+
+## The problem
+
+A worker guessed, from counts of the fleet, whether its quick failures were its own fault. On 1,092 simulated mixes that failed 7,439 sound jobs where
+breakage was quick and 19,918 where it took 8 s. A failure that it handed back became a flaky pass, and failing sweeps stalled beside a full machine.
+
+## Options
+
+| | Result |
+|---|---|
+| Any later pass wins | Passes flaky tests |
+| Two machines agree | 447 sound jobs failed on a model: broken machines are always free, and so agree with each other |
+| Convict after three passes elsewhere | 250 of 12,000 coin-toss tests passed falsely on the model |
+| A server picks the second machine, which lends a slot; convict after eight | 1 sound job failed on the model. But a server knows only its own machines, and no job may pass a machine's slots |
+| **The same, with a lane in place of the pick** | Built |
+
+A lane already reaches every server and obeys caps, holds and slots. It only needed a `Placement`. The partition keeps a job's failures and the worker keeps a
+machine's, so there is still no table of machines. A pass sends nothing new. Without a lent slot a second run may find no room, so each wait needs an end, and that is all of `SecondRuns`.
+
+## What went wrong first
+
+The numbers were set on the real servers and workers in the simulation, not on the model, which has no partitions or servers. That was 300 mixes, drawn from: 1 to 20 machines of 4 slots, 0 to 4
+broken from the start or after 45 s, 0 to 100% true failures, a block of them, flaky and coin-toss tests, caps of 2 and 6, failures after 10 ms or 8 s, and a full neighbour. Passes take about 20 s.
+
+| Version | Sound jobs failed | Mixes with any |
+|---|---|---|
+| First | 131 | 12 |
+| With the first three mends below, which were not measured apart | 1 | 1 |
+| With the fourth | 1 | 1 |
+
+1. **Under a cap the broken machine took every free place.** Its server hears first of the place that its own failure frees. A machine in doubt now leaves a scarce place alone for 2 s when a second run wants it.
+2. After one wait in vain the next lasted a second, which was less than a sound machine in doubt defers a second run.
+3. Three failures settled a job that had passed elsewhere. Now one of the three must look sound, or nearly all machines be in doubt, or nothing have passed.
+4. **Eight passes elsewhere convicted a sound machine.** The mixes missed that, and a fixed seed found it: among hundreds of slots, nine flaky failures were the last to end. Tests that fail only their
+   first run would do the same. So four jobs must also come back and fail again.
+
+The one sound job that still fails is in a mix with four machines that break at once, under a cap. One coin-toss test passes falsely: it failed just before its machine broke.
+
+## The numbers
+
+| | Why |
+|---|---|
+| Five in a row | At 2% failing, 3 million tests have 0.5 fourth failures in a row, and 0.01 fifth ones. One at the end would delay the last result by a job's length |
+| A like job that outlasts a failure by 10 s and ten times over vouches for it | A pass may be 40 minutes away, and the failure holds a place under a cap. After several failures it takes a minute |
+| Eight failures, plus its busy slots, stop a machine's intake | A wide sound machine has many open at its start. Each failure that stands raises the limit, so a failing sweep speeds up |
+| 20 s for room | Beside a full machine, a failing sweep and a machine that has just broken look the same |
+| An hour, for a machine that has never passed a job | It is most likely broken. The price is that a failing sweep can idle a new, sound machine for that long |
+
+## The bounds
+
+Simulated: 8 sound machines of 25 slots, 2% true failures, one seed. "Late" is from the end of the last first run to the last result, of which a second is the usual hold.
+
+| Sweeps, taking turns | Jobs take | They fail | Second runs' share of slot time | Late |
+|---|---|---|---|---|
+| 20 | 1 to 40 min | At their end | 0 | 1 s |
+| 20 | 1 to 40 min | At any time | 0.013% | 1 s |
+| 1 | 10 to 30 s | Either | 0 | 1 s |
+| 20 | 10 to 30 s | At their end | 0.19% | 46 s |
+| 20 | 10 to 30 s | At any time | **0.23%** | 36 s |
+| 100 | 10 to 30 s | At their end | **2.2%** | 56 s |
+
+So the aim of 0.2% is missed where short jobs of many small sweeps are mixed: like work seldom follows on the same machine. Letting any pass vouch would mend that, but excuse a machine that lacks one sweep's library.
+A sweep that fails everywhere runs each job two to seven times.
+
+`squall submit --wait -- false` on real processes, three times each, with a load of 80 on 24 cores. `true` took 2.2 to 2.5 s there.
+
+| Workers | Seconds |
+|---|---|
+| 1 | 1.9 to 2.3 |
+| 2 | 3.5 to 3.9 |
+| 4 | 4.7 to **5.8** |
+| 4, of which 3 are full | 3.0 to 3.9 |
+
+Each of three machines holds its exit for a second. On simulated time the verdict takes under 4 s.
