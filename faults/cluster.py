@@ -1,10 +1,11 @@
 """Servers of `squall cluster init`, reached through the JSON API and the command alone."""
 
+import contextlib
 import itertools
 import json
 import signal
 import uuid
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
@@ -92,6 +93,16 @@ class Cluster:
             for source, target in ((one, other), (other, one)):
                 self._cuts.append(("pref", "10", "from", ip(source), "to", ip(target), "blackhole"))
                 self.host.run("ip", "rule", "add", *self._cuts[-1])
+
+    @contextlib.contextmanager
+    def hidden(self, servers: str) -> Iterator[None]:
+        """Keeps clients from these servers, which they learn of from any other. Needs a cut."""
+        rules = [("pref", 10, "to", ip(it), "dport", port(it), "blackhole") for it in servers]
+        for rule in rules:
+            self.host.run("ip", "rule", "add", *rule)
+        yield
+        for rule in rules:
+            self.host.run("ip", "rule", "del", *rule)
 
     def heal(self) -> None:
         while self._cuts:

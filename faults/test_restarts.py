@@ -71,7 +71,8 @@ class RestartsTest(FaultTest):
         cluster.ok("/v1/cluster/remove", {"name": "e", "lost": True}, via="b")
         add = ("cluster", "add", "--dir", cluster.home, f"--server=e={address('e')}")
 
-        unsure = cluster.squall(*add, env=cluster.env(via="a"), check=False)
+        with cluster.hidden("bcd"):
+            unsure = cluster.squall(*add, env=cluster.env(via="a"), check=False)
 
         self.assertEqual(3, unsure.code, unsure)
         self.assertIn("could not confirm", unsure.err)

@@ -40,6 +40,9 @@ class Spares:
         self._next_search_at = time.monotonic() + _BETWEEN_SEARCHES_S
         for url in self._settings.urls:
             _in_background(self._greet_addresses, url)
+            # It may be a load balancer, where a second connection can reach another server.
+            if informant.listed and url not in informant.listed.split(","):
+                _in_background(self._greet, url)
         # Behind a proxy that ends TLS, the servers' own URLs would send the token unprotected.
         scheme = urlsplit(informant.url).scheme + "://"
         for url in informant.listed.split(","):

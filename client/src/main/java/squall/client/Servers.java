@@ -53,7 +53,7 @@ final class Servers {
     if (order.remove(server) && (server.isConnected() || !spares.containsValue(server))) {
       order.add(server);
     }
-    if (!listed.isEmpty() && System.nanoTime() - dialledNanos >= BETWEEN_DIALS_NANOS) {
+    if (System.nanoTime() - dialledNanos >= BETWEEN_DIALS_NANOS) {
       dialledNanos = System.nanoTime();
       dialSpares();
     }
@@ -64,8 +64,7 @@ final class Servers {
    * servers, where a second connection can reach another.
    */
   private void dialSpares() {
-    Set<ServerUrl> wanted =
-        Sets.symmetricDifference(Set.copyOf(listed), Set.copyOf(channels.settings().servers()));
+    Set<ServerUrl> wanted = wantedSpares();
     for (Server spare : List.copyOf(spares.values())) {
       if (!wanted.contains(spare.url()) && !spare.isConnected()) {
         spares.remove(spare.url());
@@ -77,13 +76,19 @@ final class Servers {
     wanted.forEach(url -> spares.computeIfAbsent(url, this::newServer).channel().connect());
   }
 
+  private Set<ServerUrl> wantedSpares() {
+    return Sets.symmetricDifference(Set.copyOf(listed), Set.copyOf(channels.settings().servers()));
+  }
+
   private Server newServer(ServerUrl url) {
     return new Server(url, channels, thread, this::hear);
   }
 
   private void hear(Server from, List<ServerUrl> urls) {
     listed = urls;
-    if (spares.containsValue(from) && !order.contains(from)) {
+    if (spares.containsValue(from)
+        && !order.contains(from)
+        && wantedSpares().contains(from.url())) {
       order.add(0, from);
     }
   }

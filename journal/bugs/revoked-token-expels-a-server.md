@@ -1,0 +1,15 @@
+# A revoked token expelled a healthy server
+
+`remove --lost` and `trust` must work without a majority, so they confirmed no token. A server that was cut off before a revocation took both, and its news of the loss spread once the link was back.
+
+| Option | Why not |
+|---|---|
+| Always demand a server's configuration without a majority | Every script and runbook that follows the manual would fail, on the worst day |
+| Let the others reject a loss that a revoked token declared | The cut-off server may have begun a new era by then, and it does nothing for `trust` |
+| Refuse to revoke an admin token while a server is away | A leaked token would stay good everywhere |
+
+**Fix.** A server that hears no majority takes these two only from the oldest admin token, or with a hash of the cluster's secret (`--config`). The oldest is the one in the cluster's folder, whose reader can pose as a server anyway.
+
+**What is left.** If that very token is revoked during a cut, the cut-off server takes it until it hears. No rule can tell that from an honest repair.
+
+**Test.** `RepairTokensTest`.
