@@ -131,3 +131,18 @@ Entries of earlier formats are decoded in one package, which calls the same rule
 4. The tick, against waking for each message.
 
 `bench/capacity.py` measures each step by itself.
+
+## The baseline
+
+`bench/capacity.py cores calls` at 79278d3, on an idle VM of 32 AMD EPYC cores. In the third run the VM's cores waited 580 s for their host's, against 46 and 10.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| A server's cores for each further x1 | 0.95 | 0.95 | 1.48 |
+| Its garbage at x1, MB/s | 313 | 310 | 337 |
+| A submission from Java; by gRPC; as JSON, µs | 967; 990; 887 | 796; 798; 896 | 847; 874; 965 |
+| A read, likewise | 285; 351; 375 | 243; 301; 368 | 301; 346; 407 |
+
+Servers of 2 cores took only 4,065 to 4,990 of the 5,000 submissions a second. All six runs of `zone-squeeze-short.toml` had a checkpoint p99 of 6.3 to 6.6 s, at x0.5 too.
+
+A followed result read 46, 32 and 109 µs, which is not to be believed. It was the difference of two spells, of which the first came right after the heaviest load. The followed spell now lies between two others.

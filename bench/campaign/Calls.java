@@ -67,13 +67,21 @@ void round(Map<String, List<Protocol>> callers, Consumer<String> out) throws Exc
     Spell reads = spell(callers.get(name), READS_PER_S, this::read);
     out.accept(figure("read", name, reads.cores - idle, reads.callsPerS));
   }
-  Spell alone = spell(java, LIFECYCLES_PER_S, caller -> submit(caller, true));
+  // Followers add little to much, so their spell lies between two others, after one that settles.
+  lifecycles(java);
+  Spell before = lifecycles(java);
   following = true;
   IntStream.range(0, FOLLOWERS).forEach(number -> follow(number, ""));
-  Spell watched = spell(java, LIFECYCLES_PER_S, caller -> submit(caller, true));
+  Spell watched = lifecycles(java);
   following = false;
-  double lifecycles = (alone.cores - idle) * watched.callsPerS / alone.callsPerS;
-  out.accept(figure("follow", "java", watched.cores - idle - lifecycles, watched.followedPerS));
+  Spell after = lifecycles(java);
+  double each = (before.cores + after.cores - 2 * idle) / (before.callsPerS + after.callsPerS);
+  double extra = watched.cores - idle - each * watched.callsPerS;
+  out.accept(figure("follow", "java", extra, watched.followedPerS));
+}
+
+Spell lifecycles(List<Protocol> callers) throws Exception {
+  return spell(callers, LIFECYCLES_PER_S, caller -> submit(caller, true));
 }
 
 String figure(String call, String protocol, double cores, double perS) {
