@@ -343,6 +343,22 @@ class DiskTest {
   }
 
   @Test
+  void aBusyReplicaSavesNoMoreOftenThanItsSavesAreFlushed() {
+    var alone = SimCluster.of(1, 1, 3, Tuning.DEFAULT);
+    Box only = alone.box("a");
+    long savesBefore = only.node().counters().saves();
+    for (int i = 0; i < 400; i++) {
+      for (int j = 0; j < 100; j++) {
+        alone.propose(only, 0, 8, _ -> {});
+      }
+      alone.world.runFor(10);
+    }
+
+    assertThat(only.ledger(0).head().count()).isGreaterThan(35_000);
+    assertThat(only.node().counters().saves() - savesBefore).isEqualTo(1);
+  }
+
+  @Test
   void aStalledLeaderResignsIfItCannotMakeTheSnapshotThatItsMajorityNeeds() {
     Box leader = cluster.leader(0);
     Box emptied = cluster.others(leader).getFirst();

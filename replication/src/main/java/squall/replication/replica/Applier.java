@@ -47,6 +47,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   private long spentMs;
 
   private long lastSaveMs;
+  private long savedAtMs = Long.MIN_VALUE / 2;
   private boolean due;
   private boolean closed;
   private int pauses;
@@ -104,7 +105,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     if (!keyspace.saving()
         && (keyspace.bufferedBytes() >= saveBytes()
             || machine.wantsSave()
-            || seat.site.replay.saveDue(unsavedWorkMs(), lastSaveMs))) {
+            || seat.site.replay.saveDue(unsavedWorkMs(), lastSaveMs, seat.loop.nowMs() - savedAtMs))) {
       save(0, () -> {});
     }
   }
@@ -192,6 +193,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     long beganMs = seat.loop.nowMs();
     long workMs = unsavedWorkMs();
     spentMs = 0;
+    savedAtMs = beganMs;
     Saved record = describe(releaseThrough);
     saved = record;
     machine.save(record.getReleased());

@@ -36,8 +36,12 @@ final class ReplayBudget {
     return Math.max(spentMs, entries / ENTRIES_IN_MS);
   }
 
-  boolean saveDue(long workMs, long lastSaveMs) {
-    return workMs >= Math.max(shareMs, WORK_FOR_A_SAVE * lastSaveMs);
+  /**
+   * A second save between two flushes would replace the first before that had lasted. A server that
+   * is short of processor time would make the most of those, since it takes longest to apply.
+   */
+  boolean saveDue(long workMs, long lastSaveMs, long sinceSaveMs) {
+    return sinceSaveMs >= FLUSHES_APART_MS && workMs >= Math.max(shareMs, WORK_FOR_A_SAVE * lastSaveMs);
   }
 
   /** A save that holds this much work has been handed to the store. */
