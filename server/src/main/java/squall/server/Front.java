@@ -109,6 +109,11 @@ public final class Front {
     return partitions.waitingBytes();
   }
 
+  /** How long the partitions now take over an entry. Any thread may ask. */
+  public long entryMs() {
+    return partitions.entryMs();
+  }
+
   /** Sends workers to other servers, ahead of a stop. */
   public void moveWorkers() {
     loop.execute(sessions::moveAll);

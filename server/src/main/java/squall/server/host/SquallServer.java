@@ -169,7 +169,8 @@ public final class SquallServer {
         platform.loops().stream()
             .filter(each -> CALL_LOOPS.matcher(each.name()).matches())
             .toList(),
-        platform.newBackgroundLoop("pages"));
+        platform.newBackgroundLoop("pages"),
+        front::entryMs);
   }
 
   private static ApiServer.Options apiOptions(

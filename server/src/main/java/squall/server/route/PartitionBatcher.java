@@ -60,6 +60,7 @@ final class PartitionBatcher {
   boolean leaderless;
 
   private long lastSentMs;
+  private long lastTookMs;
   private long pausedUntilMs;
   private long sendAtMs = Long.MAX_VALUE;
   private Loop.@Nullable Timer sendTimer;
@@ -107,6 +108,12 @@ final class PartitionBatcher {
     // While the partition has no leader, waiting says nothing about the load.
     double delay = stalled() ? 0 : (double) (loop.nowMs() - first.arrivedMs) / CONGESTED_MS;
     return Math.min(1, Math.max(delay, line.fullness()));
+  }
+
+  /** How long the last entry took, or 0 if that says nothing of the partition's present load. */
+  long entryMs() {
+    boolean idle = inFlight.isEmpty() && loop.nowMs() - lastSentMs > 2 * lastTookMs;
+    return leaderless || idle ? 0 : lastTookMs;
   }
 
   /** Called a few times a second. */
@@ -222,7 +229,8 @@ final class PartitionBatcher {
   private void arrived(CommandBatch shipment, Answer answer) {
     inFlight.remove(shipment);
     shipment.contents.forEach(sent -> line(sent.command.traffic()).returned(sent));
-    if (loop.nowMs() - shipment.sentMs > STALLED_MS) {
+    lastTookMs = loop.nowMs() - shipment.sentMs;
+    if (lastTookMs > STALLED_MS) {
       slowAtMs = loop.nowMs();
     }
     leaderless = answer instanceof Answer.Refused;
@@ -244,12 +252,11 @@ final class PartitionBatcher {
    * whose callers have gone, and renewals and the lease clock would wait behind them.
    */
   private void pace(CommandBatch shipment, Answer answer) {
-    long tookMs = loop.nowMs() - shipment.sentMs;
-    if (answer instanceof Answer.Unknown && tookMs >= ENTRY_TIMEOUT_MS) {
+    if (answer instanceof Answer.Unknown && lastTookMs >= ENTRY_TIMEOUT_MS) {
       lines.forEach(Waitlist::narrow);
     } else if (answer instanceof Answer.Value) {
       Stream<Traffic> answered = shipment.contents.stream().map(sent -> sent.command.traffic());
-      (tookMs < CONGESTED_MS ? answered : answered.distinct()).forEach(it -> line(it).widen());
+      (lastTookMs < CONGESTED_MS ? answered : answered.distinct()).forEach(it -> line(it).widen());
     }
   }
 

@@ -40,6 +40,7 @@ public final class Partitions {
   private final List<Runnable> gathered = new ArrayList<>();
   private long gatheredForMs = Long.MIN_VALUE;
   private int queries;
+  private volatile long entryMs;
 
   public Partitions(Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
     this.cluster = cluster;
@@ -60,6 +61,11 @@ public final class Partitions {
 
   public Linger beat() {
     return beat;
+  }
+
+  /** How long the partitions now take over an entry, on average. Any thread may ask. */
+  public long entryMs() {
+    return entryMs;
   }
 
   /** Whether a partition that has a leader has lately been slow to commit. */
@@ -188,6 +194,7 @@ public final class Partitions {
 
   private void review() {
     links.forEach(PartitionBatcher::review);
+    entryMs = links.stream().mapToLong(PartitionBatcher::entryMs).sum() / links.size();
     loop.schedule(REVIEW_MS, this::review);
   }
 }

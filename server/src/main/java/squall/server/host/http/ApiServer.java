@@ -37,6 +37,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.server.dashboard.Dashboard;
@@ -74,8 +75,9 @@ public final class ApiServer implements AutoCloseable {
    *
    * @param services every loop that works on calls
    * @param background turns large replies into JSON
+   * @param entryMs how long the partitions behind those loops now take over an entry
    */
-  public record Threads(List<? extends Executor> services, Executor background) {}
+  public record Threads(List<? extends Executor> services, Executor background, LongSupplier entryMs) {}
 
   private final Options options;
   private final PrometheusMeterRegistry metrics;
@@ -100,6 +102,7 @@ public final class ApiServer implements AutoCloseable {
         new CallGuard(
             tokens,
             threads.services(),
+            threads.entryMs(),
             options.callBytes(),
             options.unsentBytes() / options.threads());
     routes = new HttpRoutes(guard, new JsonExchange.SideThreads(sideThread, threads.background()));

@@ -43,7 +43,7 @@ public final class LoopbackServer implements AutoCloseable {
     api =
         new ApiServer(
             new ApiServer.Options(anyPort, tls, 1, CONNECTIONS, BYTES, BYTES, false),
-            new ApiServer.Threads(List.of(executor), executor),
+            new ApiServer.Threads(List.of(executor), executor, () -> 0),
             new AnyToken(),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     RunOn runOn = new RunOn(executor);

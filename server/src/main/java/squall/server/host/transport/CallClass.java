@@ -50,6 +50,11 @@ enum CallClass {
     return rank == READ.rank;
   }
 
+  /** Whether callers make these by the thousand, and expect each answer within a second. */
+  boolean isQuick() {
+    return this == CHANGE || this == READ;
+  }
+
   /** How many calls may begin after a round that took this long. */
   int credit(long roundMs) {
     return Math.clamp((long) callsInRound * fullRoundMs / Math.max(1, roundMs), 2, callsInRound);

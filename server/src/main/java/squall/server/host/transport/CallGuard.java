@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.server.call.Refusal;
@@ -27,6 +28,7 @@ public final class CallGuard {
   private static final long MAX_STREAMS = Runtime.getRuntime().maxMemory() / STREAM_BYTES;
 
   final TokenCheck tokens;
+  final LongSupplier entryMs;
   final LongAdder openCalls = new LongAdder();
   final AtomicInteger openStreams = new AtomicInteger();
   private final List<? extends Executor> serviceLoops;
@@ -47,10 +49,12 @@ public final class CallGuard {
   public CallGuard(
       TokenCheck tokens,
       List<? extends Executor> serviceLoops,
+      LongSupplier entryMs,
       long callBytes,
       long unsentBytesPerLoop) {
     this.tokens = tokens;
     this.serviceLoops = serviceLoops;
+    this.entryMs = entryMs;
     this.unsentBytesPerLoop = unsentBytesPerLoop;
     budgets =
         IntStream.range(0, CallClass.BUDGETS)

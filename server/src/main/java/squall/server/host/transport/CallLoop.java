@@ -60,7 +60,7 @@ final class CallLoop {
     ofStrangers = new UnchargedMemory(strangersBytes);
     ofKnown = new UnchargedMemory(4 * strangersBytes);
     for (CallClass callClass : CallClass.values()) {
-      queues.put(callClass, new CallQueue(callClass));
+      queues.put(callClass, new CallQueue(callClass, this));
     }
     var _ =
         thread.scheduleWithFixedDelay(
@@ -96,7 +96,7 @@ final class CallLoop {
     dispatchDue = false;
     for (CallQueue queue : queues.values()) {
       queue.dispatch();
-      if (queue.resumeOne(this)) {
+      if (queue.resumeOne()) {
         wake();
       }
       if (queue.needsCredit()) {
@@ -148,7 +148,7 @@ final class CallLoop {
 
   private void expire() {
     expiryDue = false;
-    queues.values().forEach(queue -> queue.expire(nowMs()));
+    queues.values().forEach(CallQueue::expire);
     wake();
   }
 }

@@ -18,7 +18,11 @@ import java.util.SequencedSet;
  * until the queue is short again, unless it also carries calls that matter more. The calls that it
  * sent meanwhile are then refused, up to a ration, or they would pause it again and again.
  *
- * <p>Only a window of calls is in progress, so that a flood waits here, where others can pass it,
+ * <p>A caller who hears nothing for a second sends a copy to another server. If all waited their
+ * turn for that long, each call would be carried out several times. So one that is no longer fresh
+ * is <em>late</em>, and begins only when no fresh call of a light connection waits.
+ *
+ * <p>Only a {@link CallWindow} of calls is in progress, so that a flood waits here, where others can pass it,
  * and not in a partition, where they cannot.
  */
 final class CallQueue {
@@ -49,8 +53,11 @@ final class CallQueue {
 
   private static final int LONGEST_PAUSE_MS = 8_000;
 
-  /** A call that takes longer is waiting, for a leader or for a job, and leaves the window. */
-  private static final int IN_WINDOW_MS = 200;
+  /** Callers send a copy elsewhere after a second. A call begun within this is answered sooner. */
+  private static final int FRESH_MS = 250;
+
+  /** Hints ask the late calls that are refused to come back this far apart. */
+  private static final int RETURN_GAP_MS = 2;
 
   /**
    * A flood of changes would keep every replica's loop and collector at their limit. So heavy
@@ -58,27 +65,43 @@ final class CallQueue {
    */
   private static final int HEAVY_SHARE = 3;
 
+  /** Heavy readers' part of their window while changes are late. */
+  private static final int YIELDING_SHARE = 16;
+
   private static final Comparator<Flow> BY_TURN = Comparator.comparingLong(flow -> flow.turn);
 
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
   private final CallClass callClass;
+  private final CallLoop loop;
+  private final CallWindow window;
   private final PriorityQueue<Flow> flows = new PriorityQueue<>(BY_TURN);
 
-  /** Of changes, the connections that have lately had too many waiting. They go after the rest. */
+  /** The connections that have lately had too many waiting. They go after the rest. */
   private final PriorityQueue<Flow> heavyFlows = new PriorityQueue<>(BY_TURN);
 
   private final SequencedSet<Flow> paused = new LinkedHashSet<>();
-  private final ArrayDeque<IncomingCall> begun = new ArrayDeque<>();
+
+  /** The light connections' calls that are no longer fresh, in the order that they became so. */
+  private final ArrayDeque<IncomingCall> late = new ArrayDeque<>();
+
+  /** When a call last became late. */
+  private long lateMs = NEVER;
+
+  /** When the last late call that was refused was asked to come back. */
+  private long lastReturnMs = NEVER;
+
   private long turn;
   private int waiting;
-  private int inWindow;
-  private int heavyInWindow;
-  private long lightCallMs = Long.MIN_VALUE / 2;
+  private long lightCallMs = NEVER;
   private int credit;
   private int answersSinceRefusal;
   private long emptyMs;
 
-  CallQueue(CallClass callClass) {
+  CallQueue(CallClass callClass, CallLoop loop) {
     this.callClass = callClass;
+    this.loop = loop;
+    window = new CallWindow(callClass);
     renewCredit(0);
   }
 
@@ -87,30 +110,31 @@ final class CallQueue {
     boolean over =
         answersSinceRefusal >= ANSWERS_FOR_A_REFUSAL
             && flowOf(connection).calls.size() >= CALLS_TO_REFUSE
-            && CallLoop.nowMs() - emptyMs > LASTING_MS;
+            && nowMs() - emptyMs > LASTING_MS;
     answersSinceRefusal -= over ? ANSWERS_FOR_A_REFUSAL : 0;
     return over;
   }
 
   void add(IncomingCall call) {
-    call.queuedMs = CallLoop.nowMs();
+    call.queuedMs = nowMs();
     Flow flow = flowOf(call.connection);
-    if (flow.calls.size() >= CALLS_TO_PAUSE - 1
-        && !wouldResume(call.loop)
-        && flow.useRation(call.queuedMs)) {
-      call.fail(callClass.tooMany.pick());
-      return;
+    if (flow.calls.size() >= CALLS_TO_PAUSE - 1) {
+      flow.crowdedMs = call.queuedMs;
+      if (!wouldResume() && flow.useRation(call.queuedMs)) {
+        call.fail(callClass.tooMany.pick());
+        return;
+      }
     }
     if (waiting++ == 0 && paused.isEmpty()) {
       emptyMs = call.queuedMs;
     }
     if (flow.calls.isEmpty()) {
-      flow.turn = Math.max(flow.turn, turn);
+      // A whole round may take longer than a call stays fresh, so a missed turn counts.
+      flow.turn = Math.max(flow.turn, turn - 1);
       enlist(flow, call.queuedMs);
     }
     flow.calls.add(call);
     if (flow.calls.size() >= CALLS_TO_PAUSE) {
-      flow.crowdedMs = call.queuedMs;
       flow.pause();
     }
   }
@@ -123,73 +147,69 @@ final class CallQueue {
 
   /** Begins as many calls as there are credit and room in the window for. */
   void dispatch() {
-    long nowMs = CallLoop.nowMs();
-    while (!begun.isEmpty() && !staysInWindow(begun.getFirst(), nowMs)) {
-      leaveWindow(begun.remove());
+    long nowMs = nowMs();
+    window.dismissIdlers(nowMs, loop.guard.entryMs.getAsLong());
+    while (credit > 0 && window.hasRoom()) {
+      if (!flows.isEmpty()) {
+        begin(takeTurn(flows.remove(), nowMs), nowMs);
+      } else if (!late.isEmpty()) {
+        begin(late.removeLast(), nowMs);
+      } else if (!heavyFlows.isEmpty() && window.hasRoomForHeavy(heavyShare(nowMs))) {
+        begin(takeTurn(heavyFlows.remove(), nowMs), nowMs);
+      } else {
+        return;
+      }
     }
-    while (credit > 0 && inWindow < callClass.window && hasNext(nowMs)) {
-      Flow flow = (flows.isEmpty() ? heavyFlows : flows).remove();
-      IncomingCall call = flow.calls.remove();
-      waiting--;
-      turn = Math.max(turn, flow.turn++);
-      if (!flow.calls.isEmpty()) {
-        enlist(flow, nowMs);
-      }
-      if (call.isWanted()) {
-        credit--;
-        answersSinceRefusal = Math.min(answersSinceRefusal + 1, SHORT);
-        enterWindow(call, flow.isHeavy(nowMs), nowMs);
-        call.begin();
-      }
+  }
+
+  private IncomingCall takeTurn(Flow flow, long nowMs) {
+    IncomingCall call = flow.calls.remove();
+    turn = Math.max(turn, flow.turn++);
+    if (!flow.calls.isEmpty()) {
+      enlist(flow, nowMs);
+    }
+    return call;
+  }
+
+  private void begin(IncomingCall call, long nowMs) {
+    waiting--;
+    if (call.isWanted()) {
+      boolean heavy = flowOf(call.connection).isHeavy(nowMs);
+      credit--;
+      answersSinceRefusal = Math.min(answersSinceRefusal + 1, SHORT);
+      lightCallMs = heavy ? lightCallMs : nowMs;
+      window.enter(call, heavy, nowMs);
+      call.begin();
     }
   }
 
   /** A call that was begun has its answer. */
   void answered(IncomingCall call) {
-    leaveWindow(call);
+    window.leave(call);
     if (waiting > 0) {
-      call.loop.wake();
+      loop.wake();
     }
   }
 
   /** Whether calls wait that are no part of a flood. */
   private boolean holdsUpLightCallers() {
-    return !flows.isEmpty();
+    return !flows.isEmpty() || !late.isEmpty();
   }
 
   private void enlist(Flow flow, long nowMs) {
     (flow.isHeavy(nowMs) ? heavyFlows : flows).add(flow);
   }
 
-  private boolean hasNext(long nowMs) {
-    int share = nowMs - lightCallMs < LASTING_MS ? 2 * HEAVY_SHARE : HEAVY_SHARE;
-    return !flows.isEmpty() || (!heavyFlows.isEmpty() && heavyInWindow < callClass.window / share);
-  }
-
-  private void enterWindow(IncomingCall call, boolean heavy, long nowMs) {
-    lightCallMs = heavy ? lightCallMs : nowMs;
-    heavyInWindow += heavy ? 1 : 0;
-    call.heavy = heavy;
-    call.inWindow = true;
-    call.begunMs = nowMs;
-    inWindow++;
-    begun.add(call);
-  }
-
-  /** A page holds megabytes for as long as it takes. */
-  private boolean staysInWindow(IncomingCall call, long nowMs) {
-    return call.inWindow && (callClass == CallClass.PAGE || nowMs - call.begunMs < IN_WINDOW_MS);
-  }
-
-  private void leaveWindow(IncomingCall call) {
-    inWindow -= call.inWindow ? 1 : 0;
-    heavyInWindow -= call.inWindow && call.heavy ? 1 : 0;
-    call.inWindow = false;
+  private int heavyShare(long nowMs) {
+    if (isForReads()) {
+      return nowMs - loop.queueOf(CallClass.CHANGE).lateMs < LASTING_MS ? YIELDING_SHARE : 1;
+    }
+    return nowMs - lightCallMs < LASTING_MS ? 2 * HEAVY_SHARE : HEAVY_SHARE;
   }
 
   /** Reads one more connection if there is room for its calls, and says whether it did. */
-  boolean resumeOne(CallLoop loop) {
-    if (paused.isEmpty() || !wouldResume(loop)) {
+  boolean resumeOne() {
+    if (paused.isEmpty() || !wouldResume()) {
       return false;
     }
     paused.getFirst().resume();
@@ -197,16 +217,22 @@ final class CallQueue {
   }
 
   /** A heavy reader's next calls would take the processor that waiting changes need. */
-  private boolean wouldResume(CallLoop loop) {
+  private boolean wouldResume() {
     return waiting < SHORT
         && !(isForReads() && loop.queueOf(CallClass.CHANGE).holdsUpLightCallers());
   }
 
   /** Refuses the calls that have waited too long, and ends the pauses that have. */
-  void expire(long nowMs) {
+  void expire() {
+    long nowMs = nowMs();
     for (Flow flow : Iterables.concat(flows, heavyFlows)) {
-      while (!flow.calls.isEmpty()
-          && nowMs - flow.calls.getFirst().queuedMs > callClass.longestWaitMs) {
+      if (callClass.isQuick() && !flow.isHeavy(nowMs)) {
+        while (hasWaited(flow.calls, FRESH_MS, nowMs)) {
+          late.add(flow.calls.remove());
+          lateMs = nowMs;
+        }
+      }
+      while (hasWaited(flow.calls, callClass.longestWaitMs, nowMs)) {
         waiting--;
         flow.calls.remove().fail(callClass.tooMany.pick());
         if (!isForReads()) {
@@ -214,6 +240,7 @@ final class CallQueue {
         }
       }
     }
+    refuseOverdue(nowMs);
     flows.removeIf(flow -> flow.calls.isEmpty());
     heavyFlows.removeIf(flow -> flow.calls.isEmpty());
     int perSecond = Math.max(LEAST_RATION, RATION_FOR_ALL / Math.max(1, paused.size()));
@@ -226,6 +253,23 @@ final class CallQueue {
         flow.resumeWithRation(refuses ? pauseMs * perSecond / 1_000 : 0, nowMs);
       }
     }
+  }
+
+  private void refuseOverdue(long nowMs) {
+    while (hasWaited(late, callClass.longestWaitMs, nowMs)) {
+      waiting--;
+      lastReturnMs =
+          Math.clamp(lastReturnMs + RETURN_GAP_MS, nowMs, nowMs + ReadyRefusals.LONGEST_MEAN_HINT_MS);
+      late.remove().fail(callClass.tooMany.pick(lastReturnMs - nowMs));
+    }
+  }
+
+  private static boolean hasWaited(ArrayDeque<IncomingCall> calls, int ms, long nowMs) {
+    return !calls.isEmpty() && nowMs - calls.getFirst().queuedMs > ms;
+  }
+
+  private long nowMs() {
+    return loop.thread.ticker().nanoTime() / 1_000_000;
   }
 
   private boolean isForReads() {
@@ -265,8 +309,8 @@ final class CallQueue {
     /** A new connection has not been quiet, or a flood of them would starve the rest. */
     private long turn = CallQueue.this.turn + 1;
 
-    private long pausedMs = Long.MIN_VALUE / 2;
-    private long crowdedMs = Long.MIN_VALUE / 2;
+    private long pausedMs = NEVER;
+    private long crowdedMs = NEVER;
     private final StreamLimit streams;
     private int longestPauseMs;
     private boolean resting;
@@ -274,7 +318,7 @@ final class CallQueue {
     /** How many more of its calls may be refused in place of a pause, and since when. */
     private long ration;
 
-    private long rationedMs = Long.MIN_VALUE / 2;
+    private long rationedMs = NEVER;
 
     private Flow(ClientConnection connection) {
       this.connection = connection;
@@ -282,12 +326,12 @@ final class CallQueue {
     }
 
     private boolean isHeavy(long nowMs) {
-      return callClass == CallClass.CHANGE && nowMs - crowdedMs < callClass.longestWaitMs;
+      return callClass.isQuick() && nowMs - crowdedMs < callClass.longestWaitMs;
     }
 
     private void pause() {
       if (connection.mayPauseFor(callClass) && paused.add(this)) {
-        long nowMs = CallLoop.nowMs();
+        long nowMs = nowMs();
         if (ration > 0 || nowMs - pausedMs > 2L * LONGEST_PAUSE_MS) {
           longestPauseMs = FIRST_PAUSE_MS;
         } else if (!isForReads() || rationedMs >= pausedMs) {
@@ -330,6 +374,7 @@ final class CallQueue {
 
     void resume() {
       if (paused.remove(this)) {
+        crowdedMs = nowMs();
         connection.input.resume();
       }
     }

@@ -100,7 +100,7 @@ final class EchoServer implements AutoCloseable {
     api =
         new ApiServer(
             options,
-            new ApiServer.Threads(List.of(loop), ForkJoinPool.commonPool()),
+            new ApiServer.Threads(List.of(loop), ForkJoinPool.commonPool(), () -> 0),
             tokens,
             metrics);
     api.start(

@@ -1,0 +1,156 @@
+package squall.server.host.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Many modest callers together ask for more than the partitions can do. */
+class LastingOverloadTest {
+  private static final int SETTLE_S = 8;
+  private static final int MEASURE_S = 6;
+
+  @ParameterizedTest
+  @ValueSource(ints = {250, 1_000})
+  void threeTimesTheCallsDoNotLowerWhatIsAccepted(int capacity) {
+    SimulatedPort port = new SimulatedPort(capacity);
+    Crowd submitters = new Crowd(port, port.submit, capacity, 3 * capacity);
+
+    run(port, submitters);
+
+    assertThat(submitters.answered / MEASURE_S).isGreaterThan(capacity * 9 / 10);
+  }
+
+  @Test
+  void slowPartitionsAreGivenNoBacklogForRenewalsToWaitBehind() {
+    SimulatedPort port = new SimulatedPort(150);
+
+    run(port, new Crowd(port, port.submit, 400, 1_000));
+
+    assertThat(port.entryMs).isLessThan(1_000);
+  }
+
+  @Test
+  void callsThatWaitForALeaderDoNotShutOutTheOthers() {
+    SimulatedPort port = new SimulatedPort(2_000);
+    port.leaderlessOneIn = 3;
+    Crowd submitters = new Crowd(port, port.submit, 200, 500);
+
+    run(port, submitters);
+
+    assertThat(submitters.hintsMs.getCount()).isZero();
+    assertThat(submitters.answered / MEASURE_S).isGreaterThan(450);
+  }
+
+  @Test
+  void aBurstIsWaitedOutWithNoRefusal() {
+    SimulatedPort port = new SimulatedPort(1_000);
+    Crowd submitters = new Crowd(port, port.submit, 500, 0);
+
+    for (int i = 0; i < 1_500; i++) {
+      submitters.call();
+    }
+    pass(port, SETTLE_S);
+
+    assertThat(submitters.answered).isEqualTo(1_500);
+    assertThat(submitters.hintsMs.getCount()).isZero();
+  }
+
+  @Test
+  void quietCallersAreNotRefusedAndTheRestAreToldToStayAwayForLonger() {
+    SimulatedPort port = new SimulatedPort(1_000);
+    Crowd busy = new Crowd(port, port.submit, 200, 3_000);
+    Crowd quiet = new Crowd(port, port.submit, 1, 1);
+
+    run(port, busy, quiet);
+
+    assertThat(quiet.answered).isEqualTo(MEASURE_S);
+    assertThat(busy.hintsMs.getAverage()).isGreaterThan(3 * ReadyRefusals.MEAN_HINT_MS);
+  }
+
+  @Test
+  void heavyReadersMakeWayForSubmissions() {
+    SimulatedPort port = new SimulatedPort(1_000);
+    Crowd submitters = new Crowd(port, port.submit, 400, 1_200);
+    Crowd readers = new Crowd(port, port.read, 2, 2_000);
+
+    run(port, submitters, readers);
+
+    assertThat(submitters.answered / MEASURE_S).isGreaterThan(900);
+    assertThat(readers.answered).isPositive();
+  }
+
+  private static void run(SimulatedPort port, Crowd... crowds) {
+    pass(port, SETTLE_S, crowds);
+    for (Crowd crowd : crowds) {
+      crowd.answered = 0;
+    }
+    pass(port, MEASURE_S, crowds);
+  }
+
+  private static void pass(SimulatedPort port, int seconds, Crowd... crowds) {
+    for (int ms = 0; ms < seconds * 1_000; ms++) {
+      Stream.of(crowds).forEach(Crowd::callForOneMs);
+      port.passOneMs();
+    }
+  }
+
+  /** Callers who send a copy of a call after each of two silent seconds, and withdraw none. */
+  private static final class Crowd {
+    final IntSummaryStatistics hintsMs = new IntSummaryStatistics();
+    int answered;
+
+    private final SimulatedPort port;
+    private final ApiMethod method;
+    private final List<ClientConnection> connections;
+    private final int callsPerSecond;
+    private final Random random = new Random(1);
+    private int thousandthsDue;
+
+    Crowd(SimulatedPort port, ApiMethod method, int callers, int callsPerSecond) {
+      this.port = port;
+      this.method = method;
+      this.callsPerSecond = callsPerSecond;
+      connections = Stream.generate(port::connect).limit(callers).toList();
+    }
+
+    void callForOneMs() {
+      for (thousandthsDue += callsPerSecond; thousandthsDue >= 1_000; thousandthsDue -= 1_000) {
+        call();
+      }
+    }
+
+    void call() {
+      new Call().attempt(2);
+    }
+
+    private final class Call {
+      private final ClientConnection from = connections.get(random.nextInt(connections.size()));
+      private boolean ended;
+
+      void attempt(int copiesLeft) {
+        if (!ended) {
+          port.call(from, method, this::onAnswer, this::onRefusal);
+          if (copiesLeft > 0) {
+            port.after(1_000, () -> attempt(copiesLeft - 1));
+          }
+        }
+      }
+
+      private void onAnswer() {
+        answered += ended ? 0 : 1;
+        ended = true;
+      }
+
+      private void onRefusal(int hintMs) {
+        hintsMs.accept(hintMs);
+        ended = true;
+      }
+    }
+  }
+}
