@@ -105,7 +105,8 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     if (!keyspace.saving()
         && (keyspace.bufferedBytes() >= saveBytes()
             || machine.wantsSave()
-            || seat.site.replay.saveDue(unsavedWorkMs(), lastSaveMs, seat.loop.nowMs() - savedAtMs))) {
+            || seat.site.replay.saveDue(
+                unsavedWorkMs(), lastSaveMs, seat.loop.nowMs() - savedAtMs))) {
       save(0, () -> {});
     }
   }

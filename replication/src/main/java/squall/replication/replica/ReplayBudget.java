@@ -41,7 +41,8 @@ final class ReplayBudget {
    * is short of processor time would make the most of those, since it takes longest to apply.
    */
   boolean saveDue(long workMs, long lastSaveMs, long sinceSaveMs) {
-    return sinceSaveMs >= FLUSHES_APART_MS && workMs >= Math.max(shareMs, WORK_FOR_A_SAVE * lastSaveMs);
+    return sinceSaveMs >= FLUSHES_APART_MS
+        && workMs >= Math.max(shareMs, WORK_FOR_A_SAVE * lastSaveMs);
   }
 
   /** A save that holds this much work has been handed to the store. */

@@ -180,6 +180,9 @@ public final class ScenarioReader {
     table.require(
         !table.flag("sweep") || !table.has("env_vars"),
         "the jobs of a sweep share their variables, so it takes no env_vars");
+    table.require(
+        !table.flag("rung") || (table.has("rate_per_s") && !table.flag("flood")),
+        "a rung needs rate_per_s, and cannot be a flood");
     table.require(!table.text("name").isBlank(), "name must not be empty");
     double checkpointS = table.number("checkpoint_s", 30);
     long sliceMs = table.has("slice_s") ? Math.max(1, pace.ms(table.positive("slice_s"))) : 0;
@@ -221,7 +224,8 @@ public final class ScenarioReader {
         pace.ms(table.number("finally_s", 0)),
         table.share("cancel", 0),
         pace.ms(table.number("cancel_within_s", 60)),
-        table.flag("flood"));
+        table.flag("flood"),
+        table.flag("rung"));
   }
 
   private RunTime runTime(Table source) {

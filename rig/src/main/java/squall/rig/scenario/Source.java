@@ -13,6 +13,7 @@ import java.util.OptionalDouble;
  * @param signalled whether its jobs have a checkpoint signal, as slices and victims need
  * @param finallyMs 0 if its jobs have no finally script
  * @param flood whether it is meant to be more than the servers can take
+ * @param rung whether it is one of a series of ever heavier loads
  */
 public record Source(
     String name,
@@ -36,7 +37,8 @@ public record Source(
     long finallyMs,
     double cancel,
     long cancelWithinMs,
-    boolean flood) {
+    boolean flood,
+    boolean rung) {
 
   /** The checker keeps a job's source in one byte. */
   public static final int MAX_SOURCES = 256;

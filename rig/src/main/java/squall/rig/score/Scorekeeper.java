@@ -330,6 +330,10 @@ public final class Scorekeeper implements Findings {
     submits.judge(gates, "submission", "submitted jobs refused", submitting, servers.faultsMs());
     boolean reading = traffic.gatesReadsAfter(warmupMs);
     gatedReads.judge(gates, "read", "reads refused or held back", reading, servers.faultsMs());
+    List<SourceTally> rungs = sources.stream().filter(tally -> tally.source.rung()).toList();
+    if (rungs.size() > 1) {
+      gates.always().atLeast("accepted on the worst rung", SourceTally.worstRung(rungs), 90, "%");
+    }
     return gates
         .when(gated.stream().anyMatch(it -> it.recipe().checkpointMs() > 0), "no job saves one")
         .atMost("checkpoint p99", saves.percentileMs(99), 6000, " ms")

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import squall.rig.history.Batch;
 import squall.rig.scenario.Source;
 
@@ -43,6 +44,20 @@ final class SourceTally {
     boolean allOffered =
         source.jobsPerMs() > 0 ? nowMs > source.endMs() : offered == source.count();
     return allOffered && ended + givenUp == offered;
+  }
+
+  /** The least that a rung had accepted in a second, in percent of the most before it. */
+  static @Nullable Double worstRung(List<SourceTally> rungs) {
+    Double worst = null;
+    double most = 0;
+    for (SourceTally rung : rungs) {
+      double rate = rung.accepted / Math.max(1.0, rung.source.endMs() - rung.source.startMs());
+      if (most > 0 && (worst == null || 100 * rate / most < worst)) {
+        worst = 100 * rate / most;
+      }
+      most = Math.max(most, rate);
+    }
+    return worst;
   }
 
   /** Each queue's share of all the slot time, for the largest queues. */

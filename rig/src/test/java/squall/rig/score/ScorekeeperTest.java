@@ -286,6 +286,36 @@ class ScorekeeperTest {
     assertThat(report().toJson()).contains("\"p50\" : null");
   }
 
+  @Test
+  void eachRungIsHeldAgainstTheBestBeforeIt() {
+    String rung =
+        """
+        [[source]]
+        name = "rung-%d"
+        rung = true
+        rate_per_s = 1
+        start_s = %d
+        end_s = %d
+        run = { dist = "uniform", min_s = 1, max_s = 1 }
+        """;
+    acceptJobs(1, 8);
+    acceptJobs(2, 10);
+    acceptJobs(3, 17);
+
+    Report report =
+        report(rung.formatted(1, 0, 10) + rung.formatted(2, 10, 20) + rung.formatted(3, 20, 40));
+
+    assertThat(report.gatesMissed()).contains("accepted on the worst rung: 85%, under 90%");
+  }
+
+  private void acceptJobs(int source, int count) {
+    Batch.Builder batch = Batch.newBuilder().setStep(Batch.Step.STEP_ACCEPTED).setSource(source);
+    for (int job = 0; job < count; job++) {
+      batch.addJobs("rung" + source + "-" + job).addTokens(100L * source + job);
+    }
+    story.events().add(Event.newBuilder().setBatch(batch.setCount(count)).build());
+  }
+
   private void refuseAReadAndAnswerOne(long dueMs, int tookMs) {
     var calls =
         Calls.newBuilder()

@@ -77,7 +77,8 @@ public final class ApiServer implements AutoCloseable {
    * @param background turns large replies into JSON
    * @param entryMs how long the partitions behind those loops now take over an entry
    */
-  public record Threads(List<? extends Executor> services, Executor background, LongSupplier entryMs) {}
+  public record Threads(
+      List<? extends Executor> services, Executor background, LongSupplier entryMs) {}
 
   private final Options options;
   private final PrometheusMeterRegistry metrics;

@@ -22,8 +22,8 @@ import java.util.SequencedSet;
  * turn for that long, each call would be carried out several times. So one that is no longer fresh
  * is <em>late</em>, and begins only when no fresh call of a light connection waits.
  *
- * <p>Only a {@link CallWindow} of calls is in progress, so that a flood waits here, where others can pass it,
- * and not in a partition, where they cannot.
+ * <p>Only a {@link CallWindow} of calls is in progress, so that a flood waits here, where others
+ * can pass it, and not in a partition, where they cannot.
  */
 final class CallQueue {
   /** A connection with this many calls waiting is left unread. */
@@ -259,7 +259,8 @@ final class CallQueue {
     while (hasWaited(late, callClass.longestWaitMs, nowMs)) {
       waiting--;
       lastReturnMs =
-          Math.clamp(lastReturnMs + RETURN_GAP_MS, nowMs, nowMs + ReadyRefusals.LONGEST_MEAN_HINT_MS);
+          Math.clamp(
+              lastReturnMs + RETURN_GAP_MS, nowMs, nowMs + ReadyRefusals.LONGEST_MEAN_HINT_MS);
       late.remove().fail(callClass.tooMany.pick(lastReturnMs - nowMs));
     }
   }
