@@ -70,7 +70,8 @@ class StoredByReleasesTest {
           .until(() -> send("/healthz", JSON.nullNode()).statusCode() == 200);
       for (JsonNode call : calls) {
         String path = call.get("path").asText();
-        HttpResponse<String> response = send(path, withTodaysEpoch(path, call.get("body")));
+        HttpResponse<String> response =
+            send(path, withTodaysEpoch(path, withAnAge(call.get("body"))));
         assertThat(response.statusCode()).as("%s: %s", path, response.body()).isEqualTo(200);
         JsonNode reply = JSON.readTree(response.body());
         if (epochsSkip && path.equals("/v1/leases")) {
@@ -112,6 +113,13 @@ class StoredByReleasesTest {
   private JsonNode withTodaysEpoch(String path, JsonNode body) {
     return epochs.containsKey(path)
         ? body.<ObjectNode>deepCopy().set("epoch", epochs.get(path))
+        : body;
+  }
+
+  /** A queue's delete must now say how old its jobs are to be. Those releases took any. */
+  private static JsonNode withAnAge(JsonNode body) {
+    return body.path("verb").asText().equals("VERB_DELETE") && body.path("selector").has("queue")
+        ? body.<ObjectNode>deepCopy().put("olderThanMs", 0)
         : body;
   }
 

@@ -26,9 +26,9 @@ import squall.core.state.State;
  * queue, or all of it.
  */
 final class Actions {
-  private static final Act DELETE = Act.newBuilder().setVerb(Verb.VERB_DELETE).build();
-
   private static final int BATCHES_IN_SLICE = 1_000;
+
+  private static final Act DELETE = Act.newBuilder().setVerb(Verb.VERB_DELETE).build();
 
   private final State state;
   private final BatchCommands submissions;

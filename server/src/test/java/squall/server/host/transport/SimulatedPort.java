@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import squall.api.Job;
 import squall.api.JobRequest;
 import squall.api.JobsGrpc;
@@ -141,7 +142,7 @@ final class SimulatedPort {
 
   private static final class AnyToken implements TokenCheck {
     @Override
-    public CompletableFuture<Tokens.Pass> recognise(String header, Executor later) {
+    public CompletableFuture<Tokens.Pass> recognise(@Nullable String header, Executor later) {
       return completedFuture(USER);
     }
 
