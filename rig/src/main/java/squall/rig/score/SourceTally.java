@@ -51,7 +51,8 @@ final class SourceTally {
     Double worst = null;
     double most = 0;
     for (SourceTally rung : rungs) {
-      double rate = rung.accepted / Math.max(1.0, rung.source.endMs() - rung.source.startMs());
+      double rate =
+          rung.accepted / (double) Math.max(1, rung.source.endMs() - rung.source.startMs());
       if (most > 0 && (worst == null || 100 * rate / most < worst)) {
         worst = 100 * rate / most;
       }
