@@ -34,6 +34,9 @@ def _parse() -> argparse.Namespace:
     runner.add_argument("--lease-seconds", type=int, default=5)
     runner.add_argument("--deletes", action="store_true", help="add users who delete jobs")
     runner.add_argument("--pipelines", action="store_true", help="add pools, waivers and the like")
+    runner.add_argument(
+        "--fleet", action="store_true", help="add reclaimed and broken machines, and --deletes"
+    )
     runner.add_argument("--dir", type=Path, help="a new folder, in which to keep record and logs")
     commands.add_parser("check", help="check a record again").add_argument("record", type=Path)
     everything = commands.add_parser("all", help="all tests, and a run in each configuration")
@@ -98,8 +101,9 @@ def main() -> int:
         options.faults,
         options.lease_seconds,
         options.seconds,
-        options.deletes,
+        options.deletes or options.fleet,
         options.pipelines,
+        options.fleet,
     )
     return 0 if _audit(plan, options.dir) else 1
 

@@ -8,12 +8,14 @@ import ssl
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPMessage, HTTPSConnection
 from urllib.parse import urlsplit
 
 from audit.record import NO_ANSWER, Call, Json, Recorder
 
 FINAL = ("succeeded", "failed", "cancelled")
+
+_POSITION = "Squall-Position"
 
 
 def state_of(job: Json) -> str:
@@ -48,6 +50,8 @@ class Addresses:
     tls: ssl.SSLContext | None = None
     # Every caller waits at least this long for an answer.
     least_timeout_s: float = 0
+    # Whether callers show servers the last position that any of them gave.
+    positions: bool = False
 
     def link(self, url: str, timeout_s: float) -> HTTPConnection:
         if self.tls:
@@ -63,7 +67,8 @@ class Api:
     ) -> None:
         self.token = token
         self._addresses = addresses
-        self._links = [addresses.link(url, timeout_s) for url in addresses.urls]
+        self._links: dict[str, HTTPConnection] = {}
+        self._position = "none"
         self._timeout_s = timeout_s
         self._recorder = recorder
         self._turns = itertools.count(random.randrange(len(addresses.members)))
@@ -85,12 +90,17 @@ class Api:
         self, path: str, body: bytes | None, request: Json | None, server: int
     ) -> Callable[[], Call]:
         """Sends a request, and returns what waits for its answer."""
-        link = self._links[server]
+        url = self._addresses.urls[server]
+        if url not in self._links:
+            self._links[url] = self._addresses.link(url, self._timeout_s)
+        link = self._links[url]
         if _hung_up(link):
             link.close()
         headers = {"Content-Type": "application/json"}
         if self.token.secret:
             headers["Authorization"] = f"Bearer {self.token.secret}"
+        if self._addresses.positions:
+            headers[_POSITION] = self._position
         start, unsent = self._recorder.now(), None
         link.timeout = max(self._timeout_s, self._addresses.least_timeout_s)
         if link.sock:
@@ -101,8 +111,11 @@ class Api:
             unsent = failure
 
         def finish() -> Call:
-            status, reply, hint = _failed(link, unsent) if unsent else _answer(link)
-            end = self._recorder.now()
+            status, reply, told = _failed(link, unsent) if unsent else _answer(link)
+            end, hint = self._recorder.now(), told.get("Retry-After")
+            if told.get(_POSITION, self._position) != self._position:
+                self._position = told[_POSITION]
+                self._recorder.note("position")
             call = Call(start, end, server, path, request, status, reply, hint, self.token.name)
             self._recorder.add(call)
             return call
@@ -141,22 +154,22 @@ class Api:
                 return
 
     def close(self) -> None:
-        for link in self._links:
+        for link in self._links.values():
             link.close()
 
 
-def _answer(link: HTTPConnection) -> tuple[int, Json, str | None]:
-    """The status, the body and the retry hint."""
+def _answer(link: HTTPConnection) -> tuple[int, Json, HTTPMessage]:
+    """The status, the body and the headers."""
     try:
         response = link.getresponse()
-        return response.status, _parse(response.read()), response.getheader("Retry-After")
+        return response.status, _parse(response.read()), response.headers
     except (OSError, HTTPException) as failure:
         return _failed(link, failure)
 
 
-def _failed(link: HTTPConnection, failure: Exception) -> tuple[int, Json, None]:
+def _failed(link: HTTPConnection, failure: Exception) -> tuple[int, Json, HTTPMessage]:
     link.close()
-    return NO_ANSWER, {"message": repr(failure)}, None
+    return NO_ANSWER, {"message": repr(failure)}, HTTPMessage()
 
 
 def _hung_up(link: HTTPConnection) -> bool:

@@ -11,16 +11,19 @@ from pathlib import Path
 from audit.api import eventually, is_idle
 from audit.clusters.founded import FoundedCluster, Shape
 from audit.clusters.network import Network
-from audit.faults.catalogue import inflict, needs_network
+from audit.faults.catalogue import inflict, needs_network, needs_relay
 from audit.faults.hand import Hand
+from audit.load.broken_machines import Tester
 from audit.load.campaigns import Capper, Chainer, Holder, Retrier, Triager
 from audit.load.crowd import Crowd, Member
-from audit.load.deleters import Deleter
+from audit.load.deleters import Archiver, Deleter
 from audit.load.followers import CommandFollower, Follower
 from audit.load.json_workers import CampaignWorker, JsonWorker, Saver, SteadyWorker, Zombie
 from audit.load.large_queues import BulkWorker, Steerer
+from audit.load.outsiders import Outsider
 from audit.load.pipelines import Gater, Pooler, Rerunner
 from audit.load.real_workers import RealFleet
+from audit.load.suites import Reclaimer, SuiteRunner
 from audit.load.tenants import Tenant
 from audit.load.users import Canceller, Reader, Submitter, Sweeper
 from audit.restores import restore_backups
@@ -73,6 +76,8 @@ class Plan:
     seconds: float = 0
     deletes: bool = False
     pipelines: bool = False
+    # It needs `deletes`, since its jobs too are deleted.
+    fleet: bool = False
 
 
 def run(folder: Path, plan: Plan) -> Path:
@@ -80,20 +85,19 @@ def run(folder: Path, plan: Plan) -> Path:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     network = Network() if any(map(needs_network, plan.faults)) else None
-    with closing(FoundedCluster(folder, plan.shape, plan.lease_s, network)) as cluster:
+    relayed = any(map(needs_relay, plan.faults))
+    cluster = FoundedCluster(folder, plan.shape, plan.lease_s, network, relayed=relayed)
+    with closing(cluster):
+        cluster.addresses.positions = True
         cluster.recorder.note("run", unix_s=time.time(), **asdict(plan))
         crowd = Crowd(cluster, plan.seed)
         try:
             fleet, followers = _gather(crowd, plan), _follow(crowd, plan)
-            deleters = [Deleter(crowd) for _ in range(_DELETERS if plan.deletes else 0)]
-            if plan.deletes and plan.pipelines:
-                deleters += [Rerunner(crowd) for _ in range(_RERUNNERS)]
-            for deleter in deleters:
-                crowd.repeat(deleter.step, crowd.winding_down)
+            outsiders = _invite(crowd, plan)
             whole = _inflict(Hand(crowd, plan.lease_s), plan)
             crowd.end(crowd.winding_down)
             if whole:
-                _take_census(crowd, deleters)
+                _take_census(crowd, outsiders)
                 for follower in followers:
                     follower.catch_up()
             fleet.note_starts()
@@ -126,6 +130,20 @@ def _gather(crowd: Crowd, plan: Plan) -> RealFleet:
     return fleet
 
 
+def _invite(crowd: Crowd, plan: Plan) -> list[Outsider]:
+    kinds: list[type[Outsider]] = []
+    if plan.deletes:
+        kinds += [Archiver, *[Deleter] * _DELETERS]
+    if plan.deletes and plan.pipelines:
+        kinds += [Rerunner] * _RERUNNERS
+    if plan.fleet:
+        kinds += [SuiteRunner, Reclaimer, Tester]
+    outsiders = [kind(crowd) for kind in kinds]
+    for outsider in outsiders:
+        crowd.repeat(outsider.step, crowd.winding_down)
+    return outsiders
+
+
 def _follow(crowd: Crowd, plan: Plan) -> list[Follower | CommandFollower]:
     # The checks must not see the jobs that are deleted.
     widest = {"queue": "sweeps"} if plan.deletes else {}
@@ -148,9 +166,9 @@ def _inflict(hand: Hand, plan: Plan) -> bool:
     return True
 
 
-def _take_census(crowd: Crowd, deleters: list[Deleter]) -> None:
-    for deleter in deleters:
-        deleter.clear()
+def _take_census(crowd: Crowd, outsiders: list[Outsider]) -> None:
+    for outsider in outsiders:
+        outsider.clear()
     api, note = crowd.cluster.api(), crowd.cluster.recorder.note
     eventually(lambda: is_idle(api.settle("/v1/query/count", {})), _DRAIN_S)
     note("census", jobs=[job["id"] for job in api.all_jobs()])

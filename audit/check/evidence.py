@@ -3,15 +3,16 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from audit.check import answers, backups, caps, cursors, leases, paces, queues, real_jobs
+from audit.check import answers, backups, caps, cursors, fleet, leases, paces, queues, real_jobs
 from audit.check.history import History, epoch_of, sequence_of
 from audit.check.requests import queue_of
+from audit.load.broken_machines import BROKEN
 
 _LARGE = 3000
 
 
 def evidence(history: History) -> dict[str, float]:
-    parts = (_of_jobs, _of_campaigns, _of_queues, _of_servers, _of_restores)
+    parts = (_of_jobs, _of_machines, _of_campaigns, _of_queues, _of_servers, _of_restores)
     return {name: amount for part in parts for name, amount in part(history).items()}
 
 
@@ -43,6 +44,18 @@ def _of_jobs(history: History) -> dict[str, float]:
         "grants that never reached it": len(real_jobs.healthy_losses(history, started=False)),
         "longest requeue, s": _longest(leases.silences(history)),
         "longest by its attempt, s": _longest(leases.expiries(history)),
+    }
+
+
+def _of_machines(history: History) -> dict[str, float]:
+    suites, tests = fleet.suites(history), fleet.tests(history)
+    return {
+        "machines taken away": len(history.record.noted("machine gone")),
+        "suites": len(suites),
+        "saves of a killed test": sum(len(fleet.logged(one, "misled")) for one in suites),
+        "answers to a signal": len(list(fleet.answers(history))),
+        "tests": len(tests),
+        "runs on a broken machine": sum(BROKEN in run for one in tests for run in one["ledger"]),
     }
 
 
@@ -107,6 +120,7 @@ def _of_servers(history: History) -> dict[str, float]:
         "longest restart with a server away, s": round(max(restarts, default=0), 1),
         "least answered by a starved server, %": round(100 * min(shares, default=0)),
         "server faults": len(history.record.noted("fault")),
+        "positions taken": len(history.record.noted("position")),
         "servers replaced": len(history.record.noted("gone")),
         "calls during a rolling restart": len(list(answers.calls_during_a_roll(history))),
         "keys sent with no leader, and accepted": sum(

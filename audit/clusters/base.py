@@ -132,7 +132,8 @@ class Cluster(ABC):
         return api
 
     def _environment(self, token: Token) -> dict[str, str]:
-        return {"SQUALL_SERVERS": ",".join(self.urls), "SQUALL_TOKEN": token.secret}
+        urls = (self.urls[server] for server in self.addresses.members)
+        return {"SQUALL_SERVERS": ",".join(urls), "SQUALL_TOKEN": token.secret}
 
     def _stop_all(self) -> None:
         for process in self.workers + self.servers:

@@ -4,16 +4,21 @@ import itertools
 import shutil
 import ssl
 import subprocess
+import sys
 import tempfile
 from dataclasses import dataclass
+from ipaddress import IPv4Network
 from pathlib import Path
 
 from audit.api import Addresses, Token
+from audit.clusters import relay
 from audit.clusters.base import LAUNCHER, Cluster, squall
 from audit.clusters.network import Network, peer_host
 from audit.clusters.process import Process
 
 _START_S = 120
+# Of the cluster's ports, the one on which each server listens behind the relay.
+_RELAYED_PORT = 18
 
 
 @dataclass(frozen=True)
@@ -44,9 +49,9 @@ SHAPES = {
 
 
 class FoundedCluster(Cluster):
-    """Has one address more than servers, so that a new one can join before an old one leaves.
+    """Has one number more than servers, so that a new one can join before an old one leaves.
 
-    A server's number is that of its address. Its name is never used again.
+    A server's number is that of its ports. Its name and its URL are never used again.
     """
 
     def __init__(
@@ -56,7 +61,11 @@ class FoundedCluster(Cluster):
         lease_s: int,
         network: Network | None = None,
         backup: Path | None = None,
+        relayed: bool = False,
     ) -> None:
+        self._relayed = relayed
+        self._hosts = ["127.0.0.1"] * (shape.servers + 1)
+        self._new_hosts = map(str, IPv4Network("127.1.0.0/16").hosts())
         self._backup = backup
         self.network = network
         self.shape = shape
@@ -79,6 +88,8 @@ class FoundedCluster(Cluster):
         self.addresses = Addresses(urls, founders, tls)
         self.admin_token, self.worker_token = self._token("admin"), self._token("worker")
         self.servers = [self._process(server) for server in numbers]
+        if self._relayed:
+            self._start_relay()
         for server in founders:
             self.servers[server].start()
         if not self.await_health(_START_S):
@@ -115,15 +126,30 @@ class FoundedCluster(Cluster):
         shutil.rmtree(self.home / self.names[server])
 
     def rename(self, server: int) -> None:
-        """Leaves its address to another server."""
+        """Leaves its number to a server at a new address."""
+        old, self._hosts[server] = self._hosts[server], next(self._new_hosts)
+        self.urls[server] = self.urls[server].replace(old, self._hosts[server])
         self.names[server] = next(self._new_names)
         self.servers[server] = self._process(server)
+
+    def slow_down(self, server: int | None) -> None:
+        """Delays what passes between the others and this server alone."""
+        (self.folder / "slow-host").write_text("" if server is None else peer_host(server))
+
+    def _start_relay(self) -> None:
+        self.slow_down(None)
+        onward = self.port + _RELAYED_PORT
+        routes = [f"{self._peer_address(server)}:{onward}" for server in range(len(self.names))]
+        command = [sys.executable, relay.__file__, str(self.folder / "slow-host"), *routes]
+        process = Process(command, self.folder / "relay.log")
+        self._cleanup.callback(process.stop)
+        process.start()
 
     def _token(self, name: str) -> Token:
         return Token(name, (self.home / f"{name}.token").read_text().strip())
 
     def _address(self, server: int) -> str:
-        return f"127.0.0.1:{self.port + 2 * server}"
+        return f"{self._hosts[server]}:{self.port + 2 * server}"
 
     def _option(self, server: int) -> list[str]:
         name = self.names[server]
@@ -136,7 +162,9 @@ class FoundedCluster(Cluster):
     def _process(self, server: int) -> Process:
         name = self.names[server]
         command = [LAUNCHER, "server", "--config", str(self.home / name / "server.toml")]
-        if self.network:
+        if self._relayed:
+            command += ["--peer-listen", f"{peer_host(server)}:{self.port + _RELAYED_PORT}"]
+        elif self.network:
             command += ["--peer-listen", self._peer_address(server)]
         process = Process(command, self.folder / f"{name}.log")
         process.env = self._memory()

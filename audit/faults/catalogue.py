@@ -8,6 +8,7 @@ from audit.faults import (
     crashes,
     cuts,
     disk_calls,
+    links,
     machines,
     overload,
     restarts,
@@ -46,6 +47,7 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         cuts.cut_one_way,
         cuts.dwindle,
         cuts.late_settings,
+        links.slow_link,
         overload.flood,
         overload.flood_under_fire,
         overload.callers_leave,
@@ -60,17 +62,22 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         changes.move_under_fire,
         changes.lost_for_good,
         changes.new_machine,
+        changes.replace_all,
         machines.die_in_finally,
         backups.backup,
         backups.backup_by_pages,
     )
 }
 
-_SLOWING = (disk_calls.__name__, overload.__name__, slowness.__name__)
+_SLOWING = (disk_calls.__name__, links.__name__, overload.__name__, slowness.__name__)
 
 
 def needs_network(name: str) -> bool:
-    return FAULTS[name].__module__ == cuts.__name__
+    return FAULTS[name].__module__ in (cuts.__name__, links.__name__)
+
+
+def needs_relay(name: str) -> bool:
+    return FAULTS[name].__module__ == links.__name__
 
 
 def inflict(hand: Hand, name: str) -> bool:

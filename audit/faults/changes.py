@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from audit.api import eventually
 from audit.faults.hand import RECOVERY_S, Hand
 from audit.load.bystanders import Commander, PatientSubmitter
+from audit.load.real_workers import STEADY_WORKER
 from audit.record import Json
 
 # Longer than a server lets a call wait for its partition.
@@ -29,7 +30,10 @@ def rolling_restart(hand: Hand) -> None:
 
 
 def add_and_remove(hand: Hand) -> None:
-    (leaver,) = hand.pick(1)
+    _replace_live(hand, *hand.pick(1))
+
+
+def _replace_live(hand: Hand, leaver: int) -> None:
     _add(hand, hand.cluster.vacancy)
     _expect_even(hand)
     hand.expect_success(_remove(hand, leaver, "--wait"))
@@ -58,7 +62,10 @@ def move_under_fire(hand: Hand) -> None:
 
 
 def lost_for_good(hand: Hand) -> None:
-    (lost,) = hand.pick(1)
+    _replace_dead(hand, *hand.pick(1))
+
+
+def _replace_dead(hand: Hand, lost: int) -> None:
     hand.kill(lost)
     hand.note("forgot", servers=[lost])
     eventually(lambda: _state_of(hand, lost) == "unreachable", RECOVERY_S)
@@ -66,6 +73,17 @@ def lost_for_good(hand: Hand) -> None:
     _add(hand, hand.cluster.vacancy)
     _retire(hand, lost)
     _expect_even(hand)
+
+
+def replace_all(hand: Hand) -> None:
+    """No address is left that the running workers and commands were given."""
+    for server in hand.pick():
+        hand.dice.choice((_replace_live, _replace_dead))(hand, server)
+    query = {"labels": {"name": STEADY_WORKER}, "machines": 1}
+    followed = eventually(
+        lambda: hand.api.call("/v1/query/fleet", query).reply.get("machines"), RECOVERY_S
+    )
+    hand.expect("a worker follows the servers to new addresses", followed)
 
 
 def new_machine(hand: Hand) -> None:

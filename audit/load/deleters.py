@@ -1,62 +1,61 @@
-"""Users who delete what has ended, and judge at once what the delete did.
-
-The checks of the record take a job that vanishes for a lost one. So these users' calls go in a
-record of their own, and only their findings in the run's.
-"""
+"""Users who delete what has ended, and judge at once what the delete did."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from audit.api import FINAL, Api, Token, state_of
+from audit.api import FINAL, state_of
 from audit.load.crowd import Crowd
-from audit.load.users import User
+from audit.load.outsiders import PATIENCE_S, Outsider
 from audit.record import Json
 
 _ROWS = 3
-_PATIENCE_S = 300
+_AGE_S = 3
+_UNREACHABLE = 3
 
 
-class Deleter(User):
+class Deleter(Outsider):
     """A submission that it gave up on may land after a delete, and then makes new jobs."""
 
     def __init__(self, crowd: Crowd) -> None:
         super().__init__(crowd)
-        self.name, secret = self.admin_token()
-        crowd.unrecorded.add(self.name)
-        cluster = crowd.cluster
-        recorder = cluster.extra_recorder(self.name)
-        self.api, self._second = (
-            Api(cluster.addresses, Token(self.name, secret), recorder, self.timeout_s)
-            for _ in range(2)
-        )
-        self._queue = {"queue": self.name}
+        self._second = self._connect()
 
     def step(self) -> None:
-        self.dice.choice((self._repeat_a_delete, self._delete_a_parent, self._race_for_rows))()
+        self.dice.choice(
+            (self._repeat_a_delete, self._delete_a_parent, self._race_for_rows, self._delete_by_age)
+        )()
 
     def clear(self) -> None:
-        """Leaves no job for the census."""
-        self._act("CANCEL", self._queue)
-        self.insist("/v1/actions", self._delete_all())
-        self.api.close()
+        super().clear()
         self._second.close()
 
-    def _delete_all(self) -> Json:
-        delete = {"verb": "VERB_DELETE", "selector": self._queue, "olderThanMs": 0}
-        return delete | {"key": self.mark()}
+    def _delete_by_age(self) -> None:
+        old, size = self._ended_sweep()
+        waiting = self._submit(self._spec())
+        ageless = {"verb": "VERB_DELETE", "selector": self._queue, "key": self.mark()}
+        refusal = self.api.persist("/v1/actions", ageless)
+        self._expect("a queue's delete needs an age", refusal.status == 400, refusal)
+        self._expect_kept("a refused delete takes nothing", old, size)
+        time.sleep(_AGE_S + 1)
+        began = time.monotonic()
+        young, size = self._ended_sweep()
+        self.insist("/v1/actions", self._delete_all() | {"olderThanMs": _AGE_S * 1000})
+        if time.monotonic() - began < _AGE_S:
+            self._expect_kept("a delete spares what is younger than its age", young, size)
+        self._expect_gone(old)
+        kept = self.api.persist(f"/v1/jobs/{waiting}")
+        self._expect("a delete spares a queued job", state_of(kept.reply) == "queued", kept)
+        self._act("CANCEL", {"id": waiting})
 
     def _repeat_a_delete(self) -> None:
         old, _ = self._ended_sweep()
         delete = self._delete_all()
         first = self.insist("/v1/actions", delete)
-        gone = self.api.persist(f"/v1/sweeps/{old}")
-        self._expect("a deleted sweep is gone", gone.status == 404, gone)
+        self._expect_gone(old)
         new, size = self._ended_sweep()
         repeat = self.insist("/v1/actions", delete)
         self._expect("a repeated delete gets its first answer", repeat == first, delete, repeat)
-        kept = self.api.persist("/v1/query/count", {"id": new})
-        whole = kept.reply.get("cancelled") == size
-        self._expect("a repeated delete spares a later sweep", whole, kept)
+        self._expect_kept("a repeated delete spares a later sweep", new, size)
 
     def _delete_a_parent(self) -> None:
         first, second, code = self._spec(), self._spec(), self.dice.choice((0, 0, 1))
@@ -92,9 +91,6 @@ class Deleter(User):
     def _spec(self) -> Json:
         return {"command": ["audit"], "require": {"kind": self.mark()}} | self._queue
 
-    def _submit(self, spec: Json) -> str:
-        return str(self.insist("/v1/jobs", {"key": self.mark(), "jobs": [spec]})["ids"][0])
-
     def _ended_sweep(self) -> tuple[str, int]:
         size = self.dice.choice((5, 1100))
         request = {"key": self.mark(), "job": self._spec(), "indexes": f"1-{size}"}
@@ -105,7 +101,7 @@ class Deleter(User):
     def _run(self, job_id: str, spec: Json, code: int) -> str:
         """Works on the job until it ends, and returns its state."""
         pull = {"worker": self.name, "slots": 1, "labels": spec["require"], "waitMs": 500}
-        deadline = time.monotonic() + _PATIENCE_S
+        deadline = time.monotonic() + PATIENCE_S
         while (state := state_of(self.insist(f"/v1/jobs/{job_id}"))) not in FINAL:
             if time.monotonic() > deadline:
                 raise RuntimeError(f"{job_id} never ended")
@@ -114,11 +110,33 @@ class Deleter(User):
                 self.api.persist(f"/v1/jobs/{lease['jobId']}/complete", report)
         return state
 
-    def _act(self, verb: str, selector: Json) -> None:
-        self.insist(
-            "/v1/actions", {"verb": f"VERB_{verb}", "selector": selector, "key": self.mark()}
-        )
+    def _expect_gone(self, sweep: str) -> None:
+        gone = self.api.persist(f"/v1/sweeps/{sweep}")
+        self._expect("a deleted sweep is gone", gone.status == 404, gone)
 
-    def _expect(self, what: str, met: bool, *seen: object) -> None:
-        detail = "" if met else " ".join(map(str, seen))
-        self.crowd.cluster.recorder.note("outcome", what=what, met=met, detail=detail)
+    def _expect_kept(self, what: str, sweep: str, size: int) -> None:
+        kept = self.api.persist("/v1/query/count", {"id": sweep})
+        self._expect(what, kept.reply.get("cancelled") == size, kept)
+
+
+class Archiver(Deleter):
+    """Exports its queue with the command, and deletes what the file holds."""
+
+    def step(self) -> None:
+        file = self.crowd.cluster.folder / f"{self.mark()}.export.gz"
+        old, _ = self._ended_sweep()
+        self._command("export", "--queue", self.name, "--out", str(file))
+        new, size = self._ended_sweep()
+        self._command("delete", "--from", str(file))
+        self._expect_gone(old)
+        self._expect_kept("a delete spares what its export lacks", new, size)
+        file.unlink()
+        self.crowd.winding_down.wait(5)
+
+    def _command(self, *words: str) -> None:
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            done = self.crowd.cluster.squall(*words, "--token", self.token.secret)
+            if done.returncode != _UNREACHABLE or time.monotonic() > deadline:
+                break
+        self._expect(f"'{words[0]}' succeeds", done.returncode == 0, done.returncode, done.stderr)

@@ -8,13 +8,21 @@ from audit.faults.changes import is_even
 from audit.record import Json
 from audit.tests import (
     campaign_stories,
+    fleet_stories,
     job_stories,
     operator_stories,
     pipeline_stories,
     queue_stories,
 )
 
-BOOKS = (job_stories, campaign_stories, queue_stories, operator_stories, pipeline_stories)
+BOOKS = (
+    job_stories,
+    campaign_stories,
+    queue_stories,
+    operator_stories,
+    pipeline_stories,
+    fleet_stories,
+)
 PLANTED = [(check, stories) for book in BOOKS for check, stories in book.PLANTED.items()]
 LAWFUL = [named for book in BOOKS for named in book.LAWFUL.items()]
 
