@@ -41,6 +41,7 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         restarts.reboot_while_away,
         restarts.only_copy_away,
         restarts.moved_disk,
+        restarts.gone_back,
         cuts.cut_off,
         cuts.cut_all,
         cuts.cut_link,

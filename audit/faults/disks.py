@@ -19,6 +19,13 @@ def restore(disk: Path) -> None:
     _copy_of(disk).rename(disk)
 
 
+def swap(disk: Path) -> None:
+    """It changes places with its copy."""
+    aside = disk.rename(disk.with_name(disk.name + ".aside"))
+    _copy_of(disk).rename(disk)
+    aside.rename(_copy_of(disk))
+
+
 def wipe(disk: Path) -> None:
     shutil.rmtree(disk)
 

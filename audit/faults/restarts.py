@@ -51,6 +51,26 @@ def reboot_all(hand: Hand) -> None:
         hand.pause(0, 2)
 
 
+def gone_back(hand: Hand) -> None:
+    """All boot on old disks, which only callers' positions can show. Then the true disks return."""
+    everyone = hand.pick()
+    hand.back_up(*everyone)
+    hand.pause(8, 10)
+
+    def swap_disks() -> None:
+        hand.kill(*everyone)
+        hand.set_back(disks.swap, *everyone)
+        hand.reboot(*everyone)
+
+    swap_disks()
+    hand.start_unsure(*everyone)
+    named = eventually(lambda: "lacks acknowledged work" in hand.status(), RECOVERY_S)
+    hand.expect("the status names servers that have gone back", named)
+    hand.pause(6, 8)
+    swap_disks()
+    hand.start(*everyone)
+
+
 def reboot_majority(hand: Hand) -> None:
     """All lose power, and only a majority returns."""
     servers, minority = hand.pick(), hand.cluster.shape.minority

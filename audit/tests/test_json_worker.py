@@ -44,14 +44,22 @@ class JsonWorkerTest(ClusterCase):
             self.assertEqual(("second holder", lease["epoch"]), (result["output"], result["epoch"]))
 
     def assert_every_report_is_refused(self, leases: list[Json]) -> None:
-        before = [self.read(lease["jobId"]) for lease in leases]
+        before = self.views(leases)
         self.assertCountEqual([lease["jobId"] for lease in leases], self.lost(*leases))
         for lease in leases:
             self.expect(self.report(lease, "checkpoint", sequence=9, data="c3RhbGU="), 409)
             self.expect(self.report(lease, "complete", exitCode=0, output="stale"), 409)
             self.expect(self.report(lease, "complete", exitCode=1, output="stale"), 409)
             self.expect(self.report(lease, "release"), 409)
-        self.assertEqual(before, [self.read(lease["jobId"]) for lease in leases])
+        self.assertEqual(before, self.views(leases))
+
+    def views(self, leases: list[Json]) -> list[Json]:
+        """Without the time so far of a running attempt, which grows by itself."""
+        views = [self.read(lease["jobId"]) for lease in leases]
+        for view in views:
+            if state_of(view) == "running":
+                del view["attempts"][-1]["leastRunMs"]
+        return views
 
     def kill_the_busiest_leader(self) -> None:
         servers = self.expect(self.user.settle("/v1/cluster"))["servers"]
