@@ -29,7 +29,7 @@ and 2.1, 4.1, 4.6 and 5.9% after.
 
 No guess can be right for all. Early on, uniform times from 1 to 9 minutes look like a minute plus an exponential, whose mean
 is nearly twice theirs. So the larger change is that the first and last rows became a range, and the verdict says "probably" while the
-deadline lies inside it. [Campaign speed](../docs/campaign-speed.md#the-forecast) has the rig's figures.
+deadline lies inside it. [Campaign speed](past-runs/campaigns.md#the-forecast) has the rig's figures.
 
 ## What we got wrong
 

@@ -28,7 +28,7 @@ p99 in milliseconds on five cores, for three spells of 15 s on one cluster. The 
 
 So alone it did not mend the burst. In a second profile no code stood out: for about half a second the three servers and the
 workers took all five cores. Collector pauses in such bursts took 20 to 80 ms. A burst is over 1% of the time, so it sets the p99. The figures in
-[campaign speed](../docs/campaign-speed.md#many-watchers) also include a later change, by which a loop's replicas take turns to apply. They
+[campaign speed](past-runs/campaigns.md#many-watchers) also include a later change, by which a loop's replicas take turns to apply. They
 meet the aim once the servers are warm, and miss it in the first spell.
 
 Counts could be answered from a second-old copy too, which would hide any burst. But a call must see every call that was answered before it.

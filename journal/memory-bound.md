@@ -28,7 +28,7 @@ Live heap for each running single job, after a full collection, on three servers
 Of that, 136 bytes are the started job and 120 its batch. A save copies the first for a moment. A job that waits to run again takes about 550.
 The price is a read of the store when a batch's settings have left the cache. It has not been timed.
 
-With connections, [`memory.sh`](../docs/performance.md#memory-for-a-running-job) gives 392 bytes. In a small fleet's histogram the rows and their index took about 150,
+With connections, [`memory.sh`](past-runs/servers.md#memory-for-a-running-job) gives 392 bytes. In a small fleet's histogram the rows and their index took about 150,
 and most of the rest was the log's newest entries and the cache of settings. A connection's 4.8 KB of heap is spread over more than 45 classes, none above 280 bytes, and
 TLS takes 6 KB more. Nothing stood out to remove, and nothing was changed.
 

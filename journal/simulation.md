@@ -85,3 +85,20 @@ A model that wrote none of these changes reviewed them against the promises. No 
 
 The third row held 5.7 million jobs, 114,000 crashes, 9,800 lost disks, 12,700 changes of servers, 220,000 elections and 99,000
 snapshots.
+
+## Lowered thresholds
+
+Each seed lowers some of `Thresholds`, `FrontConfig` and `Tuning`.
+
+| Lowered | What the run then reaches |
+|---|---|
+| The workers that crowd a server | Gathered checkpoints, a slower beat, and workers pointed to emptier servers |
+| The slots of a small fleet | The slower renewals of a large one |
+| The jobs being granted at once | Pulls that wait their turn |
+| The rate for heavy checkpoints | Workers that wait for credit |
+| The heap's shares for running and waiting jobs | Paused grants and refused submissions |
+| The memory for calls that wait; the backlog limit | Refusals |
+| The slices of a small queue | Acts on a whole queue at once |
+| The log's size, in nine runs of ten | Saves, cuts of the log and snapshots, all the time |
+
+The sizes of a partition's steps are constants, since every replica must use the same. `small-slices.edit` lowers those.

@@ -41,7 +41,7 @@ all 6,688 accepted writes were there after reopening.
 
 ## A whole window
 
-`squall rig fill` put 147 million records into three servers; [performance](../docs/performance.md) has the figures. Disk and
+`squall rig fill` put 147 million records into three servers; [past runs](past-runs/servers.md#a-whole-windows-records) has the figures. Disk and
 restarts were well inside their targets from the start. These were not:
 
 | What | Cause | Outcome |

@@ -11,7 +11,7 @@ One server sees every machine, so it shows the best that any agreement between s
 since they submit once. `bench/campaign/tail-trickle.toml` keeps about 600 of 5,040 slots busy with new jobs after a sweep.
 
 Three servers kept one machine more than one server did, and paid 2.4% more machine time over the run.
-[Campaign speed](../docs/campaign-speed.md#the-tail) has the figures. An earlier pair of runs on overloaded cores, in which
+[Campaign speed](past-runs/campaigns.md#the-tail) has the figures. An earlier pair of runs on overloaded cores, in which
 submissions stalled for seconds, ended on 688 slots against 672.
 
 The loss is about one partly filled machine for each server, because every server has plenty of machines to choose from and wins its

@@ -2,7 +2,7 @@
 
 ## The runs
 
-`thousand-hosts.toml` ran once each on 10, 100 and 993 hosts, and `corvane.toml` once at full size. [Performance](../docs/performance.md) has their figures.
+`thousand-hosts.toml` ran once each on 10, 100 and 993 hosts, and `corvane.toml` once at full size. [Past runs](past-runs/servers.md#a-thousand-machines) has their figures.
 No promise broke in any, and the big run needed no change to the product.
 
 ## What we saw

@@ -36,7 +36,7 @@ just answered that it reads it. With a server away or not yet upgraded, the act 
 | Slices | 1.53 / 0.94 / 0.97 | 3.01 / 3.40 / 3.04 | 2.96 / 3.59 / 3.06 |
 | Decrees, 1,000 batches to a tick | 0.74 / 0.50 / 0.42 | 0.71 / 0.91 / 0.97 | 1.26 / 0.84 / 0.77 |
 
-With 1,000 to a tick, rewriting for one command slowed the next. [Campaign speed](../docs/campaign-speed.md#a-queue-of-3-million-plain-jobs)
+With 1,000 to a tick, rewriting for one command slowed the next. [Campaign speed](past-runs/campaigns.md#a-queue-of-3-million-plain-jobs)
 has the figures for 250.
 
 ## The price

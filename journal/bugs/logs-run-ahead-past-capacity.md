@@ -16,6 +16,6 @@ We weighed refusing at the leader while its applier is behind. A queue there app
 And rows that were staged on several partitions got 429, which says that nothing was saved, when only one share was turned away. That is now 503. And with a backlog limit, such a refusal blamed the backlog alone.
 On disks with syncs of 1.6 s it acknowledged 3% of that load, against over 80% before.
 
-**Test.** `SlowApplierTest`. [Testing](../../docs/testing.md#results) has the scenarios' results with the fix.
+**Test.** `SlowApplierTest`. [Testing](../past-runs/faults.md#version-030) has the scenarios' results with the fix.
 
 **Cost.** After an outage in which entries timed out, a burst takes some round trips to get going, and longer where each takes over a second. Past capacity, calls are refused that used to be saved late. On disks with syncs of 1.6 s, a third tester, a model, saw 86% of 200 submissions a second acknowledged, against 85% before the fix. At 400 a second after a stall it was 53% against 72%. Grants fell to 20 from 95. Each is one run. No format changes.

@@ -1,0 +1,73 @@
+# Past runs: faults
+
+Checks of the promises on earlier versions, as they were written at the time. [Testing](../../docs/testing.md#results) has the newest results.
+
+## Version 0.3.0
+
+These are of `b4190d78`, unless they say otherwise. Since then the product has changed only in the worker's bait for links. They ran side by side on one machine of 32 AMD EPYC cores, at a load of up to 125.
+
+    simulation/run --from 91000000 --seeds 30000 --threads 10
+
+**Three of 30,000 seeds fail.** None loses data or gives a wrong answer. In two, a lease runs out over 3 s late after four changes of leader. In the third, the directory waits for an operator.
+Both are [known issues](../../README.md#known-issues). A core runs one or two seeds a second. All 44 planted bugs were caught, each within 811 seeds.
+
+| On real processes | Result |
+|---|---|
+| 184,000 recorded calls under kills, pauses, cuts, power cuts, disk faults and restores, on three and five replicas | None lost confirmed data, doubled a result or passed a gate wrongly. [The journal](../../journal/promise-check.md) says what was not judged. The known issues were not tried |
+| A storm of 1.25 million jobs, in which a zone and a server vanish | Orphans were queued within 34.1 s. **The slowest save took 10.6 s,** against the manual's 6 |
+| Restarts beside a dead server | 4.1 s with three servers. **With five, at `f32f5017`, 16 to 24 s.** A server on a quarter of a core did not catch up there in two minutes |
+| Upgrades from `71fcb14`, `359f3ef` and `25e4e1a`, after TERM and after kills | In all six, the data opened whole and running jobs kept their leases |
+
+Four scenarios ran once at each scale, with three servers that shared two cores. All but `zombies` were cut to at most 230 s. No run broke a promise, lost a healthy lease or lost a server unplanned, and each recovered.
+They were not held to the gates on latency. Past capacity, the rig's own timers ran late, and a submission took up to 112 s with its repeats.
+
+| Scenario | Scale | Machines | Running at the peak | Longest requeue |
+|---|---|---|---|---|
+| `zone-squeeze` | 0.15 | 6,000 | 150,000 | 34.1 s |
+| The same, past capacity | 0.5 | 20,000 | 446,000 | 39.7 s |
+| `release-day` | 0.05 | 2,000 | 50,000 | 33.2 s |
+| The same, past capacity | 0.25 | 10,000 | 221,000 | 39.5 s |
+| `poll-storm` | 0.33 | 660 | 10,600 | |
+| `zombies` | 0.1 | 200 | 4,000 | |
+
+`./squall rig bench --server-cpus 0-7 --driver-cpus 8-15 --measure 15s` ran in turn on an idle machine. Version 0.2.0 gave 137,000, 214,000 and 215,000 lifecycles a second, and `4e53e39a` gave 203,000, 194,000 and 201,000.
+The median is 6% lower.
+
+## Version 0.1.0
+
+### On separate machines
+
+Three servers and the rig each had a VM of 4 cores, with TLS. The load was `scenarios/steady.toml`: 2,000 machines, 1,000
+submissions a second and 40,000 running jobs. In one run, with gRPC for workers and code no newer than `359f3ef`, these faults came from outside, one after another:
+
+| Fault | Submissions' worst p99 around it |
+|---|---|
+| Power loss on one server, back after 12 s | 0.9 s |
+| Power loss on all three, back after 40 s | 59 s: they waited, and were then saved |
+| One server silently cut off for 50 s | 1.1 s |
+| One server's disk capped at 20 operations a second for 45 s | 1.7 s |
+| One machine destroyed, and an empty one started in its place | 1.1 s |
+
+No promise was broken. All 519,710 accepted jobs ended with one result, and no healthy machine lost a lease.
+
+### A starved server
+
+Three servers ran `zone-squeeze.toml`. With the zone lost and one server dead, busy loops took the cores of a second, which every majority
+needed. Each row is one run, on code no newer than `359f3ef`. No promise broke, and no healthy machine lost a lease.
+
+| Servers | Scale | Busy loops | Requeue, p99 and longest | Longest submission |
+|---|---|---|---|---|
+| 2 cores each, on one machine, no TLS | 1 | 12, for 75 s | 33.2 s, 38.7 s | 2.4 s |
+| VMs of 8 cores, TLS | 2, which is past their capacity | 24, for 40 s | 38.0 s, 58.9 s | 7.0 s |
+
+The longest is when the rig saw the last orphan queued, so it includes reading them all back from that slow cluster.
+
+### Zombies and overload
+
+Both scenarios ran at full size, each with three servers and the rig on one VM of 8 cores, without TLS. Neither broke a promise, and no
+healthy machine lost a lease. Neither is meant to meet the gates: frozen machines lose work, and a flood is refused.
+
+| Scenario | Result |
+|---|---|
+| `zombies.toml` | All 148,230 jobs ended with one result, and 7,242 stale reports were rejected |
+| `overload.toml` | Of 18.2 million jobs offered, 2.2 million were accepted and the rest refused with a hint. The small submitter was never refused, and no server took over 2.6 GiB |
