@@ -44,3 +44,11 @@ They used the pool for half of the time, since a lease lasts a second longer tha
 
 A permit that must change partition takes about four commits. A cap counts leases, so a cancelled job's process may hold
 its licence until its worker has stopped it.
+
+## In short
+
+A queue's cap is kept by **permits**, which partitions spend on grants and pass to each other in notices. Permits are neither
+made nor lost on the way, so a cap holds with no coordinator on the path. A **pool** is kept as a capped queue with no jobs of its own, and a grant takes a permit from both.
+While some machine passes it over for a queue's other jobs, a lane that leaves permits unused may claim only a few, and one that starts nothing comes last for up to 2 s for each partition.
+So jobs that fit no machine hold up no others. See `PermitCalls` and `PermitDemand`.
+A machine's resources are part of its pull, like its slots, and its worker picks the devices.

@@ -111,3 +111,15 @@ The figure is all three servers' extra CPU for each extra read, between 2,000 an
 Bold figures miss the aim. Reads that come in the same [beat](../docs/architecture.md#fewer-fuller-messages) share their messages, so a small fleet's quick beat makes
 each dearer: 250 to 330 µs from the Java client, in a trial with 500 machines and [less sharing](#a-read-from-end-to-end).
 On the idle VM, 4,649 gRPC reads failed while the servers warmed up, and none afterwards. When that was repeated, the failures seen were refusals for overload.
+
+## One read, in short
+
+A leader answers a query once a majority has confirmed that it still leads. It answers a long one in **steps**, for at most 2 ms
+at a time, and such reads get at most half of a loop that is applying entries. After half a second a scan stops and says where to go on.
+Reads of single jobs that come in one beat share a query: see `JobLookups`.
+Each partition lists its sweeps by queue, with the text that a search reads, and remembers which rows matched the filters that were used last. See `Read` and `ReadSlices`.
+
+Each partition's **journal** numbers its jobs in the order in which they ended, and a `Follow` cursor is a position in each. While anyone
+follows, a server reads the end of each journal every 25 to 200 ms and keeps the latest part, by queue and by batch. A call sleeps until
+a result of its own is there, and then asks for just those jobs. A call that is further behind searches the journal, eight at a time on
+each server. See `Following`.

@@ -57,3 +57,15 @@ since a reboot of all servers must cost no job, so [a restore](backups.md) itsel
 - A leader appended callers' commands before it had applied its own first entry, so they could pass the roll call. It now waits.
 - The first branch leaves epochs alone, because jobs that an earlier release stored may count on them. So a disk image from before the upgrade, once restored, can repeat an epoch, though no ID.
 - Not covered: a majority resumed from snapshots of memory, which bring the marks back; and a cursor that was unused through two branches, which goes back only to the second.
+
+## Branches, step by step
+
+Each new leader first logs a **roll call** of its voters' **continuity IDs**. A replica keeps its ID in its mark, and draws a new one after a reboot or on an
+old disk. Unless a majority's are unchanged since the last roll call, the log may be an
+old copy, so the partition begins a new **branch**. Its serial numbers for IDs and its older jobs' epochs skip ahead at random. It greets the other partitions,
+and the sweeps that they send before their welcome count as older. A new cluster's first branch picks where its IDs start.
+If the voters have changed, a majority of the new ones will do, once the leader that changed them has a roll call in the log.
+The first leader after a `cluster trust` always begins one: it can tell from the terms that were skipped since the last roll call. See `Branches`.
+
+Notices are numbered within their sender's branch, and each parcel names the notice before it. So two partitions find out if either has gone back.
+Then every cap, pool, hold and the brake is issued anew, and every dependant asks again. See `Repairs`.

@@ -67,3 +67,16 @@ capacity. Whether that is the better trade is not settled: it needs alternating 
 With checkpoints held back, renewals alone kept the two servers so busy that the lease clock ran slow. The longest requeue took 98 s at x2 and 113 s at x2.5, which breaks promise 5.
 Having workers renew every third of a lease in place of every sixth, while the server is behind, gave 42.9 and 45.2 s at x2. It does not help a server that is starved
 from outside and has few workers, where the audit still saw 69 s. [A new lease clock](lease-clock.md) mended that.
+
+## The beat, in numbers
+
+A message or an entry costs about the same whatever it holds, so a server sends on one beat (see `Linger`), and what follows shares packets and syncs. The beat is 1 ms
+with up to 50 workers, and slows to 10 ms at 500. On a busy link, submissions and reads take the next beat, and all else every fifth. With more than 20 partitions,
+results, checkpoints and renewals wait longer, up to every 25th. A command that finds its link quiet takes the next.
+
+A worker's checkpoints wait for a message that goes anyway: half a second for each 250 workers on its server, so that from 2,500 they leave with its renewals.
+Such a server reads its workers' sockets every 4 ms, sends a lease together with the receipt for the result that made room for it, and lets credit ride on answers.
+If it dies, each worker goes to another at its next renewal, so the others see no burst.
+
+Workers pick their server at random, but stay where a failure has driven them. So a server with 500 or more, and 5% more than the mean,
+**points** up to 500 a second to emptier ones, unless an entry has been slow in the last 5 s.

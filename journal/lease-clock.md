@@ -61,3 +61,9 @@ We did not build timeouts from a measured round trip: a pulse already says that 
 One election with no failure still takes many turns of a loop, which came to 25 s in the last row. A starved leader also still hands over once, which costs some seconds.
 
 A partition whose commits take over 15 s would still be late, but it answers no call either.
+
+## Ticks and renewals, in short
+
+It does not wait for commits. Ticks and renewals enter the log in the order of their times, so slow servers apply an expiry late, but never ahead of a renewal
+that came first. A tick that is due goes ahead of other commands, so no renewal is charged for time before it was sent. At most a third
+of a lease is in flight, which is all that stalled disks can cost a lease.

@@ -59,3 +59,9 @@ Grants, results and expiries now pay for the writes that the save used to make.
 
 - Each small batch with a running job takes about 500 bytes. In `deep-backlog.toml` there is one for five running jobs, so a job takes about 220 in all.
 - A snapshot still lists every checkpoint on the loop in one go. A round of trimming moves them in slices of 512.
+
+## In short
+
+A lease is a row of numbers, 64 to a **page**, found through one hash table: see `StartedJobs`. A save freezes the pages, and a background loop
+encodes them. A frozen page is copied only when it next changes. Renewals write only deadlines, which lie apart, so the save copies just those.
+A running job takes about 280 bytes if it came alone, whatever its settings, and about 170 in a batch of 20.

@@ -67,3 +67,11 @@ at most 64 slots, and scales the estimates by the run times so far.
 That scale is biased. The jobs that start first are those whose estimates err upwards, so they run shorter than their estimates, and the rest do not.
 A shortfall of up to 15% is therefore ignored at first. We first corrected only downward scales, and a sweep that ran twice as slow as its estimates was
 forecast 11% early at 15% of its duration. Estimates that are twice too long are the slow case: the test expects 10% only from half way.
+
+## In short
+
+A sweep with estimates starts its longest jobs first. Staging lists its rows in the store by **class of length**, and a partition reads
+that list one block at a time. Its hints give the class of its next job, and a grant stops where another partition has a longer one.
+
+Staging also lists rows by their slots, memory and priority, if those come from columns. A partition splits such a sweep into a set of indexes for each
+combination, and each set waits in its own lane. The sweep still takes one turn in its queue.

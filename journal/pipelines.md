@@ -48,3 +48,16 @@ The order is rougher meanwhile, but it was never exact, since a longer job may b
 
 A rerun used to wait for nothing, so rerunning cancelled post-processing would have run it beside the rerun of its test. Keeping every dependency is simplest, but then
 tests whose build was resubmitted as a new job could never be rerun, which worked before. So a rerun keeps `after_each`, and an `after` only while that has not ended.
+
+## One dependency, step by step
+
+A batch with an `after` is in no lane. Its home stores it under each **event** that it waits for, and asks by notice to be told of those.
+With `after_each`, each part asks about all its indexes in one set, and keeps the jobs that wait as another.
+
+1. The entry that ends the last run at an awaited index posts the answer. Reruns lie beside their original, so that partition can count them.
+2. For a whole spread sweep, every partition answers for its part. If any had to wait, all are asked again, since a waiver may have come meanwhile.
+3. The dependant's partition frees or cancels it, going only by an answer that was given after it came. Ticks do so in slices, if there are many.
+4. A deleted batch leaves a record of which jobs did not pass, so a late question gets the same answer.
+
+A batch that is freed or released while a server has no memory for its lane waits in the same way, for room.
+Nothing polls, so a waiting job costs only its disk. A spread sweep's failure limit works alike: each part sends its count to the home.

@@ -49,3 +49,22 @@ it is about 35%.
 
 Simulated machines have no hot spot left: 6,000 take half a core, much of it in the kernel. With TLS, BoringSSL in place
 of the JDK's took 3,000 machines' first 40 s from 48 s of CPU to 34 s, in one run each.
+
+## The rig's limits in full
+
+- At scale 1, `zone-squeeze.toml` costs the rig about 4 cores, in six processes. If it has to compete
+  for them its machines fall behind, take the servers for silent and lose leases. Trust a missed gate
+  only if `rig.keptUp` is true. Four cores are too few for `corvane.toml`, whose two fleet processes also grew to 23 GB each where memory was free.
+- The checker has one thread. With 10 million jobs running and 460,000 records a second it is about half
+  busy, and holds 3 GB. Give it 8 cores and 32 GiB.
+- Simulated machines use BoringSSL for TLS, where real workers use the JDK's.
+- A vanished simulated machine sends nothing, but its socket still answers HTTP/2 pings.
+- An old disk is copied from every server, since the target is not known yet. Each is frozen for the
+  last part of its copy.
+- With `from = "everyone"`, all clients' traffic passes through proxies, at two open files for each
+  connection.
+- If the rig itself is killed with KILL, the servers that it started keep running, and workers
+  that it had frozen stay frozen.
+- The checker keeps 21 to 43 bytes for a job that waits or has ended, and more for one that is running or has had several holders.
+- The rig starts more processes of its own when open files or the load call for it. A host starts no more real workers at once than it has cores.
+- `rig fill` checks every lease's command, reads from an even sample of 200,000 jobs, and repeats 2,000 old keys.

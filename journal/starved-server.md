@@ -64,3 +64,17 @@ No healthy machine lost a lease in any of them. The host was about a third quick
 
 A server can be starved so far that it cannot apply renewals at all. We have not looked for that point. Past it the server is as good as down,
 and so is a partition that needs it.
+
+## What a slow server does
+
+A server listens before its replicas start, since on a crowded machine they would leave it little time to do so. Until it has caught up, a round of over 200 ms
+sends callers to other servers. The build makes a start-up cache for servers, from a few seconds of the rig: see `ServerTraining`.
+
+A server that is short of CPU or disk must keep renewals flowing:
+
+1. Its level of [credit](../docs/architecture.md#one-checkpoint) falls, so checkpoints wait at their workers, and come back by degrees.
+2. A link has one entry's share of checkpoints in flight at most. That also bounds workers that ask for no credit: a checkpoint
+   that has waited 1.5 s for room is refused, with a hint of about 4 s.
+3. Its workers are told not to repeat a slow renewal, and stay with it while their renewals commit, however late. If it has 500 or more, and five seconds in a row are slow, they renew every third of a lease
+   until a lease has passed without that.
+4. A loop's replicas take turns to apply, 64 KiB at a time, so an append never waits behind their backlog.

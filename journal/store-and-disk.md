@@ -120,3 +120,17 @@ sought in. A first level of 32 MiB with files of 8 MiB gave 8.5 and 4.7. Univers
 In servers with about 200 million records, a first level of 32 MiB, levels five times apart and files of 16 MiB took compaction from 21% of a
 sustained fill's CPU to 17%, in one run each. That is too little to pay for another run in every look-up, and was not kept. Universal compaction has
 not run in a server: it rewrites the whole tree to free a deleted range, so `SpaceReclaimer` would have to change first.
+
+## Where each thing lies
+
+| What | Where | Written |
+|---|---|---|
+| Commands and rows | The store, in pages of 64 | Once |
+| A batch's sets of indexes and its settings | The store, under one key. The sets are in memory while it has started jobs, and the settings only in a cache | At a save if changed, or sooner once 256 others have. Settings of over 512 bytes have their own key, and are written once |
+| The order in which batches wait | The store, in blocks of 16 | Once |
+| Results | The store, in pieces of up to 64 neighbours. An output that its worker compressed is expanded only for a reader | Once |
+| The order in which jobs ended | The store, a few bytes for each | Once |
+| Leases, queues and the ends of lanes | Memory | Whole, at each save |
+| Earlier attempts of a job that has not ended | Memory, or past 128 bytes the store | When an attempt ends |
+| The verdict of a job whose finally script runs | The store. Later leases carry it, and their holder records it | Once, a second after the command's exit |
+| Checkpoints | The log entry that brought them | Copied to the store, in slices, only if they outlive it |

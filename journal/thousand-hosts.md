@@ -23,3 +23,27 @@ No promise broke in any, and the big run needed no change to the product.
   50 ms to 600.
 - We expected the servers to be the limit of the big run, and gave them 8 cores. They were under 30% busy.
 - We expected memory to force most jobs to be timers inside the workers. All but 5 of 2.6 million attempts were real processes.
+
+## How the rig treats a lost host
+
+- A part that is silent for 15 s is lost, and so you may destroy hosts during a run. Its machines
+  count as vanished from when it was last heard. A part that cannot hear the checker for 20 s stops
+  its machines. So do real workers that cannot hear their part. The report lists lost parts.
+- A lost part's last records are missing, so a few results may be learnt only at the end. The run then
+  waits out its drain, and `lastResultS` is too late.
+- Promise 5 allows a lost part's jobs 37 s more, in which its machines may have lived on. `requeueS`
+  allows nothing: it counts from when the part was last heard.
+
+## What one host's share costs
+
+| One host's share | CPU | Memory |
+|---|---|---|
+| The part | 1 to 2% | 133 MiB |
+| 39 workers, with TLS | 19 to 26% | 1,720 MiB |
+| 975 jobs, each a shell and its `sleep` | 13% | 300 MiB |
+| Starting 37 workers and their jobs | All of it, for 60 s | |
+
+That is one run at `--scale 0.001` under `taskset`, on a busy 32-core AMD EPYC virtual machine, against
+servers built to pace workers as a large fleet's do. Memory is PSS and page tables. `--real-jobs 10`
+leaves more room. A worker needs about 0.8 s of CPU to reach its first job there, and shares the core, so
+expect such a host to miss the gate for a new machine's first job. [The journal](past-runs/servers.md#a-thousand-machines) has a run at full size.
