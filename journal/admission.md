@@ -40,3 +40,5 @@ Each figure is one run, on three servers of 2 cores with TLS.
 - That less credit for reads would leave submissions more room. Half the credit, and a target of 3 ms for a round in place of 20, cost a third of the answers
   and left the p99 where it was. The collector's pauses set it: 22 ms at the median, and over 40 ms at the 90th percentile.
 - That a smaller young generation would shorten those. 64 MiB, 128 MiB with a 10 ms goal, and a tenuring threshold of 1 showed nothing that the VMs' own spread did not.
+
+Leaving the window after a fixed 200 ms proved wrong: see [more load, less work](more-load-less-work.md).
