@@ -191,6 +191,16 @@ class SavesTest(WorkerTest):
         (self.host.folder / "room").touch()
         self.assertEqual(self.output(job)[:9], "whole")
 
+    def test_a_job_does_not_pass_without_the_result_data_that_a_full_disk_refused(self) -> None:
+        disk = self.host.new_folder("disk")
+        self.host.run("mount", "-t", "tmpfs", "-o", "size=32m", "none", disk)
+        self.worker("--work-dir", disk)
+        job = self.script("""
+            [ "$SQUALL_ATTEMPT" != 1 ] || cat /dev/zero > ballast
+            echo '{"cycles": 7}' > "$SQUALL_RESULT"; exit 0""")
+        self.output(job)
+        self.assertEqual(self.one.job(job)["result"].get("data"), {"cycles": 7})
+
     def spared_though_it_uses_eval(self, worker: Process) -> None:
         text = f"""{RESUME} printf state > scratch; eval "trap 'rm scratch' EXIT"
             sh -c 'sleep 600 & trap "sleep 1; cp scratch n; mv n $SQUALL_CHECKPOINT; exit" USR1

@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from faults.processes import Process, until
+from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 HOG = """
@@ -27,16 +28,47 @@ except BlockingIOError:
 time.sleep(600)
 """
 
+# Its one test starts 200 processes.
+SUITE = """
+import os, subprocess, sys, time
+path = os.environ["SQUALL_CHECKPOINT"]
+if not os.path.exists(path):
+    try:
+        [subprocess.Popen(["sleep", "60"]) for _ in range(200)]
+        result = "passed"
+    except BlockingIOError:
+        result = "failed"
+    with open(path + ".new", "w") as file:
+        file.write(result)
+    os.replace(path + ".new", path)
+    time.sleep(3)
+    open(sys.argv[1], "w").close()
+time.sleep(600 if os.environ["SQUALL_ATTEMPT"] == "1" else 0)
+print(open(path).read())
+"""
+
 
 class SignalsTest(WorkerTest):
-    def test_a_worker_that_can_start_no_thread_still_lets_its_jobs_save(self) -> None:
+    def worker_with_few_processes(self) -> Process:
         uid = 60_000 + self.host.folder.stat().st_ino % 5_000
         user = ("setpriv", "--reuid", uid, "--regid", uid, "--clear-groups")
-        worker = self.worker(
+        return self.worker(
             *("--work-dir", self.host.folder),
             under=("prlimit", "--nproc=120", *user),
             env={"HOME": str(self.host.folder), "SQUALL_JAVA_OPTS": "-Xmx256m"},
         )
+
+    @KnownIssue("fork-refused-by-ulimit", "its test has failed")
+    def test_a_fork_that_a_users_limit_refused_is_not_saved_as_a_failure(self) -> None:
+        worker = self.worker_with_few_processes()
+        job = self.one.submitted("--", "/usr/bin/python3", "-c", SUITE, self.host.folder / "saved")
+        self.await_file("saved")
+        worker.stop(signal.SIGTERM)
+        self.worker()
+        self.assertEqual(self.output(job).split()[0], "passed", "its test has failed")
+
+    def test_a_worker_that_can_start_no_thread_still_lets_its_jobs_save(self) -> None:
+        worker = self.worker_with_few_processes()
         program = ("/usr/bin/python3", "-c", HOG, self.host.folder / "ready")
         job = self.one.submitted("--checkpoint-signal=USR1", "--", *program)
         self.await_file("ready")

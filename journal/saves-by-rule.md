@@ -27,10 +27,21 @@ first, 100 ms apart, 0 of 60 runs were right without it, and 60 with it.
 | The sentinel simply dies of TERM | The plan was to block TERM and read the pending bit. A fatal signal stays pending too, from the moment of `kill`, and a death also wakes the event loop. The next job gets a new one |
 | After TERM to all, jobs are handed back at once | They used to run on, though nothing that they did could count |
 | The first save ends the wait, unless `--save-time` was given | Always waiting would add 8 s to each slice and preemption of a job that saves and goes on. Telling a save that was under way by its draft's age missed uploads. Under the default, a job may now resume from a periodic save that ended after the signal |
-| A process that catches all signals is picked last, and its answer is dropped if it dies of the signal within 2 s | Go programs and a bash with a trap on `EXIT` look alike. Counting the answer only after a clean exit would be exact, but would lose the last save of every such job that goes on |
+| A process that catches all signals is picked last, and its answer counts only if it exits by itself within 2 s | Go programs and a bash with a trap on `EXIT` look alike. At first the answer was dropped only if it died of the signal in that time, which a slow trap outlasted. Now such a job that goes on must name itself |
 | `timeout` is passed by name | It catches TERM only to send it to its whole group |
 | A command that takes no signal is not sent it | It could only die. It is sealed and stopped instead |
 | A kill for memory is trouble if it is in the worker's control group | The machine's counter includes strangers, and would erase real failures and seal saves on every shared host. It still explains exit code 137 |
 | Refused forks are read from `pids.events` | `ulimit -u` has no counter, so that failure is now the job's own unless other machines show otherwise |
 | A passing job's waiting saves are dropped | Nobody can resume from them, and its slot is free at once. A job that fails just after a save keeps its slot for up to a second |
 | The clients name the first living process that loads or saves | A program may save only in its handler, and a test that it starts must not take the signal from it |
+
+## What the first version got wrong
+
+Twenty sound suites in shell, Python and Java were each reclaimed three times on a running cluster. Six recorded failures of tests that pass. Now none does, nor through shutdowns or preemption.
+
+| Wrong guess | What happened | Now |
+|---|---|---|
+| An undeclared TERM is harmless to a process with no child | Tests also run inside a process. `unittest` took a handler's `sys.exit` for a test's error. Every JVM handles TERM, and one hook that closed a pool failed 13 tests of 16 | No save follows a TERM that the job did not ask for |
+| Only a parent that is in `wait` can see the saver end | `$(...)` and `subprocess.run(capture_output=True)` wait on a pipe, and saved the death before the worker's next look | All of its ancestors are paused |
+| Nobody beside it can | The next program in its pipeline did | The worker holds the saver's pipes open. Pausing all others would also pause a simulator that the saver must ask for its state. A peer on a socket still sees the end |
+| With one process signalled, inherited handlers never run | `multiprocessing.Pool` ends its helpers with TERM. They saved step 0 over step 5 | The Python client mutes them again |

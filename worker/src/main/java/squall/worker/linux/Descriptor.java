@@ -7,7 +7,10 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** An open file descriptor. Closing it twice is harmless. */
 public final class Descriptor implements AutoCloseable {
@@ -16,6 +19,8 @@ public final class Descriptor implements AutoCloseable {
 
   public static final int CHUNK_BYTES = 64 << 10;
 
+  private static final int O_RDONLY = 0;
+  private static final int O_WRONLY = 1;
   private static final int O_NOFOLLOW = Libc.IS_ARM ? 0x8000 : 0x20000;
   private static final int RLIMIT_NOFILE = 7;
   private static final int F_SETFL = 4;
@@ -77,6 +82,32 @@ public final class Descriptor implements AutoCloseable {
         throw Libc.isMachineError(errno) ? new Unavailable(why) : new IOException(why);
       }
       return new Descriptor(number);
+    }
+  }
+
+  /**
+   * Opens the pipes that are a process's standard streams, at the ends that it has. Until these are
+   * closed, those at the other ends cannot tell that it has ended.
+   */
+  public static List<Descriptor> pipesOf(int pid) {
+    String process = "/proc/" + pid;
+    return Self.asOwnerOf(
+        process,
+        () ->
+            IntStream.of(0, 1, 2)
+                .mapToObj(it -> openIfPipe(process + "/fd/" + it, it == 0 ? O_RDONLY : O_WRONLY))
+                .filter(Descriptor::isOpen)
+                .toList());
+  }
+
+  private static Descriptor openIfPipe(String link, int mode) {
+    try (Arena arena = Arena.ofConfined()) {
+      boolean isPipe = Files.readSymbolicLink(Path.of(link)).toString().startsWith("pipe:");
+      long name = arena.allocateFrom(link).address();
+      return new Descriptor(
+          isPipe ? Libc.OPEN.call(name, mode | Libc.O_NONBLOCK | Libc.O_CLOEXEC) : -1);
+    } catch (IOException _) {
+      return new Descriptor(-1);
     }
   }
 

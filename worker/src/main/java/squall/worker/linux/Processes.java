@@ -115,11 +115,14 @@ public final class Processes {
     return field(status, "State:").equals("Z") || (signals(status, "ShdPnd:") & ~pauses) != 0;
   }
 
-  /** As a shell would give it, for one that has ended and is not yet collected. Otherwise 0. */
+  /** As a shell would give it, for one that has ended and is not yet collected. Otherwise -1. */
   public static int exitCode(int pid) {
     String stat = readAsOwner(pid, "stat");
     String[] fields = stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1);
-    int status = fields[0].equals("Z") ? Integer.parseInt(fields[EXIT_STATUS]) : 0;
+    if (!fields[0].equals("Z")) {
+      return -1;
+    }
+    int status = Integer.parseInt(fields[EXIT_STATUS]);
     return (status & 0x7f) == 0 ? status >> 8 : 128 + (status & 0x7f);
   }
 
@@ -155,6 +158,15 @@ public final class Processes {
   /** The name that its last exec gave it, which it keeps until it is collected. */
   public static String name(int pid) {
     return read("/proc/" + pid + "/comm").strip();
+  }
+
+  /** The ID by which it knows itself, in its own PID namespace. */
+  public static int ownId(int pid) {
+    return Stream.of(read("/proc/" + pid + "/status").split("\n", -1))
+        .filter(line -> line.startsWith("NSpid:"))
+        .map(line -> Integer.valueOf(line.substring(line.lastIndexOf('\t') + 1)))
+        .findFirst()
+        .orElse(pid);
   }
 
   public static int parent(int pid) {

@@ -39,6 +39,10 @@ final class CheckpointFile {
 
   private long renames;
   private long renamesRead;
+
+  /** The number of the rename whose file was open for writing at the last read, or 0. */
+  private long openRename;
+
   private boolean writtenInPlace;
   private boolean busy;
   private boolean done;
@@ -63,6 +67,11 @@ final class CheckpointFile {
     } else if (save != null) {
       listener.onSave(save);
     }
+  }
+
+  /** Whether a writer kept the last save from being read. */
+  boolean isStillOpen() {
+    return openRename != 0;
   }
 
   void close() {
@@ -115,6 +124,10 @@ final class CheckpointFile {
       ByteString data =
           JobFile.read(path, Limits.CHECKPOINT_BYTES, supervisor.chunk, events::catchUp)
               .orElse(null);
+      if (data == null && isStillOpen() && openRename != renamesBefore) {
+        output.noteOnce(SaveNotes.STILL_OPEN);
+      }
+      openRename = data == null ? renamesBefore : 0;
       if (data != null) {
         known = version;
         renamesRead = renamesBefore;

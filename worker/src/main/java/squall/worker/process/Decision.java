@@ -24,6 +24,7 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
    *
    * @param byItself it came to its end undisturbed by the worker
    * @param outcome unspecified, unless it broke a bound or could not be started
+   * @param isPass its exit code is 0, or means that it skipped its work
    * @param resultLost it wrote result data that cannot be stored
    * @param unsaved why it gave no last save, if it was disturbed and should have
    * @param loss files that it depends on were removed
@@ -33,6 +34,7 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
       boolean byItself,
       Outcome outcome,
       int exitCode,
+      boolean isPass,
       Breach breach,
       boolean resultLost,
       Cause unsaved,
@@ -50,7 +52,7 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
       case IN_PLACE -> failed(Outcome.OUTCOME_FAILED);
       case TOO_LARGE -> failed(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE);
       case NONE ->
-          facts.resultLost() && facts.exitCode() == 0 ? withoutResult(facts) : byExit(facts);
+          facts.resultLost() && facts.isPass() ? withoutResult(facts) : byExit(facts);
     };
   }
 

@@ -49,6 +49,10 @@ final class HeldSaves {
     answersWait = whether;
   }
 
+  boolean withholdsAnswers() {
+    return answersWait;
+  }
+
   void settleAnswers(boolean theyCount) {
     saves.removeIf(save -> answersWait && save.answers() && !theyCount);
     answersWait = false;

@@ -72,7 +72,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     machine = site.machine;
     output = site.output;
     saves = new SaveChannel(site, conditions, events, this);
-    resultFile = new ResultFile(site);
+    resultFile = new ResultFile(site, conditions);
     finallyScript = new FinallyScript(site);
   }
 
@@ -229,7 +229,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     end = result;
     saves.close(
         decided,
-        isPass(),
+        isPass() && !resultFile.isLost(),
         () -> {
           output.finish();
           site.explainMissingMount();
@@ -251,6 +251,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
             decided,
             end.outcome(),
             end.exitCode(),
+            isPass(),
             saves.breach(),
             resultFile.isLost(),
             saves.whyUnsaved(),

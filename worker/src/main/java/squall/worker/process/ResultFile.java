@@ -18,6 +18,7 @@ final class ResultFile {
   private static final long PATIENCE_MS = 30_000;
 
   private final JobSite site;
+  private final Conditions conditions;
   private Struct data = Struct.getDefaultInstance();
 
   /** Why the file could not be stored at the last look, or "". */
@@ -26,8 +27,9 @@ final class ResultFile {
   private String faultNoted = "";
   private boolean unavailable;
 
-  ResultFile(JobSite site) {
+  ResultFile(JobSite site, Conditions conditions) {
     this.site = site;
+    this.conditions = conditions;
   }
 
   /** The last that could be stored, so a finally script that spoils the file loses only its own. */
@@ -84,6 +86,8 @@ final class ResultFile {
       Struct parsed = Json.parseObject(text.toByteArray(), site.output.secrets()::mask);
       requireSmall(ResultData.size(parsed));
       data = parsed;
+    } else if (conditions.shortage() != null) {
+      throw new IOException("it was left empty while the machine was in trouble");
     }
   }
 

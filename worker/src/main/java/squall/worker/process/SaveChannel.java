@@ -59,9 +59,6 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
   private EventLoop.@Nullable Timer search;
   private long sentinelsBefore;
 
-  /** Kills the job, once its last chance to save is over. */
-  private @Nullable Runnable afterLastChance;
-
   private boolean mustGo;
   private boolean answered;
   private boolean sealed;
@@ -154,6 +151,9 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
   void seal() {
     if (file != null) {
       file.catchUp();
+      if (!sealed && file.isStillOpen()) {
+        site.output.noteOnce(SaveNotes.STILL_OPEN);
+      }
     }
     sealed = true;
     if (request != null) {
@@ -164,19 +164,11 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
   /**
    * Seals, and then runs a task that kills the job.
    *
-   * @param willResume if so, a job with no checkpoint signal may first save on TERM, where that can
-   *     kill no test of its own
+   * <p>That TERM is no request to save, even to a process with no child: its handler may cut short a
+   * test that runs inside it.
    */
   void sealThen(boolean willResume, Runnable kill) {
     mustGo |= willResume && site.spec.getCheckpointSignal().isEmpty();
-    if (willResume
-        && !sealed
-        && request == null
-        && site.spec.getCheckpointSignal().isEmpty()
-        && send(findChildlessSaver(), site.machine.settings().grace().toMillis())) {
-      afterLastChance = kill;
-      return;
-    }
     seal();
     if (request != null && answered && request.saver.mayOnlyTidyUp()) {
       request.awaitSaversEnd(
@@ -246,11 +238,11 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
   @Override
   public void onSaveTimeOver() {
     requireNonNull(file).catchUp();
-    if (mustGo || answered || afterLastChance != null) {
+    if (mustGo || answered) {
       endRequest();
     } else {
       noteUnanswered();
-      requireNonNull(request).resumeWaiters();
+      requireNonNull(request).letJobRunOn();
     }
   }
 
@@ -259,14 +251,7 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
   }
 
   private void endRequest() {
-    loop.execute(
-        () -> {
-          if (afterLastChance != null) {
-            sealThen(false, afterLastChance);
-          } else {
-            owner.handBack();
-          }
-        });
+    loop.execute(owner::handBack);
   }
 
   private void onBreach(Decision.Breach broken) {
@@ -285,8 +270,8 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
   }
 
   private void settleAnswers() {
-    if (request != null && request.saver.mayOnlyTidyUp()) {
-      answered &= !request.killedTheSaver();
+    if (request != null && held.withholdsAnswers()) {
+      answered &= request.hasSaverExited();
       held.settleAnswers(answered);
     }
   }
@@ -367,13 +352,6 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
 
   private Optional<Saver> findSaver(Signal signal) {
     return namedSaver(signal).or(() -> Saver.below(requireNonNull(tree).commandPid(), signal));
-  }
-
-  private Optional<Saver> findChildlessSaver() {
-    List<Integer> members = requireNonNull(tree).members();
-    return namedSaver(Signal.TERM)
-        .filter(it -> Processes.children(it.pid()).isEmpty())
-        .or(() -> findSaver(Signal.TERM).filter(it -> members.stream().noneMatch(it::isBystander)));
   }
 
   private Optional<Saver> namedSaver(Signal signal) {

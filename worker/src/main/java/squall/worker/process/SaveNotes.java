@@ -10,6 +10,10 @@ final class SaveNotes {
   static final String BESIDE_TERM =
       "a checkpoint was dropped, as the worker was told to stop before it was a second old.";
 
+  static final String STILL_OPEN =
+      "a checkpoint was dropped, as a process still had it open for writing. Close it before"
+          + " the rename, and let no child inherit it.";
+
   private static final String IN_PLACE =
       "the checkpoint was written in place, or copied there from another mount, and only a rename"
           + " is a save. Write \"$SQUALL_CHECKPOINT.new\", close it, and rename it onto"

@@ -1,18 +1,25 @@
 package squall.worker.process;
 
+import java.util.List;
+import java.util.stream.Stream;
+import squall.worker.linux.Descriptor;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.Processes;
 import squall.worker.linux.Signal;
 
-/** Sends the checkpoint signal to a {@link Saver}, and watches that process. Lives on the loop. */
+/**
+ * Sends the checkpoint signal to a {@link Saver}, and watches that process. Meanwhile its end is
+ * hidden from those above it and in its pipeline, who might save that as a test's result. Lives on
+ * the event loop.
+ */
 final class SaveRequest {
   private static final long LOOK_MS = 20;
   private static final long LATE_LOOK_MS = 250;
 
-  /** A waiter that we may not signal never stops. */
+  /** An ancestor that we may not signal never stops. */
   private static final long STOP_MS = 1_000;
 
-  /** How long a process that may only be tidying up is given to die of the signal. */
+  /** How long a process that may only be tidying up is given to show otherwise. */
   private static final long TIDY_UP_MS = 2_000;
 
   interface Listener {
@@ -29,6 +36,7 @@ final class SaveRequest {
   private final EventLoop loop;
   private final ProcessTree tree;
   private final Listener listener;
+  private List<Descriptor> pipes = List.of();
   private boolean sent;
   private boolean overdue;
   private boolean withdrawn;
@@ -41,7 +49,8 @@ final class SaveRequest {
   }
 
   void send(long saveMs) {
-    saver.waiters().forEach(Signal.STOP::sendTo);
+    pipes = Descriptor.pipesOf(saver.pid());
+    saver.ancestors().forEach(Signal.STOP::sendTo);
     sendOnceStopped(saveMs, loop.nowMs() + STOP_MS);
   }
 
@@ -57,20 +66,36 @@ final class SaveRequest {
     return saver.pid() == tree.commandPid();
   }
 
-  /** Lets the job run on. */
-  void resumeWaiters() {
-    saver.waiters().forEach(Signal.CONT::sendTo);
+  void letJobRunOn() {
+    pipes.forEach(Descriptor::close);
+    saver.ancestors().reversed().forEach(Signal.CONT::sendTo);
   }
 
   /** The listener hears no more. */
   void withdraw() {
     withdrawn = true;
+    pipes.forEach(Descriptor::close);
   }
 
-  /** Whether it did not want the signal after all. A stopped parent has not collected it. */
+  /** Whether it did not want the signal after all. */
   boolean killedTheSaver() {
-    int exitCode = wentToTheCommand() ? tree.exitCode() : Processes.exitCode(saver.pid());
-    return exitCode == 128 + saver.signal().number();
+    return diedOf(saver.signal());
+  }
+
+  /** Whether it is known to have ended of its own accord. */
+  boolean hasSaverExited() {
+    return hasSaverEnded()
+        && saversExitCode() >= 0
+        && Stream.of(saver.signal(), Signal.TERM, Signal.KILL).noneMatch(this::diedOf);
+  }
+
+  private boolean diedOf(Signal signal) {
+    return saversExitCode() == 128 + signal.number();
+  }
+
+  /** A stopped parent has not collected it. */
+  private int saversExitCode() {
+    return wentToTheCommand() ? tree.exitCode() : Processes.exitCode(saver.pid());
   }
 
   /** Ends whatever the saver may wait for, but not the saver: a TERM would hide how it ends. */
@@ -95,7 +120,7 @@ final class SaveRequest {
     if (withdrawn) {
       return;
     }
-    if (loop.nowMs() < untilMs && !saver.waiters().stream().allMatch(Processes::isStopped)) {
+    if (loop.nowMs() < untilMs && !saver.ancestors().stream().allMatch(Processes::isStopped)) {
       loop.schedule(1, () -> sendOnceStopped(saveMs, untilMs));
       return;
     }

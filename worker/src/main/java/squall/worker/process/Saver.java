@@ -9,24 +9,30 @@ import squall.worker.linux.Signal;
 /**
  * The one process of a job that gets its checkpoint signal.
  *
- * @param waiters the processes above it that only wait. They are stopped while it answers, so that
- *     none can save its death as a test's result. A wrong choice therefore costs only a save.
+ * @param ancestors the job's processes above it. They are stopped while it answers, so that none
+ *     can save its death as a test's result. A wrong choice therefore costs only a save.
  * @param mayOnlyTidyUp it catches every signal, as does a bash with a trap on EXIT. That one runs
  *     the trap, which may kill other processes of the job, and then dies of the signal.
  */
-record Saver(int pid, Signal signal, List<Integer> waiters, boolean mayOnlyTidyUp) {
-  /** The process that the job named, if that is one of its own and takes the signal. */
-  static Optional<Saver> named(int pid, List<Integer> members, Signal signal) {
-    if (!members.contains(pid) || !takes(pid, signal)) {
+record Saver(int pid, Signal signal, List<Integer> ancestors, boolean mayOnlyTidyUp) {
+  /**
+   * The process that the job named, if just one of its own has that ID and takes the signal. In a
+   * sandbox, a process knows only its ID in that.
+   */
+  static Optional<Saver> named(int id, List<Integer> members, Signal signal) {
+    List<Integer> meant =
+        members.stream()
+            .filter(pid -> (pid == id || Processes.ownId(pid) == id) && takes(pid, signal))
+            .toList();
+    if (meant.size() != 1) {
       return Optional.empty();
     }
-    List<Integer> waiters = new ArrayList<>();
+    int pid = meant.getFirst();
+    List<Integer> ancestors = new ArrayList<>();
     for (int up = Processes.parent(pid); members.contains(up); up = Processes.parent(up)) {
-      if (Processes.waitsForAChild(up)) {
-        waiters.add(up);
-      }
+      ancestors.addFirst(up);
     }
-    return Optional.of(new Saver(pid, signal, waiters, false));
+    return Optional.of(new Saver(pid, signal, ancestors, false));
   }
 
   /**
@@ -67,7 +73,7 @@ record Saver(int pid, Signal signal, List<Integer> waiters, boolean mayOnlyTidyU
 
   /** Whether that process is neither this one nor stopped above it. */
   boolean isBystander(int other) {
-    return other != pid && !waiters.contains(other);
+    return other != pid && !ancestors.contains(other);
   }
 
   boolean hasEnded() {

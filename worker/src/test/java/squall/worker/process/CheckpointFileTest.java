@@ -77,8 +77,22 @@ class CheckpointFileTest extends Bench {
     String half = "exec 3> new; printf half >&3; mv new $SQUALL_CHECKPOINT; echo ready; sleep 60";
     Job job = start(script(half)).saying("ready");
     job.run.stop(OUTCOME_RELEASED);
-    job.end();
+    assertThat(job.end().output()).contains("still had it open for writing");
     assertThat(job.saves).isEmpty();
+  }
+
+  @Test
+  void aJobThatKeepsEachSaveOpenUntilItsNextIsToldWhileItRuns() {
+    String saving = "exec 4>&3 3> new; echo x >&3; mv new $SQUALL_CHECKPOINT";
+    Job job = start(script("exec 3> new; while :; do " + saving + "; sleep 0.1; done"));
+    assertThat(job.saying("still had it open for writing").saves).isEmpty();
+  }
+
+  @Test
+  void aJobThatFailsOnlyForItsResultDataKeepsItsLastSave() throws Exception {
+    Job job = start(script(SAVE + "echo junk > $SQUALL_RESULT; save last"));
+    assertThat(job.end().outcome()).isEqualTo(OUTCOME_FAILED);
+    assertThat(job.saves).containsExactly("last");
   }
 
   @Test

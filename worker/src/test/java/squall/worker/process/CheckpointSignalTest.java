@@ -1,6 +1,7 @@
 package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static squall.api.Cause.CAUSE_SIGNAL_UNANSWERED;
 import static squall.api.Cause.CAUSE_UNSPECIFIED;
 import static squall.api.Outcome.OUTCOME_FAILED;
@@ -73,6 +74,7 @@ class CheckpointSignalTest extends Bench {
           TERM @ sh $DIR/test; save wrong
           USR1 @ echo ready; sleep 60; save wrong
           USR1 @ sh $DIR/saves 2>&1 | cat; save wrong
+          USR1 @ trap 'save wrong; while :; do sleep 0.1; done' EXIT; sleep 60 & echo ready; wait
           USR1 @ mkfifo f; sleep 60 > f & trap "kill $!; wait" EXIT; ({ echo ready; cat; } < f; save wrong; sleep 60) & wait
           """)
   void theseSaveNothingAndSaySo(String signal, String text) throws Exception {
@@ -94,6 +96,42 @@ class CheckpointSignalTest extends Bench {
 
     assertThat(job.end().cause()).isEqualTo(CAUSE_SIGNAL_UNANSWERED);
     assertThat(job.saves).isEmpty();
+  }
+
+  /** The runner is held while the test ends, so that its suite has every chance to save that. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "said=$(sh $DIR/named); record",
+        "sh $DIR/named | { read; record; }",
+        "{ yes; record; } | sh $DIR/named"
+      })
+  void noSuiteSeesTheEndOfATestThatNamedItself(String suite) throws Throwable {
+    Files.writeString(
+        dir.resolve("named"),
+        SAVE
+            + """
+            finish() { until [ -e $DIR/go ]; do sleep 0.02; done; save last; : > $DIR/ended; exit 1; }
+            echo $$ > $SQUALL_SAVER; trap 'echo heard >&2; finish' USR1
+            echo ready >&2; while :; do sleep 0.02; done
+            """);
+    Job job = ready("record() { save failed; }; " + suite, spec("USR1"));
+    job.run.askToSave();
+    job.saying("heard");
+    withRunnerHeld(() -> outside("touch go; until [ -e ended ]; do sleep 0.02; done; sleep 0.3"));
+    job.end();
+
+    assertThat(job.saves).containsExactly("last");
+  }
+
+  @Test
+  void aProcessInASandboxNamesItselfByTheIdThatItKnows() throws Exception {
+    assumeTrue(outside("unshare -Upf true"), "This system has no user namespaces.");
+    Job job = ready("unshare -Upf sh -c 'echo $$ > $SQUALL_SAVER; . $DIR/saves' | cat", spec("USR1"));
+    job.run.askToSave();
+    job.end();
+
+    assertThat(job.saves).containsExactly("last");
   }
 
   @Test

@@ -9,6 +9,7 @@ import squall.api.Outcome;
 import squall.worker.Trouble;
 
 class DecisionTest {
+  private static final int SKIPPED = 77;
   private static final Trouble LOSS = new Trouble(Cause.CAUSE_SETUP_LOST, "lost", true, true);
   private static final Trouble SHORTAGE = new Trouble("full", true);
 
@@ -27,6 +28,7 @@ class DecisionTest {
           own     | UNSPECIFIED | 3    | NONE      | lost short | UNSPECIFIED 3 SETUP_LOST
           own     | UNSPECIFIED | 0    | NONE      | data       | FAILED -1 UNSPECIFIED
           own     | UNSPECIFIED | 0    | NONE      | data short | FAILED -1 SHORTAGE
+          own     | UNSPECIFIED | 77   | NONE      | data       | FAILED -1 UNSPECIFIED
           own     | UNSPECIFIED | 3    | NONE      | data       | UNSPECIFIED 3 UNSPECIFIED
           own     | UNSPECIFIED | 0    | IN_PLACE  | none       | FAILED -1 UNSPECIFIED
           own     | UNSPECIFIED | 143  | IN_PLACE  | lost short | FAILED -1 UNSPECIFIED
@@ -43,6 +45,7 @@ class DecisionTest {
                 end.equals("own"),
                 Outcome.valueOf("OUTCOME_" + outcome),
                 code,
+                code == 0 || code == SKIPPED,
                 breach,
                 trouble.contains("data"),
                 Cause.CAUSE_SIGNAL_UNANSWERED,

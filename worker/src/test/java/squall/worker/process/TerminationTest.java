@@ -22,12 +22,12 @@ import squall.worker.linux.Spawner;
 class TerminationTest extends Bench {
   private static final String TEST = "sh -c 'echo ready; exec sleep 60'";
 
-  /** It has no child, and saves on TERM. */
+  /** A suite with no child. Its handler means to exit, but only fails the test that is running. */
   private static final String PROGRAM =
       """
-      $| = 1;
-      $SIG{TERM} = sub { open F, '>n'; print F 'last'; close F; rename 'n', $ENV{SQUALL_CHECKPOINT}; exit };
-      print "ready\\n"; sleep 60
+      $| = 1; $SIG{TERM} = sub { die };
+      $result = eval { print "ready\\n"; sleep 1 for 1..60; 'passed' } || 'failed';
+      open F, '>n'; print F $result; close F; rename 'n', $ENV{SQUALL_CHECKPOINT}
       """;
 
   private Job stopped(String text) throws Exception {
@@ -45,7 +45,10 @@ class TerminationTest extends Bench {
         "trap '' TERM; env --default-signal=TERM " + TEST + "; save killed",
         "sleep 60 & perl $DIR/program; :",
         "(sleep 60 &); perl $DIR/program; :",
-        "perl $DIR/program | cat"
+        "perl $DIR/program | cat",
+        "exec perl $DIR/program",
+        "trap '' TERM; perl $DIR/program; save wrong",
+        "sh -c 'echo $$ > $SQUALL_SAVER; exec perl $DIR/program' | cat"
       })
   void aSaveAfterTheKillBeganIsDroppedLoudly(String text) throws Exception {
     Job job = stopped(text);
@@ -56,21 +59,13 @@ class TerminationTest extends Bench {
     assertThat(job.decided).isNull();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "exec perl $DIR/program",
-        "perl $DIR/program; save wrong",
-        "trap '' TERM; perl $DIR/program; save wrong",
-        "timeout 99 perl $DIR/program; save wrong",
-        "sh -c 'echo $$ > $SQUALL_SAVER; exec perl $DIR/program' | cat"
-      })
-  void aProgramWithNoChildMaySaveOnTermFirst(String text) throws Exception {
-    Job job = stopped(text);
+  /** The kernel sends HUP to a stopped group whose parent dies. */
+  @Test
+  void aProgramInAGroupOfItsOwnGetsItsTermBeforeItsWrapperDies() throws Exception {
+    String program = "$| = 1; $SIG{TERM} = sub { print q(tidied); exit }; setpgrp; print q(ready); sleep 1 for 1..60";
+    Job job = stopped("for i in $(seq 300); do sleep 60 & done; perl -e '" + program + "'; :");
 
-    assertThat(job.end().cause()).isEqualTo(CAUSE_UNSPECIFIED);
-    assertThat(job.saves).containsExactly("last");
-    assertThat(job.decided).isNull();
+    assertThat(job.end().output()).contains("tidied");
   }
 
   @Test
