@@ -5,10 +5,24 @@ for as long as it lives.
 """
 
 import os
+import signal
+import sys
 import tempfile
+from collections.abc import Callable
+from contextvars import ContextVar
 from pathlib import Path
+from types import FrameType
+from typing import Any
 
 _LIMIT_BYTES = 1 << 20
+
+_Handler = Callable[[int, FrameType | None], object]
+
+# True while a forked child runs a signal handler that its parent runs too.
+_echoes_parent = ContextVar("echoes_parent", default=False)
+
+# True in a process of multiprocessing's that has imported the job's main file, but has no task yet.
+_awaits_task = False
 
 
 def load_checkpoint() -> bytes | None:
@@ -22,12 +36,16 @@ def save_checkpoint(data: bytes) -> None:
     """Replaces the checkpoint in one step. Does nothing if Squall did not start this process.
 
     The worker then uploads it. If the machine vanishes first, the job resumes from the one before.
+    A forked child saves nothing in a signal handler that it inherited. Nor does a helper of
+    multiprocessing's in one that it set by importing the main file.
     """
     if len(data) > _LIMIT_BYTES:
         raise ValueError(
             f"A checkpoint may have {_LIMIT_BYTES:,} bytes, and this has {len(data):,}."
             " Put the state in your own storage, and checkpoint its name."
         )
+    if _awaits_task or _echoes_parent.get():
+        return
     _name_saver()
     if path := _path("SQUALL_CHECKPOINT"):
         _replace(path, data)
@@ -50,3 +68,50 @@ def _replace(path: Path, data: bytes) -> None:
 def _path(variable: str) -> Path | None:
     path = os.environ.get(variable)
     return Path(path) if path else None
+
+
+def _mark_inherited_handlers() -> None:
+    """A pool ends its helpers with TERM, and they hold only the state of their fork."""
+    if _path("SQUALL_CHECKPOINT"):
+        for number in signal.valid_signals():
+            handler = signal.getsignal(number)
+            if callable(handler) and handler is not signal.default_int_handler:
+                signal.signal(number, _inherited(handler))
+
+
+def _inherited(handler: _Handler) -> _Handler:
+    def handle(number: int, frame: FrameType | None) -> object:
+        before = _echoes_parent.set(True)
+        try:
+            return handler(number, frame)
+        finally:
+            _echoes_parent.reset(before)
+
+    return handle
+
+
+def _mark_imported_handlers() -> None:
+    """A helper that is not forked imports the main file, and so sets its parent's handlers anew."""
+    global _awaits_task
+    # multiprocessing has no public sign of that import, and no hook for its end.
+    process: Any = sys.modules.get("multiprocessing.process")
+    if not (_path("SQUALL_CHECKPOINT") and process and getattr(process.current_process(), "_inheriting", False)):
+        return
+    start_task = getattr(process.BaseProcess, "_bootstrap", None)
+    if start_task is None:
+        return
+
+    def bootstrap(*args: Any, **kwargs: Any) -> Any:
+        global _awaits_task
+        process.BaseProcess._bootstrap = start_task
+        _mark_inherited_handlers()
+        _awaits_task = False
+        return start_task(*args, **kwargs)
+
+    process.BaseProcess._bootstrap = bootstrap
+    _awaits_task = True
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_mark_inherited_handlers)
+_mark_imported_handlers()

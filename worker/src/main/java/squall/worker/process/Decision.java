@@ -51,8 +51,7 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
     return switch (facts.breach()) {
       case IN_PLACE -> failed(Outcome.OUTCOME_FAILED);
       case TOO_LARGE -> failed(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE);
-      case NONE ->
-          facts.resultLost() && facts.isPass() ? withoutResult(facts) : byExit(facts);
+      case NONE -> facts.resultLost() && facts.isPass() ? withoutResult(facts) : byExit(facts);
     };
   }
 

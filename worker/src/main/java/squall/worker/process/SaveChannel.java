@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +16,6 @@ import squall.worker.Runner;
 import squall.worker.TermLimits;
 import squall.worker.Trouble;
 import squall.worker.linux.EventLoop;
-import squall.worker.linux.Processes;
 import squall.worker.linux.Signal;
 
 /**
@@ -164,8 +162,8 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
   /**
    * Seals, and then runs a task that kills the job.
    *
-   * <p>That TERM is no request to save, even to a process with no child: its handler may cut short a
-   * test that runs inside it.
+   * <p>That TERM is no request to save, even to a process with no child: its handler may cut short
+   * a test that runs inside it.
    */
   void sealThen(boolean willResume, Runnable kill) {
     mustGo |= willResume && site.spec.getCheckpointSignal().isEmpty();

@@ -127,7 +127,8 @@ class CheckpointSignalTest extends Bench {
   @Test
   void aProcessInASandboxNamesItselfByTheIdThatItKnows() throws Exception {
     assumeTrue(outside("unshare -Upf true"), "This system has no user namespaces.");
-    Job job = ready("unshare -Upf sh -c 'echo $$ > $SQUALL_SAVER; . $DIR/saves' | cat", spec("USR1"));
+    Job job =
+        ready("unshare -Upf sh -c 'echo $$ > $SQUALL_SAVER; . $DIR/saves' | cat", spec("USR1"));
     job.run.askToSave();
     job.end();
 

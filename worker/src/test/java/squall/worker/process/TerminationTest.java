@@ -2,7 +2,6 @@ package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Cause.CAUSE_SIGNAL_UNDECLARED;
-import static squall.api.Cause.CAUSE_UNSPECIFIED;
 import static squall.api.Outcome.OUTCOME_OUT_OF_MEMORY;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.api.Outcome.OUTCOME_TIMEOUT;
@@ -62,7 +61,9 @@ class TerminationTest extends Bench {
   /** The kernel sends HUP to a stopped group whose parent dies. */
   @Test
   void aProgramInAGroupOfItsOwnGetsItsTermBeforeItsWrapperDies() throws Exception {
-    String program = "$| = 1; $SIG{TERM} = sub { print q(tidied); exit }; setpgrp; print q(ready); sleep 1 for 1..60";
+    String program =
+        "$| = 1; $SIG{TERM} = sub { print q(tidied); exit }; setpgrp; print q(ready); sleep 1 for"
+            + " 1..60";
     Job job = stopped("for i in $(seq 300); do sleep 60 & done; perl -e '" + program + "'; :");
 
     assertThat(job.end().output()).contains("tidied");
