@@ -95,7 +95,11 @@ def _mark_imported_handlers() -> None:
     global _awaits_task
     # multiprocessing has no public sign of that import, and no hook for its end.
     process: Any = sys.modules.get("multiprocessing.process")
-    if not (_path("SQUALL_CHECKPOINT") and process and getattr(process.current_process(), "_inheriting", False)):
+    if not (
+        _path("SQUALL_CHECKPOINT")
+        and process
+        and getattr(process.current_process(), "_inheriting", False)
+    ):
         return
     start_task = getattr(process.BaseProcess, "_bootstrap", None)
     if start_task is None:
