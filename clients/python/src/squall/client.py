@@ -343,7 +343,11 @@ def _request(path: str, body: bytes | None, patience_s: float) -> Request:
 
 
 def _submission(key: str | None, files: Iterable[File]) -> Json:
-    shipped = present(files=[file.to_json() for file in files])
+    files = list(files)
+    shipped = present(
+        files=[file.to_json() for file in files if not file.folder],
+        folders=[file.path for file in files if file.folder],
+    )
     return present(key=key or _keys.draw(), files=shipped)
 
 

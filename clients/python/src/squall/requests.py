@@ -146,6 +146,10 @@ class File:
     folder: bool = False
     as_is: bool = False
 
+    def __post_init__(self) -> None:
+        if self.folder and self.data:
+            raise ValueError(f"{self.path} is a folder, so it can have no data.")
+
     @staticmethod
     def read(source: str | os.PathLike[str]) -> "File":
         """A local file, under its own name."""
@@ -154,13 +158,7 @@ class File:
 
     def to_json(self) -> Json:
         data = base64.b64encode(self.data).decode()
-        return present(
-            path=self.path,
-            data=data,
-            executable=self.executable,
-            folder=self.folder,
-            asIs=self.as_is,
-        )
+        return present(path=self.path, data=data, executable=self.executable, asIs=self.as_is)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

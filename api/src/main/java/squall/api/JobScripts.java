@@ -47,7 +47,7 @@ public final class JobScripts {
   public JobScripts(Files submitted, String indexes) {
     this.indexes = indexes;
     for (File file : submitted.getFilesList()) {
-      if (!file.getAsIs() && !file.getFolder()) {
+      if (!file.getAsIs()) {
         files.put(file.getPath(), file);
         Script.of(file).ifPresent(this::addShipped);
       }

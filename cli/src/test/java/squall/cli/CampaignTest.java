@@ -22,7 +22,9 @@ import squall.api.Release;
 import squall.api.Selector;
 import squall.api.SubmitRequest;
 import squall.cli.testing.Launcher;
+import squall.api.JobsGrpc;
 import squall.cli.testing.TestCluster;
+import squall.cli.select.Selectors;
 import squall.client.SquallClient;
 
 /** The user's commands on a real cluster. */
@@ -234,6 +236,10 @@ class CampaignTest {
 
     assertThat(cluster.squall("wait", job).exitCode()).isZero();
     assertThat(cluster.squall("reproduce", job, "--dir=" + desk.resolve("r")).exitCode()).isZero();
+    try (var client = cluster.connect()) {
+      var shipped = client.call(JobsGrpc.getGetFilesMethod(), Selectors.job(job));
+      assertThat(shipped.getFilesList()).as("what a worker of 0.3.0 writes as files").isEmpty();
+    }
   }
 
   @Test

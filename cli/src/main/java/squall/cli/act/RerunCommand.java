@@ -23,6 +23,7 @@ import squall.cli.output.Text;
 import squall.cli.select.Filter;
 import squall.cli.select.Pairs;
 import squall.cli.select.Selectors;
+import squall.api.Files;
 import squall.cli.submit.ShippedFiles;
 import squall.cli.submit.Submission;
 import squall.client.SquallClient;
@@ -98,7 +99,10 @@ final class RerunCommand extends ClientCommand {
     if (setup != null) {
       request.setSetupScript(setup);
     }
-    files.read().forEach(file -> request.getFilesBuilder().addFiles(file));
+    Files shipped = files.read();
+    if (!shipped.equals(Files.getDefaultInstance())) {
+      request.setFiles(shipped);
+    }
     if (priority != null) {
       request.setPriority(priority);
     }

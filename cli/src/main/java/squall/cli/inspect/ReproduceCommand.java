@@ -112,21 +112,26 @@ final class ReproduceCommand extends ClientCommand {
     if (job.getSpec().getFilesDigest().isEmpty()) {
       return;
     }
-    for (File file : client.call(JobsGrpc.getGetFilesMethod(), Selectors.job(id)).getFilesList()) {
-      Path path = folder.resolve(file.getPath()).normalize();
-      if (!path.startsWith(folder)) {
-        throw CliException.usage("The job's file '%s' lies outside its folder.", file.getPath());
-      }
-      if (file.getFolder()) {
-        Files.createDirectories(path);
-        continue;
-      }
+    var shipped = client.call(JobsGrpc.getGetFilesMethod(), Selectors.job(id));
+    for (String empty : shipped.getFoldersList()) {
+      Files.createDirectories(inside(folder, empty));
+    }
+    for (File file : shipped.getFilesList()) {
+      Path path = inside(folder, file.getPath());
       Files.createDirectories(path.resolveSibling(""));
       Files.write(path, file.getData().toByteArray());
       if (file.getExecutable()) {
         makeExecutable(path);
       }
     }
+  }
+
+  private static Path inside(Path folder, String shipped) {
+    Path path = folder.resolve(shipped).normalize();
+    if (!path.startsWith(folder)) {
+      throw CliException.usage("The job's file '%s' lies outside its folder.", shipped);
+    }
+    return path;
   }
 
   private void layCheckpoint(SquallClient client, Path desk) throws IOException {

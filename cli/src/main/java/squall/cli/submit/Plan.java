@@ -65,7 +65,7 @@ sealed interface Plan extends Closeable {
     @Override
     public String submit(SquallClient client, String key, Terminal terminal) {
       var request = SubmitRequest.newBuilder().setKey(key).addJobs(job);
-      if (files.getFilesCount() > 0) {
+      if (!files.equals(Files.getDefaultInstance())) {
         request.setFiles(files);
       }
       return client.call(JobsGrpc.getSubmitMethod(), request.build()).getIds(0);

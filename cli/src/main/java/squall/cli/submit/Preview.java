@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import squall.api.Columns;
-import squall.api.File;
+import squall.api.Files;
+import squall.api.ShippedPaths;
 import squall.api.SweepOptions;
 import squall.cli.output.Facts;
 import squall.cli.output.ProtoJson;
@@ -20,7 +21,7 @@ final class Preview {
 
   private Preview() {}
 
-  static String of(Plan plan, List<File> files) throws IOException {
+  static String of(Plan plan, Files files) throws IOException {
     Plan.Outline outline = plan.outline(JOBS_SHOWN);
     Facts facts =
         new Facts()
@@ -31,7 +32,7 @@ final class Preview {
                     ? sweep.request().getOptions()
                     : SweepOptions.getDefaultInstance())
             .add("Columns", String.join(", ", plan.columns()))
-            .add("Files", Text.shell(files.stream().map(File::getPath).toList()));
+            .add("Files", Text.shell(ShippedPaths.of(files)));
     StringJoiner text = new StringJoiner("\n").add(facts.toString());
     if (!outline.first().isEmpty()) {
       Table table = new Table("INDEX", "COMMAND");

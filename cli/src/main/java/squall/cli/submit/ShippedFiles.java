@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 import squall.api.File;
@@ -39,10 +41,11 @@ public final class ShippedFiles {
   private List<Path> asIs = new ArrayList<>();
 
   private final NavigableMap<String, File> byPath = new TreeMap<>();
+  private final NavigableSet<String> folders = new TreeSet<>();
   private long bytes;
 
   /** A folder is listed only if nothing is in it. */
-  public List<File> read() throws IOException {
+  public squall.api.Files read() throws IOException {
     for (Path path : asIs) {
       addTree(path);
     }
@@ -50,14 +53,23 @@ public final class ShippedFiles {
     for (Path path : checked) {
       addTree(path);
     }
-    return byPath.values().stream()
-        .filter(file -> !file.getFolder() || isEmpty(file.getPath()))
-        .map(file -> file.toBuilder().setAsIs(unchecked.contains(file.getPath())).build())
-        .toList();
+    var all = squall.api.Files.newBuilder();
+    for (File file : byPath.values()) {
+      all.addFiles(file.toBuilder().setAsIs(unchecked.contains(file.getPath())));
+    }
+    for (String folder : folders) {
+      if (byPath.containsKey(folder)) {
+        throw clash(folder);
+      }
+      if (hasNoneIn(folders, folder) && hasNoneIn(byPath.navigableKeySet(), folder)) {
+        all.addFolders(folder);
+      }
+    }
+    return all.build();
   }
 
-  private boolean isEmpty(String folder) {
-    String next = byPath.ceilingKey(folder + "/");
+  private static boolean hasNoneIn(NavigableSet<String> paths, String folder) {
+    String next = paths.ceiling(folder + "/");
     return next == null || !next.startsWith(folder + "/");
   }
 
@@ -74,7 +86,7 @@ public final class ShippedFiles {
         if (!Files.isDirectory(file)) {
           add(file, path);
         } else if (!path.isEmpty()) {
-          put(File.newBuilder().setPath(path).setFolder(true).build());
+          folders.add(path);
         }
       }
     }
@@ -109,8 +121,11 @@ public final class ShippedFiles {
   private void put(File file) {
     File earlier = byPath.put(file.getPath(), file);
     if (earlier != null && !earlier.equals(file)) {
-      throw CliException.usage(
-          "Two different files would both arrive as %s. Rename one.", file.getPath());
+      throw clash(file.getPath());
     }
+  }
+
+  private static CliException clash(String path) {
+    return CliException.usage("Two different files would both arrive as %s. Rename one.", path);
   }
 }

@@ -13,7 +13,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import squall.api.File;
 import squall.api.Files;
 import squall.api.FleetsGrpc;
 import squall.api.JobScripts;
@@ -81,16 +80,15 @@ final class SubmitCommand implements Callable<Integer> {
     if (command.isEmpty()) {
       throw CliException.usage("No command is given. Try: squall submit -- echo hello");
     }
-    List<File> shipped = files.read();
-    Files all = Files.newBuilder().addAllFiles(shipped).build();
+    Files shipped = files.read();
     JobSpec spec = job.toSpec(command, terminal);
-    try (Plan plan = sweep.plan(terminal, spec, job.columns(), all)) {
+    try (Plan plan = sweep.plan(terminal, spec, job.columns(), shipped)) {
       if (plan instanceof Plan.OfSweep) {
         Placeholders.check(spec, plan.columns());
       }
       String indexes = plan instanceof Plan.Array array ? array.request().getIndexes() : "";
-      new JobScripts(all, indexes).check(spec);
-      Advice.local(plan, shipped).forEach(terminal::warn);
+      new JobScripts(shipped, indexes).check(spec);
+      Advice.local(plan, shipped.getFilesList()).forEach(terminal::warn);
       if (dryRun) {
         plan.checkWithoutCluster();
         terminal.println(submission.wantsJson() ? Preview.json(plan) : Preview.of(plan, shipped));

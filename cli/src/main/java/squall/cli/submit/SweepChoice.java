@@ -111,7 +111,7 @@ final class SweepChoice {
     }
     var request =
         SubmitSweepRequest.newBuilder().setJob(job).setOptions(options()).mergeOptions(byRow);
-    if (files.getFilesCount() > 0) {
+    if (!files.equals(Files.getDefaultInstance())) {
       request.setFiles(files);
     }
     if (each != null) {

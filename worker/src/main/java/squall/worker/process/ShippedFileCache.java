@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import squall.api.File;
 import squall.api.Files;
 import squall.api.Lease;
+import squall.api.ShippedPaths;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.Spawner;
 import squall.worker.linux.Spawner.CannotRun;
@@ -73,6 +74,9 @@ public final class ShippedFileCache {
   static void layOut(Files files, Path folder, JobUser user) throws IOException {
     java.nio.file.Files.createDirectory(folder);
     requireSoundPaths(files, folder);
+    for (String empty : files.getFoldersList()) {
+      java.nio.file.Files.createDirectories(folder.resolve(empty).normalize());
+    }
     for (File file : files.getFilesList()) {
       write(file, folder);
     }
@@ -86,25 +90,24 @@ public final class ShippedFileCache {
   }
 
   static boolean areAllIn(Files files, Path folder) {
-    return files.getFilesList().stream()
-        .allMatch(file -> folder.resolve(file.getPath()).toFile().exists());
+    return ShippedPaths.of(files).stream().allMatch(path -> folder.resolve(path).toFile().exists());
   }
 
   /** Refuses files that no machine could write, so that any later failure is this machine's. */
   private static void requireSoundPaths(Files files, Path folder) throws CannotRun {
     Set<Path> paths = new HashSet<>();
-    for (File file : files.getFilesList()) {
-      Path path = folder.resolve(file.getPath()).normalize();
+    for (String name : ShippedPaths.of(files)) {
+      Path path = folder.resolve(name).normalize();
       if (!path.startsWith(folder) || path.equals(folder)) {
-        throw new CannotRun("the shipped file " + file.getPath() + " lies outside its folder");
+        throw new CannotRun("the shipped file " + name + " lies outside its folder");
       }
       // One character for each byte.
       String bytes = new String(path.toString().getBytes(UTF_8), ISO_8859_1);
       if (bytes.length() >= PATH_BYTES || LONG_NAME.matcher(bytes).find()) {
-        throw new CannotRun("the shipped file " + file.getPath() + " has too long a name");
+        throw new CannotRun("the shipped file " + name + " has too long a name");
       }
       if (!paths.add(path)) {
-        throw new CannotRun("the file " + file.getPath() + " is shipped twice");
+        throw new CannotRun("the file " + name + " is shipped twice");
       }
     }
     for (Path path : paths) {
@@ -118,10 +121,6 @@ public final class ShippedFileCache {
 
   private static void write(File file, Path folder) throws IOException {
     Path path = folder.resolve(file.getPath()).normalize();
-    if (file.getFolder()) {
-      java.nio.file.Files.createDirectories(path);
-      return;
-    }
     java.nio.file.Files.createDirectories(path.getParent());
     Spawner.writeNew(path, file.getData());
     if (file.getExecutable()) {

@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import squall.api.File;
 import squall.api.Files;
 import squall.api.Limits;
+import squall.api.ShippedPaths;
 
 /**
  * The files of a submission, checked and sorted by path.
@@ -27,28 +28,27 @@ public record SubmittedFiles(ByteString bytes, String digest) {
   private static final int MAX_PART_BYTES = 255;
 
   public static SubmittedFiles of(Files files) {
-    if (files.getFilesCount() == 0) {
+    List<String> paths = ShippedPaths.of(files);
+    if (paths.isEmpty()) {
       return NONE;
     }
-    Checks.atMost("Files in one submission", files.getFilesCount(), MAX_FILES);
+    Checks.atMost("Files in one submission", paths.size(), MAX_FILES);
     List<File> sorted = files.getFilesList().stream().sorted(comparing(File::getPath)).toList();
     long size = sorted.stream().mapToLong(file -> file.getData().size()).sum();
     Checks.atMost("Bytes of files (fetch larger ones in a setup script)", size, Limits.FILES_BYTES);
-    checkPaths(sorted);
-    byte[] bytes = Files.newBuilder().addAllFiles(sorted).build().toByteArray();
+    checkPaths(paths);
+    List<String> folders = files.getFoldersList().stream().sorted().toList();
+    byte[] bytes = Files.newBuilder().addAllFiles(sorted).addAllFolders(folders).build().toByteArray();
     return new SubmittedFiles(
         ByteString.copyFrom(bytes), Hashing.sha256().hashBytes(bytes).toString());
   }
 
-  private static void checkPaths(List<File> files) {
+  private static void checkPaths(List<String> given) {
     TreeSet<String> paths = new TreeSet<>();
-    for (File file : files) {
-      checkPath(file.getPath());
-      if (file.getFolder() && !file.getData().isEmpty()) {
-        throw INVALID.because(quote(file.getPath()) + " is a folder, so it can have no `data`.");
-      }
-      if (!paths.add(file.getPath())) {
-        throw INVALID.because("Two files have the path " + quote(file.getPath()) + ".");
+    for (String path : given) {
+      checkPath(path);
+      if (!paths.add(path)) {
+        throw INVALID.because("Two files have the path " + quote(path) + ".");
       }
     }
     for (String path : paths) {
