@@ -30,9 +30,17 @@ A setup or files that were given again unchanged also counted as replaced, thoug
 - Setting other schedulers' variables for every job would tell MPI and workflow tools that they run under Slurm. Converting line ends would change users' files. Both were dropped for a refusal.
 - Taking any `NAME=` as setting the variable is wrong: real scripts log `echo NAME=$NAME`, and default with `${NAME:=0}`. Only a value from an argument or from Squall's own variables counts.
 - An argument counts only if the script gets one: `${1:-$SLURM_ARRAY_TASK_ID}` was first accepted without. A fallback serves only its own line, and `NAME={i}` only in a command, since in Python it is a line of a log.
+- The index was not enough: with no `SLURM_ARRAY_TASK_COUNT`, a script takes a wrong share of the tests. Counts and bounds are now refused too.
+- A sound `if` over several schedulers' variables was refused. It now passes if each use of the other's variable has a twin that uses Squall's.
+  To accept any `if` that mentions `SQUALL_INDEX` would pass one that only names a log by it. A loop over variables' names is still refused.
 - The right to execute does not mark a script, since files on a Windows drive all have it. Nor are line ends a fault in `python3 a.py`.
 - Splitting statements with a regular expression took 430 µs for a script of 2 KB on a busy machine, more than the rest of a submission. Splitting by characters takes 80 µs, and a plain command 0.3 µs.
 - It is no shell parser. It misses a script with no `#!` and no usual ending that is run through a variable, and any script that is not shipped.
+
+## Empty folders
+
+They were first shipped as files with a mark. A worker of 0.3.0 passed over the mark, and silently made an empty file, so even the job's own `mkdir -p` failed.
+They now have a list of their own. Such a worker leaves them out, as its release always did.
 
 ## Deleting after an export
 

@@ -1,5 +1,6 @@
 package squall.api;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +13,7 @@ final class OtherSchedulers {
   private static final List<String> INDEX_VARIABLES =
       List.of(
           "SLURM_ARRAY_TASK_ID",
+          "SLURM_PROCID",
           "PBS_ARRAYID",
           "PBS_ARRAY_INDEX",
           "SGE_TASK_ID",
@@ -25,6 +27,23 @@ final class OtherSchedulers {
           "CLOUD_RUN_TASK_INDEX",
           "JOB_COMPLETION_INDEX", // Kubernetes
           "NOMAD_ALLOC_INDEX");
+
+  /** By these a script works out its share of the tests. They are the same for all jobs. */
+  private static final List<String> RANGE_VARIABLES =
+      List.of(
+          "SLURM_ARRAY_TASK_COUNT",
+          "SLURM_ARRAY_TASK_MIN",
+          "SLURM_ARRAY_TASK_MAX",
+          "SLURM_ARRAY_TASK_STEP",
+          "SLURM_NTASKS",
+          "SGE_TASK_FIRST",
+          "SGE_TASK_LAST",
+          "SGE_TASK_STEPSIZE",
+          "LSB_JOBINDEX_END",
+          "LSB_JOBINDEX_STEP",
+          "AWS_BATCH_JOB_ARRAY_SIZE",
+          "BATCH_TASK_COUNT",
+          "CLOUD_RUN_TASK_COUNT");
 
   private static final Pattern DIRECTIVE =
       Pattern.compile(
@@ -53,10 +72,10 @@ final class OtherSchedulers {
 
   private OtherSchedulers() {}
 
-  /** A quick test, for every job's arguments: false only if the text has no index variable. */
+  /** A quick test, for every job's arguments: false only if the text has none of those variables. */
   static boolean mayUseIndex(String text) {
     return text.indexOf('_') >= 0
-        && (text.contains("INDEX") || text.contains("TASK_ID") || text.contains("ARRAYID"));
+        && (text.contains("INDEX") || text.contains("TASK") || text.contains("ARRAY") || text.contains("PROCID"));
   }
 
   /** Refuses every directive but one that asks for just these indexes. */
@@ -86,6 +105,12 @@ final class OtherSchedulers {
    */
   record Need(String script, String variable, boolean orArgument) {
     IllegalArgumentException refusal() {
+      if (RANGE_VARIABLES.contains(variable)) {
+        return new IllegalArgumentException(
+            ("%s uses %s, which only another scheduler sets, so the jobs could leave work out."
+                    + " Set it: --env %2$s=NUMBER.")
+                .formatted(script, variable));
+      }
       return new IllegalArgumentException(
           ("%s uses %s, which only another scheduler sets, so every job would do the same work."
                   + " Use SQUALL_INDEX, or set it: --env '%2$s={index}'.")
@@ -98,7 +123,7 @@ final class OtherSchedulers {
       return List.of();
     }
     List<Need> needs = new ArrayList<>();
-    for (String variable : INDEX_VARIABLES) {
+    for (String variable : Iterables.concat(INDEX_VARIABLES, RANGE_VARIABLES)) {
       List<Script> users = scripts.stream().filter(script -> script.mentions(variable)).toList();
       if (users.isEmpty() || users.stream().anyMatch(script -> sets(script, variable, OWN))) {
         continue;
@@ -127,7 +152,7 @@ final class OtherSchedulers {
 
   /** A fallback serves only its own line. */
   private static boolean reads(Script script, String variable, String own) {
-    return !script.linesWith(variable).allMatch(finder(FALLBACK, variable, own));
+    return !script.linesWith(variable).allMatch(finder(FALLBACK, variable, own)) && !ScriptBranches.avoid(script, variable, own);
   }
 
   private static Predicate<String> finder(String pattern, String variable, String own) {

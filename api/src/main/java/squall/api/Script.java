@@ -2,6 +2,7 @@ package squall.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -60,6 +61,13 @@ public record Script(String name, String text, boolean isShell) {
         .filter(line -> line.contains(word))
         .map(line -> COMMENT.matcher(line).replaceFirst(""))
         .filter(Pattern.compile("(?<!\\w)" + Pattern.quote(word) + "(?!\\w)").asPredicate());
+  }
+
+  /** Roughly: it takes no account of quotes. */
+  Stream<String> statements() {
+    return text.lines()
+        .map(line -> COMMENT.matcher(line).replaceFirst(""))
+        .flatMap(Splitter.on(';').trimResults()::splitToStream);
   }
 
   /**

@@ -44,6 +44,7 @@ class JobScriptsTest {
   @ValueSource(
       strings = {
         "SLURM_ARRAY_TASK_ID",
+        "SLURM_PROCID",
         "PBS_ARRAYID",
         "PBS_ARRAY_INDEX",
         "SGE_TASK_ID",
@@ -66,6 +67,12 @@ class JobScriptsTest {
   @ValueSource(
       strings = {
         "run ${SGE_TASK_ID:-1}",
+        "if [ -n \"$SGE_TASK_ID\" ]; then run; fi; echo $SQUALL_INDEX",
+        "if [ -n \"$SGE_TASK_ID\" ]; then i=$SGE_TASK_ID; else i=1; log=$SQUALL_INDEX; fi",
+        "if [ -n \"$SGE_TASK_ID\" ]; then i=$SGE_TASK_ID; else i=$1; fi",
+        "if [ -n \"$SGE_TASK_ID\" ]; then i=$SGE_TASK_ID; else i=$SQUALL_INDEX; fi\nrun $SGE_TASK_ID",
+        "if [ \"$SGE_TASK_ID\" != 1 ]; then i=$SGE_TASK_ID; else i=$SQUALL_INDEX; fi",
+        "i=$SQUALL_INDEX\ni=$SGE_TASK_ID",
         ": ${SGE_TASK_ID:=1}",
         "run ${1:-$SGE_TASK_ID}",
         "SGE_TASK_ID=$1\nrun $SGE_TASK_ID",
@@ -95,6 +102,25 @@ class JobScriptsTest {
         "i = os.getenv('SQUALL_INDEX') or os.getenv('SGE_TASK_ID')",
         "i = os.environ.get('SGE_TASK_ID', sys.argv[1])",
         "unset SGE_TASK_ID",
+        "if [ -n \"$SGE_TASK_ID\" ]; then i=$SGE_TASK_ID; else i=$1; fi",
+        "if [[ -v SQUALL_INDEX ]]; then run $SQUALL_INDEX; else run \"${SGE_TASK_ID}\"; fi",
+        """
+        if [ -n "${SGE_TASK_ID:-}" ]; then
+          i=$((SGE_TASK_ID - 1))
+        elif [ "$PBS_ARRAYID" ]; then
+          i=$PBS_ARRAYID
+        else
+          i=$SQUALL_INDEX
+        fi
+        """,
+        """
+        if "SGE_TASK_ID" in os.environ:
+            i = int(os.environ["SGE_TASK_ID"]) - 1
+        elif os.getenv("PBS_ARRAYID") is not None:
+            i = int(os.getenv("PBS_ARRAYID"))
+        else:
+            i = int(os.environ["SQUALL_INDEX"])
+        """,
         "run ${SGE_TASK_ID:-$SQUALL_INDEX}",
         "run ${SQUALL_INDEX:-${SGE_TASK_ID}}",
         "os.environ['SGE_TASK_ID'] = os.environ['SQUALL_INDEX']",
@@ -103,6 +129,15 @@ class JobScriptsTest {
       })
   void aScriptMaySetTheIndexItself(String script) {
     assertThat(refusal(job("./a.sh", "{index}"), file("a.sh", script))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SLURM_ARRAY_TASK_COUNT", "SLURM_NTASKS", "SGE_TASK_LAST", "LSB_JOBINDEX_END", "AWS_BATCH_JOB_ARRAY_SIZE"})
+  void anotherSchedulersCountIsRefusedUnlessTheJobHasIt(String name) {
+    JobSpec.Builder job = job("sh", "-c", "run --shard {index}/${" + name + ":-1}");
+    assertThat(refusal(job)).contains("--env " + name + "=NUMBER");
+    assertThat(refusal(job.putEnv(name, "3"))).isEmpty();
   }
 
   @Test
