@@ -63,7 +63,7 @@ final class ListCommand extends ClientCommand {
 
   @Option(
       names = "--late",
-      description = "Only unfinished sweeps that are overdue, or run but are behind or blocked.")
+      description = "Only unfinished sweeps that are overdue, behind or blocked.")
   private boolean late;
 
   @Option(names = "--outside-sweeps", description = "List the jobs that are in no sweep.")

@@ -46,7 +46,7 @@ final class SweepsRead extends Read {
   }
 
   private boolean examine(long id, ListedSweep sweep) {
-    if (matches(sweep.getText()) && (query.getLateAtMs() == 0 || mayBeLate(id, sweep))) {
+    if (matches(sweep.getText())) {
       reply
           .addPartsBuilder()
           .setBatch(id)
@@ -57,12 +57,6 @@ final class SweepsRead extends Read {
     boolean goOn = ++examined % EXAMINED_IN_STEP != 0 && room > 0;
     reply.setPosition(id).setCaughtUp(goOn);
     return goOn;
-  }
-
-  private boolean mayBeLate(long id, ListedSweep sweep) {
-    return sweep.getDeadlineMs() < query.getLateAtMs()
-        || BatchIds.isSpread(id)
-        || state.runsAny(id);
   }
 
   private boolean matches(String text) {

@@ -91,7 +91,8 @@ class FindingTest {
     desk.act(VERB_RELEASE, id(small));
     List<String> late = new ArrayList<>(List.of(small, behind));
     for (int i = 0; i < 600; i++) {
-      String id = submit(i % 2 == 0 ? array("1") : due("1", i % 50 == 1 ? 1_000 : HOUR_MS));
+      var sweep = i % 2 == 0 ? array("1") : due("1", i % 50 == 1 ? 1_000 : HOUR_MS);
+      String id = submit(sweep.setJob(job("next").setAfter(behind)));
       if (i % 50 == 1) {
         late.addFirst(id);
       }

@@ -103,7 +103,10 @@ final class OutlookTest {
 
   @Test
   void aFleetWithNoMachineBlocksIt() {
-    assertThat(desk.sweep(submit(array("1"))).getOutlook().getBlockedBy()).isEqualTo("no_fit");
+    String sweep = submit(array("1"));
+
+    assertThat(desk.sweep(sweep).getOutlook().getBlockedBy()).isEqualTo("no_fit");
+    assertThat(late()).containsExactly(sweep);
   }
 
   private String submit(SubmitSweepRequest.Builder request) {

@@ -128,9 +128,7 @@ public final class SweepListing {
       noteEnded(sweep.batch());
       return false;
     }
-    return !request.getLateOnly()
-        || sweep.counts().getRunning() > 0
-        || sweep.header().getSweep().getOptions().getDeadlineMs() < loop.wallMs();
+    return true;
   }
 
   private void noteEnded(long sweep) {
