@@ -171,6 +171,18 @@ class FromExportTest {
     }
   }
 
+  @Test
+  void anOlderExportWithNoOutlookStillShowsAMissedDeadline() throws IOException {
+    String text =
+        Files.readString(export(sweep, "plain.jsonl"))
+            .replaceAll(",\"outlook\":\\{[^}]*}", "")
+            .replaceAll("\"options\":\\{[^}]*}", "\"options\":{\"deadlineMs\":1000}")
+            .replaceAll("\"lastResultMs\":[\"\\d]+", "\"lastResultMs\":43000");
+
+    assertThat(from(Files.writeString(dir.resolve("older.jsonl"), text), "status").ok())
+        .contains("missed by 42");
+  }
+
   private void assertSame(Path file, String selection) {
     for (String command : COMMANDS) {
       String line = command + " " + selection;

@@ -18,6 +18,8 @@ import squall.api.GetSweepRequest;
 import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobCounts;
+import squall.api.Outlook;
+import squall.api.Pace;
 import squall.api.Selector;
 import squall.api.Sweep;
 import squall.cli.CliException;
@@ -90,8 +92,11 @@ public final class ExportedJobs implements JobSource, Closeable {
   @Override
   public Sweep sweep(GetSweepRequest request) {
     Sweep line = line(request.getId());
-    if (!request.getDetail() || JobStates.allEnded(JobStates.counts(line))) {
+    if (!request.getDetail()) {
       return line;
+    }
+    if (JobStates.allEnded(JobStates.counts(line))) {
+      return withOutlook(line);
     }
     Sweep.Builder sweep = line.toBuilder().clearForecast().clearOutlook().clearNotes();
     Counts counts = count(Selectors.of(request.getId()));
@@ -101,6 +106,18 @@ public final class ExportedJobs implements JobSource, Closeable {
       }
     }
     return sweep.build();
+  }
+
+  /** Exports of 0.3.0 have none. */
+  private static Sweep withOutlook(Sweep ended) {
+    long deadlineMs = ended.getOptions().getDeadlineMs();
+    long lateMs = ended.getUsage().getLastResultMs() - deadlineMs;
+    if (ended.hasOutlook() || deadlineMs == 0 || lateMs <= 0) {
+      return ended;
+    }
+    return ended.toBuilder()
+        .setOutlook(Outlook.newBuilder().setPace(Pace.PACE_ENDED_LATE).setLateMs(lateMs))
+        .build();
   }
 
   @Override
