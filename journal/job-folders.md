@@ -33,7 +33,7 @@ The obvious mend is to move the files inside, as `.squall/checkpoint`. We tried 
 | `tar -czf "$SQUALL_CHECKPOINT.new" .` | Packs the last checkpoint and its own draft into the next |
 
 Each would harm a sound job that uses no container. So the files lie one folder further down, beside the job's, and a container that lacks them gets an error from every write.
-If the job prints that error, a line says what to mount. A job that ignores failed writes, or makes the folder itself, still loses its saves.
+If the job prints that error, a line says what to mount. A job that ignores failed writes, or makes the folder itself, still loses its saves. `StartTest` has that as a known issue.
 
 ## No command leads its group
 

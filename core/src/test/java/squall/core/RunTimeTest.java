@@ -92,6 +92,28 @@ class RunTimeTest {
     assertThat(RunTime.of(shard.job(job)).ms()).isEqualTo(releases * 1_000L + 7);
   }
 
+  /** Replicas must make the same of an old log as the release that wrote it, faults and all. */
+  @ParameterizedTest
+  @CsvSource({
+    "OUTCOME_FAILED, 0, 0, 0, 6000",
+    "OUTCOME_FAILED, 0, 9, 0, 6000",
+    "OUTCOME_FAILED, 0, 0, 1000, 5000",
+    "OUTCOME_FAILED, 0, 0, -1, 0",
+    "OUTCOME_FAILED, -3600000, 0, 0, 6000",
+    "OUTCOME_FAILED, 3600000, 0, 0, 3606000",
+    "OUTCOME_FAILED, 3600000, 9000, 0, 9000",
+    "OUTCOME_FAILED, 3600000, 1, 0, 6000",
+    "OUTCOME_RELEASED, 3600000, 8000, 0, 8000"
+  })
+  void anEntryOfFormat7IsTimedAsItWasThen(
+      Outcome outcome, long stepMs, long ranMs, int withheldMs, long tookMs) {
+    shard.format = 7;
+    Verdict.Builder verdict = failure().setOutcome(outcome).setRanMs(ranMs).setWithheldMs(withheldMs);
+    report(runAcrossAStepAndAnElection(0, stepMs), verdict);
+
+    assertThat(first()).isEqualTo(new RunTime(tookMs, false));
+  }
+
   private Lease runAcrossAStepAndAnElection(int retries, long stepMs) {
     shard.stepWallClock(10 * HOUR_MS);
     job = shard.submitOne(spec().setRetries(retries));

@@ -72,15 +72,32 @@ class StartTest extends Bench {
     assertThat(run(lease).output()).isEqualTo("/scratch");
   }
 
-  /** As a container does, it makes up the folders above the one that it is given. */
   @ParameterizedTest
   @ValueSource(strings = {"echo 7 > $SQUALL_CHECKPOINT.new", "echo {} > $SQUALL_RESULT", "mktemp"})
   void aContainerWithOnlyTheJobsFolderCannotSeemToSave(String write) throws Exception {
-    assumeTrue(outside("unshare -Urm true"), "This system has no user namespaces.");
-    String container = "mount -t tmpfs none ${PWD%/*} && mkdir $SQUALL_JOB_DIR && ";
-    AttemptResult ending = run(command("unshare", "-Urm", "sh", "-c", container + write));
+    AttemptResult ending = runWithOnlyTheJobsFolder(write);
     assertThat(ending.succeeded()).isFalse();
     assertThat(ending.output()).contains("mount \"${SQUALL_JOB_DIR%/*}\"");
+  }
+
+  /** See journal/job-folders.md. */
+  @Test
+  @Tag("known-issue")
+  void ifItIgnoresTheFailedWriteItsSaveIsLostInSilence() throws Exception {
+    String save = "echo 7 > $SQUALL_CHECKPOINT.new && mv $SQUALL_CHECKPOINT.new $SQUALL_CHECKPOINT";
+    AttemptResult ending = runWithOnlyTheJobsFolder("echo began; (" + save + " && echo saved) 2>&-; true");
+
+    assertThat(ending.succeeded()).isTrue();
+    assertThat(ending.output()).startsWith("began");
+    assertThatThrownBy(() -> assertThat(ending.output()).as("the save").containsAnyOf("saved", "mount"))
+        .hasMessageContaining("the save");
+  }
+
+  /** As a container does, it makes up the folders above the one that it is given. */
+  private AttemptResult runWithOnlyTheJobsFolder(String script) throws Exception {
+    assumeTrue(outside("unshare -Urm true"), "This system has no user namespaces.");
+    String container = "mount -t tmpfs none ${PWD%/*} && mkdir $SQUALL_JOB_DIR && ";
+    return run(command("unshare", "-Urm", "sh", "-c", container + script));
   }
 
   @Test
