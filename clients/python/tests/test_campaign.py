@@ -86,6 +86,10 @@ class CampaignTest(unittest.TestCase):
         self.assertEqual(job.result, squall.Result(3, "größe ✓\n", {"rpm": 7}, "failed", 1))
         self.assertEqual(self.client.logs(job.id), "größe ✓\n")
 
+    def test_a_job_gets_an_empty_folder(self) -> None:
+        job = self.run_job(JobSpec(["test", "-d", "out/logs"]), File("out/logs", folder=True))
+        self.assertEqual(job.state, State.SUCCEEDED)
+
     def test_rows_give_settings_a_pool_admits_them_and_a_rerun_changes_them(self) -> None:
         options = SweepOptions(slots_column="cores", memory_column="ram", priority_column="cores")
         job = JobSpec(["sh", "-c", "echo $SQUALL_SLOTS; exit 1"], pool="seats")

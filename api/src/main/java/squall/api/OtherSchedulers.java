@@ -72,10 +72,15 @@ final class OtherSchedulers {
 
   private OtherSchedulers() {}
 
-  /** A quick test, for every job's arguments: false only if the text has none of those variables. */
+  /**
+   * A quick test, for every job's arguments: false only if the text has none of those variables.
+   */
   static boolean mayUseIndex(String text) {
     return text.indexOf('_') >= 0
-        && (text.contains("INDEX") || text.contains("TASK") || text.contains("ARRAY") || text.contains("PROCID"));
+        && (text.contains("INDEX")
+            || text.contains("TASK")
+            || text.contains("ARRAY")
+            || text.contains("PROCID"));
   }
 
   /** Refuses every directive but one that asks for just these indexes. */
@@ -152,7 +157,8 @@ final class OtherSchedulers {
 
   /** A fallback serves only its own line. */
   private static boolean reads(Script script, String variable, String own) {
-    return !script.linesWith(variable).allMatch(finder(FALLBACK, variable, own)) && !ScriptBranches.avoid(script, variable, own);
+    return !script.linesWith(variable).allMatch(finder(FALLBACK, variable, own))
+        && !ScriptBranches.avoid(script, variable, own);
   }
 
   private static Predicate<String> finder(String pattern, String variable, String own) {

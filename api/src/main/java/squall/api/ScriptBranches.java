@@ -11,8 +11,8 @@ import java.util.regex.Pattern;
 final class ScriptBranches {
   /** As in 'if [ -n "$NAME" ]', 'if "NAME" in environ:' and 'if getenv("NAME"):'. */
   private static final String ASKS_IF_SET =
-      "(?:el|else )?if\\b.{0,40}?(?:(?:-[nzv]|\\[) \"?\\$?\\{?(?:NAME)(?::?-|:?\\+\\w++)?}?\"?(?: ]]?)?"
-          + "|[\"'](?:NAME)[\"'](?: (?:not )?in [\\w.]++|\\)(?: is (?:not )?None)?):)";
+      "(?:el|else )?if\\b.{0,40}?(?:(?:-[nzv]|\\[) \"?\\$?\\{?(?:NAME)(?::?-|:?\\+\\w++)?}?\"?(?:"
+          + " ]]?)?|[\"'](?:NAME)[\"'](?: (?:not )?in [\\w.]++|\\)(?: is (?:not )?None)?):)";
 
   private static final Pattern KEYWORDS = Pattern.compile("^(?:(?:then|else|export|local)\\s++)*+");
   private static final Pattern ASSIGNMENT = Pattern.compile("[\\w.]++ ?=");
@@ -28,7 +28,8 @@ final class ScriptBranches {
   static boolean avoid(Script script, String variable, String own) {
     Pattern theirs = Pattern.compile("[\"${]{0,3}\\b" + variable + "\\b");
     Pattern ours = Pattern.compile("[\"${]{0,3}(?:" + own + ")");
-    var asks = Pattern.compile(ASKS_IF_SET.replace("NAME", variable + "|" + own)).asMatchPredicate();
+    var asks =
+        Pattern.compile(ASKS_IF_SET.replace("NAME", variable + "|" + own)).asMatchPredicate();
     if (script.statements().noneMatch(asks)) {
       return false;
     }

@@ -70,7 +70,8 @@ class JobScriptsTest {
         "if [ -n \"$SGE_TASK_ID\" ]; then run; fi; echo $SQUALL_INDEX",
         "if [ -n \"$SGE_TASK_ID\" ]; then i=$SGE_TASK_ID; else i=1; log=$SQUALL_INDEX; fi",
         "if [ -n \"$SGE_TASK_ID\" ]; then i=$SGE_TASK_ID; else i=$1; fi",
-        "if [ -n \"$SGE_TASK_ID\" ]; then i=$SGE_TASK_ID; else i=$SQUALL_INDEX; fi\nrun $SGE_TASK_ID",
+        "if [ -n \"$SGE_TASK_ID\" ]; then i=$SGE_TASK_ID; else i=$SQUALL_INDEX; fi\n"
+            + "run $SGE_TASK_ID",
         "if [ \"$SGE_TASK_ID\" != 1 ]; then i=$SGE_TASK_ID; else i=$SQUALL_INDEX; fi",
         "i=$SQUALL_INDEX\ni=$SGE_TASK_ID",
         ": ${SGE_TASK_ID:=1}",
@@ -133,7 +134,13 @@ class JobScriptsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"SLURM_ARRAY_TASK_COUNT", "SLURM_NTASKS", "SGE_TASK_LAST", "LSB_JOBINDEX_END", "AWS_BATCH_JOB_ARRAY_SIZE"})
+      strings = {
+        "SLURM_ARRAY_TASK_COUNT",
+        "SLURM_NTASKS",
+        "SGE_TASK_LAST",
+        "LSB_JOBINDEX_END",
+        "AWS_BATCH_JOB_ARRAY_SIZE"
+      })
   void anotherSchedulersCountIsRefusedUnlessTheJobHasIt(String name) {
     JobSpec.Builder job = job("sh", "-c", "run --shard {index}/${" + name + ":-1}");
     assertThat(refusal(job)).contains("--env " + name + "=NUMBER");

@@ -21,10 +21,9 @@ import squall.api.JobsGrpc;
 import squall.api.Release;
 import squall.api.Selector;
 import squall.api.SubmitRequest;
-import squall.cli.testing.Launcher;
-import squall.api.JobsGrpc;
-import squall.cli.testing.TestCluster;
 import squall.cli.select.Selectors;
+import squall.cli.testing.Launcher;
+import squall.cli.testing.TestCluster;
 import squall.client.SquallClient;
 
 /** The user's commands on a real cluster. */

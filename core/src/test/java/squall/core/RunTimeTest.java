@@ -108,10 +108,13 @@ class RunTimeTest {
   void anEntryOfFormat7IsTimedAsItWasThen(
       Outcome outcome, long stepMs, long ranMs, int withheldMs, long tookMs) {
     shard.format = 7;
-    Verdict.Builder verdict = failure().setOutcome(outcome).setRanMs(ranMs).setWithheldMs(withheldMs);
-    report(runAcrossAStepAndAnElection(0, stepMs), verdict);
+    Verdict.Builder verdict =
+        failure().setOutcome(outcome).setRanMs(ranMs).setWithheldMs(withheldMs);
+    report(runAcrossAStepAndAnElection(0, 6_000 + stepMs), verdict);
 
-    assertThat(first()).isEqualTo(new RunTime(tookMs, false));
+    // Each entry moves the wall clock a little.
+    assertThat(first().ms()).isBetween(tookMs, tookMs + 10);
+    assertThat(first().atLeast()).isFalse();
   }
 
   private Lease runAcrossAStepAndAnElection(int retries, long stepMs) {

@@ -4,7 +4,6 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Locale;
-import squall.core.model.BatchIds;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.ListedSweep;
 import squall.core.proto.SweepsQuery;

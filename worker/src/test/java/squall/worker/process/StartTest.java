@@ -85,11 +85,13 @@ class StartTest extends Bench {
   @Tag("known-issue")
   void ifItIgnoresTheFailedWriteItsSaveIsLostInSilence() throws Exception {
     String save = "echo 7 > $SQUALL_CHECKPOINT.new && mv $SQUALL_CHECKPOINT.new $SQUALL_CHECKPOINT";
-    AttemptResult ending = runWithOnlyTheJobsFolder("echo began; (" + save + " && echo saved) 2>&-; true");
+    AttemptResult ending =
+        runWithOnlyTheJobsFolder("echo began; (" + save + " && echo saved) 2>&-; true");
 
     assertThat(ending.succeeded()).isTrue();
     assertThat(ending.output()).startsWith("began");
-    assertThatThrownBy(() -> assertThat(ending.output()).as("the save").containsAnyOf("saved", "mount"))
+    assertThatThrownBy(
+            () -> assertThat(ending.output()).as("the save").containsAnyOf("saved", "mount"))
         .hasMessageContaining("the save");
   }
 

@@ -38,7 +38,8 @@ public record SubmittedFiles(ByteString bytes, String digest) {
     Checks.atMost("Bytes of files (fetch larger ones in a setup script)", size, Limits.FILES_BYTES);
     checkPaths(paths);
     List<String> folders = files.getFoldersList().stream().sorted().toList();
-    byte[] bytes = Files.newBuilder().addAllFiles(sorted).addAllFolders(folders).build().toByteArray();
+    byte[] bytes =
+        Files.newBuilder().addAllFiles(sorted).addAllFolders(folders).build().toByteArray();
     return new SubmittedFiles(
         ByteString.copyFrom(bytes), Hashing.sha256().hashBytes(bytes).toString());
   }
