@@ -11,3 +11,6 @@ written bytes to its parent's when it is reaped, which is how the worker learns 
 Shown by `StorageTest` in `faults/test_worker_verdicts.py`, for the culprit and for a bystander. Cost: two small reads for each job.
 The file is not removed, so the machine stays out of use. A job that fills the disk with `fallocate` or through a mapping is not
 recognised, and waits for room.
+
+Jobs [no longer work in the worker's `TMPDIR`](../job-folders.md), nor share it, so the first reproduction fills no disk.
+With `--work-dir` on the small disk, a job that fills it outside its own folder fails, as before.

@@ -9,3 +9,6 @@ The thread now takes the file owner's rights to ask for the lease. Apart from th
 dropped if a write is heard of by its end. That alone serves where there are no leases.
 
 Shown by `faults/test_worker_saves.py`. It costs nothing.
+
+A write in place now [fails the job at once](../saves-by-rule.md), so the first reproduction no longer gets as far as its half-written save.
+With a draft that is renamed while it is still being written, the job resumes from the last whole save.
