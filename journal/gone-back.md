@@ -51,6 +51,7 @@ So proof must come from someone who was there: a caller, or a server that return
 - We then told former voters by the index of their membership. `GoneBackTest.neitherSuchACopy…` failed: the copy heard the real directory, added learners, and so had the later membership. Only a change of voters counts now, and the copy can promote nobody.
 - A stray copy that had changed 30 settings had the higher version of the directory, and the real servers took it for news. Versions now skip when a single server grows. A cluster that grew under an earlier release lacks that lead.
 - In the first design the returning server stopped as soon as most had parted from it. After a rollback it holds the only good copy, so it now stays until an operator has chosen.
+- `--accept-loss` at first did nothing until a caller had shown the loss. An operator who knew of it and ran that early got exit code 0 and no mark of a loss, and the first caller stopped the server all the same. The word now counts by itself.
 - Recovery read only memberships' bodies from the log, so a restart forgot the terms' IDs and sound replicas stopped. 68 of 293 tests failed.
 
 ## Evidence

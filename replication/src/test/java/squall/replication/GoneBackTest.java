@@ -79,6 +79,18 @@ class GoneBackTest {
   }
 
   @Test
+  void aLossCanBeAcceptedBeforeAnyCallerShowsIt() {
+    List<CommitPosition> seen = rollBackAWhileCIsAway();
+    Box a = box("a");
+
+    acceptLoss(a);
+
+    seen.forEach(a.node()::requirePosition);
+    cluster.write(a, 3);
+    assertThat(cluster.audits).allMatch(Audit::knowsOfLoss);
+  }
+
+  @Test
   void theServerThatHasTheLostWorkProvesTheLossAndStopsOnlyOnceThatIsAccepted() {
     rollBackAWhileCIsAway();
     forgetHistory();

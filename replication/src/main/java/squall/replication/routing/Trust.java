@@ -107,8 +107,9 @@ public final class Trust {
           + " last ran on another machine or from another folder. A copy that started there could"
           + " lose acknowledged work. Destroy that copy or reboot that machine, then add --moved.";
     }
-    if (wentBack) {
-      // Its other groups went back too, whether or not anyone has shown it yet.
+    boolean knowsWhichGroups = old(reports) || reports.stream().anyMatch(Report::getOutvoted);
+    if (wentBack || (vouch.getAcceptLoss() && !knowsWhichGroups)) {
+      // Any of its groups may have gone back, whether or not a caller has shown it yet.
       groups.giveUpMissingWork();
     }
     groups.trustDisk(vouch.getAcceptLoss());
