@@ -17,6 +17,8 @@ With that, 0 of 320 failed under either fault, with a p99 of 29 and 46 ms (one r
 
 - At first the leader resigned on the verdict. But the verdict had to cross the bad link, and then the resignation did. In `BadLinkTest`, with loss on a narrow link, that took over 12 s.
   We first blamed the samples that were skipped while pulses were late. Mending that did not help enough. Now the followers end the term themselves.
+- Witnesses alone let leaders circle. With all six directions held to 60 kB/s, callers stuck on one link left another idle, and so sound: in 50 s the status blamed b and then a. A link that was bad is now no witness for a minute.
+  Leaders then moved once and back in the first 25 s, and not in the next 95 s (one run each). The cost is up to a minute more, if a second server's link fails just after the first is mended.
 
 ## What it does not see
 

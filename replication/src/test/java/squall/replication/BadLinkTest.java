@@ -50,6 +50,19 @@ class BadLinkTest {
   }
 
   @Test
+  void aLullOnOneOfThoseLinksMovesNoLeaderUnlessItLasts() {
+    long before = elections();
+    cluster.boxes().forEach(box -> setLink(box, NARROW));
+    cluster.world.runFor(20_000);
+    sound.forEach(box -> setLink(box, null));
+
+    cluster.world.runFor(30_000);
+
+    assertThat(elections()).isEqualTo(before);
+    cluster.within(60_000, () -> elections() > before);
+  }
+
+  @Test
   void aRelapseLengthensItsWait() {
     long firstMs = failAndReturnMs();
     assertThat(failAndReturnMs()).isGreaterThan(firstMs + 5_000);

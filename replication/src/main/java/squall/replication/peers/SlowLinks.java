@@ -27,6 +27,11 @@ final class SlowLinks {
   /** A verdict outlasts the gaps in a bad link's pulses. */
   private static final int VERDICT_TICKS = 30;
 
+  /** A narrow link looks sound while its callers are stuck on another, so it has to stay so. */
+  private static final int NO_WITNESS_TICKS = 600;
+
+  private record Link(String from, String to) {}
+
   private static final class Timing {
     long heard;
     long echoed;
@@ -37,6 +42,7 @@ final class SlowLinks {
   private final Roster roster;
   private final Map<String, Timing> timings = new TreeMap<>();
   private final Map<String, Long> slowUntilTick = new HashMap<>();
+  private final Map<Link, Long> noWitnessUntilTick = new HashMap<>();
   private long tick;
 
   SlowLinks(Roster roster) {
@@ -49,6 +55,7 @@ final class SlowLinks {
     timings.keySet().retainAll(roster.names());
     timings.forEach(this::sample);
     List<String> reached = roster.reached();
+    noteBadLinks(reached);
     for (String server : reached) {
       if (standsOut(server, reached)) {
         slowUntilTick.put(server, tick + VERDICT_TICKS);
@@ -102,8 +109,20 @@ final class SlowLinks {
     return 2 * witnesses > reached.size() - 1;
   }
 
+  private void noteBadLinks(List<String> reached) {
+    noWitnessUntilTick.values().removeIf(until -> until <= tick);
+    for (String from : reached) {
+      for (String to : reached) {
+        if (latePercent(from, to) >= BAD_PERCENT) {
+          noWitnessUntilTick.put(new Link(from, to), tick + NO_WITNESS_TICKS);
+        }
+      }
+    }
+  }
+
   private boolean isSound(String from, String to) {
     return !from.equals(to)
+        && !noWitnessUntilTick.containsKey(new Link(from, to))
         && roster.pulse(from).getReachedList().contains(to)
         && latePercent(from, to) <= SOUND_PERCENT;
   }
