@@ -24,4 +24,4 @@ What is left is a shorter lease, or servers that get their processors.
 **Test.** `SlowMajorityTest`, marked as a known issue.
 
 **Seeds 91017053 and 91021143 fail for the same cause,** at b4190d78, and stay so. In each, two leaders died and two handed over within one lease of 5 s. The lease clock counted none of those elections, nor about 0.2 s after each,
-so a lease outlived its time by over the 3 s that the simulation allows. We did not change the check, and `OpenSeedsTest` has both. Counting the moments after a handover might have saved them, and was not tried, as they came in the last run.
+so a lease outlived its time by over the 3 s that the simulation allows. We did not change the check. Later changes moved both seeds, so `SlowMajorityTest.changesOfLeaderMakeNoOrphanLate` shows it directly: with a leader killed after each second, a lease of 30 s lasts 45 s of time with a leader. Counting the moments after a handover might have saved them, and was not tried, as they came in the last run.

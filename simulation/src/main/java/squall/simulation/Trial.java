@@ -94,7 +94,10 @@ final class Trial {
     }
     workers.add(new SimWorker(stage, simulation.servers(), RESCUE_SLOTS));
     simulation.await("the last repair", () -> nemesis.isDone() && steerer.isIdle());
-    steerer.waiveLosses(simulation.truth()::awaitsWaiver);
+    // Any other mark of a loss is false, and shows in the dependants that it holds back.
+    if (nemesis.declaredALoss()) {
+      steerer.waiveLosses(simulation.truth()::awaitsWaiver);
+    }
     if (plan.lastingFault()) {
       workDespiteOneServer(nemesis);
     }

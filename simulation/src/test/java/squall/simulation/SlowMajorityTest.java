@@ -66,6 +66,29 @@ final class SlowMajorityTest {
         .hasMessageContaining("every requeue is in time");
   }
 
+  /** See journal/bugs/fleet-12.md. Time without a leader is left out here. */
+  @Test
+  @Tag("known-issue")
+  void changesOfLeaderMakeNoOrphanLate() {
+    Lab lab = new Lab(Setup.standard(1));
+    List<SimWorker> dead = lab.busyWorkers(1, 1);
+    dead.forEach(SimWorker::vanish);
+
+    long ledMs = 0;
+    while (lab.stillHeldBy(dead) > 0) {
+      SimServer leader = lab.leaderOf(0);
+      lab.sim.runFor(100);
+      ledMs += 100;
+      if (ledMs % 1_000 == 0 && lab.sim.servers().allServe()) {
+        leader.crash(Crash.KILL, 100);
+      }
+    }
+
+    long lateMs = ledMs - LEASE_MS;
+    assertThatThrownBy(() -> assertThat(lateMs).as("lateness").isLessThan(3_000))
+        .hasMessageContaining("lateness");
+  }
+
   private static LongStream requeuesOnTwoStarvedServers(int waitMs) {
     return LongStream.rangeClosed(1, 60)
         .map(seed -> requeueMs(seed, 2, server -> server.starve(waitMs)));

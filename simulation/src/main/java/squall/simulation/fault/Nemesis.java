@@ -58,6 +58,10 @@ public final class Nemesis {
     return spells.isEmpty() && operator.isIdle() && losses.isWhole();
   }
 
+  public boolean declaredALoss() {
+    return operator.declaredALoss();
+  }
+
   public void cause(Fault fault) {
     int leaseMs = stage.setup().leaseMs();
     int workerMs = stage.between(leaseMs / 4, leaseMs * 3 / 2);

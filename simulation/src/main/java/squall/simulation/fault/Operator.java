@@ -23,6 +23,7 @@ final class Operator {
   private final Servers servers;
   private final DiskLosses losses;
   private boolean busy;
+  private boolean declaredALoss;
 
   Operator(Stage stage, Servers servers, DiskLosses losses) {
     this.stage = stage;
@@ -32,6 +33,10 @@ final class Operator {
 
   boolean isIdle() {
     return !busy;
+  }
+
+  boolean declaredALoss() {
+    return declaredALoss;
   }
 
   void addServer() {
@@ -59,6 +64,7 @@ final class Operator {
     }
     SimServer server = servers.any();
     servers.retire(server, Host.Crash.POWER_LOSS);
+    declaredALoss = true;
     command(
         "declares lost",
         server,
