@@ -15,6 +15,12 @@ A learned address may lie behind NAT, where it is silent or somebody else's. Try
 - **Workers** keep one connection, since a lost server's 13,000 workers must not each begin nine handshakes. A round tries the given URLs and one learned one. Until a worker has reached a server at its own URL, that try gets 2 s, in place of a backoff.
 - **A name's addresses** are tried inside the connection, which sends no call until it is greeted. Racing TCP connections would pick a frozen server, whose kernel still accepts.
 
+Two things were wrong at first, and `faults/test_gone_back.py` now holds both on real processes.
+
+- **The Python client learned nothing.** It greeted with `GET /v1/fleet`, which its test's scripted server answered, and a real one refuses with 405 and no list. It now asks for a job that cannot exist, and the list comes with refusals too.
+- **The latest list replaced the last.** A copy from before growth listed only itself, so its worker, a Python client and the command forgot the real servers for good. Numbering the lists would not help across a restore. Callers now keep earlier lists as spares,
+  and a server that was found out sends idle workers away.
+
 A client that makes no call while every server that it knows is replaced learns nothing. A DNS name covers that.
 
 Behind a balancer with TLS and no health check, with the servers' own addresses out of reach, each server was frozen in turn for 33 s. The worker kept its lease. But 3 of 9 new commands gave up, and Python waited 30 s.

@@ -83,6 +83,7 @@ class _Call:
                 except Empty:
                     continue
                 del self._open[server]
+                self._cluster.spares.hear(server.listed)
                 if isinstance(outcome, dict):
                     self._cluster.favourite = server
                     return outcome

@@ -12,9 +12,10 @@ from ._server import Attempt, Outcome, Position, Request, Server
 from ._settings import Settings
 
 _BETWEEN_SEARCHES_S = 5
+_MOST_UNLISTED = 16
 
-# Every role may ask this.
-_GREETING = Request("/v1/fleet", None, patience_s=1, limit_s=5)
+# A server refuses this at once and by itself, and tells its list if it knows the token.
+_GREETING = Request("/v1/jobs/none", None, patience_s=1, limit_s=5)
 
 
 class Spares:
@@ -29,6 +30,16 @@ class Spares:
         self._settings = settings
         self._found: dict[tuple[str, str | None], Server] = {}
         self._next_search_at = time.monotonic()
+        self._listed = ""
+        self._ever_listed: list[str] = []
+
+    def hear(self, listed: str) -> None:
+        """Its server may be out of date, so earlier lists are kept too."""
+        if listed and listed != self._listed:
+            self._listed = listed
+            urls = listed.split(",")
+            unlisted = [url for url in self._ever_listed if url not in urls]
+            self._ever_listed = urls + unlisted[:_MOST_UNLISTED]
 
     def found(self) -> list[Server]:
         """The newest first."""
@@ -41,11 +52,11 @@ class Spares:
         for url in self._settings.urls:
             _in_background(self._greet_addresses, url)
             # It may be a load balancer, where a second connection can reach another server.
-            if informant.listed and url not in informant.listed.split(","):
+            if self._listed and url not in self._listed.split(","):
                 _in_background(self._greet, url)
         # Behind a proxy that ends TLS, the servers' own URLs would send the token unprotected.
         scheme = urlsplit(informant.url).scheme + "://"
-        for url in informant.listed.split(","):
+        for url in self._ever_listed:
             if url.startswith(scheme) and url not in self._settings.urls:
                 _in_background(self._greet, url)
 

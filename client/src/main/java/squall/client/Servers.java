@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,15 +20,17 @@ import java.util.function.Predicate;
  *
  * <p>Besides those that it was given there are spares, which it learns of from the cluster. A spare
  * may lie behind NAT, so no call waits for one. Each failure has the spares dialled in the
- * background, and calls go only to those that have recognised the token.
+ * background, and calls go only to those that have recognised the token. A list may come from a server that is out of date, so those of earlier lists stay spares too.
  */
 final class Servers {
   private static final long BETWEEN_DIALS_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MOST_UNLISTED = 16;
 
   private final Channels channels;
   private final EventLoop thread;
   private final List<Server> order = new ArrayList<>();
   private final Map<ServerUrl, Server> spares = new HashMap<>();
+  private final Set<ServerUrl> everListed = new LinkedHashSet<>();
   private List<ServerUrl> listed = List.of();
   private long dialledNanos = System.nanoTime() - BETWEEN_DIALS_NANOS;
 
@@ -77,7 +80,8 @@ final class Servers {
   }
 
   private Set<ServerUrl> wantedSpares() {
-    return Sets.symmetricDifference(Set.copyOf(listed), Set.copyOf(channels.settings().servers()));
+    Set<ServerUrl> given = Set.copyOf(channels.settings().servers());
+    return Sets.union(Sets.difference(everListed, given), Sets.difference(given, Set.copyOf(listed)));
   }
 
   private Server newServer(ServerUrl url) {
@@ -86,6 +90,11 @@ final class Servers {
 
   private void hear(Server from, List<ServerUrl> urls) {
     listed = urls;
+    urls.forEach(everListed::remove);
+    everListed.addAll(urls);
+    while (everListed.size() > urls.size() + MOST_UNLISTED) {
+      everListed.remove(everListed.iterator().next());
+    }
     if (spares.containsValue(from)
         && !order.contains(from)
         && wantedSpares().contains(from.url())) {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The URLs that a worker knows, and which to try next.
  *
  * <p>The usual ones were given to it or have served it, and have not left the cluster. All others
- * are spares. Spares may lie behind NAT, so a round tries all usual URLs and only one spare.
+ * are spares. Spares may lie behind NAT, so a round tries all usual URLs and only one spare. A
+ * list may come from a server that is out of date, so those of earlier lists stay spares too.
  */
 final class KnownServers {
   private final ServerTransport transport;
@@ -27,6 +29,11 @@ final class KnownServers {
   private final List<String> untried = new ArrayList<>();
 
   private final List<String> untriedSpares = new ArrayList<>();
+
+  /** Those of the latest lists first. */
+  private final SequencedSet<String> everListed = new LinkedHashSet<>();
+
+  private final List<String> untriedUnlisted = new ArrayList<>();
   private List<String> listed = List.of();
   private boolean spareDue;
 
@@ -58,6 +65,7 @@ final class KnownServers {
     }
     untried.clear();
     untriedSpares.clear();
+    untriedUnlisted.clear();
     spareDue = false;
   }
 
@@ -80,6 +88,7 @@ final class KnownServers {
 
   private void refresh() {
     listed = List.copyOf(transport.listed());
+    listed.forEach(everListed::addFirst);
     listed.forEach(proxies::remove);
     if (direct && !listed.isEmpty()) {
       usual.removeIf(url -> !listed.contains(url) && !proxies.contains(url));
@@ -92,14 +101,28 @@ final class KnownServers {
       untriedSpares.addAll(listed);
       untriedSpares.removeAll(usual);
       Collections.shuffle(untriedSpares, random);
-      transport.given().stream()
-          .filter(url -> !usual.contains(url) && !listed.contains(url))
-          .forEach(untriedSpares::add);
+      transport.given().stream().filter(this::isUnlistedSpare).forEach(untriedSpares::add);
+      addOneOfAnEarlierList();
     }
     spareDue = !untriedSpares.isEmpty();
     untried.addAll(usual);
     if (usual.size() > 1 || (direct && spareDue)) {
       untried.remove(last);
     }
+  }
+
+  /** Most of those are gone, and must not hold up the next try of the listed ones. */
+  private void addOneOfAnEarlierList() {
+    if (untriedUnlisted.isEmpty()) {
+      everListed.stream().filter(this::isUnlistedSpare).forEach(untriedUnlisted::add);
+      untriedUnlisted.removeAll(transport.given());
+    }
+    if (!untriedUnlisted.isEmpty()) {
+      untriedSpares.add(untriedUnlisted.removeFirst());
+    }
+  }
+
+  private boolean isUnlistedSpare(String url) {
+    return !usual.contains(url) && !listed.contains(url);
   }
 }

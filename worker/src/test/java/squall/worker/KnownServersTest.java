@@ -22,6 +22,15 @@ class KnownServersTest {
   }
 
   @Test
+  void aListThatIsOutOfDateLosesItNoServer() {
+    KnownServers servers = given("a");
+    servers.servedWell("a");
+    String last = servers.pick("a", null);
+    listed = List.of("a");
+    assertThat(picks(servers, last, 12).subList(6, 12)).contains("a", "b", "c");
+  }
+
+  @Test
   void aLoadBalancerHasEverySecondTry() {
     KnownServers servers = given("balancer");
     servers.servedWell("balancer");

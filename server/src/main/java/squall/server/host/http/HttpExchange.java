@@ -56,6 +56,7 @@ abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
     Calls.whenDone(
         ClientConnection.of(channel).recognise(header),
         pass -> {
+          recognised();
           if (call.open(pass)) {
             opened();
           }
@@ -63,6 +64,9 @@ abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
         call::fail);
     return response();
   }
+
+  /** Its token is known, though it may lack the right to this call. */
+  void recognised() {}
 
   void opened() {
     listen();

@@ -53,8 +53,12 @@ final class JsonExchange extends HttpExchange {
   }
 
   @Override
-  void opened() {
+  void recognised() {
     context.setAdditionalResponseHeader(SERVERS, ClientConnection.of(channel).serverUrls());
+  }
+
+  @Override
+  void opened() {
     String position = context.request().headers().get(POSITION);
     if (position != null) {
       ClientConnection.of(channel).hearPosition(position);
