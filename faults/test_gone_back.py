@@ -13,7 +13,7 @@ from faults.processes import PROJECT, SQUALL, until
 CLIENT = """
 import time, squall
 client = squall.Client(give_up_after_s=2)
-job = client.submit(squall.JobSpec(["true"]))
+job = squall.Client().submit(squall.JobSpec(["true"]))
 while True:
     try:
         print(client.job(job).state.value, flush=True)
@@ -97,6 +97,37 @@ class GoneBackTest(FaultTest):
         self.assertEqual(cluster.servers["a"].wait(), 70)
         self.assertIn("Keep this server's data folder", cluster.servers["a"].log)
         self.assertEqual(cluster.state(job), "succeeded")
+
+    def test_a_copy_from_before_growth_keeps_no_caller_from_the_real_servers(self) -> None:
+        cluster = self.cluster("a", "--replicas", 3)
+        cluster.stop("a", signal.SIGTERM)
+        put_back = snapshot(cluster, cluster.data("a"))
+        cluster.start("a")
+        cluster.await_health()
+        only_a = {**cluster.env(), "PYTHONPATH": str(PROJECT / "clients/python/src")}
+        cluster.worker("--slots", 1)
+        client = self.host.spawn(sys.executable, "-Pc", CLIENT, env=only_a, name="client")
+        until(lambda: "succeeded" in client.log, 90, "the worker has run the client's job")
+        command = (SQUALL, "submit", "--wait", "--memory", "900G", "--", "true")
+        waiting = self.host.spawn(*command, env=only_a, name="command")
+        cluster.add("b")
+        cluster.add("c")
+        cluster.await_health()
+        cluster.await_state(cluster.submitted("--", "true"), "succeeded")
+
+        cluster.cut("a", "bc")
+        with cluster.hidden("bc"):
+            cluster.stop("a")
+            put_back()
+            cluster.start("a", {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
+            until(lambda: "gone back in time" in client.log, 60, "the client has met the copy")
+
+        cluster.ok(f"/v1/jobs/{waiting.log.split()[0]}/cancel", {}, via="bc")
+        cluster.names = "bc"
+        cluster.await_state(cluster.submitted("--", "true"), "succeeded")
+        until(lambda: client.log.endswith("succeeded\n"), 60, "the client is served again")
+        waiting.wait()
+        self.assertIn("cancelled", waiting.log)
 
     def test_a_single_server_on_an_old_disk_is_found_out_by_a_command_that_waits(self) -> None:
         cluster = self.cluster("a")

@@ -10,6 +10,8 @@
 
 **Fix.** A server that hears no majority takes these two only from the oldest admin token, or with a hash of the cluster's secret (`--config`). The oldest is the one in the cluster's folder, whose reader can pose as a server anyway.
 
+The majority is that of the directory's voters. At first it was that of the members, which leave out replaced servers. So two of five took a token that the other three had revoked, once two of those had been silent for long.
+
 **What is left.** If that very token is revoked during a cut, the cut-off server takes it until it hears. No rule can tell that from an honest repair.
 
 **Test.** `RepairTokensTest`.

@@ -20,7 +20,8 @@ import java.util.function.Predicate;
  *
  * <p>Besides those that it was given there are spares, which it learns of from the cluster. A spare
  * may lie behind NAT, so no call waits for one. Each failure has the spares dialled in the
- * background, and calls go only to those that have recognised the token. A list may come from a server that is out of date, so those of earlier lists stay spares too.
+ * background, and calls go only to those that have recognised the token. A list may come from a
+ * server that is out of date, so those of earlier lists stay spares too.
  */
 final class Servers {
   private static final long BETWEEN_DIALS_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -81,7 +82,8 @@ final class Servers {
 
   private Set<ServerUrl> wantedSpares() {
     Set<ServerUrl> given = Set.copyOf(channels.settings().servers());
-    return Sets.union(Sets.difference(everListed, given), Sets.difference(given, Set.copyOf(listed)));
+    return Sets.union(
+        Sets.difference(everListed, given), Sets.difference(given, Set.copyOf(listed)));
   }
 
   private Server newServer(ServerUrl url) {

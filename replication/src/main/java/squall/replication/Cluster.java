@@ -44,6 +44,12 @@ public interface Cluster {
   /** Whether this server's links are far slower than those between the others. */
   boolean onSlowLink();
 
+  /** Whether this server was shown to lack acknowledged work, and waits for an operator. */
+  boolean hasGoneBack();
+
+  /** Whether it hears most of the directory's voters, so that no setting can change unheard. */
+  boolean hearsMostOfTheDirectory();
+
   /**
    * The voters that are down to half their reserve of disk, if the partition has no majority within
    * reach without them. Otherwise none.

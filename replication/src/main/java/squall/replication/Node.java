@@ -350,6 +350,18 @@ public final class Node implements Cluster {
   }
 
   @Override
+  public boolean hearsMostOfTheDirectory() {
+    List<String> voters = roster.placement(config.partitions()).getServersList();
+    long heard = voters.stream().filter(it -> it.equals(self()) || roster.reachable(it)).count();
+    return 2 * heard > voters.size();
+  }
+
+  @Override
+  public boolean hasGoneBack() {
+    return groups.reports().stream().anyMatch(Report::hasMissing);
+  }
+
+  @Override
   public void call(
       String server,
       String service,

@@ -49,6 +49,19 @@ class DirectoryVotersTest {
   }
 
   @Test
+  void twoOfFiveHearNoMajorityThoughTwoOthersWereReplaced() {
+    SimCluster cluster = watched(5);
+    Node a = cluster.box("a").node();
+    List.of("d", "e").forEach(name -> cluster.box(name).losePower());
+    cluster.world.runFor(3 * Tuning.TINY.replaceMs());
+    assertThat(a.members()).hasSize(3);
+    assertThat(a.hearsMostOfTheDirectory()).isTrue();
+
+    cluster.box("c").losePower();
+    cluster.within(5_000, () -> !a.hearsMostOfTheDirectory());
+  }
+
+  @Test
   void aServerThatIsCutOffBeforeItHasItsCopyGetsNoVote() {
     SimCluster cluster = watched(3);
     List<String> founders = List.of("a", "b", "c");

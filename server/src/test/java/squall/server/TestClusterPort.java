@@ -75,6 +75,16 @@ final class TestClusterPort implements Cluster {
   }
 
   @Override
+  public boolean hasGoneBack() {
+    return false;
+  }
+
+  @Override
+  public boolean hearsMostOfTheDirectory() {
+    return true;
+  }
+
+  @Override
   public boolean onSlowLink() {
     return false;
   }

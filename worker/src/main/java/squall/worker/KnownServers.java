@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The URLs that a worker knows, and which to try next.
  *
  * <p>The usual ones were given to it or have served it, and have not left the cluster. All others
- * are spares. Spares may lie behind NAT, so a round tries all usual URLs and only one spare. A
- * list may come from a server that is out of date, so those of earlier lists stay spares too.
+ * are spares. Spares may lie behind NAT, so a round tries all usual URLs and only one spare. A list
+ * may come from a server that is out of date, so those of earlier lists stay spares too.
  */
 final class KnownServers {
   private final ServerTransport transport;

@@ -5,9 +5,10 @@ import squall.replication.Cluster;
 import squall.server.FrontParts;
 
 /**
- * Sends workers that have room away from a server that is cut off from a partition. A worker leaves
- * by itself only when its own leases cannot be renewed, so an idle one would wait here for ever. A
- * server on a slow link sends all its workers away. The front's loop owns it.
+ * Sends workers that have room away from a server that is cut off from a partition, or has gone
+ * back in time. A worker leaves by itself only when its own leases cannot be renewed, so an idle
+ * one would wait here for ever. A server on a slow link sends all its workers away. The front's
+ * loop owns it.
  */
 public final class WorkerRedirector {
   private static final int STEP_MS = 1_000;
@@ -31,8 +32,9 @@ public final class WorkerRedirector {
   public void start() {
     boolean slow = parts.cluster().onSlowLink();
     boolean cutOff =
-        parts.board().anyStalled()
-            && !parts.cluster().members().stream().allMatch(Cluster.Member::reachable);
+        parts.cluster().hasGoneBack()
+            || (parts.board().anyStalled()
+                && !parts.cluster().members().stream().allMatch(Cluster.Member::reachable));
     stepsCutOff = cutOff || slow ? stepsCutOff + 1 : 0;
     if (slow || stepsCutOff > PATIENCE_STEPS) {
       sessions

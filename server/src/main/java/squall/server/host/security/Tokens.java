@@ -146,7 +146,7 @@ public final class Tokens implements TokenCheck {
         .thenAccept(
             sure -> {
               var _ = holding(pass, current().table());
-              if (!sure) {
+              if (!owner && !(sure && cluster.hearsMostOfTheDirectory())) {
                 throw Kind.FORBIDDEN.because(
                     "This server hears no majority, so it cannot tell if the token still holds. Use"
                         + " the cluster's oldest admin token, or add --config with any server's"

@@ -36,6 +36,13 @@ class RepairTokensTest {
     assertThat(repair(leaver, false)).isCompleted();
   }
 
+  @Test
+  void silentVotersCountThoughTheyAreNoLongerAmongTheMembers() {
+    cluster.hasLeader = false;
+    cluster.hasReplacedVoters = true;
+    assertThat(repair(leaver, false).exceptionNow()).hasMessageContaining("--config");
+  }
+
   private CompletableFuture<?> repair(Token token, boolean hasConfig) {
     Tokens.Pass pass = tokens.recognise("Bearer " + token.getSecret(), Runnable::run).resultNow();
     CompletableFuture<?> outcome = tokens.confirmForRepair(pass, hasConfig);

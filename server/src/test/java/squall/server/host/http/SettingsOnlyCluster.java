@@ -22,6 +22,7 @@ final class SettingsOnlyCluster implements Cluster {
   volatile Map<String, ByteString> latest;
   volatile boolean hasLeader = true;
   volatile boolean hearsOthers = true;
+  volatile boolean hasReplacedVoters;
   private volatile Map<String, ByteString> heard;
 
   SettingsOnlyCluster(Map<String, ByteString> settings) {
@@ -85,6 +86,16 @@ final class SettingsOnlyCluster implements Cluster {
   @Override
   public List<String> crampedDisks(int partition) {
     return List.of();
+  }
+
+  @Override
+  public boolean hasGoneBack() {
+    return false;
+  }
+
+  @Override
+  public boolean hearsMostOfTheDirectory() {
+    return hearsOthers && !hasReplacedVoters;
   }
 
   @Override
