@@ -52,6 +52,17 @@ class BlameTest(WorkerTest):
         counts = f"/v1/sweeps/{sweep}"
         until(lambda: self.one.ok(counts).get("failed") == 50, 60, "all 50 have failed")
 
+    def test_a_broken_machine_is_found_though_its_jobs_save_what_it_got_wrong(self) -> None:
+        self.worker("--slots", 12)
+        self.worker("--slots", 5, "--name", "broken")
+        text = """
+            [ -s "$SQUALL_CHECKPOINT" ] && exit "$(cat "$SQUALL_CHECKPOINT")"
+            code=0; [ "$SQUALL_WORKER" = broken ] && code=1
+            echo $code > "$TMPDIR/next"; mv "$TMPDIR/next" "$SQUALL_CHECKPOINT"
+            sleep 6; exit $code"""
+        self.script(text, "--array", "1-1000")
+        until(lambda: self.one.ok("/v1/fleet")["total"].get("quarantined"), 120, "a quarantine")
+
     def test_a_job_that_reboots_every_machine_fails(self) -> None:
         """The test stands in for the init system, which sends TERM when the job asks."""
         job = self.script('touch "$T/reboot-$SQUALL_ATTEMPT"; await never')

@@ -2,14 +2,20 @@ package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Attempt;
 import squall.api.FailuresReply;
 import squall.api.FailuresRequest;
 import squall.api.Job;
+import squall.api.JobState;
+import squall.api.Verb;
 import squall.simulation.client.SimWorker;
 
 /** No sound job fails because of the machine that it was given. */
@@ -109,6 +115,77 @@ final class BrokenMachinesTest {
     assertThat(reply.getBrokenMachines(0).getWorker()).isEqualTo(machine.name());
     assertThat(reply.getBrokenMachines(0).getJobsList())
         .containsExactlyInAnyOrderElementsOf(fleet.misjudged().stream().map(Job::getId).toList());
+  }
+
+  @Test
+  void workersThatShareANameJudgeEachOther() {
+    SimWorker broken = fleet.broken(4);
+    fleet.mend(new SimWorker(fleet.lab.stage, fleet.lab.sim.servers(), 4, broken.name()));
+    fleet.lab.sim.runFor(50);
+    fleet.submit(30);
+
+    awaitRightVerdicts();
+    assertThat(fleet.quarantined()).isOne();
+  }
+
+  @Test
+  void theirVictimsKeepTheirRetries() {
+    fleet.broken(4);
+    fleet.sound(4);
+    fleet.submit(30, sweep -> sweep.getJobBuilder().setRetries(1));
+
+    awaitRightVerdicts();
+    assertThat(fleet.jobs()).noneMatch(Job::getFlaky);
+  }
+
+  @Test
+  void aSecondRunThatRetryOnExcusesIsTriedAgain() {
+    Set<String> excused = new HashSet<>();
+    fleet.fails = lease -> excused.add(lease.getJobId());
+    fleet.exitCode = 75;
+    fleet.broken(4);
+    fleet.sound(4);
+    fleet.submit(30, sweep -> sweep.getJobBuilder().addRetryOn(75));
+
+    var _ = fleet.awaitVerdicts(120_000);
+    assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void theWaitForASecondRunDoesNotRunOutWhileItsJobIsHeld() {
+    SimWorker machine = fleet.sound(4);
+    fleet.submit(30);
+    fleet.lab.sim.await("a pass", () -> fleet.jobs().stream().anyMatch(Job::hasResult));
+    fleet.sound(1);
+    fleet.spoil(machine);
+    fleet.lab.sim.await(
+        "failures", () -> fleet.jobs().stream().filter(Job::getProvisionalFailure).count() >= 8);
+    fleet.act(Verb.VERB_HOLD);
+    fleet.lab.sim.runFor(120_000);
+    fleet.act(Verb.VERB_RELEASE);
+
+    awaitRightVerdicts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMendedMachineThatIsLeftAloneErasesNoFailure(boolean flaky) {
+    SimWorker machine = fleet.broken(4);
+    SimWorker other = fleet.sound(4);
+    fleet.submit(12);
+    awaitRightVerdicts();
+    other.warn();
+    fleet.mend(machine);
+    List<String> earlier = fleet.jobs().stream().map(Job::getId).toList();
+    fleet.fails =
+        lease ->
+            !earlier.contains(lease.getJobId())
+                && lease.getIndex() == 1
+                && (!flaky || lease.getAttempt() == 1);
+    fleet.submit(10);
+
+    awaitRightVerdicts();
+    assertThat(fleet.quarantined()).isZero();
   }
 
   private void awaitRightVerdicts() {

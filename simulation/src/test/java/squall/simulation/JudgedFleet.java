@@ -8,12 +8,16 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import squall.api.ActReply;
+import squall.api.ActRequest;
 import squall.api.Fleet;
 import squall.api.FleetRequest;
+import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.SubmitSweepRequest;
+import squall.api.Verb;
 import squall.simulation.client.Fate;
 import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
@@ -32,6 +36,7 @@ final class JudgedFleet {
   int passMs = 4_000;
 
   int failMs = 10;
+  int exitCode = 1;
 
   // On sound machines.
   long slotMs;
@@ -88,6 +93,12 @@ final class JudgedFleet {
     ids.addAll(lab.submitSweep(tests, Script.lasting(passMs), queued.andThen(settings)).ids());
   }
 
+  void act(Verb verb) {
+    ActRequest.Builder request = ActRequest.newBuilder().setVerb(verb);
+    request.getSelectorBuilder().setId(Ids.sweepOf(ids.getFirst()));
+    var _ = lab.sim.<ActReply>ask((front, to) -> front.jobs().act(request.build(), to)).value();
+  }
+
   /** Returns how long it took, or the limit. */
   long awaitVerdicts(long limitMs) {
     long fromMs = lab.stage.nowMs();
@@ -132,7 +143,7 @@ final class JudgedFleet {
     }
     Fate fate =
         fails.test(lease)
-            ? new Fate(failMs, 1)
+            ? new Fate(failMs, exitCode)
             : new Fate(passMs / 2 + new SplittableRandom(lease.getIndex()).nextInt(passMs), 0);
     if (fate.exitCode() != 0) {
       failedByThemselves.add(lease.getJobId());

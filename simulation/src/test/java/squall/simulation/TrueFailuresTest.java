@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.JobState;
 import squall.api.SubmitReply;
+import squall.api.Verb;
 import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
 import squall.simulation.client.Submission;
@@ -47,19 +48,36 @@ final class TrueFailuresTest {
   void aLoneQuickFailureHasItsVerdictWithinSeconds(int machines, boolean busy) {
     var _ = busy && machines > 1 ? lab.busyWorkers(machines - 1, 1) : lab.workers(machines - 1, 1);
     var _ = fleet.sound(1);
-    int number = lab.sim.submitter().nextNumber();
-    var job = new Script(10, 0, 100).job(number, "0").setCommand(0, "false").setPriority(1);
-    Submission<SubmitReply> submission = Submission.plain(number, List.of(job.build()));
     long fromMs = lab.stage.nowMs();
-    String id =
-        lab.sim.awaitAnswer(
-            done -> lab.sim.submitter().submit(submission, it -> done.accept(it.ids().getFirst())));
+    String id = submitFalse();
     if (busy) {
       var _ = lab.submit(5, Lab.ENDLESS);
     }
 
-    lab.sim.await("a verdict", () -> lab.truth.job(id).getState() == JobState.JOB_STATE_FAILED);
-    assertThat(lab.stage.nowMs() - fromMs).isLessThan(4_000);
+    awaitPromptFailure(id, fromMs);
+  }
+
+  @Test
+  void loneFailuresInARowDoNotWaitForAFullMachine() {
+    fleet.full(Integer.MAX_VALUE);
+    fleet.sound(1);
+    for (int i = 0; i < 7; i++) {
+      long fromMs = lab.stage.nowMs();
+      awaitPromptFailure(submitFalse(), fromMs);
+    }
+  }
+
+  @Test
+  void aFailingSweepThatIsHeldKeepsNoMachineFromOtherWork() {
+    fleet.fails = _ -> true;
+    IntStream.range(0, 3).forEach(_ -> fleet.sound(4));
+    fleet.submit(200);
+    lab.sim.await("failures everywhere", () -> fleet.runs >= 24);
+    fleet.act(Verb.VERB_HOLD);
+    lab.sim.runFor(20_000);
+
+    long fromMs = lab.stage.nowMs();
+    awaitPromptFailure(submitFalse(), fromMs);
   }
 
   @ParameterizedTest
@@ -83,6 +101,20 @@ final class TrueFailuresTest {
         .forEach(SimWorker::vanish);
 
     awaitRightVerdicts(70_000);
+  }
+
+  @Test
+  void aFailureThatOutlivesItsMachineIsLeasedToNoSingleCall() {
+    fleet.fails = _ -> true;
+    fleet.full(100_000);
+    SimWorker machine = fleet.sound(1);
+    fleet.submit(1);
+    lab.sim.await("a failure", () -> fleet.jobs().getFirst().getProvisionalFailure());
+    machine.vanish();
+    lab.sim.runFor(70_000);
+
+    assertThat(lab.sim.ask(Lab.acquire(1)).value().getLeasesList()).isEmpty();
+    awaitRightVerdicts(60_000);
   }
 
   @ParameterizedTest
@@ -131,6 +163,19 @@ final class TrueFailuresTest {
     fleet.submit(30, sweep -> sweep.getOptionsBuilder().setMaxFailures(1));
 
     awaitRightVerdicts(120_000);
+  }
+
+  private String submitFalse() {
+    int number = lab.sim.submitter().nextNumber();
+    var job = new Script(10, 0, 100).job(number, "0").setCommand(0, "false").setPriority(1);
+    Submission<SubmitReply> submission = Submission.plain(number, List.of(job.build()));
+    return lab.sim.awaitAnswer(
+        done -> lab.sim.submitter().submit(submission, it -> done.accept(it.ids().getFirst())));
+  }
+
+  private void awaitPromptFailure(String id, long fromMs) {
+    lab.sim.await("a verdict", () -> lab.truth.job(id).getState() == JobState.JOB_STATE_FAILED);
+    assertThat(lab.stage.nowMs() - fromMs).isLessThan(4_000);
   }
 
   private void awaitRightVerdicts(long limitMs) {

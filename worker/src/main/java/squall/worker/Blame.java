@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import squall.api.Finding;
 import squall.api.Finding.Stage;
 import squall.api.Inquiry;
@@ -53,6 +54,9 @@ final class Blame {
 
   private int failedInARow;
 
+  /** The slowest of those since the last of another kind. */
+  private @Nullable ProvisionalFailure slowest;
+
   /** Failures that have stood since a job last passed, here or after failing here. */
   private int stoodInARow;
 
@@ -90,13 +94,18 @@ final class Blame {
     return byJob.isEmpty() ? 0 : (int) open().filter(it -> !it.referred).count();
   }
 
+  /** How many of them it can expect to be judged soon. */
+  int pending() {
+    return byJob.isEmpty() ? 0 : (int) byJob.values().stream().filter(it -> !it.isPaused()).count();
+  }
+
   boolean isInDoubt() {
     return !byJob.isEmpty() && open().anyMatch(it -> it.referred || failedInARow >= SEVERAL);
   }
 
   /** Whether it has failed enough to be judged by. Failures that stand earn it more. */
   boolean takesOnlySecondRuns() {
-    return byJob.size() >= REFUTATIONS + room.busySlots() + Math.min(stoodInARow, MOST_OPEN);
+    return pending() >= REFUTATIONS + room.busySlots() + Math.min(stoodInARow, MOST_OPEN);
   }
 
   String quarantine() {
@@ -135,13 +144,20 @@ final class Blame {
    * would only repeat what a broken machine had found.
    */
   boolean withholdsSaves(HeldLease lease) {
+    boolean mayFailAlike =
+        failedInARow >= SEVERAL
+            && slowest != null
+            && slowest.lease.kind.equals(lease.kind)
+            && !hasRun(lease, slowest.outlastMs());
     if (lease.verdict != null) {
       return mayComeOfMachine(lease, lease.verdict)
           && !lease.verdict.succeeded()
-          && !hasRun(lease, QUICK_MS);
+          && (mayFailAlike || !hasRun(lease, QUICK_MS));
     }
     boolean wary = quarantine.isOn() || !byJob.isEmpty();
-    return lease.isInterruptible() && !lease.askedToSave && !hasRun(lease, wary ? 5_000 : 1_000);
+    return lease.isInterruptible()
+        && !lease.askedToSave
+        && (mayFailAlike || !hasRun(lease, wary ? 5_000 : 1_000));
   }
 
   void onPass(HeldLease lease) {
@@ -169,10 +185,16 @@ final class Blame {
     }
     failedInARow++;
     ProvisionalFailure failure = new ProvisionalFailure(lease, ending, scheduler.nowMs());
-    boolean wouldBeFinal = failure.ranMs < QUICK_MS && !lease.hasRetryLeft;
-    if (quarantine.isOn()) {
-      reports.erase(lease, ending);
-    } else if (wouldBeFinal || failedInARow >= SEVERAL || lease.isSecondRun) {
+    if (slowest == null
+        || failedInARow == 1
+        || !slowest.lease.kind.equals(lease.kind)
+        || failure.ranMs > slowest.ranMs) {
+      slowest = failure;
+    }
+    if (failure.ranMs < QUICK_MS
+        || quarantine.isOn()
+        || failedInARow >= SEVERAL
+        || lease.isSecondRun) {
       ProvisionalFailure before = byJob.put(lease.jobId(), failure);
       failure.rounds = before == null || !lease.isSecondRun ? 0 : before.refutations();
       alarm.setBy(scheduler.nowMs());
@@ -199,10 +221,16 @@ final class Blame {
     if (finding.getStage() == Stage.STAGE_CLOSED) {
       stand(failure);
       byJob.remove(finding.getJobId());
+    } else if (quarantine.isOn() && failure.isOpen() && hasAnotherMachine(finding)) {
+      erase(failure);
     } else if (finding.getStage() == waiting && failure.isOpen()) {
       awaitAnotherOrStand(failure, nowMs);
     }
     alarm.setBy(nowMs);
+  }
+
+  private static boolean hasAnotherMachine(Finding job) {
+    return job.getOthers() > 0 || job.getRefuted() || job.getStage() == Stage.STAGE_RUNNING;
   }
 
   private static boolean mayComeOfMachine(HeldLease lease, AttemptResult ending) {
@@ -215,13 +243,19 @@ final class Blame {
   private void awaitAnotherOrStand(ProvisionalFailure failure, long nowMs) {
     SecondRuns.TrackRecord machine =
         new SecondRuns.TrackRecord(
-            looksSound(failure), isRefuted(), failedInARow >= SEVERAL, everPassed, waitedInVain);
+            looksSound(failure),
+            isRefuted(),
+            failedInARow >= SEVERAL,
+            hasOthersLike(failure),
+            everPassed,
+            waitedInVain,
+            quarantine.isOn());
     long patienceMs = SecondRuns.patienceMs(failure, machine, nowMs);
     if (nowMs - failure.waitsSinceMs >= patienceMs) {
       waitedInVain |= patienceMs > 0 && failure.referred && machine.failsAll();
       passing.remove(failure.lease.kind);
       stand(failure);
-    } else if (!failure.referred && failure.finding.getOthers() > 0) {
+    } else if (!failure.referred && (failure.finding.getOthers() > 0 || quarantine.isOn())) {
       passing.remove(failure.lease.kind);
       reports.refer(failure);
     }
@@ -232,8 +266,12 @@ final class Blame {
     return !failure.referred
         && (passing.contains(kind)
             || runs(it -> it.kind.equals(kind) && hasRun(it, failure.outlastMs())))
-        && open().noneMatch(it -> !it.equals(failure) && it.lease.kind.equals(kind))
+        && !hasOthersLike(failure)
         && failure.rounds == 0;
+  }
+
+  private boolean hasOthersLike(ProvisionalFailure failure) {
+    return open().anyMatch(it -> !it.equals(failure) && it.lease.kind.equals(failure.lease.kind));
   }
 
   private void review() {
@@ -249,6 +287,8 @@ final class Blame {
       if (runs(it -> failure.isVouchedForBy(it) && hasRun(it, enoughMs))) {
         failedInARow = 0;
         stand(failure);
+      } else if (leaving && quarantine.isOn()) {
+        erase(failure);
       } else if (leaving || cannotRunAgain(failure, nowMs)) {
         stand(failure);
       }
@@ -268,6 +308,7 @@ final class Blame {
 
   private boolean cannotRunAgain(ProvisionalFailure failure, long nowMs) {
     return (failure.step == Step.STEP_RETURN || failure.finding.getStage() == Stage.STAGE_RETURNING)
+        && !failure.isPaused()
         && (draining || nowMs - failure.waitsSinceMs > SecondRuns.LONGEST_MS);
   }
 
@@ -302,12 +343,14 @@ final class Blame {
             .formatted(refutations, example.exitCode(), said.isEmpty() ? "." : ": " + said));
     trialSlots = open().mapToInt(it -> it.lease.slots).max().orElseThrow();
     trialMs = open().mapToLong(it -> asGoodAsAPassMs(it, true)).max().orElseThrow();
-    for (ProvisionalFailure failure : open().toList()) {
-      take(failure, Step.STEP_ERASE);
-      if (!failure.referred) {
-        byJob.remove(failure.lease.jobId());
-        reports.erase(failure.lease, failure.ending);
-      }
+    open().toList().forEach(this::erase);
+  }
+
+  private void erase(ProvisionalFailure failure) {
+    take(failure, Step.STEP_ERASE);
+    if (!failure.referred) {
+      byJob.remove(failure.lease.jobId());
+      reports.erase(failure.lease, failure.ending);
     }
   }
 

@@ -57,6 +57,11 @@ final class ProvisionalFailure {
     return step != Step.STEP_STAND && step != Step.STEP_ERASE;
   }
 
+  /** A user holds its job, so no evidence is on its way. */
+  boolean isPaused() {
+    return isOpen() && finding.getStage() == Stage.STAGE_PAUSED;
+  }
+
   int refutations() {
     return rounds + (finding.getRefuted() ? 1 : 0);
   }

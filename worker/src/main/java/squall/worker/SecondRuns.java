@@ -20,6 +20,9 @@ final class SecondRuns {
 
   private static final long PATIENT_MS = 20_000;
 
+  /** For a failed trial that no other machine could run. The next trial may vouch for it. */
+  private static final long UNRELIEVED_MS = 900_000;
+
   /** Longer than most jobs keep a full machine busy. */
   static final long LONGEST_MS = 3_600_000;
 
@@ -29,10 +32,17 @@ final class SecondRuns {
    * @param sound it has just passed or is getting on with like work, and has failed no other
    * @param refuted a job that it failed has passed elsewhere
    * @param failsAll it has failed several jobs in a row
+   * @param othersOpen it has other provisional failures of like work
    * @param waitedInVain its last wait for another machine ran out
    */
   record TrackRecord(
-      boolean sound, boolean refuted, boolean failsAll, boolean everPassed, boolean waitedInVain) {}
+      boolean sound,
+      boolean refuted,
+      boolean failsAll,
+      boolean othersOpen,
+      boolean everPassed,
+      boolean waitedInVain,
+      boolean quarantined) {}
 
   private SecondRuns() {}
 
@@ -42,14 +52,23 @@ final class SecondRuns {
     if (found.getFailedOn() >= MOST_MACHINES || (quorum && machine.sound())) {
       return 0;
     }
-    boolean lone = !failure.lease.kind.isSweep() && !machine.failsAll() && !machine.refuted();
+    if (machine.quarantined()) {
+      return UNRELIEVED_MS;
+    }
     long patientMs = PATIENT_MS + 2 * failure.ranMs;
+    boolean sawLikeWork = nowMs - failure.sawLikeWorkAtMs < 2 * patientMs;
+    boolean suspect =
+        machine.refuted() || (machine.failsAll() && (machine.othersOpen() || sawLikeWork));
+    if (failure.lease.hasRetryLeft && !failure.lease.isSecondRun && !failure.referred && !suspect) {
+      return 0;
+    }
+    boolean lone = !failure.lease.kind.isSweep() && !suspect;
     if (found.getOthers() == 0) {
       boolean mayReturn = found.getMayMissOthers() || nowMs - failure.sawOthersAtMs < ABSENCE_MS;
       long absentSinceMs = Math.max(failure.sawOthersAtMs, failure.waitsSinceMs);
       return mayReturn && !lone ? absentSinceMs - failure.waitsSinceMs + ABSENCE_MS : 0;
     }
-    boolean getsOnElsewhere = !lone && nowMs - failure.sawLikeWorkAtMs < 2 * patientMs;
+    boolean getsOnElsewhere = !lone && sawLikeWork;
     boolean allFail = 10L * found.getOthersInDoubt() > 9L * found.getOthers();
     if (quorum && allFail) {
       // Whoever runs that work has by then shown that it is sound, and is no longer in doubt.

@@ -48,6 +48,7 @@ public final class Worker {
 
   private @Nullable Offer sentOffer;
   private WorkerStatus sentStatus = WorkerStatus.getDefaultInstance();
+  private long instance;
   private long gatherMs;
   private boolean greeted;
   private boolean quiet;
@@ -77,6 +78,7 @@ public final class Worker {
   }
 
   public void start() {
+    instance = scheduler.random().nextLong();
     connection.open();
   }
 
@@ -151,7 +153,7 @@ public final class Worker {
       obey(Order.ORDER_LEAVE);
     }
     claims.blame.setPlans(draining, departure.isAnnounced());
-    if (!claims.isEmpty() || (claims.blame.provisionalFailures() > 0 && !departure.isAnnounced())) {
+    if (!claims.isEmpty() || (claims.blame.pending() > 0 && !departure.isAnnounced())) {
       idle.clear();
     } else if (departure.isAnnounced() && (quiet || !connection.isOpen())) {
       if (quiet) {
@@ -230,9 +232,7 @@ public final class Worker {
                 ? List.of()
                 : claims.evictions.preemptible())
         .setEmptied(
-            quiet
-                && claims.isEmpty()
-                && (claims.blame.provisionalFailures() == 0 || departure.isAnnounced()))
+            quiet && claims.isEmpty() && (claims.blame.pending() == 0 || departure.isAnnounced()))
         .build();
   }
 
@@ -259,6 +259,7 @@ public final class Worker {
     return Hello.newBuilder()
         .setProtocol(Limits.WORK_PROTOCOL)
         .setWorker(settings.name())
+        .setInstance(instance)
         .setSlots(settings.slots())
         .setMemoryMib(settings.memoryMib())
         .putAllLabels(settings.labels())

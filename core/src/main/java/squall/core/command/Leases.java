@@ -8,9 +8,9 @@ import squall.api.Attempt;
 import squall.api.JobSpec;
 import squall.api.Outcome;
 import squall.api.Retries;
+import squall.core.model.MachineIds;
 import squall.core.proto.Ended;
 import squall.core.proto.Finish;
-import squall.core.proto.Phase;
 import squall.core.proto.Ruling;
 import squall.core.proto.Save;
 import squall.core.proto.Verdict;
@@ -118,16 +118,16 @@ public final class Leases {
     Verdict verdict = withSkip(job, finish.getVerdict());
     boolean inDoubt = verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT;
     if (finish.hasForReview() && inDoubt) {
-      reviews.onFailure(job, finish.getForReview());
+      reviews.onFailure(job, machine(job, finish), finish.getForReview());
     } else if (finish.hasForReview()) {
-      reviews.onPass(job, finish.getForReview());
+      reviews.onPass(job, machine(job, finish), finish.getForReview());
     } else if (inDoubt || isExcused(job, verdict)) {
       reviews.voidAttempt(job);
     } else if (!isRelease(verdict)) {
       reviews.close(job);
     }
     if (finish.getErased()) {
-      reviews.erase(job, job.worker());
+      reviews.erase(job, machine(job, finish));
       ledger.requeue(job, attempt(job, verdict).setErased(true), 0);
       return Ruling.RULING_ACCEPTED;
     }
@@ -158,6 +158,10 @@ public final class Leases {
       }
     }
     return Ruling.RULING_ACCEPTED;
+  }
+
+  private static String machine(Started job, Finish release) {
+    return MachineIds.of(job.worker(), release.getInstance());
   }
 
   private void keepLastWords(Finish finish) {
@@ -277,7 +281,7 @@ public final class Leases {
       }
       if (job.isRunning()) {
         expire(job);
-      } else if (job.phase() == Phase.PHASE_WAITING || job.isParked()) {
+      } else if (job.waitsOnReview()) {
         reviews.lapse(job);
       } else {
         ledger.resume(job);

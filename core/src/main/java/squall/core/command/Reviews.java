@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import squall.api.Finding.Stage;
 import squall.core.model.BatchIds;
+import squall.core.model.MachineIds;
 import squall.core.proto.Inquire;
 import squall.core.proto.OpenFailure;
 import squall.core.proto.Review;
@@ -25,7 +26,8 @@ import squall.core.state.State;
 /**
  * What becomes of a job with provisional failures. It fails if any one of them stands, and passes
  * only if all are erased. The worker that reported a failure says which, from what other machines
- * made of its jobs. If that worker falls silent, its failure stands.
+ * made of its jobs. If that worker falls silent, its failure stands. Machines go by their {@link
+ * MachineIds}.
  */
 final class Reviews {
   /** A worker asks after each of its failures at least three times in this. */
@@ -72,14 +74,14 @@ final class Reviews {
   }
 
   /** A running job has failed, and another machine is to try it. */
-  void onFailure(Started job, Verdict verdict) {
+  void onFailure(Started job, String machine, Verdict verdict) {
     if (of(job).getDecided()) {
       return;
     }
     ledger.dropProvisionalResult(job);
     table.keepVerdict(job, verdict);
-    Review.Builder review = without(of(job), job.worker());
-    if (of(job).getNextOn().equals(job.worker())) {
+    Review.Builder review = without(of(job), machine);
+    if (of(job).getNextOn().equals(machine)) {
       // Failures are quick and passes slow, so one pass is to answer all the machines in doubt.
       review.getFailuresList().stream()
           .filter(OpenFailure::getRefuted)
@@ -88,27 +90,27 @@ final class Reviews {
     }
     review
         .addFailuresBuilder()
-        .setWorker(job.worker())
+        .setWorker(machine)
         .setEpoch(job.epoch())
         .setStandsAtMs(now.clockMs() + SILENCE_MS);
     ledger.setReview(job, review.build());
   }
 
   /** A second run has passed. On a machine that had failed the job, that shows it to be flaky. */
-  void onPass(Started job, Verdict verdict) {
+  void onPass(Started job, String machine, Verdict verdict) {
     if (of(job).getDecided()) {
       return;
     }
-    Optional<OpenFailure> own = find(job, failure -> failure.getWorker().equals(job.worker()));
+    Optional<OpenFailure> own = find(job, failure -> failure.getWorker().equals(machine));
     if (own.isPresent()) {
-      decide(job, table.verdict(job, own.get().getEpoch()), job.worker());
+      decide(job, table.verdict(job, own.get().getEpoch()), machine);
     } else if (of(job).getFailuresCount() == 0) {
-      decide(job, verdict, job.worker());
+      decide(job, verdict, machine);
     } else {
       table.keepVerdict(job, verdict);
       Review.Builder review = of(job).toBuilder();
       review.getFailuresBuilderList().forEach(failure -> failure.setRefuted(true));
-      ledger.setReview(job, review.setPassedEpoch(job.epoch()).setPassedOn(job.worker()).build());
+      ledger.setReview(job, review.setPassedEpoch(job.epoch()).setPassedOn(machine).build());
     }
   }
 
@@ -137,8 +139,9 @@ final class Reviews {
       status.setStage(stage(job)).setRefuted(open.get().getRefuted());
       of(job).getFailuresList().forEach(failure -> status.addFailedOn(failure.getWorker()));
     } else if (job.isRunning() && job.epoch() == inquiry.getEpoch()) {
-      status.setStage(Stage.STAGE_HELD).addFailedOn(job.worker());
-      without(of(job), job.worker())
+      String machine = MachineIds.of(job.worker(), inquiry.getInstance());
+      status.setStage(Stage.STAGE_HELD).addFailedOn(machine);
+      without(of(job), machine)
           .getFailuresList()
           .forEach(failure -> status.addFailedOn(failure.getWorker()));
     }
@@ -152,11 +155,11 @@ final class Reviews {
 
   /** The machine was found broken, so its failure of this job, if it has one, does not count. */
   void erase(Started job, String worker) {
-    table.noteBroken(worker, now.wallMs());
+    table.noteBroken(MachineIds.name(worker), now.wallMs());
     if (find(job, failure -> failure.getWorker().equals(worker)).isEmpty()) {
       return;
     }
-    ledger.eraseFailedAttempts(job, worker);
+    ledger.eraseFailedAttempts(job, MachineIds.name(worker));
     Review rest = without(of(job), worker).build();
     if (rest.getFailuresCount() > 0) {
       ledger.reroute(job, () -> ledger.setReview(job, rest));
@@ -191,7 +194,7 @@ final class Reviews {
         .getFailuresBuilder(of(job).getFailuresList().indexOf(failure))
         .setStandsAtMs(now.clockMs() + SILENCE_MS);
     ledger.setReview(job, review.build());
-    if (!job.isRunning()) {
+    if (job.waitsOnReview()) {
       ledger.timeReview(job);
     }
   }
@@ -207,6 +210,9 @@ final class Reviews {
   }
 
   private static Stage stage(Started job) {
+    if (job.held() && !job.isRunning()) {
+      return Stage.STAGE_PAUSED;
+    }
     if (!of(job).getNextOn().isEmpty()) {
       return Stage.STAGE_RETURNING;
     }

@@ -140,7 +140,7 @@ public final class Queries {
       place.setLane(batch.laneKey(bucket.kind()));
     }
     Started job = batch.started(ref.getIndex());
-    if (job != null && job.phase() == Phase.PHASE_BACKING_OFF) {
+    if (job != null && job.phase() == Phase.PHASE_BACKING_OFF && !job.isParked()) {
       place.setBackoffMs(Math.max(1, job.deadlineMs() - state.now().clockMs()));
     }
   }

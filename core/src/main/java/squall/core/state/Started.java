@@ -299,6 +299,11 @@ public final class Started {
         && review.getFailuresList().stream().allMatch(OpenFailure::getRefuted);
   }
 
+  /** Whether its deadline is its review's, and not that of a lease or of a pause before a retry. */
+  public boolean waitsOnReview() {
+    return phase() == Phase.PHASE_WAITING || isParked();
+  }
+
   /** A job that waits has one only if that wait depends on some machine's staying alive. */
   boolean hasDeadline() {
     Review review = phase() == Phase.PHASE_WAITING ? review() : null;

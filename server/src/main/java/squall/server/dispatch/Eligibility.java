@@ -3,6 +3,7 @@ package squall.server.dispatch;
 import java.util.function.Predicate;
 import squall.api.Hello;
 import squall.api.WorkerStatus;
+import squall.core.model.MachineIds;
 import squall.core.proto.Placement;
 import squall.core.proto.Shape;
 import squall.server.board.Line;
@@ -25,6 +26,10 @@ final class Eligibility implements Predicate<Line> {
   private static final int FEW_PLACES = 64;
 
   private final String worker;
+
+  /** It may ignore a lease's {@code provisional}, run the job again, and pass what had failed. */
+  private final boolean oneOff;
+
   private final boolean knowsSecondRuns;
   private boolean inDoubt;
   private boolean onlySecondRuns;
@@ -32,8 +37,9 @@ final class Eligibility implements Predicate<Line> {
   private long heardMs;
 
   Eligibility(Hello machine, boolean oneOff) {
-    worker = machine.getWorker();
-    knowsSecondRuns = !oneOff && machine.getProtocol() >= PROTOCOL_WITH_SECOND_RUNS;
+    worker = MachineIds.of(machine);
+    this.oneOff = oneOff;
+    knowsSecondRuns = machine.getProtocol() >= PROTOCOL_WITH_SECOND_RUNS;
   }
 
   /** It hears this with each renewal, which is when it looks again at what it has deferred. */
@@ -45,7 +51,8 @@ final class Eligibility implements Predicate<Line> {
   }
 
   boolean isAmong(Placement placement) {
-    return (placement.getRecords() || knowsSecondRuns)
+    return !oneOff
+        && (placement.getRecords() || knowsSecondRuns)
         && !placement.getNotOnList().contains(worker)
         && (placement.getOnlyOn().isEmpty() || placement.getOnlyOn().equals(worker));
   }

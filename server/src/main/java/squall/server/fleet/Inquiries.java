@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import squall.api.Finding;
 import squall.api.Finding.Stage;
+import squall.api.Hello;
 import squall.api.Inquiry;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
@@ -50,7 +51,7 @@ public final class Inquiries {
     this.machines = machines;
   }
 
-  public CompletableFuture<Finding> answer(Inquiry inquiry) {
+  public CompletableFuture<Finding> answer(Hello asker, Inquiry inquiry) {
     Finding.Builder finding =
         Finding.newBuilder().setJobId(inquiry.getJobId()).setEpoch(inquiry.getEpoch());
     int partitions = parts.partitions().count();
@@ -63,6 +64,7 @@ public final class Inquiries {
             .setBatch(job.batch())
             .setIndex(job.index())
             .setEpoch(inquiry.getEpoch())
+            .setInstance(asker.getInstance())
             .setStepValue(inquiry.getStepValue());
     return parts
         .partitions()

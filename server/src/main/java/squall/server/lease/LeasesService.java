@@ -101,7 +101,11 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
   @Override
   public void release(ReleaseRequest request, StreamObserver<Done> caller) {
     report(
-        caller, request.getId(), request.getEpoch(), true, () -> sessions.reports.release(request));
+        caller,
+        request.getId(),
+        request.getEpoch(),
+        true,
+        () -> sessions.reports.release(request, 0));
   }
 
   @Override

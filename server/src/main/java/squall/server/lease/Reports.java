@@ -125,7 +125,8 @@ final class Reports {
     return names;
   }
 
-  Checked release(ReleaseRequest request) {
+  /** {@code instance} is from the hello of a stream, and otherwise 0. */
+  Checked release(ReleaseRequest request, long instance) {
     requireSize("detail", request.getDetailBytes().size(), Limits.OUTPUT_BYTES);
     Outcome outcome =
         switch (request.getOutcome()) {
@@ -149,6 +150,7 @@ final class Reports {
     Finish.Builder finish =
         Finish.newBuilder()
             .setVerdict(verdict)
+            .setInstance(instance)
             .setExited(request.hasExitCode())
             .setShutDown(request.getShutDown() && outcome == Outcome.OUTCOME_RELEASED)
             .setErased(request.getErased() && outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT)
@@ -169,7 +171,7 @@ final class Reports {
             .setEpoch(lease.getEpoch())
             .setDetail("The worker left before the lease reached it.")
             .build();
-    send(release(request), Reply.ignored());
+    send(release(request, 0), Reply.ignored());
   }
 
   /** The error for a ruling that is not an acceptance. */

@@ -159,7 +159,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
     if (inquiries < MOST_INQUIRIES) {
       inquiries++;
       Calls.whenDone(
-          sessions.inquiries.apply(inquiry),
+          sessions.inquiries.apply(hello(), inquiry),
           finding -> {
             inquiries--;
             if (!closed) {

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +19,7 @@ import squall.api.Hello;
 import squall.api.Inquiry;
 import squall.api.Order;
 import squall.core.model.EncodedLeases;
+import squall.core.model.MachineIds;
 import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.Thresholds;
@@ -65,7 +66,8 @@ public final class Sessions {
   /** Of the statuses that sessions keep. They may take as much as the inbox. */
   long statusBytes;
 
-  Function<Inquiry, CompletableFuture<Finding>> inquiries = _ -> new CompletableFuture<>();
+  BiFunction<Hello, Inquiry, CompletableFuture<Finding>> inquiries =
+      (_, _) -> new CompletableFuture<>();
 
   /** The single calls that wait for jobs. */
   final Set<Acquisition> acquisitions = new LinkedHashSet<>();
@@ -76,7 +78,7 @@ public final class Sessions {
   private final int leaseMs;
   private final Thresholds thresholds;
   private final Map<Long, Session> open = new LinkedHashMap<>();
-  private final Map<String, Session> newestByName = new HashMap<>();
+  private final Map<String, Session> newestByMachine = new HashMap<>();
   private Consumer<Session> onJoin = _ -> {};
   private Predicate<Hello> drained = _ -> false;
   private volatile int count;
@@ -117,12 +119,12 @@ public final class Sessions {
     onJoin = listener;
   }
 
-  public void onInquiry(Function<Inquiry, CompletableFuture<Finding>> answer) {
+  public void onInquiry(BiFunction<Hello, Inquiry, CompletableFuture<Finding>> answer) {
     inquiries = answer;
   }
 
-  private @Nullable Pull pullOf(String worker) {
-    Session session = newestByName.get(worker);
+  private @Nullable Pull pullOf(String machine) {
+    Session session = newestByMachine.get(machine);
     return session != null && session.takesJobs() && session.isAlive(loop.nowMs())
         ? session.pull()
         : null;
@@ -166,7 +168,7 @@ public final class Sessions {
     session.id = ++lastId;
     session.heardMs = loop.nowMs();
     open.put(session.id, session);
-    newestByName.put(session.hello().getWorker(), session);
+    newestByMachine.put(MachineIds.of(session.hello()), session);
     count = open.size();
     slots += session.hello().getSlots();
     joins += session.hello().getReconnect() ? 0 : 1;
@@ -178,7 +180,7 @@ public final class Sessions {
 
   void remove(Session session) {
     open.remove(session.id);
-    newestByName.remove(session.hello().getWorker(), session);
+    newestByMachine.remove(MachineIds.of(session.hello()), session);
     sliceEnds.forget(session);
     statusBytes -= session.status().getSerializedSize();
     count = open.size();

@@ -168,7 +168,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
             case CHECKPOINT -> reports.checkpoint(report.getCheckpoint());
             case COMPLETE -> reports.complete(report.getComplete());
             case PROVISIONAL -> reports.provisional(report.getProvisional());
-            case RELEASE -> reports.release(report.getRelease());
+            case RELEASE -> reports.release(report.getRelease(), to.hello().getInstance());
             case KIND_NOT_SET -> throw Refusal.Kind.INVALID.because("The report is empty.");
           };
       return () -> reports.send(checked, to.answers.receipt(id));

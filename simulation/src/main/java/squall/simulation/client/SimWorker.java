@@ -28,6 +28,7 @@ public final class SimWorker {
   private final int number;
   private final Gate awake = new Gate();
   private final Scheduler scheduler = new Timers();
+  private final String name;
   private final Wire wire;
   private final SimLink link;
   private final ScriptRunner runner;
@@ -35,8 +36,14 @@ public final class SimWorker {
   private boolean gone;
 
   public SimWorker(Stage stage, Servers servers, int slots) {
+    this(stage, servers, slots, null);
+  }
+
+  /** With no name, it gets one of its own. */
+  public SimWorker(Stage stage, Servers servers, int slots, @Nullable String name) {
     this.stage = stage;
     number = stage.history().machineJoined(slots);
+    this.name = name == null ? "w" + number : name;
     wire = new Wire(stage, servers);
     WorkerTap tap = new WorkerTap(number, Script::describe, stage.history()::workerHeard);
     link = new SimLink(stage, servers, wire, scheduler, tap);
@@ -56,7 +63,7 @@ public final class SimWorker {
   }
 
   public String name() {
-    return "w" + number;
+    return name;
   }
 
   /** From now on an attempt here follows its script only if it is given no fate. */

@@ -128,16 +128,16 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
 
   private CompletableFuture<ExplainReply> unhindered(Job job, Place place) {
     JobSpec spec = job.getSpec();
+    if (place.getBackoffMs() > 0) {
+      String pause = Durations.format(Duration.ofMillis(place.getBackoffMs()));
+      return completedFuture(
+          because("backoff", "Its last attempt went wrong. It may start again in " + pause + "."));
+    }
     if (job.getProvisionalFailure()) {
       return completedFuture(because("provisional", ProvisionalFailures.whileQueued(job, place)));
     }
     if (place.getStopped()) {
       return completedFuture(because("provisional", ProvisionalFailures.AT_LIMIT));
-    }
-    if (place.getBackoffMs() > 0) {
-      String pause = Durations.format(Duration.ofMillis(place.getBackoffMs()));
-      return completedFuture(
-          because("backoff", "Its last attempt went wrong. It may start again in " + pause + "."));
     }
     String apart =
         place.getLane().getShape().getSuspect()
