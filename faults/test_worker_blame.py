@@ -60,8 +60,10 @@ class BlameTest(WorkerTest):
             code=0; [ "$SQUALL_WORKER" = broken ] && code=1
             echo $code > "$TMPDIR/next"; mv "$TMPDIR/next" "$SQUALL_CHECKPOINT"
             sleep 6; exit $code"""
-        self.script(text, "--array", "1-1000")
+        sweep = self.script(text, "--array", "1-1000")
         until(lambda: self.one.ok("/v1/fleet")["total"].get("quarantined"), 120, "a quarantine")
+        named = "failed on broken, which was later found broken"
+        until(lambda: named in self.one.squall("failures", sweep).out, 60, "its victims are named")
 
     def test_a_job_that_reboots_every_machine_fails(self) -> None:
         """The test stands in for the init system, which sends TERM when the job asks."""

@@ -120,6 +120,33 @@ class ReviewsTest {
   }
 
   @Test
+  void eachFailureThatStandsUsesARetry() {
+    shard.submitOne(spec().setRetries(1));
+    Lease first = run("a", 1);
+    shard.worker = "b";
+    shard.complete(shard.lease(), 2, "on b");
+    shard.advance(2_000);
+    run("b", 0);
+    inquire(first, Step.STEP_STAND);
+
+    assertThat(record().getState()).isEqualTo(JOB_STATE_FAILED);
+  }
+
+  @Test
+  void aRetryCoversAFailureThatStandsBesideOneThatIsErased() {
+    shard.submitOne(spec().setRetries(1));
+    Lease first = run("a", 1);
+    Lease second = run("b", 2);
+    run("c", 0);
+    inquire(second, Step.STEP_STAND);
+    inquire(first, Step.STEP_ERASE);
+
+    Job ended = record();
+    assertThat(ended.getState()).isEqualTo(JOB_STATE_SUCCEEDED);
+    assertThat(ended.getFlaky()).isTrue();
+  }
+
+  @Test
   void aSkipStandsAfterAnErasedFailure() {
     shard.submitOne(spec().addSkipOn(77));
     Lease first = run("a", 1);

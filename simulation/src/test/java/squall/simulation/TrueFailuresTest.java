@@ -57,11 +57,25 @@ final class TrueFailuresTest {
     awaitPromptFailure(id, fromMs);
   }
 
-  @Test
-  void loneFailuresInARowDoNotWaitForAFullMachine() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void secondRunsAddNoRetries(int retries) {
+    fleet.fails = lease -> lease.getAttempt() <= 2;
+    IntStream.range(0, 3).forEach(_ -> fleet.sound(4));
+    fleet.submit(40, sweep -> sweep.getJobBuilder().setRetries(retries));
+    var _ = fleet.awaitVerdicts(200_000);
+
+    assertThat(fleet.jobs())
+        .extracting(Job::getState)
+        .containsOnly(retries == 1 ? JobState.JOB_STATE_FAILED : JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void loneFailuresInARowAreAsPromptAsTheFirst(int free) {
     fleet.full(Integer.MAX_VALUE);
-    fleet.sound(1);
-    for (int i = 0; i < 7; i++) {
+    IntStream.range(0, free).forEach(_ -> fleet.sound(1));
+    for (int i = 0; i < 12; i++) {
       long fromMs = lab.stage.nowMs();
       awaitPromptFailure(submitFalse(), fromMs);
     }

@@ -394,12 +394,18 @@ final class Blame {
 
   /** A second run costs about what the first did, so a busy machine waits a while for like work. */
   private boolean mayYetBeVouchedFor(ProvisionalFailure failure, long nowMs) {
+    // One that uses a retry gets no second run until there are several, so it lets them come.
+    boolean severalMayCome =
+        failure.lease.hasRetryLeft
+            && failedInARow < SEVERAL
+            && hasOthersLike(failure)
+            && nowMs - failure.endedAtMs < Math.min(failure.outlastMs(), 5_000);
     boolean moreMayCome =
         room.busySlots() > 0
             && failedInARow < SEVERAL
             && !failure.lease.isSecondRun
             && nowMs - failure.endedAtMs < Math.min(2 * failure.ranMs, QUICK_MS / 2);
-    return moreMayCome || runs(failure::isVouchedForBy);
+    return severalMayCome || moreMayCome || runs(failure::isVouchedForBy);
   }
 
   private boolean isRefuted() {

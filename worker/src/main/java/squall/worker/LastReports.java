@@ -111,7 +111,7 @@ final class LastReports {
       timed
           .getCompleteBuilder()
           .setWithheldMs((int) (nowMs - endedAtMs))
-          .setRanMs(endedAtMs - claim.admittedAtMs);
+          .setRanMs(Math.max(1, endedAtMs - claim.admittedAtMs));
     } else if (last.hasRelease()) {
       timed.getReleaseBuilder().setRanMs(endedAtMs - claim.admittedAtMs);
     }

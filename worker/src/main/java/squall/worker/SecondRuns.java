@@ -80,7 +80,10 @@ final class SecondRuns {
     if (machine.refuted()) {
       return LONGEST_MS;
     }
-    if (quorum && !machine.failsAll() && !found.getLikeWorkPassed() && !failure.referred) {
+    if (quorum
+        && (lone || !machine.failsAll())
+        && !found.getLikeWorkPassed()
+        && !failure.referred) {
       return 0;
     }
     if (lone) {

@@ -124,7 +124,7 @@ public final class Leases {
     } else if (inDoubt || isExcused(job, verdict)) {
       reviews.voidAttempt(job);
     } else if (!isRelease(verdict)) {
-      reviews.close(job);
+      reviews.onComplete(job, verdict);
     }
     if (finish.getErased()) {
       reviews.erase(job, machine(job, finish));

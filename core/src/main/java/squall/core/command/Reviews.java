@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import squall.api.Finding.Stage;
+import squall.api.Outcome;
 import squall.core.model.BatchIds;
 import squall.core.model.MachineIds;
 import squall.core.proto.Inquire;
@@ -24,10 +25,10 @@ import squall.core.state.Started;
 import squall.core.state.State;
 
 /**
- * What becomes of a job with provisional failures. It fails if any one of them stands, and passes
- * only if all are erased. The worker that reported a failure says which, from what other machines
- * made of its jobs. If that worker falls silent, its failure stands. Machines go by their {@link
- * MachineIds}.
+ * What becomes of a job with provisional failures. Each one that stands uses a retry, or else fails
+ * the job, which cannot pass while one is open. The worker that reported a failure says which, from
+ * what other machines made of its jobs. If that worker falls silent, its failure stands. Machines
+ * go by their {@link MachineIds}.
  */
 final class Reviews {
   /** A worker asks after each of its failures at least three times in this. */
@@ -67,10 +68,13 @@ final class Reviews {
     }
   }
 
-  /** A failure is recorded, or has used a retry. */
-  void close(Started job) {
+  /** A failure that only uses a retry leaves those of other machines open. */
+  void onComplete(Started job, Verdict verdict) {
     ledger.dropProvisionalResult(job);
-    ledger.setReview(job, null);
+    if (job.review() != null) {
+      Review rest = without(of(job), of(job).getNextOn()).build();
+      ledger.setReview(job, rest.getFailuresCount() > 0 && usesRetry(job, verdict) ? rest : null);
+    }
   }
 
   /** A running job has failed, and another machine is to try it. */
@@ -98,13 +102,12 @@ final class Reviews {
 
   /** A second run has passed. On a machine that had failed the job, that shows it to be flaky. */
   void onPass(Started job, String machine, Verdict verdict) {
+    find(job, failure -> failure.getWorker().equals(machine))
+        .ifPresent(own -> stand(job, own, machine));
     if (of(job).getDecided()) {
       return;
     }
-    Optional<OpenFailure> own = find(job, failure -> failure.getWorker().equals(machine));
-    if (own.isPresent()) {
-      decide(job, table.verdict(job, own.get().getEpoch()), machine);
-    } else if (of(job).getFailuresCount() == 0) {
+    if (of(job).getFailuresCount() == 0) {
       decide(job, verdict, machine);
     } else {
       table.keepVerdict(job, verdict);
@@ -122,7 +125,7 @@ final class Reviews {
     } else {
       OpenFailure first =
           Collections.min(review.getFailuresList(), comparingLong(OpenFailure::getStandsAtMs));
-      decide(job, table.verdict(job, first.getEpoch()), "");
+      stand(job, first, "");
     }
   }
 
@@ -160,6 +163,27 @@ final class Reviews {
       return;
     }
     ledger.eraseFailedAttempts(job, MachineIds.name(worker));
+    drop(job, worker);
+  }
+
+  /** It uses a retry, or else it is the job's verdict. */
+  private void stand(Started job, OpenFailure failure, String recorder) {
+    Verdict verdict = table.verdict(job, failure.getEpoch());
+    if (usesRetry(job, verdict)) {
+      ledger.countRetry(job, false);
+      ledger.confirmFailedAttempt(job, failure.getEpoch(), verdict.getOutcome());
+      drop(job, failure.getWorker());
+    } else {
+      decide(job, verdict, recorder);
+    }
+  }
+
+  private static boolean usesRetry(Started job, Verdict verdict) {
+    return verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED
+        && job.failures() < job.batch.spec().getRetries();
+  }
+
+  private void drop(Started job, String worker) {
     Review rest = without(of(job), worker).build();
     if (rest.getFailuresCount() > 0) {
       ledger.reroute(job, () -> ledger.setReview(job, rest));
@@ -175,7 +199,7 @@ final class Reviews {
 
   private void act(Started job, OpenFailure failure, Inquire inquiry) {
     switch (inquiry.getStep()) {
-      case STEP_STAND -> decide(job, table.verdict(job, failure.getEpoch()), failure.getWorker());
+      case STEP_STAND -> stand(job, failure, failure.getWorker());
       case STEP_ERASE -> erase(job, failure.getWorker());
       case STEP_RETURN -> {
         keepOpen(job, failure);

@@ -8,6 +8,7 @@ import squall.api.Attempt;
 import squall.api.BrokenMachine;
 import squall.api.Job;
 import squall.api.JobState;
+import squall.api.Retries;
 
 /** The failures that stood from machines which were found broken afterwards. */
 final class BrokenMachineFailures {
@@ -22,16 +23,21 @@ final class BrokenMachineFailures {
     this.foundAtMs = foundAtMs;
   }
 
-  /** A job that a sound machine has failed too is not among them. */
+  /** Even if sound machines failed the job too: they may have resumed from what that one saved. */
   void add(Job job) {
     if (foundAtMs.isEmpty() || job.getState() != JobState.JOB_STATE_FAILED || job.hasWaiver()) {
       return;
     }
     List<Attempt> failures =
         job.getAttemptsList().stream()
-            .filter(it -> it.getFailedInDoubt() || it.getEpoch() == job.getEpoch())
+            .filter(
+                it ->
+                    it.getFailedInDoubt()
+                        || it.getEpoch() == job.getEpoch()
+                        || Retries.usesOne(it, job.getSpec()))
+            .filter(this::wasOnBrokenMachine)
             .toList();
-    if (!failures.isEmpty() && failures.stream().allMatch(this::wasOnBrokenMachine)) {
+    if (!failures.isEmpty()) {
       BrokenMachine.Builder machine =
           byWorker.computeIfAbsent(
               failures.getFirst().getWorker(), name -> BrokenMachine.newBuilder().setWorker(name));

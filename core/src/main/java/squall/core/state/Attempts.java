@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import squall.api.Attempt;
+import squall.api.Outcome;
 import squall.api.RunTime;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
@@ -61,6 +62,13 @@ final class Attempts {
             it.getFailedInDoubt() && it.getWorker().equals(worker)
                 ? it.toBuilder().setFailedInDoubt(false).setErased(true).build()
                 : it);
+    write(job, all);
+  }
+
+  /** Gives an attempt that failed in doubt its true outcome, as it has used a retry. */
+  void confirm(Started job, int epoch, Outcome outcome) {
+    List<Attempt> all = new ArrayList<>(of(job));
+    all.replaceAll(it -> it.getEpoch() == epoch ? it.toBuilder().setOutcome(outcome).build() : it);
     write(job, all);
   }
 

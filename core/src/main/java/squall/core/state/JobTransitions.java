@@ -276,6 +276,10 @@ public final class JobTransitions {
             .orElse(now.clockMs + RECORDER_MS));
   }
 
+  public void confirmFailedAttempt(Started job, int epoch, Outcome outcome) {
+    attempts.confirm(job, epoch, outcome);
+  }
+
   public void eraseFailedAttempts(Started job, String worker) {
     attempts.erase(job, worker);
   }
