@@ -3,7 +3,14 @@
 import signal
 
 from faults.processes import until
+from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
+
+SAVES_ITS_FINDING = """
+    [ -s "$SQUALL_CHECKPOINT" ] && exit "$(cat "$SQUALL_CHECKPOINT")"
+    code=0; [ "$SQUALL_WORKER" = broken ] && code=1
+    echo $code > "$TMPDIR/next"; mv "$TMPDIR/next" "$SQUALL_CHECKPOINT"
+    sleep 6; exit $code"""
 
 
 class BlameTest(WorkerTest):
@@ -55,15 +62,21 @@ class BlameTest(WorkerTest):
     def test_a_broken_machine_is_found_though_its_jobs_save_what_it_got_wrong(self) -> None:
         self.worker("--slots", 12)
         self.worker("--slots", 5, "--name", "broken")
-        text = """
-            [ -s "$SQUALL_CHECKPOINT" ] && exit "$(cat "$SQUALL_CHECKPOINT")"
-            code=0; [ "$SQUALL_WORKER" = broken ] && code=1
-            echo $code > "$TMPDIR/next"; mv "$TMPDIR/next" "$SQUALL_CHECKPOINT"
-            sleep 6; exit $code"""
-        sweep = self.script(text, "--array", "1-1000")
+        sweep = self.script(SAVES_ITS_FINDING, "--array", "1-1000")
         until(lambda: self.one.ok("/v1/fleet")["total"].get("quarantined"), 120, "a quarantine")
         named = "failed on broken, which was later found broken"
         until(lambda: named in self.one.squall("failures", sweep).out, 60, "its victims are named")
+
+    @KnownIssue("false-save-of-a-broken-machine", "a sound job failed")
+    def test_a_false_finding_that_a_broken_machine_saved_fails_no_job(self) -> None:
+        self.worker("--name", "broken")
+        job = self.script(SAVES_ITS_FINDING.replace("sleep 6", "await saved"))
+        until(lambda: self.one.job(job).get("checkpoint"), 60, "it has saved")
+        self.worker("--label", "sound=yes")
+        self.output(self.script("true", "--require", "sound=yes"))
+        (self.host.folder / "saved").touch()
+        until(lambda: self.one.job(job).get("result"), 120, "it ends")
+        self.assertEqual(self.one.state(job), "succeeded", "a sound job failed")
 
     def test_a_job_that_reboots_every_machine_fails(self) -> None:
         """The test stands in for the init system, which sends TERM when the job asks."""

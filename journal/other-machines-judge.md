@@ -75,3 +75,16 @@ A sweep that fails everywhere runs each job two to seven times.
 | 4, of which 3 are full | 3.0 to 3.9 |
 
 Each of three machines holds its exit for a second. On simulated time the verdict takes under 4 s.
+
+## What real workers showed
+
+| Find | Cause | Now |
+|---|---|---|
+| With one retry, 40 of 40 tests that fail twice passed | A failure that used a retry closed the others | Each failure that stands uses a retry. Charging them all at once would count a broken machine's |
+| A worker of single calls passed 6 of 6 jobs whose failures stood | It ignored `provisional`, like the manual's recipe | Only streams record such a verdict |
+| 13 of 30 jobs with `--retry-on` never ended | Each inquiry put off the end of their pause | A pause keeps its own deadline |
+| A mended machine, quarantined and alone, gave no verdict | Its trial was always the same failing job, and it erased that itself | A failed trial is erased only if another machine fits. Otherwise it waits for 15 minutes, and other jobs are tried |
+| Holding a failing sweep kept its machines from all work | They waited for second runs that could not start | A held job's failure neither counts against its machine nor runs out of time |
+| Two workers of one name failed 48 of 60 sound jobs | Placements went by name | They go by a number that each worker draws, too |
+| A broken machine used retries, so 4 of 30 skips failed | A failure with a retry left stood at once | It is provisional too, but gets a second run only as one of several |
+| The fifth `false` in a row took 29 s, or got no answer | Its machine counted as failing everything | A lone job waits only if like failures are open, or like work gets on elsewhere |

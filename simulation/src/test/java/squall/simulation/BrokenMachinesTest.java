@@ -1,6 +1,7 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashSet;
 import java.util.List;
@@ -186,6 +187,18 @@ final class BrokenMachinesTest {
 
     awaitRightVerdicts();
     assertThat(fleet.quarantined()).isZero();
+  }
+
+  /** A known issue: journal/bugs/broken-machine-is-not-judged.md. */
+  @Test
+  void oneThatLeavesBeforeItIsJudgedStillFailsSoundJobs() {
+    fleet.full(30_000);
+    SimWorker machine = fleet.broken(4);
+    fleet.submit(12);
+    fleet.lab.sim.runFor(10_000);
+    machine.warn();
+
+    assertThatThrownBy(this::awaitRightVerdicts).hasMessageContaining("JOB_STATE_FAILED");
   }
 
   private void awaitRightVerdicts() {

@@ -1,6 +1,7 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Job;
 import squall.api.JobState;
 import squall.api.SubmitReply;
 import squall.api.Verb;
@@ -154,6 +156,17 @@ final class TrueFailuresTest {
     fleet.submit(200);
 
     awaitRightVerdicts(60_000);
+  }
+
+  /** A known issue: journal/bugs/failing-sweep-idles-a-new-machine.md. */
+  @Test
+  void aFailingSweepOnANewMachineStillWaitsForAFullOne() {
+    fleet.full(Integer.MAX_VALUE);
+    fleet.sound(4);
+    fleet.fails = _ -> true;
+    fleet.submit(40);
+
+    assertThatThrownBy(() -> awaitRightVerdicts(60_000)).hasMessageContaining("JOB_STATE_QUEUED");
   }
 
   @Test
