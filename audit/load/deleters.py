@@ -10,7 +10,6 @@ from audit.record import Json
 
 _ROWS = 3
 _AGE_S = 3
-_UNREACHABLE = 3
 
 
 class Deleter(Outsider):
@@ -132,11 +131,3 @@ class Archiver(Deleter):
         self._expect_kept("a delete spares what its export lacks", new, size)
         file.unlink()
         self.crowd.winding_down.wait(5)
-
-    def _command(self, *words: str) -> None:
-        deadline = time.monotonic() + PATIENCE_S
-        while True:
-            done = self.crowd.cluster.squall(*words, "--token", self.token.secret)
-            if done.returncode != _UNREACHABLE or time.monotonic() > deadline:
-                break
-        self._expect(f"'{words[0]}' succeeds", done.returncode == 0, done.returncode, done.stderr)

@@ -4,12 +4,15 @@ The checks of the record take a job that vanishes for a lost one. So these users
 record of their own, and only their findings in the run's.
 """
 
+import time
+
 from audit.api import Api, Token
 from audit.load.crowd import Crowd
 from audit.load.users import User
 from audit.record import Json
 
 PATIENCE_S = 300
+_UNREACHABLE = 3
 
 
 class Outsider(User):
@@ -46,6 +49,16 @@ class Outsider(User):
         self.insist(
             "/v1/actions", {"verb": f"VERB_{verb}", "selector": selector, "key": self.mark()}
         )
+
+    def _command(self, *words: str) -> None:
+        """Repeats it through an outage."""
+        cluster, deadline = self.crowd.cluster, time.monotonic() + PATIENCE_S
+        _, dot, pin = cluster.admin_token.secret.partition(".")
+        while True:
+            done = cluster.squall(*words, "--token", self.token.secret + dot + pin)
+            if done.returncode != _UNREACHABLE or time.monotonic() > deadline:
+                break
+        self._expect(f"'{words[0]}' succeeds", done.returncode == 0, done.returncode, done.stderr)
 
     def _expect(self, what: str, met: bool, *seen: object) -> None:
         self.note("outcome", what=what, met=met, detail="" if met else " ".join(map(str, seen)))

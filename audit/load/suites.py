@@ -129,8 +129,7 @@ class Reclaimer(Outsider):
         self._leaves(machine, "TERM")
 
     def _drain(self, machine: SpotMachine) -> None:
-        words = ("fleet", "drain", machine.name, "--now", "--token", self.token.secret)
-        eventually(lambda: self.crowd.cluster.squall(*words).returncode == 0, PATIENCE_S)
+        self._command("fleet", "drain", machine.name, "--now")
         self._leaves(machine, "drain")
 
     def _reclaim(self, machine: SpotMachine) -> None:
