@@ -138,8 +138,8 @@ class Api:
                 return call
             time.sleep(call.reply["retryAfterMs"] / 1000)
 
-    def all_jobs(self) -> Iterator[Json]:
-        return self._pages("/v1/query/list", {"pageSize": 1000}, "jobs")
+    def all_jobs(self, **request: object) -> Iterator[Json]:
+        return self._pages("/v1/query/list", request | {"pageSize": 1000}, "jobs")
 
     def all_actions(self) -> Iterator[Json]:
         return self._pages("/v1/query/actions", {}, "actions")
@@ -147,7 +147,7 @@ class Api:
     def _pages(self, path: str, request: Json, field: str) -> Iterator[Json]:
         token = ""
         while True:
-            page = self.settle(path, request | {"pageToken": token})
+            page = self.persist(path, request | {"pageToken": token})
             yield from page.reply.get(field, [])
             token = page.reply.get("nextPageToken", "")
             if not token:

@@ -50,8 +50,9 @@ class Tester(Outsider):
         sweep = self.insist("/v1/sweeps", request)["id"]
         ended = eventually(lambda: is_idle(self.api.call(f"/v1/sweeps/{sweep}")), PATIENCE_S)
         self._expect("a sweep ends beside a broken machine", ended, sweep)
-        listing = {"selector": {"id": sweep}, "pageSize": _TESTS}
-        for index, view in enumerate(self.insist("/v1/query/list", listing)["jobs"], 1):
+        views = dict(enumerate(self.api.all_jobs(selector={"id": sweep}), 1))
+        self._expect("every test is listed", len(views) == _TESTS, sweep, len(views))
+        for index, view in views.items():
             (self._ledger / view["id"]).touch()
             self.note(
                 "test",
