@@ -63,7 +63,8 @@ class BlameTest(WorkerTest):
         self.worker("--slots", 12)
         self.worker("--slots", 5, "--name", "broken")
         sweep = self.script(SAVES_ITS_FINDING, "--array", "1-1000")
-        until(lambda: self.one.ok("/v1/fleet")["total"].get("quarantined"), 120, "a quarantine")
+        fleet = "/v1/query/fleet"
+        until(lambda: self.one.ok(fleet, {})["total"].get("quarantined"), 120, "a quarantine")
         named = "failed on broken, which was later found broken"
         until(lambda: named in self.one.squall("failures", sweep).out, 60, "its victims are named")
 
