@@ -14,3 +14,6 @@ A first version swallowed a later `drain --now`, as an order to leave already st
 **Tests.** `LeavingTest.consolidationLetsAFinallyScriptEnd`, `ConsolidationTest`.
 
 **Cost.** One new field in `ServerMessage`. A machine leaves one renewal later. A hold that comes between that read and the hand-back is not seen.
+
+A quick failure now gets [a second run](../other-machines-judge.md), and that runs the finally script again. So the first reproduction, with a script of 40 s, passed its limit of 70 s.
+With that limit for each run, both uploads end. Only the command's time decides whether a second run is cheap, so a long finally script delays such a verdict.

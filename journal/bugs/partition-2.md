@@ -32,3 +32,5 @@ A server could also keep the lanes of the lost history, if the new one had passe
 their branch, and a board that meets another asks for everything. See `BoardTest`.
 
 What a lost part of a rerun did to verdicts is in [pass-over-a-lost-rerun](pass-over-a-lost-rerun.md).
+
+A queue's delete now needs an age, which the first reproduction lacked where it cleared its probes. With that added, the pools keep their size and the dependant runs.

@@ -21,3 +21,6 @@ whole, or most disks put back, still pass unseen if the machines reboot before t
 The script that first showed it requires the last submission to be in the last frame, which the empty frame makes untrue. `SharedLogTest` flips every bit of the log in its place.
 
 The first case checks that the last frame is the last submission, which the empty frame makes untrue. Without that check it holds.
+
+A clean stop now adds an empty frame, so the first reproduction no longer finds its submission last. With that frame wiped too, the damaged partition waits.
+With it left in place, the server does not start. Neither denies a job.
