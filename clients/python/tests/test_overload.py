@@ -51,3 +51,31 @@ class OverloadTest(unittest.TestCase):
         self.assertGreaterEqual(repeated_at - refused_at, 0.3)
         self.assertEqual(repeated, refused)
         self.assertTrue(json.loads(refused)["key"])
+
+    def test_no_last_moment_repeat_turns_a_sure_refusal_into_a_doubt(self) -> None:
+        done = threading.Event()
+        refused = threading.Event()
+
+        class RefusesThenStalls(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["Content-Length"]))
+                if refused.is_set():
+                    done.wait()
+                    return
+                refused.set()
+                self.send_response_only(429)
+                self.end_headers()
+                self.wfile.write(json.dumps({"message": "Busy.", "retryAfterMs": 2_500}).encode())
+
+        with HTTPServer(("127.0.0.1", 0), RefusesThenStalls) as server:
+            threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+            url = f"http://127.0.0.1:{server.server_port}"
+            try:
+                with (
+                    squall.Client(url, "token", give_up_after_s=3) as client,
+                    self.assertRaises(squall.OverloadedError),
+                ):
+                    client.submit(JobSpec(["true"]))
+            finally:
+                done.set()
+                server.shutdown()

@@ -1,6 +1,7 @@
 """One call, from its first attempt to its answer, at whichever server gives one."""
 
 import contextlib
+import math
 import random
 import time
 from http import HTTPStatus
@@ -70,6 +71,8 @@ class _Call:
     def answer(self) -> Json:
         next_attempt_at = time.monotonic()
         give_up_at = next_attempt_at + self._cluster.give_up_after_s
+        # A repeat with no time for its answer would turn a sure refusal into a doubt.
+        last_repeat_at = give_up_at - min(1.0, self._cluster.give_up_after_s / 3)
         try:
             while True:
                 if next_attempt_at <= time.monotonic() and next_attempt_at <= give_up_at:
@@ -90,6 +93,8 @@ class _Call:
                 if verdict := self._verdict_in(server, outcome):
                     return self._outlast(verdict)
                 next_attempt_at = time.monotonic() + self._wait_after_s(outcome)
+                if outcome is self._overload and next_attempt_at > last_repeat_at:
+                    next_attempt_at = math.inf
         finally:
             for attempt in self._open.values():
                 attempt.abandon()
