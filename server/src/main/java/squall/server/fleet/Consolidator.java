@@ -60,8 +60,8 @@ final class Consolidator {
 
   /**
    * In one scenario, consolidation cut the machine-hours after the queue emptied from 30.6 to 6.8
-   * (docs/campaign-speed.md). Off, since it restarts sound jobs and makes their workers exit. Turn it on
-   * where an exit releases a rented machine and jobs save on request. See
+   * (docs/campaign-speed.md). Off, since it restarts sound jobs and makes their workers exit. Turn
+   * it on where an exit releases a rented machine and jobs save on request. See
    * journal/tail-across-servers.md.
    */
   boolean isOn() {
