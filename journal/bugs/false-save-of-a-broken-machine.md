@@ -7,4 +7,7 @@ With four slots it failed 8 of 48, and was then quarantined. `squall failures` n
 
 **Why the rest stays.** Promise 3 forbids a run from an older checkpoint. To hold back every save on every machine would lose that work at each reclaim without notice.
 
-**Tests.** Two in `faults/test_worker_blame.py`, one for each half.
+**The machine may still go unfound.** A job that has passed elsewhere returns with that run's save. If no work is left that the machine would fail, it passes there, and so vouches for it.
+Left to try: let no run that resumed from another machine's save vouch.
+
+**Tests.** Three in `faults/test_worker_blame.py`, of which two are expected to fail.
