@@ -33,4 +33,8 @@ their branch, and a board that meets another asks for everything. See `BoardTest
 
 What a lost part of a rerun did to verdicts is in [pass-over-a-lost-rerun](pass-over-a-lost-rerun.md).
 
-A queue's delete now needs an age, which the first reproduction lacked where it cleared its probes. With that added, the pools keep their size and the dependant runs.
+A queue's delete now needs an age, which the first reproduction lacked where it cleared its probes. With that added, it held in 9 runs of 10.
+
+**Still open:** in the other, on a crowded machine, a pool of 2 gave 4 leases. That run was not traced. The likely cause is the time before the repair,
+as leases were asked for half a second after the partition's first grant. `LostNoticesTest` shows the same 4 leases there, as a known issue.
+To grant nothing until the greetings are answered would close it, but would stop pools after a plain reboot while any partition is down.

@@ -1,6 +1,7 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.TestPartition.spec;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -109,6 +111,26 @@ class LostNoticesTest {
     goBack(shards.get(loser), back);
 
     assertThat(queues().stream().mapToInt(QueueHint::getSparePermits).sum()).isEqualTo(2);
+  }
+
+  /** See journal/bugs/partition-2.md. */
+  @Test
+  @Tag("known-issue")
+  void noJobStartsOnDoubledPermitsBeforeTheRepair() {
+    cap(2);
+    Runnable back = first.copy();
+    var loan = LendPermits.newBuilder().setQueue("default").setTo(1).setCount(2);
+    first.order(Order.newBuilder().setLend(loan));
+    settle();
+    back.run();
+    reboot(first);
+
+    shards.forEach(shard -> shard.submit(TestPartition.jobs(spec(), 4)));
+    int leases = shards.stream().mapToInt(shard -> shard.lease(9).size()).sum();
+
+    assertThat(leases).isBetween(2, 4);
+    assertThatThrownBy(() -> assertThat(leases).as("the cap").isEqualTo(2))
+        .hasMessageContaining("the cap");
   }
 
   @Test
