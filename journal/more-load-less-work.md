@@ -71,6 +71,22 @@ no promise broke, and no healthy machine lost a lease.
 | Reads answered, thousands | 824, 854, 924 | 982, 532, 788 |
 | Reads neither answered nor refused, thousands | 35, 13, 7 | 106, 19, 83 |
 
+`bench/overload.py`: servers of 2 cores at their capacity and at 2.5 times that, side by side, at 2481b886. Again the rig kept up, no promise broke
+and no healthy lease was lost. The host took CPU away, less in each run than in the one before, which favours the new code.
+
+| Three runs | 0.3.0 at x0.2 | At x0.5 | These rules at x0.2 | At x0.5 |
+|---|---|---|---|---|
+| Single jobs accepted, thousands | 140, 170, 170 | 74, 113, 124 | 170, 170, 170 | 258, 272, 375 |
+| Jobs refused at least once, thousands | 87, 20, 18 | 522, 473, 432 | 7, 7, 4 | 291, 298, 230 |
+| Median submission | 4 s, 32 ms, 20 ms | 45 s, 42 s, 41 s | 35, 28, 15 ms | 20 s, 18 s, 2.4 s |
+| Goodput, % | 96.9, 97.3, 97.3 | 73.8, 87.6, 89.3 | 97.3 each | 96.6, 96.5, 97.2 |
+| Longest requeue, s | 34, 36, 36 | 37, 46, 43 | 36, 37, 34 | 55, 38, 34 |
+| Reads answered, thousands | 212, 295, 299 | 180, 308, 361 | 285, 290, 300 | 37, 38, 49 |
+| Reads neither answered nor refused, thousands | 22, 8, 5 | 170, 97, 56 | 5, 1, 3 | 83, 77, 37 |
+
+With one server dead the new code accepted 1,139, 1,166 and 2,222 jobs a second at x0.5, against 1,000 at x0.2. For 0.3.0 that figure was about 3,000.
+It counts the release's batches of 1,000 too, and must be mostly those, as it comes to more than all the single jobs of the run.
+
 ## Wrong guesses
 
 - **That the window was too small.** 96 calls in 200 ms matched what two survivors accepted almost exactly. A larger one made everything else worse.
