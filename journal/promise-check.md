@@ -26,7 +26,66 @@ Of 164 cases from the search of 0.2.0, 159 held at `b4190d78`. Two are known iss
 
 30,000 seeds at `4e53e39a` had two failures: [a repair that waited five minutes](bugs/snapshot-that-never-fits.md), which was mended, and [a check that was wrong](bugs/t11-core-4.md). [Testing](../docs/testing.md#results) has the next 30,000, and the last comparison of speed.
 
-## What the fixes cost in speed
+## After 0.3.0: saves by rule, broken machines and moving servers
+
+A model that wrote none of the product read the manual against the 116 promises. These are new, or replace one of those.
+
+| Promise | Judged by |
+|---|---|
+| Only a rename is a save, also from `$TMPDIR`. A write in place fails the job, and says why | `true-saves`, `true-exits` |
+| No save or exit counts once Squall kills a job, or up to a second before a shutdown | The same |
+| One process gets the checkpoint signal: the one named, or the one below wrappers. No exit after it is a pass | `last-saves`, `true-exits` |
+| A job that is handed back on TERM, a drain or a notice resumes from its answer, and the worker exits with 0 | `last-saves`, `outcomes` |
+| A pass never outweighs a failure on a sound machine, unless the job has retries. It is then flaky | `blame` |
+| A broken machine fails no sound job, under a cap too, but in the ways that the guarantees state | `blame` |
+| A provisional failure ends, through any outage | `outcomes` |
+| A server on a slow link is named, loses its partitions, still makes a majority, and is taken back | `slow-link` |
+| Workers and commands follow servers to new addresses | `replace-all` |
+| Servers that have gone back answer nobody once a caller shows a position, and the status names them | `gone-back` |
+| A position stops no cluster that has lost nothing | Every fault, since every caller now shows one |
+| A queue's delete needs an age, and keeps to it. `delete --from` takes only what its export holds | `outcomes` |
+| Measured trouble seals saves. Result data that cannot be stored fails its job. Killed background work is named. No command leads its group | Not judged |
+| A provisional failure outlives its machine, counts toward `--max-failures`, and costs little | Not judged |
+| A slow link's workers move within 20 s. Dead servers are replaced with no command. A forged position stops nothing | Not judged |
+| A restore or a declared loss passes no earlier gate. Without a majority, only the oldest admin token may trust | Not judged |
+| Scripts and reruns that could pass untested are refused. Run times and outlooks follow one rule each | Not judged |
+| Workers of 0.3.0 keep their leases through an upgrade | Not judged |
+
+The method is [the audit](../audit/README.md). Its new jobs are built to be misled: a suite takes a killed test for a failure, saves that, and exits with 0 on its signal.
+Each writes what it really did to a ledger outside Squall, and the checks compare that with what the cluster recorded.
+The slow link is a relay, as the kernel had no `netem`, so it delays but loses nothing. `replace-all` changes URLs; in a run with cuts, peers' addresses are used again.
+
+Each run had six shared cores, at a load average of 30 to 150 on 32. All but the third had `--fleet`.
+
+| Commit | Seed, cluster, lease | Faults | Calls | Suites | Tests | Broken |
+|---|---|---|---|---|---|---|
+| `d319e9e8` | 102, `three`, 15 s | 2 | 34,669 | 69 | 300 | `blame`, 4 times |
+| `d319e9e8` | 103, `three`, 15 s | 15 | 115,292 | 157 | 660 | `blame`, 7 times |
+| `d319e9e8` | 104, `three`, 15 s | 2 | 25,505 | | | None |
+| `cd0bffce` | 105, `four-tls`, 30 s | 9 | 187,057 | 394 | 1,137 | `blame`, 10 times. A restart took 13.1 s against 10. Two checks, by the audit's own fault |
+| `1938a803` | 106, `five`, 15 s | 4 | 47,307 | 74 | 420 | None |
+| `7ca5afbe` | 107, `three`, 15 s | 6 | 72,198 | 96 | 420 | `blame`, once |
+| `80b7ab85` | 108, `four-tls`, 15 s | 6 | 106,881 | 155 | 780 | None |
+
+The sixth took under five minutes, and the last, with the same faults, seven:
+
+    python3 -m audit run --seed 107 --fleet --pipelines --lease-seconds 15 \
+      --faults freeze empty-disk cut-off slow-link gone-back replace-all
+
+No run lost acknowledged work or passed a job wrongly. In all, 112 machines were taken away. None of 499 saves of a killed test counted, and all 75 answers to a signal were resumed from.
+A server on a slow link led nothing after 7 to 8 s, five times of five. As a control, 0.3.0 ran the same jobs on one calm server, and gave a wrong result for 13 of the 50 suites that save by renaming.
+
+- **A broken machine failed tests that had a retry.** Its first failures stood at once, and the retries resumed from its false save, or met a flaky failure. That was 21 of 2,517 tests before `0cdd1a71`, and 1 of 1,200 after.
+  A failure with a retry left still stands at once while nothing else speaks against its machine. `blame` does not excuse [that known issue](bugs/false-save-of-a-broken-machine.md), so a run can show it.
+- **The same with no retry,** in a calm trial at `d319e9e8` in which the suite exited 3 s after its false save: 3 of 50 sound tests failed.
+- **The slow restart** came at a load above 100, where a server took 7 s just to listen. It was not repeated on quiet cores.
+- **A job that finished just as its signal came** was said to have ignored it. Its result was right.
+- **The audit's own faults,** since mended: its commands' tokens lacked the pin, so the fourth run had no exports and lost only three machines. It also took a short page for a whole listing.
+
+Only 23 of the audit's faults were run. Those of failing disk calls, long absences and starved starts were not, nor the `narrow` cluster, nor most of `conformance/`.
+So of the earlier promises, these were not judged: power cuts, speed and fairness, spares, slices, preemption, the brake, the commands' gates and reports, and confinement.
+
+## What the fixes before 0.3.0 cost in speed
 
 `./squall rig bench --server-cpus 0-7 --driver-cpus 8-15 --measure 15s`, in turn, on an idle machine of 32 AMD EPYC cores:
 

@@ -52,12 +52,15 @@ class Tester(Outsider):
         self._expect("a sweep ends beside a broken machine", ended, sweep)
         views = dict(enumerate(self.api.all_jobs(selector={"id": sweep}), 1))
         self._expect("every test is listed", len(views) == _TESTS, sweep, len(views))
+        report = self.insist("/v1/query/failures", {"selector": {"id": sweep}})
+        victims = {job for one in report.get("brokenMachines", []) for job in one["jobs"]}
         for index, view in views.items():
             (self._ledger / view["id"]).touch()
             self.note(
                 "test",
                 sort="failing" if index in failing else "flaky" if index in flaky else "sound",
                 retries=retries,
+                named_as_victim=view["id"] in victims,
                 view=view | {"spec": {"saves": env["SAVES"]} | options},
                 ledger=(self._ledger / view["id"]).read_text().splitlines(),
             )
