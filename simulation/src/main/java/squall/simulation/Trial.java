@@ -96,7 +96,7 @@ final class Trial {
     simulation.await("the last repair", () -> nemesis.isDone() && steerer.isIdle());
     // Any other mark of a loss is false, and shows in the dependants that it holds back.
     if (nemesis.declaredALoss()) {
-      steerer.waiveLosses(simulation.truth()::awaitsWaiver);
+      steerer.waiveLosses(simulation.truth()::mayLackRuns);
     }
     if (plan.lastingFault()) {
       workDespiteOneServer(nemesis);

@@ -83,6 +83,13 @@ public final class Truth {
         .anyMatch(reply -> reply.getParts(0).getAwaitsWaiver());
   }
 
+  /** Whether a sweep bears the mark of a loss, though nothing may depend on it yet. */
+  public boolean mayLackRuns(String sweep) {
+    long batch = BatchIds.parseSweep(sweep, partitions.size()).orElseThrow();
+    return askAll(Query.newBuilder().setParts(PartsQuery.newBuilder().addBatches(batch)))
+        .anyMatch(reply -> reply.getParts(0).getMayLackRuns());
+  }
+
   Counts counts(long batch) {
     Counts.Builder sum = Counts.newBuilder();
     askAll(Query.newBuilder().setParts(PartsQuery.newBuilder().addBatches(batch)))

@@ -131,10 +131,10 @@ public final class Steerer {
     }
   }
 
-  /** Until then, the dependants of a sweep from before a loss wait. */
-  public void waiveLosses(Predicate<String> awaitsWaiver) {
+  /** Until then, the dependants of a sweep from before a loss wait, even those yet to come. */
+  public void waiveLosses(Predicate<String> mayLackRuns) {
     for (Receipt receipt : submitter.receipts()) {
-      if (!receipt.sweep().isEmpty() && awaitsWaiver.test(receipt.sweep())) {
+      if (!receipt.sweep().isEmpty() && mayLackRuns.test(receipt.sweep())) {
         act(Verb.VERB_WAIVE_LOSS, Selector.newBuilder().setId(receipt.sweep()).build(), () -> {});
       }
     }
