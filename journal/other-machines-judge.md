@@ -39,6 +39,10 @@ broken from the start or after 45 s, 0 to 100% true failures, a block of them, f
 
 The one sound job that still fails is in a mix with four machines that break at once, under a cap. One coin-toss test passes falsely: it failed just before its machine broke.
 
+Later, seeds 92000263, 92000734 and 92000798 each convicted a sound machine. A few tests that fail 40% of their runs went to and fro, with no like work left to vouch, until they had eight
+passes elsewhere between them. All three machines were passing other work meanwhile, which counted for nothing. Now it doubles the evidence that is needed. That makes chance far rarer, but no count rules it out.
+Counting each kind of work apart would not have saved 92000734, where two jobs of one sweep sufficed.
+
 ## The numbers
 
 | | Why |

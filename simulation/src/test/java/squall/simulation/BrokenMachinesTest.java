@@ -58,6 +58,20 @@ final class BrokenMachinesTest {
   }
 
   @Test
+  void oneThatPassesOtherWorkIsShownBrokenByTwiceTheEvidence() {
+    fleet.broken(4);
+    fleet.submit(1);
+    fleet.lab.sim.await("a start", () -> fleet.jobs().getFirst().getEpoch() > 0);
+    fleet.sound(4);
+    fleet.runOtherWork(10);
+
+    awaitRightVerdicts();
+    assertThat(fleet.jobs().getFirst().getAttemptsList())
+        .filteredOn(Attempt::getErased)
+        .hasSizeGreaterThan(8);
+  }
+
+  @Test
   void failuresWaitForAsLongAsTheirSweepFillsTheSoundMachines() {
     fleet.passMs = 50_000;
     SimWorker sound = fleet.sound(8);

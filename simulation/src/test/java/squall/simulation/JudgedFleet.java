@@ -93,6 +93,14 @@ final class JudgedFleet {
     ids.addAll(lab.submitSweep(tests, Script.lasting(passMs), queued.andThen(settings)).ids());
   }
 
+  /** Brief jobs that pass on any machine, eight a second. */
+  void runOtherWork(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      var _ = lab.submit(8, Script.lasting(300));
+      lab.sim.runFor(1_000);
+    }
+  }
+
   void act(Verb verb) {
     ActRequest.Builder request = ActRequest.newBuilder().setVerb(verb);
     request.getSelectorBuilder().setId(Ids.sweepOf(ids.getFirst()));

@@ -107,6 +107,18 @@ final class TrueFailuresTest {
   }
 
   @Test
+  void eightUnluckyRunsDoNotConvictAMachineThatPassesOtherWork() {
+    fleet.passMs = 500;
+    fleet.fails = _ -> fleet.runs < 16 && fleet.runs % 2 == 0;
+    IntStream.range(0, 2).forEach(_ -> fleet.sound(4));
+    fleet.submit(1);
+    fleet.runOtherWork(10);
+
+    awaitRightVerdicts(120_000);
+    assertThat(fleet.runs).isEqualTo(17);
+  }
+
+  @Test
   void aFailureOutlivesItsMachine() {
     fleet.fails = lease -> lease.getAttempt() == 1;
     List<SimWorker> machines = List.of(fleet.sound(1), fleet.sound(1));

@@ -33,6 +33,9 @@ final class Blame {
   /** ...and so many come back and fail again. A test that fails only its first run would not. */
   private static final int RELAPSES = 4;
 
+  /** It takes so many times both if it passes other work meanwhile: flaky tests are likelier. */
+  private static final int BENEFIT_OF_DOUBT = 2;
+
   private static final int MOST_OPEN = 512;
   private static final int KINDS_REMEMBERED = 256;
   private static final long REVIEW_MS = 250;
@@ -174,6 +177,7 @@ final class Blame {
     if (byJob.isEmpty()) {
       waitedInVain = false;
     } else {
+      open().forEach(it -> it.notePass(lease));
       open().filter(it -> it.isVouchedForBy(lease)).toList().forEach(this::stand);
     }
   }
@@ -197,6 +201,7 @@ final class Blame {
         || lease.isSecondRun) {
       ProvisionalFailure before = byJob.put(lease.jobId(), failure);
       failure.rounds = before == null || !lease.isSecondRun ? 0 : before.refutations();
+      failure.otherWorkPassed = before != null && lease.isSecondRun && before.otherWorkPassed;
       alarm.setBy(scheduler.nowMs());
     } else {
       passing.remove(lease.kind);
@@ -317,11 +322,13 @@ final class Blame {
     List<ProvisionalFailure> refuted =
         open().filter(it -> it.refutations() > 0 && !runs(it::isVouchedForBy)).toList();
     int refutations = refuted.stream().mapToInt(ProvisionalFailure::refutations).sum();
-    if (refutations >= REFUTATIONS
-        && refuted.stream().mapToInt(it -> it.rounds).sum() >= RELAPSES) {
+    int times = refuted.stream().anyMatch(it -> it.otherWorkPassed) ? BENEFIT_OF_DOUBT : 1;
+    int enough = times * REFUTATIONS;
+    int relapses = refuted.stream().mapToInt(it -> it.rounds).sum();
+    if (refutations >= enough && relapses >= times * RELAPSES) {
       convict(refutations, refuted.getLast().ending);
-    } else if (refutations >= REFUTATIONS
-        || refutations + open().filter(Blame::mayYetBeRefuted).count() < REFUTATIONS) {
+    } else if (refutations >= enough
+        || refutations + open().filter(Blame::mayYetBeRefuted).count() < enough) {
       for (ProvisionalFailure failure : refuted) {
         if (failure.finding.getStage() == Stage.STAGE_PASSED) {
           take(failure, Step.STEP_RETURN);

@@ -25,6 +25,9 @@ final class ProvisionalFailure {
   /** How often the job has failed here and passed elsewhere, and then come back. */
   int rounds;
 
+  /** In this round or an earlier one, the machine has passed a job that began no earlier. */
+  boolean otherWorkPassed;
+
   Step step = Step.STEP_UNSPECIFIED;
   Finding finding = Finding.getDefaultInstance();
   long askAtMs;
@@ -50,6 +53,10 @@ final class ProvisionalFailure {
     sawOthersAtMs = waits && news.getOthers() > 0 ? nowMs : sawOthersAtMs;
     sawLikeWorkAtMs = news.getLikeWorkGetsOn() ? nowMs : sawLikeWorkAtMs;
     finding = news;
+  }
+
+  void notePass(HeldLease other) {
+    otherWorkPassed |= other.commandAtMs >= lease.commandAtMs;
   }
 
   /** It neither stands nor is erased yet. */
