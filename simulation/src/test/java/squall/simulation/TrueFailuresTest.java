@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -116,6 +117,20 @@ final class TrueFailuresTest {
 
     awaitRightVerdicts(120_000);
     assertThat(fleet.runs).isEqualTo(17);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void withNoOtherWorkTheyConvictItAndTheFlakyTestPasses() {
+    fleet.passMs = 500;
+    fleet.fails = _ -> fleet.runs < 16 && fleet.runs % 2 == 0;
+    IntStream.range(0, 2).forEach(_ -> fleet.sound(4));
+    fleet.submit(1);
+    fleet.lab.sim.await("a verdict", () -> fleet.jobs().getFirst().hasResult());
+
+    JobState state = fleet.jobs().getFirst().getState();
+    assertThatThrownBy(() -> assertThat(state).isEqualTo(JobState.JOB_STATE_FAILED))
+        .hasMessageContaining("SUCCEEDED");
   }
 
   @Test
