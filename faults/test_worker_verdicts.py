@@ -132,6 +132,16 @@ class StorageTest(WorkerTest):
         (folder / "ballast").unlink()
         self.output(job)
 
+    def test_a_disk_that_was_full_at_the_start_counts_though_it_is_freed(self) -> None:
+        folder = self.small_tmp()
+        job = self.script(f"""
+            touch "$T/ready"; await full; head -c 100K /dev/zero > data && exit 0
+            [ "$SQUALL_ATTEMPT" = 1 ] || rm {folder}/ballast
+            exit 1""")
+        self.await_file("ready")
+        self.host.run("sh", "-c", f"cat /dev/zero > {folder}/ballast; touch full")
+        self.output(job)
+
     def test_a_program_that_was_cut_short_fails_its_job(self) -> None:
         whole, program = Path("/bin/sh").read_bytes(), self.host.folder / "test"
         program.write_bytes(whole[: whole.index(b"/ld-")])

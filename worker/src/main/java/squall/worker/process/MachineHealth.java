@@ -68,7 +68,7 @@ final class MachineHealth {
   /** What the machine has been measured to lack at any time since. */
   @Nullable Trouble shortageSince(Before before) {
     sampleAll();
-    if (lastDiskTroubleIn > before.sample()) {
+    if (lastDiskTroubleIn >= before.sample()) {
       return new Trouble(
           lastDiskTrouble, !before.diskInTrouble() || fillers.contains(before.jobId()));
     }
