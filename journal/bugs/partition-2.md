@@ -12,7 +12,7 @@ each partition once, so a late answer cannot stand for another's. Repairing at e
 would void all permits, and stop every pool while any partition is down. `LostNoticesTest` shows each, and that a reboot changes
 nothing.
 
-It costs the entry format 4. Until the repair, a tick for every 20 policies, a pool may still grant from doubled permits.
+It costs the entry format 4.
 
 A spread sweep of which a partition had lost its part, or its home the whole, was 404 while its other jobs ran, and could not be deleted.
 In a repair, its home and each other partition now tell one another that they hold it, and `LostSweeps` mends what differs:
@@ -35,6 +35,6 @@ What a lost part of a rerun did to verdicts is in [pass-over-a-lost-rerun](pass-
 
 A queue's delete now needs an age, which the first reproduction lacked where it cleared its probes. With that added, it held in 9 runs of 10.
 
-**Still open:** in the other, on a crowded machine, a pool of 2 gave 4 leases. That run was not traced. The likely cause is the time before the repair,
-as leases were asked for half a second after the partition's first grant. `LostNoticesTest` shows the same 4 leases there, as a known issue.
-To grant nothing until the greetings are answered would close it, but would stop pools after a plain reboot while any partition is down.
+In the other, on a crowded machine, a pool of 2 gave 4 leases. That run was not traced, but `LostNoticesTest` showed the same 4 leases in the time before the repair.
+To grant nothing until the greetings are answered would stop pools after a plain reboot while any partition is down, so this first stayed open.
+But a roll call already says whether its leader rests on `remove --lost` or `trust`. Only then does the partition forfeit its permits, and call for the repair itself.

@@ -1,7 +1,6 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.TestPartition.spec;
 
 import com.google.protobuf.ByteString;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,24 +111,29 @@ class LostNoticesTest {
     assertThat(queues().stream().mapToInt(QueueHint::getSparePermits).sum()).isEqualTo(2);
   }
 
-  /** See journal/bugs/partition-2.md. */
-  @Test
-  @Tag("known-issue")
-  void noJobStartsOnDoubledPermitsBeforeTheRepair() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noJobStartsOnDoubledPermitsBeforeTheRepair(boolean onTrust) {
     cap(2);
     Runnable back = first.copy();
     var loan = LendPermits.newBuilder().setQueue("default").setTo(1).setCount(2);
     first.order(Order.newBuilder().setLend(loan));
     settle();
     back.run();
-    reboot(first);
+    RollCall.Builder call = RollCall.newBuilder().putAllVoters(Map.of("a", 1L)).setSeed(1);
+    call.setTerm(9).setOnTrust(onTrust).setLossTerm(onTrust ? 0 : 8);
+    first.apply(Commands.newBuilder().setRollCall(call));
 
     shards.forEach(shard -> shard.submit(TestPartition.jobs(spec(), 4)));
-    int leases = shards.stream().mapToInt(shard -> shard.lease(9).size()).sum();
 
-    assertThat(leases).isBetween(2, 4);
-    assertThatThrownBy(() -> assertThat(leases).as("the cap").isEqualTo(2))
-        .hasMessageContaining("the cap");
+    assertThat(first.lease(9)).isEmpty();
+    List<Lease> running = second.lease(9);
+    assertThat(running).hasSize(2);
+    settle();
+    assertThat(first.lease(9)).isEmpty();
+    running.forEach(lease -> second.complete(lease, 0, ""));
+    settle();
+    assertThat(first.lease(9)).hasSize(2);
   }
 
   @Test

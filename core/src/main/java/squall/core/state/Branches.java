@@ -42,6 +42,9 @@ public final class Branches {
       Branch begun = state.now.branch;
       state.now.branch = begun.toBuilder().setLastLoss(begun.getNumber()).build();
     }
+    if ((afterLoss || call.getOnTrust()) && state.now.format >= 8) {
+      state.repairs.distrustPermits();
+    }
     if (call.hasSeed() && state.now.format >= 5) {
       state.now.branch = state.now.branch.toBuilder().setCalledInTerm(call.getTerm()).build();
     }

@@ -18,6 +18,9 @@ final class Permits {
 
   private static final long UNSETTLED = -(1L << 40);
 
+  /** More debt than jobs can repay, and too little to be taken for {@link #UNSETTLED}. */
+  private static final long VOID = 1L << 31;
+
   private long spare;
   private int owed;
   private int lendTo;
@@ -66,6 +69,14 @@ final class Permits {
     if (spare < UNSETTLED / 2) {
       spare += cap - runningElsewhere - UNSETTLED;
     }
+  }
+
+  /** Starts no job and sends no permit from now on. Only a new cap mends that. */
+  void forfeit() {
+    spare -= VOID;
+    owed = 0;
+    promised = 0;
+    outgoing.clear();
   }
 
   int spare() {

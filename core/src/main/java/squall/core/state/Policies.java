@@ -81,6 +81,14 @@ public final class Policies {
     outbox.post(Notice.newBuilder().setPolicy(policy));
   }
 
+  /** Gives up the permits of every cap and pool. Returns whether there were any. */
+  boolean forfeitPermits() {
+    List<String> capped =
+        Streams.stream(queues.all()).map(queue -> queue.name).filter(this::isCapped).toList();
+    capped.forEach(name -> permits(name).forfeit());
+    return !capped.isEmpty();
+  }
+
   /** At partition 0, which renews the policies that it knows without being asked. */
   public void tellIfUnknown(String name) {
     if (policyOf(name).getName().isEmpty()) {

@@ -59,6 +59,13 @@ public final class Repairs {
     begin();
   }
 
+  /** This partition may be on an old copy of its log, whose permits have since gone to others. */
+  void distrustPermits() {
+    if (policies.forfeitPermits()) {
+      announceLoss();
+    }
+  }
+
   public void begin() {
     left.setDependantsFrom(ByteString.copyFrom(TableKeys.DEPENDANTS))
         .setPoliciesAfter("")
