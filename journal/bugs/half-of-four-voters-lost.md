@@ -14,6 +14,6 @@ The first form came with the fix of [the paused leader](paused-leader-hides-a-lo
 **Cost.** Two empty disks of four now wait for an operator, and mark a loss, even if nothing was lost.
 
 **Open.** Seed 91026915 shows that cost with only one damaged disk. The directory had made a fourth voter of a server that was cut off, and so held no copy yet. Both then counted as empty, and the directory waited for `remove --lost`, while the partitions served.
-It came in the last run, so no fix was tried. The rule stays, as a false pass is worse than this wait. `OpenSeedsTest` has the seed.
+It came in the last run, so no fix was tried. The rule stays, as a false pass is worse than this wait.
 
 **End.** Only groups with fewer voters than the configured replicas now promote an absent member, so a directory that grows from three to five waits for each copy (`DirectoryVotersTest`). With five replicas configured, a group that grows back from three can still do so. `OpenSeedsTest` is gone, as other changes moved its seeds. At 28fd714a seed 91026915 fails, and with this fix alone it passes.

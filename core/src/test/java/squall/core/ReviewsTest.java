@@ -147,6 +147,47 @@ class ReviewsTest {
   }
 
   @Test
+  void aSecondRunsFailureOutlivesItsLeaseThoughARetryWasLeft() {
+    shard.submitOne(spec().setRetries(1));
+    Lease first = run("a", 1);
+    postFailure("b");
+    inquire(first, Step.STEP_STAND);
+    shard.letLeasesLapse();
+
+    Job ended = record();
+    assertThat(ended.getState()).isEqualTo(JOB_STATE_FAILED);
+    assertThat(ended.getResult().getOutput()).isEqualTo("on b");
+  }
+
+  @Test
+  void aLostSecondRunsFailureUsesARetryAndLeavesTheFirstToBeJudged() {
+    JobId job = shard.submitOne(spec().setRetries(1));
+    Lease first = run("a", 1);
+    postFailure("b");
+    shard.letLeasesLapse();
+    assertThat(inquire(first, Step.STEP_UNSPECIFIED)).isEqualTo(Stage.STAGE_WAITING);
+    assertThat(record().getState()).isEqualTo(JOB_STATE_QUEUED);
+
+    inquire(first, Step.STEP_ERASE);
+    shard.advance(2_000);
+    shard.complete(shard.lease(), 3, "the retry");
+    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_FAILED);
+  }
+
+  @Test
+  void anEarlierPassDoesNotOutweighAFailureThatWaitsToBeRecorded() {
+    shard.submitOne(spec().setRetries(1));
+    Lease first = run("a", 1);
+    run("b", 0);
+    inquire(first, Step.STEP_RETURN);
+    postFailure("a");
+    shard.letLeasesLapse();
+    inquire(first, Step.STEP_STAND);
+
+    assertThat(record().getState()).isEqualTo(JOB_STATE_FAILED);
+  }
+
+  @Test
   void aSkipStandsAfterAnErasedFailure() {
     shard.submitOne(spec().addSkipOn(77));
     Lease first = run("a", 1);
@@ -180,6 +221,11 @@ class ReviewsTest {
     assertThat(lease.hasProvisional()).isFalse();
     end(lease, exitCode);
     return lease;
+  }
+
+  private void postFailure(String worker) {
+    shard.worker = worker;
+    send(shard.finish(shard.lease(), verdict(2)).setProvisional(true));
   }
 
   private void end(Lease lease, int exitCode) {

@@ -112,7 +112,8 @@ public final class Leases {
       return Ruling.RULING_STALE;
     }
     if (finish.getProvisional()) {
-      reviews.onProvisional(job, finish.getVerdict(), wouldFail(job, finish.getVerdict()));
+      Verdict kept = finish.getVerdict();
+      reviews.onProvisional(job, kept, passed(job, kept), wouldFail(job, kept));
       return Ruling.RULING_ACCEPTED;
     }
     Verdict verdict = withSkip(job, finish.getVerdict());
@@ -201,12 +202,8 @@ public final class Leases {
         && (finish.hasForReview() || !(finish.getExited() && harmless));
   }
 
-  /** Only a job's own exit can skip it: not a timeout, whatever code that left. */
   private Verdict withSkip(Started job, Verdict verdict) {
-    boolean skipped =
-        verdict.getOutcome() == Outcome.OUTCOME_FAILED
-            && job.batch.spec().getSkipOnList().contains(verdict.getExitCode());
-    if (!skipped) {
+    if (!skipped(job, verdict)) {
       return verdict;
     }
     return now.format() >= 5 && ledger.hasFailedBefore(job)
@@ -360,14 +357,21 @@ public final class Leases {
     return spec.getRetryOnList().contains(verdict.getExitCode()) && job.excuses() < excuses;
   }
 
+  /** Only a job's own exit can skip it: not a timeout, whatever code that left. */
+  private static boolean skipped(Started job, Verdict verdict) {
+    return verdict.getOutcome() == Outcome.OUTCOME_FAILED
+        && job.batch.spec().getSkipOnList().contains(verdict.getExitCode());
+  }
+
+  private static boolean passed(Started job, Verdict verdict) {
+    return verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED || skipped(job, verdict);
+  }
+
   /** Whether the job would end as failed, if this were recorded. */
   private static boolean wouldFail(Started job, Verdict verdict) {
-    JobSpec spec = job.batch.spec();
-    return verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED
-        && !(verdict.getOutcome() == Outcome.OUTCOME_FAILED
-            && spec.getSkipOnList().contains(verdict.getExitCode()))
+    return !passed(job, verdict)
         && !isExcused(job, verdict)
-        && job.failures() >= spec.getRetries();
+        && job.failures() >= job.batch.spec().getRetries();
   }
 
   /** Doubles with each try, and differs between jobs so that they do not all return at once. */

@@ -46,10 +46,13 @@ final class Reviews {
     table = state.reviews;
   }
 
-  /** Keeps how a running job's command ended, in case its machine is lost. */
-  void onProvisional(Started job, Verdict verdict, boolean wouldFailJob) {
+  /**
+   * Keeps how a running job's command ended, for the next holder to record if its machine is lost.
+   * A failure is always kept. A pass is not while failures are open, as it would close them.
+   */
+  void onProvisional(Started job, Verdict verdict, boolean passed, boolean wouldFailJob) {
     Review review = of(job);
-    if (review.getDecided() || (review.getFailuresCount() > 0 && !wouldFailJob)) {
+    if (review.getDecided() || (review.getFailuresCount() > 0 && passed)) {
       return;
     }
     ledger.keepProvisionalResult(job, verdict);
@@ -132,7 +135,7 @@ final class Reviews {
   ReviewStatus.Builder inquire(Inquire inquiry) {
     Started job = batches.started(inquiry.getBatch(), inquiry.getIndex());
     ReviewStatus.Builder status = ReviewStatus.newBuilder().setStage(Stage.STAGE_CLOSED);
-    if (job == null || of(job).getDecided() || (job.hasProvisionalResult() && !job.isRunning())) {
+    if (job == null || of(job).getDecided()) {
       return status;
     }
     Predicate<OpenFailure> asked = failure -> failure.getEpoch() == inquiry.getEpoch();
@@ -187,10 +190,10 @@ final class Reviews {
     Review rest = without(of(job), worker).build();
     if (rest.getFailuresCount() > 0) {
       ledger.reroute(job, () -> ledger.setReview(job, rest));
-    } else if (job.isRunning()) {
-      // The run in hand may yet fail, and the earlier pass must not outweigh that.
-      ledger.setReview(job, job.hasProvisionalResult() ? Review.getDefaultInstance() : null);
-    } else if (rest.getPassedEpoch() != 0) {
+    } else if (job.hasProvisionalResult()) {
+      // An earlier pass must not outweigh a later run that has failed, or may yet fail.
+      ledger.reroute(job, () -> ledger.setReview(job, Review.getDefaultInstance()));
+    } else if (rest.getPassedEpoch() != 0 && !job.isRunning()) {
       decide(job, table.verdict(job, rest.getPassedEpoch()), rest.getPassedOn());
     } else {
       ledger.reroute(job, () -> ledger.setReview(job, null));
