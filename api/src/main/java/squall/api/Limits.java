@@ -41,6 +41,25 @@ public final class Limits {
 
   public static final int FILES_BYTES = 1 << 20;
   public static final int CHECKPOINT_BYTES = 1 << 20;
+
+  /** A checkpoint in the store. */
+  public static final long STORED_CHECKPOINT_BYTES = 64L << 30;
+
+  /** One object, which is S3's limit, and so all the files of one input or of one result. */
+  public static final long STORED_BYTES = 5L << 40;
+
+  /** The files of one input or of one result. */
+  public static final int STORED_FILES = 100_000;
+
+  /** A serialized FileSet's own `files`. More go in a list in the store. */
+  public static final int LISTED_FILES_BYTES = 4 << 10;
+
+  /** A job's inputs, and likewise its globs of outputs. */
+  public static final int INPUTS = 64;
+
+  public static final int OBJECTS_IN_CALL = 1_000;
+  public static final int OBJECT_READ_BYTES = 1 << 20;
+
   public static final int OUTPUT_BYTES = 64 << 10;
   public static final int RESULT_DATA_BYTES = 16 << 10;
 
