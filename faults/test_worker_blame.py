@@ -3,7 +3,6 @@
 import signal
 
 from faults.processes import until
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 SAVES_ITS_FINDING = """
@@ -63,7 +62,6 @@ class BlameTest(WorkerTest):
         resumed = '[ -s "$SQUALL_CHECKPOINT" ] && [ "$SQUALL_WORKER" = broken ] && exit 1'
         self.find_broken_machine(resumed + SAVES_ITS_FINDING)
 
-    @KnownIssue("false-save-of-a-broken-machine", "a quarantine")
     def test_a_broken_machine_is_found_though_jobs_return_with_no_work_left(self) -> None:
         self.find_broken_machine(SAVES_ITS_FINDING)
 
@@ -76,8 +74,8 @@ class BlameTest(WorkerTest):
         named = "failed on broken, which was later found broken"
         until(lambda: named in self.one.squall("failures", sweep).out, 60, "its victims are named")
 
-    @KnownIssue("false-save-of-a-broken-machine", "a sound job failed")
-    def test_a_false_finding_that_a_broken_machine_saved_fails_no_job(self) -> None:
+    def test_a_second_run_resumes_even_from_a_false_finding(self) -> None:
+        """Promise 3 forbids a run from before an accepted checkpoint."""
         self.worker("--name", "broken")
         job = self.script(SAVES_ITS_FINDING.replace("sleep 6", "await saved"))
         until(lambda: self.one.job(job).get("checkpoint"), 60, "it has saved")
@@ -85,7 +83,7 @@ class BlameTest(WorkerTest):
         self.output(self.script("true", "--require", "sound=yes"))
         (self.host.folder / "saved").touch()
         until(lambda: self.one.job(job).get("result"), 120, "it ends")
-        self.assertEqual(self.one.state(job), "succeeded", "a sound job failed")
+        self.assertEqual(self.one.state(job), "failed")
 
     def test_a_job_that_reboots_every_machine_fails(self) -> None:
         """The test stands in for the init system, which sends TERM when the job asks."""

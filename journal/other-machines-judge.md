@@ -40,8 +40,39 @@ broken from the start or after 45 s, 0 to 100% true failures, a block of them, f
 The one sound job that still fails is in a mix with four machines that break at once, under a cap. One coin-toss test passes falsely: it failed just before its machine broke.
 
 Later, seeds 92000263, 92000734 and 92000798 each convicted a sound machine. A few tests that fail 40% of their runs went to and fro, with no like work left to vouch, until they had eight
-passes elsewhere between them. All three machines were passing other work meanwhile, which counted for nothing. Now it doubles the evidence that is needed. That makes chance far rarer, but no count rules it out.
-Counting each kind of work apart would not have saved 92000734, where two jobs of one sweep sufficed.
+passes elsewhere between them. Doubling the evidence on a machine that passes other work hid those seeds, and left the cause.
+
+## What counts as evidence
+
+A first failure and its pass elsewhere prove nothing: among many flaky tests, the ones that have them are picked out afterwards. Only the **relapse** is a fair trial, and the rule asked for four.
+Now it asks for 16 (`Evidence`), and a pass of like work on the machine closes them all. For tests that fail with any chance p wherever they run, by arithmetic:
+
+| | Chance that a sound machine is convicted | At p = 0.5 | At worst |
+|---|---|---|---|
+| Before, eight jobs that had passed elsewhere | About p^4 | 6% | Near 1 |
+| One job, to and fro | (p(1-p))^16 | 2e-10 | 2e-10 |
+| Jobs of one sweep, with one try elsewhere each | (p²/(1+p))^16 | 4e-13 | 2e-5, as p nears 1 |
+
+Unlike work cannot vouch, so on a wide machine with many small sweeps the relapses were picked out too, and the passes ignored. Once the machine has passed anything, each kind is now counted apart.
+
+Counting only distinct jobs was weighed and dropped. It is the weaker evidence, as the table shows, and it would fail every victim of a machine that met only a few jobs. Taking no evidence from a job that also failed
+elsewhere would let two broken machines acquit each other, and gains little: that job passes only if the other machine is convicted too.
+
+The price: a broken machine takes 16 jobs and not 8, each of which fails there twice. A lone victim runs 16 times elsewhere, not 8.
+
+A job that went back resumed from its second run's last save, had nothing left to fail, and so vouched for the broken machine. To let no resumed run vouch was not enough: that job's own failure still stood, and the machine was never found.
+So a second run keeps its saves on its machine, and a reclaim without notice costs that run's work. Any other resumed run vouches only if it outlasts the failures.
+
+## What no rule can mend
+
+A rule sees only runs and their ends. In each row both worlds give the same record, so they get the same verdict, and a false failure is the lesser harm.
+
+| A broken machine | Its twin, whose failure must stand |
+|---|---|
+| Leaves, is drained or mends before 16 relapses | A sound one that does the same, with tests that fail their first run |
+| Has no neighbour with room, or only ones of 0.3.0, whose pass would be final | A sweep that fails everywhere, and must end though the others stay full |
+| Fails one long job, and no more for 10 s | A lone true failure. To wait for more, or to run it again, delays a campaign's end by a job's length |
+| Had a false finding saved and accepted | None is needed: promise 3 forbids a run from before it. Holding back every save everywhere would lose that work at each reclaim |
 
 ## The numbers
 
@@ -49,7 +80,7 @@ Counting each kind of work apart would not have saved 92000734, where two jobs o
 |---|---|
 | Five in a row | At 2% failing, 3 million tests have 0.5 fourth failures in a row, and 0.01 fifth ones. One at the end would delay the last result by a job's length |
 | A like job that outlasts a failure by 10 s and ten times over vouches for it | A pass may be 40 minutes away, and the failure holds a place under a cap. After several failures it takes a minute |
-| Eight failures, plus its busy slots, stop a machine's intake | A wide sound machine has many open at its start. Each failure that stands raises the limit, so a failing sweep speeds up |
+| Sixteen failures, plus its busy slots, stop a machine's intake | A wide sound machine has many open at its start. Each failure that stands raises the limit, so a failing sweep speeds up |
 | 20 s for room | Beside a full machine, a failing sweep and a machine that has just broken look the same |
 | An hour, for a machine that has never passed a job | It is most likely broken. The price is that a failing sweep can idle a new, sound machine for that long |
 

@@ -10,6 +10,7 @@ Only a machine that is shown to be broken has its failures erased. They stand wh
 
 The same goes for a machine that breaks after a pass while other work keeps all the rest full, and for its first four failures of over a minute.
 
-**Why it stays.** A sound machine with flaky or failing tests gives the same evidence, so to erase these would pass those. An old worker's pass is final at once, so it cannot be given a second run.
+**Fix.** A long failure waits 10 s for others, if like work runs beside it, so those that come together are all in doubt.
+[No rule can mend the rest](../other-machines-judge.md#what-no-rule-can-mend), which is a stated limit.
 
-**Test.** `BrokenMachinesTest.oneThatLeavesBeforeItIsJudgedStillFailsSoundJobs`.
+**Tests.** `BrokenMachinesTest.longFailuresThatComeTogetherAreAllInDoubt` and `theFailuresOfAMachineThatLeavesUnjudgedStand`.

@@ -1,6 +1,6 @@
 # A failing sweep idles a new machine
 
-A machine that has never passed a job fails eight or more, while every other machine that fits is full. It takes no work of any kind for up to an hour, or until one of them has room.
+A machine that has never passed a job fails sixteen or more, while every other machine that fits is full. It takes no work of any kind for up to an hour, or until one of them has room.
 
 **Cause.** It looks just like a broken new machine, so its failures wait for a second run. [No rule can tell the two apart](leases-5.md).
 

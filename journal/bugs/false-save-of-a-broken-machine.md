@@ -2,12 +2,13 @@
 
 A suite saves a test's failure that came of its machine, and exits later. Every second run resumes from that save, and so repeats the failure.
 
-**Mended in part.** Such a machine was never found, and failed 12 of 24 suites. After five failures in a row it now keeps like jobs' saves to itself until they outlast those failures.
+**Fix.** Such a machine was never found, and failed 12 of 24 suites. After five failures in a row it now keeps like jobs' saves to itself until they outlast those failures.
 With four slots it failed 8 of 48, and was then quarantined. `squall failures` names those eight.
 
 **Why the rest stays.** Promise 3 forbids a run from an older checkpoint. To hold back every save on every machine would lose that work at each reclaim without notice.
 
-**The machine may still go unfound.** A job that has passed elsewhere returns with that run's save. If no work is left that the machine would fail, it passes there, and so vouches for it.
-Left to try: let no run that resumed from another machine's save vouch.
+That is now [a stated limit](../../docs/guarantees.md#failures-and-broken-machines).
 
-**Tests.** Three in `faults/test_worker_blame.py`, of which two are expected to fail.
+**The machine could still go unfound.** A job that had passed elsewhere returned with that run's save, passed, and so vouched for it. [A second run now keeps its saves](../other-machines-judge.md#what-counts-as-evidence).
+
+**Tests.** Three in `faults/test_worker_blame.py`.

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,30 +107,30 @@ final class TrueFailuresTest {
     awaitRightVerdicts(120_000);
   }
 
-  @Test
-  void eightUnluckyRunsDoNotConvictAMachineThatPassesOtherWork() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void fifteenUnluckyRelapsesConvictNoMachine(int secondsOfOtherWork) {
     fleet.passMs = 500;
-    fleet.fails = _ -> fleet.runs < 16 && fleet.runs % 2 == 0;
+    fleet.fails = _ -> fleet.runs < 32 && fleet.runs % 2 == 0;
     IntStream.range(0, 2).forEach(_ -> fleet.sound(4));
     fleet.submit(1);
-    fleet.runOtherWork(10);
+    fleet.runOtherWork(secondsOfOtherWork);
 
     awaitRightVerdicts(120_000);
-    assertThat(fleet.runs).isEqualTo(17);
+    assertThat(fleet.runs).isEqualTo(33);
   }
 
+  /** Of many sweeps on a wide machine, some relapse by chance. The rest speak for the machine. */
   @Test
-  @Tag("known-issue")
-  void withNoOtherWorkTheyConvictItAndTheFlakyTestPasses() {
-    fleet.passMs = 500;
-    fleet.fails = _ -> fleet.runs < 16 && fleet.runs % 2 == 0;
-    IntStream.range(0, 2).forEach(_ -> fleet.sound(4));
-    fleet.submit(1);
-    fleet.lab.sim.await("a verdict", () -> fleet.jobs().getFirst().hasResult());
+  void relapsesOfUnlikeWorkDoNotAddUpOnAMachineThatPassesSome() {
+    SplittableRandom coin = new SplittableRandom(1);
+    fleet.fails =
+        lease -> lease.getAttempt() == 1 || (lease.getAttempt() > 2 && coin.nextBoolean());
+    IntStream.range(0, 2).forEach(_ -> fleet.sound(64));
+    IntStream.range(0, 120).forEach(_ -> fleet.submit(1));
+    fleet.runOtherWork(20);
 
-    JobState state = fleet.jobs().getFirst().getState();
-    assertThatThrownBy(() -> assertThat(state).isEqualTo(JobState.JOB_STATE_FAILED))
-        .hasMessageContaining("SUCCEEDED");
+    awaitRightVerdicts(300_000);
   }
 
   @Test

@@ -19,7 +19,7 @@ import squall.api.Outcome;
 /**
  * Keeps this machine's doubtful failures provisional until there is evidence. One stands once the
  * machine passes like work that began no earlier, or once {@link SecondRuns} sees no point in more
- * runs elsewhere. All are erased if enough of them first pass elsewhere, and fail here again.
+ * runs elsewhere. All are erased if there is first enough {@link Evidence} against the machine.
  */
 final class Blame {
   /** A failure that took longer is doubtful only as one of several in a row. */
@@ -27,14 +27,8 @@ final class Blame {
 
   private static final int SEVERAL = 5;
 
-  /** This machine is broken if so many runs fail here and then pass elsewhere... */
-  private static final int REFUTATIONS = 8;
-
-  /** ...and so many come back and fail again. A test that fails only its first run would not. */
-  private static final int RELAPSES = 4;
-
-  /** It takes so many times both if it passes other work meanwhile: flaky tests are likelier. */
-  private static final int BENEFIT_OF_DOUBT = 2;
+  /** How long a failure waits for others that would change what is done with it. */
+  private static final long COMPANY_MS = 10_000;
 
   private static final int MOST_OPEN = 512;
   private static final int KINDS_REMEMBERED = 256;
@@ -108,7 +102,7 @@ final class Blame {
 
   /** Whether it has failed enough to be judged by. Failures that stand earn it more. */
   boolean takesOnlySecondRuns() {
-    return pending() >= REFUTATIONS + room.busySlots() + Math.min(stoodInARow, MOST_OPEN);
+    return pending() >= Evidence.ENOUGH + room.busySlots() + Math.min(stoodInARow, MOST_OPEN);
   }
 
   String quarantine() {
@@ -144,7 +138,8 @@ final class Blame {
 
   /**
    * Whether a job's saves should stay on this machine for now. A second run that resumed from them
-   * would only repeat what a broken machine had found.
+   * would only repeat what a broken machine had found. And a job that went back with its second
+   * run's saves would skip the work that it is to fail again.
    */
   boolean withholdsSaves(HeldLease lease) {
     boolean mayFailAlike =
@@ -152,18 +147,22 @@ final class Blame {
             && slowest != null
             && slowest.lease.kind.equals(lease.kind)
             && !hasRun(lease, slowest.outlastMs());
+    boolean mayGoBack = lease.isSecondRun && !hasRun(lease, SecondRuns.LONGEST_MS);
     if (lease.verdict != null) {
-      return mayComeOfMachine(lease, lease.verdict)
-          && !lease.verdict.succeeded()
-          && (mayFailAlike || !hasRun(lease, QUICK_MS));
+      return lease.verdict.succeeded()
+          ? mayGoBack
+          : mayComeOfMachine(lease, lease.verdict) && (mayFailAlike || !hasRun(lease, QUICK_MS));
     }
     boolean wary = quarantine.isOn() || !byJob.isEmpty();
     return lease.isInterruptible()
         && !lease.askedToSave
-        && (mayFailAlike || !hasRun(lease, wary ? 5_000 : 1_000));
+        && (mayFailAlike || mayGoBack || !hasRun(lease, wary ? 5_000 : 1_000));
   }
 
   void onPass(HeldLease lease) {
+    if (mayHaveSkippedTheFault(lease)) {
+      return;
+    }
     everPassed = true;
     failedInARow = 0;
     stoodInARow = 0;
@@ -182,6 +181,15 @@ final class Blame {
     }
   }
 
+  /** A run that resumed from a save, and soon passed, may have had nothing left to fail. */
+  private boolean mayHaveSkippedTheFault(HeldLease lease) {
+    return lease.resumed
+        && failedInARow > 0
+        && slowest != null
+        && !byJob.containsKey(lease.jobId())
+        && !hasRun(lease, slowest.outlastMs());
+  }
+
   void onFailure(HeldLease lease, AttemptResult ending) {
     if (!mayComeOfMachine(lease, ending)) {
       reports.complete(lease, ending);
@@ -195,10 +203,7 @@ final class Blame {
         || failure.ranMs > slowest.ranMs) {
       slowest = failure;
     }
-    if (failure.ranMs < QUICK_MS
-        || quarantine.isOn()
-        || failedInARow >= SEVERAL
-        || lease.isSecondRun) {
+    if (isDoubtful(failure) || runs(it -> it.kind.equals(lease.kind))) {
       ProvisionalFailure before = byJob.put(lease.jobId(), failure);
       failure.rounds = before == null || !lease.isSecondRun ? 0 : before.refutations();
       failure.otherWorkPassed = before != null && lease.isSecondRun && before.otherWorkPassed;
@@ -207,6 +212,16 @@ final class Blame {
       passing.remove(lease.kind);
       reports.complete(lease, ending);
     }
+  }
+
+  /** Any other failure is open only for the moment in which several more may join it. */
+  private boolean isDoubtful(ProvisionalFailure failure) {
+    failure.doubtful |=
+        failure.ranMs < QUICK_MS
+            || quarantine.isOn()
+            || failedInARow >= SEVERAL
+            || failure.lease.isSecondRun;
+    return failure.doubtful;
   }
 
   void onFinding(Finding finding) {
@@ -296,6 +311,9 @@ final class Blame {
         erase(failure);
       } else if (leaving || cannotRunAgain(failure, nowMs)) {
         stand(failure);
+      } else if (!isDoubtful(failure) && nowMs - failure.endedAtMs >= COMPANY_MS) {
+        passing.remove(failure.lease.kind);
+        stand(failure);
       }
     }
     weighRefutations();
@@ -321,14 +339,11 @@ final class Blame {
   private void weighRefutations() {
     List<ProvisionalFailure> refuted =
         open().filter(it -> it.refutations() > 0 && !runs(it::isVouchedForBy)).toList();
-    int refutations = refuted.stream().mapToInt(ProvisionalFailure::refutations).sum();
-    int times = refuted.stream().anyMatch(it -> it.otherWorkPassed) ? BENEFIT_OF_DOUBT : 1;
-    int enough = times * REFUTATIONS;
-    int relapses = refuted.stream().mapToInt(it -> it.rounds).sum();
-    if (refutations >= enough && relapses >= times * RELAPSES) {
-      convict(refutations, refuted.getLast().ending);
-    } else if (refutations >= enough
-        || refutations + open().filter(Blame::mayYetBeRefuted).count() < enough) {
+    int relapses = Evidence.weigh(refuted, it -> it.rounds);
+    if (relapses >= Evidence.ENOUGH) {
+      convict(relapses, refuted.getLast().ending);
+    } else if (Evidence.weigh(refuted, ProvisionalFailure::refutations) >= Evidence.ENOUGH
+        || Evidence.weigh(open().toList(), Blame::refutationsInSight) < Evidence.ENOUGH) {
       for (ProvisionalFailure failure : refuted) {
         if (failure.finding.getStage() == Stage.STAGE_PASSED) {
           take(failure, Step.STEP_RETURN);
@@ -337,17 +352,19 @@ final class Blame {
     }
   }
 
-  private static boolean mayYetBeRefuted(ProvisionalFailure failure) {
+  private static int refutationsInSight(ProvisionalFailure failure) {
     Finding found = failure.finding;
-    return !found.getRefuted()
-        && (found.getStage() != Stage.STAGE_WAITING || found.getFailedOn() == 1);
+    boolean mayYetBeRefuted =
+        !found.getRefuted()
+            && (found.getStage() != Stage.STAGE_WAITING || found.getFailedOn() == 1);
+    return failure.refutations() + (mayYetBeRefuted ? 1 : 0);
   }
 
-  private void convict(int refutations, AttemptResult example) {
+  private void convict(int relapses, AttemptResult example) {
     String said = Texts.lastLine(example.output());
     quarantine.begin(
-        "%d runs failed here and then passed elsewhere. The last exited with %d%s"
-            .formatted(refutations, example.exitCode(), said.isEmpty() ? "." : ": " + said));
+        "%d times a job failed here, passed elsewhere and failed here again. The last exited with %d%s"
+            .formatted(relapses, example.exitCode(), said.isEmpty() ? "." : ": " + said));
     trialSlots = open().mapToInt(it -> it.lease.slots).max().orElseThrow();
     trialMs = open().mapToLong(it -> asGoodAsAPassMs(it, true)).max().orElseThrow();
     open().toList().forEach(this::erase);
@@ -393,14 +410,18 @@ final class Blame {
       return;
     }
     reports.post(failure);
-    if (nowMs >= failure.askAtMs && (failure.referred || !mayYetBeVouchedFor(failure, nowMs))) {
+    if (nowMs >= failure.askAtMs && (failure.referred || !awaitsOthers(failure, nowMs))) {
       failure.askAtMs = nowMs + ASK_AGAIN_MS;
       inquiries.add(failure.inquiry());
     }
   }
 
   /** A second run costs about what the first did, so a busy machine waits a while for like work. */
-  private boolean mayYetBeVouchedFor(ProvisionalFailure failure, long nowMs) {
+  private boolean awaitsOthers(ProvisionalFailure failure, long nowMs) {
+    boolean relapsesMayCome =
+        failure.rounds > 0
+            && nowMs - failure.endedAtMs < COMPANY_MS
+            && Evidence.weigh(open().toList(), ProvisionalFailure::refutations) >= Evidence.ENOUGH;
     // One that uses a retry gets no second run until there are several, so it lets them come.
     boolean severalMayCome =
         failure.lease.hasRetryLeft
@@ -412,7 +433,11 @@ final class Blame {
             && failedInARow < SEVERAL
             && !failure.lease.isSecondRun
             && nowMs - failure.endedAtMs < Math.min(2 * failure.ranMs, QUICK_MS / 2);
-    return severalMayCome || moreMayCome || runs(failure::isVouchedForBy);
+    return !isDoubtful(failure)
+        || relapsesMayCome
+        || severalMayCome
+        || moreMayCome
+        || runs(failure::isVouchedForBy);
   }
 
   private boolean isRefuted() {

@@ -45,6 +45,9 @@ final class HeldLease {
   /** Its job has a provisional failure, so a pass is no verdict. */
   final boolean isSecondRun;
 
+  /** It began with a checkpoint. */
+  final boolean resumed;
+
   /** It has a checkpoint signal. */
   final boolean signalled;
 
@@ -145,6 +148,7 @@ final class HeldLease {
     use = Map.copyOf(lease.getSpec().getUseMap());
     suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
     sequence = lease.getCheckpoint().getSequence();
+    resumed = sequence > 0;
     queue = lease.getSpec().getQueue();
     kind = WorkKind.of(lease);
     retryOn = List.copyOf(lease.getSpec().getRetryOnList());

@@ -19,6 +19,9 @@ final class ProvisionalFailure {
   /** Its lease was handed back, for another machine to run the job. */
   boolean referred;
 
+  /** It may call for a second run. */
+  boolean doubtful;
+
   /** The servers were sent it, so that it outlives this machine. */
   boolean posted;
 
