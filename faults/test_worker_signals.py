@@ -6,7 +6,6 @@ from contextlib import suppress
 from pathlib import Path
 
 from faults.processes import Process, until
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 HOG = """
@@ -58,7 +57,6 @@ class SignalsTest(WorkerTest):
             env={"HOME": str(self.host.folder), "SQUALL_JAVA_OPTS": "-Xmx256m"},
         )
 
-    @KnownIssue("fork-refused-by-ulimit", "its test has failed")
     def test_a_fork_that_a_users_limit_refused_is_not_saved_as_a_failure(self) -> None:
         worker = self.worker_with_few_processes()
         job = self.one.submitted("--", "/usr/bin/python3", "-c", SUITE, self.host.folder / "saved")

@@ -11,7 +11,12 @@ A cleaner of `/tmp` took a suite's tests, and the suite passed. We planted files
 |---|---|
 | Refuse it | That ends every trial in a `mktemp -d`, and a disk mounted below `/tmp` is often chosen on purpose |
 | Work elsewhere | Chosen for `up --dir`, which names a place for the cluster and not for its jobs |
-| Obey, and say so | Chosen for `--work-dir`. The lock keeps `systemd-tmpfiles` out, and shipped and setup files are still checked. A job's own files are no longer guarded there |
+| Obey, and say so | Chosen for `--work-dir`. The lock keeps `systemd-tmpfiles` out, and any other cleaner is measured |
+
+Scratch disks are purged too, so no list of folders would do. The worker keeps a file and a link dated 1970 in its folder, and their loss is trouble: no pass or save of a running job counts.
+It no longer asks whether the job lost anything, which is where each earlier version went wrong. That costs the running jobs' work at each visit, and beside a cleaner that comes more often than a job is long,
+the job never ends there, and the worker says why. An unconfined job could break the seal itself, so its fifth such attempt fails.
+A cleaner that picks files by name or size leaves the seal, and so does one that has not yet come to it when the job ends. The kernel tells only root who removed a file, so those look like a job that tidies up.
 
 ## A `TMPDIR` for each job
 
@@ -33,7 +38,10 @@ The obvious mend is to move the files inside, as `.squall/checkpoint`. We tried 
 | `tar -czf "$SQUALL_CHECKPOINT.new" .` | Packs the last checkpoint and its own draft into the next |
 
 Each would harm a sound job that uses no container. So the files lie one folder further down, beside the job's, and a container that lacks them gets an error from every write.
-If the job prints that error, a line says what to mount. A job that ignores failed writes, or makes the folder itself, still loses its saves. `StartTest` has that as a known issue.
+If the job prints that error, a line says what to mount.
+
+A job that ignores the error, or makes the folder inside its container, has renamed nothing onto the worker's file, so nothing was saved or accepted, and no promise covers it.
+Nor can the worker fail it: the write happens in a file system that the worker never sees, often in a process of another daemon. All that it sees is the same for a sound job in a container that never saves.
 
 ## No command leads its group
 

@@ -31,7 +31,7 @@ first, 100 ms apart, 0 of 60 runs were right without it, and 60 with it.
 | `timeout` is passed by name | It catches TERM only to send it to its whole group |
 | A command that takes no signal is not sent it | It could only die. It is sealed and stopped instead |
 | A kill for memory is trouble if it is in the worker's control group | The machine's counter includes strangers, and would erase real failures and seal saves on every shared host. It still explains exit code 137 |
-| Refused forks are read from `pids.events` | `ulimit -u` has no counter, so that failure is now the job's own unless other machines show otherwise |
+| Refused forks are read from `pids.events` | `ulimit -u` has no counter, so it is [bounded](bugs/fork-refused-by-ulimit.md) |
 | A passing job's waiting saves are dropped | Nobody can resume from them, and its slot is free at once. A job that fails just after a save keeps its slot for up to a second |
 | The clients name the first living process that loads or saves | A program may save only in its handler, and a test that it starts must not take the signal from it |
 

@@ -59,6 +59,12 @@ public final class Processes {
     return Character.isDigit(limit.charAt(0)) ? Long.parseUnsignedLong(limit) : Spawner.UNMARKED;
   }
 
+  /** A soft limit, by its name in /proc. The greatest long stands for none. */
+  static long limit(int pid, String name) {
+    String limit = field(read("/proc/" + pid + "/limits"), name);
+    return Character.isDigit(limit.charAt(0)) ? Long.parseLong(limit) : Long.MAX_VALUE;
+  }
+
   public static Memory memory(int pid) {
     String status = read("/proc/" + pid + "/status");
     return new Memory(number(status, "VmRSS:"), number(status, "VmHWM:"));

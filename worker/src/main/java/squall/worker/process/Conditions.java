@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
-import squall.api.Files;
 import squall.worker.Trouble;
 
 /** Measures what one attempt depends on: its files, its setup and its machine. */
@@ -14,19 +13,18 @@ final class Conditions {
       "the job's setup folder, or part of it, was removed while it ran";
 
   private static final String CLEANED =
-      "files in the worker's folder were removed while the job ran";
+      "files in the worker's folder were removed while the job ran, so it needs a --work-dir that"
+          + " nothing cleans";
 
   private final JobSite site;
   private final RunnerContext machine;
-  private final Files files;
   private final SetupCache.@Nullable Setup setup;
   private final MachineHealth.Before before;
   private long cleaningsBefore;
   private boolean hasFolder;
 
-  Conditions(JobSite site, Files files, SetupCache.@Nullable Setup setup) {
+  Conditions(JobSite site, SetupCache.@Nullable Setup setup) {
     this.site = site;
-    this.files = files;
     this.setup = setup;
     machine = site.machine;
     before = machine.health().before(site.lease.getJobId());
@@ -45,8 +43,8 @@ final class Conditions {
    * that find none end in the order of asking.
    */
   void checkFilesForSave(Consumer<@Nullable Trouble> then) {
-    if (lostShippedFiles()) {
-      then.accept(new Trouble(Cause.CAUSE_FILES_LOST, CLEANED, true, true));
+    if (wasCleaned()) {
+      then.accept(cleaned(false));
     } else if (setup == null) {
       then.accept(null);
     } else {
@@ -57,9 +55,9 @@ final class Conditions {
   /** Tells of a loss that puts the job's own end in doubt. */
   void checkFilesForExit(boolean passed, Consumer<@Nullable Trouble> then) {
     if (setup == null) {
-      then.accept(loss(false));
+      then.accept(loss(passed, false));
     } else {
-      setup.checkAfterJob(passed, inDoubt -> then.accept(loss(inDoubt)));
+      setup.checkAfterJob(passed, inDoubt -> then.accept(loss(passed, inDoubt)));
     }
   }
 
@@ -68,38 +66,42 @@ final class Conditions {
     return machine.health().shortageSince(before);
   }
 
-  /** What the machine lacked, if that may explain this end. Ask before the folder is removed. */
-  @Nullable Trouble shortage(ProcessTree.Result end) {
-    Trouble shortage = end.succeeded() ? null : machine.health().explain(end, before);
-    return shortage == null && wasCleaned()
-        ? new Trouble(Cause.CAUSE_FILES_LOST, CLEANED, true, false)
-        : shortage;
+  /** What keeps a save from counting. */
+  @Nullable Trouble shortageForSave(boolean wasAskedFor) {
+    return wasAskedFor ? machine.health().certainShortageSince(before) : shortage();
   }
 
-  private @Nullable Trouble loss(boolean ofSetup) {
+  /** What the machine lacked, if that may explain this end. Ask before the folder is removed. */
+  @Nullable Trouble shortage(ProcessTree.Result end) {
+    return end.succeeded() ? null : machine.health().explain(end, before);
+  }
+
+  private @Nullable Trouble loss(boolean passed, boolean ofSetup) {
     if (hasFolder && !site.folder.root().toFile().isDirectory()) {
       return new Trouble(
           Cause.CAUSE_FILES_LOST, "the job's folder was removed while it ran", true, wasCleaned());
     }
-    if (ofSetup) {
-      return setupLost();
+    if (wasCleaned()) {
+      return cleaned(!passed);
     }
-    return (wasCleaned() && !machine.health().isDiskInTrouble()) || lostShippedFiles()
-        ? new Trouble(Cause.CAUSE_FILES_LOST, CLEANED, true, lostShippedFiles())
-        : null;
+    return ofSetup ? setupLost() : null;
+  }
+
+  /**
+   * A confined job cannot reach the seal, so it is not to blame, and waits for a better machine. A
+   * failure is held against it all the same: it may be real, and then a later pass is flaky.
+   */
+  private Trouble cleaned(boolean failed) {
+    boolean mayBeJobsDoing = failed || !machine.confinement().isInForce();
+    return new Trouble(Cause.CAUSE_FILES_LOST, CLEANED, mayBeJobsDoing, true);
   }
 
   private Trouble setupLost() {
-    return new Trouble(Cause.CAUSE_SETUP_LOST, SETUP_LOST, true, wasCleaned() || !isSetupItsOwn());
+    return new Trouble(Cause.CAUSE_SETUP_LOST, SETUP_LOST, true, !isSetupItsOwn());
   }
 
   private boolean isSetupItsOwn() {
     return requireNonNull(setup).isOneJobsOwn();
-  }
-
-  /** A job may remove them itself, so a cleaner must have shown too. */
-  private boolean lostShippedFiles() {
-    return wasCleaned() && !ShippedFileCache.areAllIn(files, site.folder.work());
   }
 
   private boolean wasCleaned() {

@@ -10,6 +10,7 @@ import squall.api.Outcome;
 import squall.worker.Trouble;
 import squall.worker.linux.Disk;
 import squall.worker.linux.Hardware;
+import squall.worker.linux.ProcessLimit;
 import squall.worker.linux.Processes;
 import squall.worker.linux.Self;
 
@@ -37,6 +38,7 @@ final class MachineHealth {
   private final Path workDir;
   private final boolean jobsAreRoot;
   private final List<Counter> counters;
+  private final ProcessLimit processLimit;
 
   /** The jobs that wrote much while the disk filled, until it has room. Only running ones enter. */
   private final Set<String> fillers = new HashSet<>();
@@ -46,11 +48,15 @@ final class MachineHealth {
   private long freeBytes;
   private String lastDiskTrouble = "";
   private long lastDiskTroubleIn;
+  private long nearProcessLimitIn;
 
   MachineHealth(RunnerSettings settings, Supervisor supervisor) throws IOException {
     this.supervisor = supervisor;
     workDir = settings.workDir();
     jobsAreRoot = Self.userId() == 0 && settings.user() instanceof JobUser.Same;
+    processLimit =
+        new ProcessLimit(
+            settings.user() instanceof JobUser.Other other ? other.uid() : Self.userId());
     counters =
         List.of(
             new Counter(NO_MEMORY, "oom_kill", "memory.events", "memory.oom_control"),
@@ -65,8 +71,16 @@ final class MachineHealth {
     return new Before(jobId, samples, diskInTrouble, freeBytes, Processes.outOfMemoryKills());
   }
 
-  /** What the machine has been measured to lack at any time since. */
+  /** What the machine may have lacked at any time since, by its measures. */
   @Nullable Trouble shortageSince(Before before) {
+    Trouble certain = certainShortageSince(before);
+    return certain == null && nearProcessLimitIn > before.sample()
+        ? new Trouble("the jobs' user came near its limit on processes (ulimit -u)", true)
+        : certain;
+  }
+
+  /** Leaves out {@code ulimit -u}, which is only bounded, and may have refused nothing. */
+  @Nullable Trouble certainShortageSince(Before before) {
     sampleAll();
     if (lastDiskTroubleIn >= before.sample()) {
       return new Trouble(
@@ -103,16 +117,24 @@ final class MachineHealth {
   private boolean sampleAll() {
     boolean diskInTrouble = isDiskInTrouble();
     counters.forEach(Counter::sample);
+    sampleProcessLimit();
     return diskInTrouble;
   }
 
-  /** Unlike the counters, a disk forgets that it was full. */
+  private void sampleProcessLimit() {
+    if (processLimit.mayHaveBeenReached()) {
+      nearProcessLimitIn = samples;
+    }
+  }
+
+  /** Unlike the counters, a disk forgets that it was full, and the bound on processes loosens. */
   private void keepSampling() {
     sampling = true;
     supervisor.loop.schedule(
         SAMPLE_MS,
         () -> {
           isDiskInTrouble();
+          sampleProcessLimit();
           sampling = false;
           if (supervisor.isBusy()) {
             keepSampling();

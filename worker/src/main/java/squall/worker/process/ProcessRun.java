@@ -146,7 +146,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private void launch(@Nullable Path setupFolder) {
     events.starting();
     JobSite site = new JobSite(machine, lease, output, setupFolder);
-    launch = new Launch(site, files, new Conditions(site, files, setup), events, this::end);
+    launch = new Launch(site, files, new Conditions(site, setup), events, this::end);
     launch.start();
   }
 

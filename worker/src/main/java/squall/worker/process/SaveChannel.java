@@ -61,6 +61,7 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
   private boolean answered;
   private boolean sealed;
   private boolean savedAfterSeal;
+  private boolean droppedForShortage;
 
   SaveChannel(JobSite site, Conditions conditions, Runner.Events events, Owner owner) {
     this.site = site;
@@ -259,10 +260,11 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
   }
 
   private void hold(HeldSaves.Save save) {
-    Trouble shortage = conditions.shortage();
+    Trouble shortage = conditions.shortageForSave(save.answers() && !droppedForShortage);
     if (shortage == null) {
       held.add(save);
     } else {
+      droppedForShortage = true;
       site.output.noteOnce(SaveNotes.dropped(shortage.what()));
     }
   }

@@ -117,12 +117,10 @@ final class SetupCache {
     private final Path folder = workspace.newPath("setup");
     private final Path tmp = workspace.newPath("tmp");
 
-    /** A file that shows by its absence that a cleaner has been at the folder. */
-    private final Path seal = folder.resolveSibling(folder.getFileName() + ".ready");
-
     private final Output output;
     private final List<User> users = new ArrayList<>();
     private Files files;
+    private long cleaningsBefore;
     private @Nullable ProcessTree script;
     private volatile Supervisor.@Nullable Start start;
     private @Nullable Manifest manifest;
@@ -180,10 +178,7 @@ final class SetupCache {
             outlastedAJob |= whole;
             inDoubt.accept(
                 !whole
-                    && (passed
-                        || outlastedAJob
-                        || !seal.toFile().exists()
-                        || !folder.toFile().isDirectory()));
+                    && (passed || outlastedAJob || wasCleaned() || !folder.toFile().isDirectory()));
           });
     }
 
@@ -196,9 +191,9 @@ final class SetupCache {
       askers = new ArrayList<>();
       Manifest made = requireNonNull(manifest);
       supervisor.inspect(
-          () -> seal.toFile().exists() && made.isWhole(),
+          made::isWhole,
           hasAll -> {
-            boolean whole = hasAll && !swept;
+            boolean whole = hasAll && !swept && !wasCleaned();
             checking = false;
             if (!whole && byKey.containsValue(this)) {
               byKey.remove(key);
@@ -219,7 +214,11 @@ final class SetupCache {
 
     /** Whether no other job uses it, and no cleaner has shown itself. */
     boolean isOneJobsOwn() {
-      return alone && !swept && seal.toFile().exists();
+      return alone && !swept && !wasCleaned();
+    }
+
+    private boolean wasCleaned() {
+      return workspace.cleanings() != cleaningsBefore;
     }
 
     boolean hasToldWorkerToStop() {
@@ -259,7 +258,7 @@ final class SetupCache {
       try {
         workspace.restore();
         supervisor.sentinel.post();
-        seal.toFile().createNewFile();
+        cleaningsBefore = workspace.cleanings();
         ShippedFileCache.layOut(files, folder, settings.user());
         settings.user().giveAlone(folder);
         settings.user().giveAlone(java.nio.file.Files.createDirectories(tmp));
@@ -333,7 +332,7 @@ final class SetupCache {
         fail();
         return;
       }
-      if (!seal.toFile().exists()) {
+      if (wasCleaned()) {
         output.note("files in the worker's folder were removed while the setup script ran.");
         fail();
         return;
@@ -371,7 +370,6 @@ final class SetupCache {
 
     private void discard(Runnable then) {
       byKey.remove(key, this);
-      seal.toFile().delete();
       removeFolders(then);
     }
 

@@ -89,10 +89,6 @@ public final class ShippedFileCache {
     }
   }
 
-  static boolean areAllIn(Files files, Path folder) {
-    return ShippedPaths.of(files).stream().allMatch(path -> folder.resolve(path).toFile().exists());
-  }
-
   /** Refuses files that no machine could write, so that any later failure is this machine's. */
   private static void requireSoundPaths(Files files, Path folder) throws CannotRun {
     Set<Path> paths = new HashSet<>();

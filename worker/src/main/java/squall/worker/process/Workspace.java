@@ -3,7 +3,6 @@ package squall.worker.process;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -40,7 +39,6 @@ import squall.worker.linux.Spawner;
  * TMPDIR may have only 107 bytes.
  */
 final class Workspace {
-  private static final String SEAL = "seal";
   private static final long CLEAR_UP_MS = 10_000;
   private static final int MOST_TRIES = 10;
   private static final Set<PosixFilePermission> PRIVATE =
@@ -70,10 +68,10 @@ final class Workspace {
   private final Path folder;
   private final boolean sharedWithJobUser;
   private final Watchdog watchdog;
+  private final Seal seal;
   private Descriptor lock;
   private Object identity;
   private long made;
-  private long cleanings;
 
   /** Clears up after dead workers in {@code workDir}, and makes a folder there. */
   Workspace(Path workDir, ProcessTags marks, boolean sharedWithJobUser)
@@ -82,6 +80,7 @@ final class Workspace {
     makeMissing(workDir.toAbsolutePath());
     namePrefix = namePrefixIn(workDir.toRealPath());
     folder = sharedFolderIn(workDir.toRealPath()).resolve(namePrefix + marks.prefix());
+    seal = new Seal(folder);
     lock = make();
     identity = identity();
     watchdog = Watchdog.start(folder);
@@ -114,20 +113,9 @@ final class Workspace {
     }
   }
 
-  /**
-   * Rises once files have been removed behind our back, which an empty one shows by its absence.
-   */
+  /** Rises once files have been removed behind our back. */
   long cleanings() {
-    File seal = folder.resolve(SEAL).toFile();
-    if (!seal.exists()) {
-      cleanings++;
-      try {
-        seal.createNewFile();
-      } catch (IOException _) {
-        // The folder is gone or its disk is full, so doubt remains until the next try.
-      }
-    }
-    return cleanings;
+    return seal.breaks();
   }
 
   private Object identity() throws IOException {
@@ -209,7 +197,7 @@ final class Workspace {
 
   /** Kills whatever still runs, and removes the folder. */
   void close() throws InterruptedException {
-    folder.resolve(SEAL).toFile().delete();
+    seal.remove();
     watchdog.unleash();
     lock.close();
   }

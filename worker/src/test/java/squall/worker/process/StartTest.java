@@ -1,14 +1,12 @@
 package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,19 +78,12 @@ class StartTest extends Bench {
     assertThat(ending.output()).contains("mount \"${SQUALL_JOB_DIR%/*}\"");
   }
 
-  /** See journal/job-folders.md. */
+  /** The job is told, and Squall cannot be: see journal/job-folders.md. */
   @Test
-  @Tag("known-issue")
-  void ifItIgnoresTheFailedWriteItsSaveIsLostInSilence() throws Exception {
+  void aJobThatIgnoresThatErrorWasStillGivenIt() throws Exception {
     String save = "echo 7 > $SQUALL_CHECKPOINT.new && mv $SQUALL_CHECKPOINT.new $SQUALL_CHECKPOINT";
-    AttemptResult ending =
-        runWithOnlyTheJobsFolder("echo began; (" + save + " && echo saved) 2>&-; true");
-
-    assertThat(ending.succeeded()).isTrue();
-    assertThat(ending.output()).startsWith("began");
-    assertThatThrownBy(
-            () -> assertThat(ending.output()).as("the save").containsAnyOf("saved", "mount"))
-        .hasMessageContaining("the save");
+    AttemptResult ending = runWithOnlyTheJobsFolder("(" + save + ") 2>&- || printf refused");
+    assertThat(ending.output()).isEqualTo("refused");
   }
 
   /** As a container does, it makes up the folders above the one that it is given. */
@@ -107,21 +98,6 @@ class StartTest extends Bench {
     Lease.Builder lease = script("ls -A; cat $SQUALL_CHECKPOINT");
     lease.getCheckpointBuilder().setSequence(1).setData(ByteString.copyFromUtf8("7"));
     assertThat(run(lease).output()).isEqualTo("7");
-  }
-
-  /** See journal/job-folders.md. */
-  @Test
-  @Tag("known-issue")
-  void inAWorkFolderThatIsCleanedByAgeASuiteLosesItsTestsAndPasses() throws Exception {
-    String unpack = "touch -d 2020-01-01 test; echo ready; ";
-    Job job = start(script(unpack + "until [ -e $DIR/go ]; do sleep 0.02; done; [ ! -e test ]"));
-    job.saying("ready");
-    outside("find work -type f -mtime +7 -delete; touch go");
-
-    AttemptResult ending = job.end();
-    assertThat(ending.succeeded()).isTrue();
-    assertThatThrownBy(() -> assertThat(ending.trouble()).as("the loss").isNotNull())
-        .hasMessageContaining("the loss");
   }
 
   @Test

@@ -3,6 +3,7 @@ package squall.worker.process;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.api.Outcome.OUTCOME_TIMEOUT;
@@ -121,10 +122,26 @@ class TroubleTest extends Bench {
 
   @Test
   void aCleanerThatTookNoneOfAJobsFilesCannotFailIt() throws Exception {
+    assumeTrue(outside("unshare -Urm true"), "This system has no user namespaces.");
     Job job =
         start(script("echo ready; until [ -e $DIR/go ]; do sleep 0.02; done")).saying("ready");
     outside("find work -type f -delete; touch go");
-    assertThat(job.end().trouble()).isNotNull().returns(false, Trouble::voidsPass);
+    assertThat(job.end().trouble()).isNotNull().returns(false, Trouble::mayBeJobsDoing);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-type f -mtime +7", "-type f -atime +7", "-type l -mtime +7"})
+  void noPassOrSaveCountsAfterACleanerThatGoesByAge(String choice) throws Exception {
+    String unpack = "touch -d 2020-01-01 test; ln -s test link; touch -hd 2020-01-01 link; ";
+    String suite = SAVE + unpack + "echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; ";
+    Job passing = start(script(suite + "[ ! -e link ]")).saying("ready");
+    Job saving = start(script(suite + "save all-done; sleep 60")).saying("ready");
+    outside("find work " + choice + " -delete; touch go");
+
+    assertThat(passing.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
+    assertThat(saving.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
+    assertThat(saving.saves).isEmpty();
+    assertThat(run(command("true")).trouble()).isNull();
   }
 
   @Test
