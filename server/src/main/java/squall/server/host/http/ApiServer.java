@@ -88,8 +88,8 @@ public final class ApiServer implements AutoCloseable {
   private final EventLoopGroup workerLoops;
   private final EventLoopGroup callerLoops;
   private final CompletableFuture<Channel> listener = new CompletableFuture<>();
-  private final ExecutorService sideThread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("json").daemon().factory());
+  private final ExecutorService scrapes =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("metrics").daemon().factory());
   private @Nullable Server server;
 
   public ApiServer(
@@ -106,7 +106,7 @@ public final class ApiServer implements AutoCloseable {
             threads.entryMs(),
             options.callBytes(),
             options.unsentBytes() / options.threads());
-    routes = new HttpRoutes(guard, new JsonExchange.SideThreads(sideThread, threads.background()));
+    routes = new HttpRoutes(guard, threads.background(), scrapes);
     workerLoops.forEach(loop -> loop.execute(new BatchedReads(loop, guard::openStreams)));
     gauge("squall.connections", "Clients' connections.", connections::open);
     gauge(
@@ -205,7 +205,7 @@ public final class ApiServer implements AutoCloseable {
           () -> started.activePorts().isEmpty() && started.numConnections() == 0,
           Duration.ofSeconds(1));
     }
-    sideThread.shutdownNow();
+    scrapes.shutdownNow();
     workerLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     callerLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }

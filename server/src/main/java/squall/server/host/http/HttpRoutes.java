@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import squall.server.call.Calls;
@@ -37,7 +38,8 @@ final class HttpRoutes {
       MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
 
   private final CallGuard guard;
-  private final JsonExchange.SideThreads side;
+  private final Executor replies;
+  private final Executor scrapes;
   private final List<Route> jsonPaths = new ArrayList<>();
 
   /** Callers that come while it is being made share it. */
@@ -59,9 +61,10 @@ final class HttpRoutes {
     }
   }
 
-  HttpRoutes(CallGuard guard, JsonExchange.SideThreads side) {
+  HttpRoutes(CallGuard guard, Executor replies, Executor scrapes) {
     this.guard = guard;
-    this.side = side;
+    this.replies = replies;
+    this.scrapes = scrapes;
   }
 
   /** As gRPC and, unless it is a stream, as JSON at the path that the .proto gives. */
@@ -84,7 +87,7 @@ final class HttpRoutes {
           rule.hasGet()
               ? Route.builder().methods(HttpMethod.GET).path(rule.getGet()).build()
               : Route.builder().methods(HttpMethod.POST).path(rule.getPost()).build(),
-          new WholeReplies((context, _) -> new JsonExchange(context, endpoint, side).serve()));
+          new WholeReplies((context, _) -> new JsonExchange(context, endpoint, replies).serve()));
     }
   }
 
@@ -149,7 +152,7 @@ final class HttpRoutes {
 
   private synchronized CompletableFuture<HttpData> scrape(Supplier<String> metrics) {
     if (scrape.isDone()) {
-      scrape = CompletableFuture.supplyAsync(() -> HttpData.ofUtf8(metrics.get()), side.requests());
+      scrape = CompletableFuture.supplyAsync(() -> HttpData.ofUtf8(metrics.get()), scrapes);
     }
     return scrape;
   }

@@ -27,13 +27,9 @@ final class JsonExchange extends HttpExchange {
   /** Names and defaults make a page of small jobs about this many times its size as protobuf. */
   private static final int EXPANSION = 6;
 
-  /**
-   * Each converts large messages, one at a time, so that they hold up no event loop and only one is
-   * ever spread out in memory.
-   */
-  record SideThreads(Executor requests, Executor replies) {}
+  /** Encodes large replies, one at a time, so that they hold up no event loop. */
+  private final Executor sideThread;
 
-  private final SideThreads side;
   private final CompletableFuture<HttpResponse> response = new CompletableFuture<>();
 
   /** Armeria would tell a second later, and in that second a parked pull could be granted jobs. */
@@ -42,9 +38,9 @@ final class JsonExchange extends HttpExchange {
   private byte[] body = EMPTY;
   private int size;
 
-  JsonExchange(ServiceRequestContext context, ApiMethod endpoint, SideThreads side) {
+  JsonExchange(ServiceRequestContext context, ApiMethod endpoint, Executor sideThread) {
     super(context, endpoint);
-    this.side = side;
+    this.sideThread = sideThread;
   }
 
   @Override
@@ -102,11 +98,8 @@ final class JsonExchange extends HttpExchange {
   }
 
   @Override
-  public CompletableFuture<Message> parse(ApiMethod endpoint, byte[] request) {
-    return convert(
-        request.length,
-        side.requests(),
-        () -> JsonRequests.parse(endpoint.prototype(), context, request));
+  public Message parse(ApiMethod endpoint, byte[] request) {
+    return JsonRequests.parse(endpoint.prototype(), context, request);
   }
 
   @Override
@@ -116,7 +109,7 @@ final class JsonExchange extends HttpExchange {
 
   @Override
   public CompletableFuture<?> reply(Message reply, Runnable sent) {
-    return convert(reply.getSerializedSize(), side.replies(), () -> JsonReplies.of(reply))
+    return encode(reply)
         .exceptionally(failure -> JsonReplies.refusal(Calls.toStatus(Calls.cause(failure))))
         .thenAccept(encoded -> respond(encoded, sent));
   }
@@ -144,8 +137,9 @@ final class JsonExchange extends HttpExchange {
   }
 
   /** Completes on the event loop. */
-  private <T> CompletableFuture<T> convert(int bytes, Executor sideThread, Supplier<T> work) {
-    return bytes < LARGE_BYTES
+  private CompletableFuture<HttpResponse> encode(Message reply) {
+    Supplier<HttpResponse> work = () -> JsonReplies.of(reply);
+    return reply.getSerializedSize() < LARGE_BYTES
         ? CompletableFuture.supplyAsync(work, Runnable::run)
         : CompletableFuture.supplyAsync(work, sideThread).whenCompleteAsync((_, _) -> {}, loop);
   }

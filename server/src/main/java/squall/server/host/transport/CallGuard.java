@@ -29,6 +29,7 @@ public final class CallGuard {
 
   final TokenCheck tokens;
   final LongSupplier entryMs;
+  final Unpackers unpackers = new Unpackers();
   final LongAdder openCalls = new LongAdder();
   final AtomicInteger openStreams = new AtomicInteger();
   private final List<? extends Executor> serviceLoops;

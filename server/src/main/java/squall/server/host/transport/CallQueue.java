@@ -269,7 +269,8 @@ final class CallQueue {
     return !calls.isEmpty() && nowMs - calls.getFirst().queuedMs > ms;
   }
 
-  private long nowMs() {
+  /** Any thread may ask. */
+  long nowMs() {
     return loop.thread.ticker().nanoTime() / 1_000_000;
   }
 

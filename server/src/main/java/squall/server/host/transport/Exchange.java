@@ -18,9 +18,9 @@ public interface Exchange {
     return 1;
   }
 
-  /** Completes on the event loop, or fails with a refusal. */
-  default CompletableFuture<Message> parse(ApiMethod endpoint, byte[] request) {
-    return CompletableFuture.completedFuture(endpoint.parse(request));
+  /** Any thread may call this one. It may throw a refusal. */
+  default Message parse(ApiMethod endpoint, byte[] request) {
+    return endpoint.parse(request);
   }
 
   /** Sends one message of a stream. */

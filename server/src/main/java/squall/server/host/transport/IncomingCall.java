@@ -38,6 +38,9 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
   /** The protocol has been given its last words, or the client has left. */
   boolean ended;
 
+  /** Its service has it, or may get it at any moment. */
+  boolean handedOver;
+
   private final long startNanos = System.nanoTime();
   private Tokens.@Nullable Pass pass;
   private Budget.@Nullable Account account;
@@ -135,10 +138,15 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
 
   /** A change that has begun is left to end, since this refusal says that nothing was saved. */
   final void checkToken() {
-    boolean maySave = service != null && endpoint.saves();
-    if (!maySave && loop.guard.tokens.isRevoked(requireNonNull(pass))) {
+    boolean maySave = handedOver && endpoint.saves();
+    if (!maySave && isRevoked()) {
       fail(Tokens.revoked());
     }
+  }
+
+  /** Any thread may ask. */
+  final boolean isRevoked() {
+    return loop.guard.tokens.isRevoked(requireNonNull(pass));
   }
 
   final boolean tryCharge(long more, long messageBytes) {
@@ -167,7 +175,10 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
     }
   }
 
-  /** Starts the service's side. Whatever it does for a single call, it does as the caller. */
+  /**
+   * Starts the service's side, on any thread. Whatever it does for a single call, it does as the
+   * caller.
+   */
   final Listener<Message> startService(@Nullable Message onlyRequest) {
     Context caller =
         Context.ROOT.withValues(
@@ -180,7 +191,6 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
     Context before = caller.attach();
     try {
       Listener<Message> started = endpoint.start(this);
-      service = started;
       if (onlyRequest != null) {
         started.onMessage(onlyRequest);
         started.onHalfClose();
@@ -188,6 +198,14 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
       return started;
     } finally {
       caller.detach(before);
+    }
+  }
+
+  /** From now on the service hears if its caller leaves, as it may have already. */
+  final void attach(Listener<Message> started) {
+    service = started;
+    if (cancelled) {
+      started.onCancel();
     }
   }
 

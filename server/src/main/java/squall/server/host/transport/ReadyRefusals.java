@@ -14,7 +14,7 @@ final class ReadyRefusals {
   static final int LONGEST_MEAN_HINT_MS = 6 * MEAN_HINT_MS;
   private static final int HINTS = 64;
 
-  @SuppressWarnings("Immutable") // They are never thrown or changed.
+  @SuppressWarnings("Immutable") // They are never changed.
   private final List<StatusRuntimeException> refusals;
 
   ReadyRefusals(String cause) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
+import squall.server.host.security.Tokens;
 
 /** A call with one request and one reply. It waits for its turn before its request is parsed. */
 final class SingleCall extends IncomingCall {
@@ -83,9 +84,9 @@ final class SingleCall extends IncomingCall {
     }
     parsing = true;
     Calls.whenDone(
-        tokensAreKnown().thenCompose(known -> parse(bytes, known)),
-        parsed -> afterParsing(() -> startService(parsed)),
-        failure -> afterParsing(() -> fail(failure)));
+        tokensAreKnown().thenCompose(known -> handOver(bytes, known)),
+        service -> afterParsing(() -> attach(service)),
+        failure -> afterParsing(() -> guarded(() -> fail(failure))));
   }
 
   private CompletableFuture<Boolean> tokensAreKnown() {
@@ -94,12 +95,36 @@ final class SingleCall extends IncomingCall {
         : CompletableFuture.completedFuture(true);
   }
 
-  /** An operator must be able to mend a cluster that has no majority. */
-  private CompletableFuture<Message> parse(byte[] bytes, boolean tokensAreKnown) {
+  /** Completes on the event loop. An operator must be able to mend a cluster with no majority. */
+  private CompletableFuture<Listener<Message>> handOver(byte[] bytes, boolean tokensAreKnown) {
     if (!tokensAreKnown && !endpoint.isVital()) {
       throw CallGuard.cutOff();
     }
-    return exchange.parse(endpoint, bytes);
+    handedOver = true;
+    if (bytes.length < Unpackers.LARGE_BYTES) {
+      return CompletableFuture.completedFuture(unpack(bytes));
+    }
+    long dueMs = queuedMs + callClass.longestWaitMs;
+    return CompletableFuture.supplyAsync(
+            () -> {
+              if (queue().nowMs() > dueMs) {
+                throw callClass.tooMany.pick();
+              }
+              return unpack(bytes);
+            },
+            loop.guard.unpackers.of(callClass))
+        .whenCompleteAsync((_, _) -> {}, this::later);
+  }
+
+  private Listener<Message> unpack(byte[] bytes) {
+    if (isCancelled()) {
+      throw Status.CANCELLED.asRuntimeException();
+    }
+    Message parsed = exchange.parse(endpoint, bytes);
+    if (isRevoked()) {
+      throw Tokens.revoked();
+    }
+    return startService(parsed);
   }
 
   /** The more callers wait for pages or have yet to take theirs, the smaller each is. */
@@ -114,8 +139,7 @@ final class SingleCall extends IncomingCall {
     if (ended) {
       release();
     }
-    guarded(this::checkToken);
-    guarded(step);
+    step.run();
     if (ended) {
       answered();
     }

@@ -53,6 +53,7 @@ final class StreamCall extends IncomingCall {
   @Override
   void begin() {
     service = startService(null);
+    attach(service);
     loop.guard.openStreams.incrementAndGet();
     connection.streams++;
   }

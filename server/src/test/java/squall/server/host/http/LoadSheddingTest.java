@@ -97,6 +97,34 @@ class LoadSheddingTest {
   }
 
   @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void largeSubmissionsAreUnpackedOneAtATimeAndHoldUpNoRenewalOverHttp() {
+    String jobs = "{\"command\": [\"t\"]},".repeat(10_000) + "{}";
+    String leases = "{\"jobId\": \"j1-0\"},".repeat(9_000) + "{}";
+    try {
+      var first =
+          server.postAsync(USER, "/v1/jobs", "{\"key\": \"block\", \"jobs\": [" + jobs + "]}");
+      await().atMost(Duration.ofSeconds(30)).until(() -> server.events.contains("blocked"));
+      var second = server.postAsync(USER, "/v1/jobs", "{\"jobs\": [" + jobs + "]}");
+
+      assertThat(server.post(WORKER, "/v1/leases/renew", "{}").statusCode()).isEqualTo(200);
+      assertThat(
+              server
+                  .post(WORKER, "/v1/leases/renew", "{\"leases\": [" + leases + "]}")
+                  .statusCode())
+          .isEqualTo(200);
+      assertThat(server.post(USER, "/v1/jobs", "{}").statusCode()).isEqualTo(200);
+      assertThat(second).isNotDone();
+
+      server.release.complete(true);
+      assertThat(first.join().statusCode()).isEqualTo(200);
+      assertThat(second.join().statusCode()).isIn(200, 429);
+    } finally {
+      server.release.complete(true);
+    }
+  }
+
+  @Test
   void aServerThatIsBusyCatchingUpSendsCallersElsewhereButTakesRenewals() throws IOException {
     try (EchoServer starting = new EchoServer(10, false);
         FrameClient user = new FrameClient(starting, CLIENT_PROTOCOL, USER);
