@@ -42,3 +42,16 @@ Each figure is one run, on three servers of 2 cores with TLS.
 - That a smaller young generation would shorten those. 64 MiB, 128 MiB with a 10 ms goal, and a tenuring threshold of 1 showed nothing that the VMs' own spread did not.
 
 Leaving the window after a fixed 200 ms proved wrong: see [more load, less work](more-load-less-work.md).
+
+## Large requests held the event loops
+
+With 240 callers each submitting 10,000 named jobs, a renewal over HTTP went unanswered for up to 37 s, and one requeue was seen only after 61 s. We suspected the log and the replicas.
+A profile showed otherwise: 44% of the samples were on the callers' loops, checking submissions of which 96% were then refused, and the collector paused for 18 s of 45, copying their objects.
+An HTTP call needs about five turns of such a loop.
+
+Now a request over 16 KiB waits as bytes, and one thread for each class parses and checks it. One that has waited past its class's limit is refused unparsed.
+
+| Three servers on ten busy cores | Longest gap between renewals | Calls accepted in 50 s |
+|---|---|---|
+| Before, two runs | 16 s, 10 s | 81, 89 |
+| After | 4 s | 227, and orphans were requeued after 30.3 to 31.2 s |
