@@ -18,14 +18,14 @@ final class Interpreters {
 
   private Interpreters() {}
 
-  static String explainMissing(Path program) {
+  static String explainMissing(Path program, String where) {
     Matcher line = FIRST_LINE.matcher(head(program));
     if (!line.lookingAt()) {
-      return "this machine lacks the loader that it was linked for. 'file' shows which that is";
+      return where + " lacks the loader that it was linked for. 'file' shows which that is";
     }
     return line.group(1).endsWith("\r")
         ? "its #! line has a Windows line end (CRLF). Convert the file with dos2unix"
-        : "this machine lacks its interpreter, " + line.group(1);
+        : where + " lacks its interpreter, " + line.group(1);
   }
 
   private static String head(Path program) {

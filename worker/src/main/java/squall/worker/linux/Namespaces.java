@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a process a mount namespace in which some paths are empty, and a user namespace in which it
@@ -18,18 +19,18 @@ import java.util.function.Supplier;
 public final class Namespaces extends Restriction {
   private static final int CLONE_NEWNS = 0x20000;
   private static final int CLONE_NEWUSER = 0x10000000;
-  private static final int MS_RDONLY = 1;
+  static final int MS_RDONLY = 1;
   private static final int MS_NOSUID_NODEV_NOEXEC = 2 | 4 | 8;
-  private static final int MS_REMOUNT = 0x20;
-  private static final int MS_BIND = 0x1000;
-  private static final int MS_REC = 0x4000;
+  static final int MS_REMOUNT = 0x20;
+  static final int MS_BIND = 0x1000;
+  static final int MS_REC = 0x4000;
   private static final int MS_SLAVE = 0x80000;
   private static final int O_PATH = 0x200000;
 
   /** ENOENT. A path that has gone since it was looked up needs no hiding. */
-  private static final int GONE = 2;
+  static final int GONE = 2;
 
-  private static final int EEXIST = 17;
+  static final int EEXIST = 17;
   private static final int ENOSPC = 28;
 
   /**
@@ -58,6 +59,7 @@ public final class Namespaces extends Restriction {
   private final Supplier<List<Path>> hidden;
   private final List<Path> own;
   private final boolean staysRoot;
+  private final @Nullable ImageRoot image;
 
   /**
    * Describes one process's view.
@@ -65,9 +67,11 @@ public final class Namespaces extends Restriction {
    * @param hidden real paths that exist, none inside another. It is asked as the process starts,
    *     since others may remove them
    * @param own folders inside those that stay in view
+   * @param image takes the place of the machine's files, so that nothing needs hiding
    */
   public Namespaces(
-      Set<Extra> extras, Supplier<List<Path>> hidden, List<Path> own, boolean staysRoot) {
+      Set<Extra> extras, Supplier<List<Path>> hidden, List<Path> own, boolean staysRoot, @Nullable ImageRoot image) {
+    this.image = image;
     this.extras = extras;
     this.hidden = hidden;
     this.own = own;
@@ -116,6 +120,22 @@ public final class Namespaces extends Restriction {
   private void mountAll(ChildSteps steps) throws IOException {
     // The machine's later mounts still arrive, and ours never leave.
     steps.add(SystemCall.MOUNT, 0, steps.text("/"), 0, MS_REC | MS_SLAVE);
+    if (image == null) {
+      hideAllButOwn(steps);
+    } else {
+      image.enter(steps);
+    }
+    if (extras.contains(Extra.OWN_PROCESS_LIST)) {
+      mountOwnProcessList(steps);
+    }
+  }
+
+  @Override
+  Path onMachine(Path path) throws IOException {
+    return image == null ? path : image.onMachine(path);
+  }
+
+  private void hideAllButOwn(ChildSteps steps) throws IOException {
     for (Path folder : own) {
       steps.add(SystemCall.OPENAT, AT_FDCWD, steps.text(folder.toString()), O_PATH);
     }
@@ -130,9 +150,6 @@ public final class Namespaces extends Restriction {
       long opened = steps.text("/proc/self/fd/" + (FIRST_FREE + i));
       steps.add(SystemCall.MOUNT, opened, steps.text(own.get(i).toString()), 0, MS_BIND | MS_REC);
       steps.add(SystemCall.CLOSE, FIRST_FREE + i);
-    }
-    if (extras.contains(Extra.OWN_PROCESS_LIST)) {
-      mountOwnProcessList(steps);
     }
   }
 

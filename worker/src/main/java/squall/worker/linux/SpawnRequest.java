@@ -35,6 +35,15 @@ public record SpawnRequest(
     return new SpawnRequest(arguments, Map.of("PATH", path), Path.of("/"));
   }
 
+  /** Where the worker finds what the command sees at this path. */
+  public Path onMachine(Path path) throws IOException {
+    Path found = path;
+    for (Restriction restriction : restrictions) {
+      found = restriction.onMachine(found);
+    }
+    return found;
+  }
+
   /**
    * Finds the program as a shell would: from this command's own folder and PATH.
    *
@@ -48,16 +57,15 @@ public record SpawnRequest(
     String path = environment.getOrDefault("PATH", DEFAULT_PATH);
     for (String entry : path.split(":", -1)) {
       Path candidate = folder.resolve(entry).resolve(name);
-      if (!refused.contains(candidate)
-          && Files.isRegularFile(candidate)
-          && Files.isExecutable(candidate)) {
+      Path file = onMachine(candidate);
+      if (!refused.contains(candidate) && Files.isRegularFile(file) && Files.isExecutable(file)) {
         return candidate;
       }
     }
     if (!refused.isEmpty()) {
       return refused.getFirst();
     }
-    String hint = Files.isRegularFile(folder.resolve(name)) ? ". Write ./" + name : "";
+    String hint = Files.isRegularFile(onMachine(folder.resolve(name))) ? ". Write ./" + name : "";
     throw new Spawner.CannotRun("no such program in the PATH " + path + hint);
   }
 }

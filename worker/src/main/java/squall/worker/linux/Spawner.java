@@ -35,6 +35,7 @@ public final class Spawner {
   private static final int EIO = 5;
   private static final int ENOEXEC = 8;
   private static final int EACCES = 13;
+  private static final int ENOTDIR = 20;
 
   /** From Linux 5.9, unless a container forbids it. The range asked for here is empty. */
   private static final boolean CLOSES_RANGES =
@@ -120,11 +121,15 @@ public final class Spawner {
         throw e;
       }
       if (e.call == SystemCall.EXECVE && e.errno == ENOENT && !refused.contains(program)) {
-        throw new CannotRun(Interpreters.explainMissing(program));
+        Path file = command.onMachine(program);
+        boolean inImage = !command.onMachine(Path.of("/")).equals(Path.of("/"));
+        throw new CannotRun(Interpreters.explainMissing(file, inImage ? "its image" : "this machine"));
       }
       throw switch (e.call) {
         case FACCESSAT, EXECVE -> new CannotRun(Libc.describe(e.errno));
         case CHDIR -> new CannotRun(command.folder() + ": " + Libc.describe(e.errno));
+        case MKDIRAT, MKNODAT, MOUNT ->
+            e.errno == ENOTDIR ? new CannotRun("its image has a file where a folder must be") : e;
         default -> e;
       };
     }

@@ -1,5 +1,6 @@
 package squall.worker.process;
 
+import static java.util.Objects.requireNonNull;
 import static squall.worker.linux.Namespaces.Extra.OWN_PROCESS_LIST;
 import static squall.worker.linux.Namespaces.Extra.USER_NAMESPACE;
 
@@ -14,6 +15,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.worker.linux.Child;
 import squall.worker.linux.Descriptor;
+import squall.worker.linux.ImageRoot;
 import squall.worker.linux.Namespaces;
 import squall.worker.linux.Namespaces.Extra;
 import squall.worker.linux.Self;
@@ -80,7 +82,12 @@ final class Confinement {
   }
 
   /** The command as jobs run it: of all the worker's folders, it sees only {@code own}. */
-  SpawnRequest apply(SpawnRequest command, List<Path> own) throws IOException {
+  SpawnRequest apply(SpawnRequest command, List<Path> own, @Nullable Image image) throws IOException {
+    if (image != null) {
+      ImageRoot root = new ImageRoot(image.root(), own);
+      return user.impersonate(
+          command.with(new Namespaces(requireNonNull(extras), List::of, own, user.isRoot(), root)));
+    }
     if (extras == null) {
       return user.impersonate(command);
     }
@@ -94,7 +101,7 @@ final class Confinement {
       }
     }
     return user.impersonate(
-        command.with(new Namespaces(extras, this::hiddenNow, own, user.isRoot())));
+        command.with(new Namespaces(extras, this::hiddenNow, own, user.isRoot(), null)));
   }
 
   /** Fails if jobs were to be confined, and for want of that can read this file. */
@@ -115,6 +122,11 @@ final class Confinement {
 
   boolean isInForce() {
     return extras != null;
+  }
+
+  /** Without a user namespace, a process finds the machine's files through /proc. */
+  boolean canHideMachine() {
+    return extras != null && extras.contains(USER_NAMESPACE);
   }
 
   /** What the operator should know. */
@@ -156,7 +168,7 @@ final class Confinement {
 
   private boolean passes(SpawnRequest trial) throws IOException, InterruptedException {
     try {
-      if (succeeds(apply(trial, List.of(trial.folder())))) {
+      if (succeeds(apply(trial, List.of(trial.folder()), null))) {
         return true;
       }
       refusal = "a trial was killed";

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import squall.api.Columns;
 import squall.api.JobSpec;
 import squall.api.Lease;
@@ -40,10 +41,16 @@ public final class Environments {
   }
 
   /** What a setup script sees: a temporary folder, and what a submission's jobs have in common. */
-  static Map<String, String> shared(RunnerSettings settings, JobSpec spec, Path tmp) {
+  static Map<String, String> shared(RunnerSettings settings, JobSpec spec, Path tmp, @Nullable Image image) {
     Map<String, String> variables = new TreeMap<>(settings.environment());
     variables.putIfAbsent("TMPDIR", tmp.toString());
     variables.putAll(settings.user().variables());
+    if (image != null) {
+      variables.put("PATH", SpawnRequest.DEFAULT_PATH);
+      variables.putAll(image.variables());
+      variables.put("TMPDIR", tmp.toString());
+      variables.put("HOME", tmp.toString());
+    }
     variables.putAll(spec.getEnvMap());
     spec.getPerJobEnvList().forEach(variables::remove);
     variables.putAll(secrets(settings, spec));
@@ -51,8 +58,8 @@ public final class Environments {
     return variables;
   }
 
-  static Map<String, String> forJob(RunnerSettings settings, Lease lease, JobFolder folder) {
-    Map<String, String> variables = shared(settings, lease.getSpec(), folder.tmp());
+  static Map<String, String> forJob(RunnerSettings settings, Lease lease, JobFolder folder, @Nullable Image image) {
+    Map<String, String> variables = shared(settings, lease.getSpec(), folder.tmp(), image);
     variables.putAll(lease.getSpec().getEnvMap());
     variables.put("SQUALL_JOB_ID", lease.getJobId());
     variables.put("SQUALL_EPOCH", String.valueOf(lease.getEpoch()));

@@ -22,16 +22,18 @@ final class JobSite {
 
   private final List<Path> visible;
   private final Map<String, String> variables;
+  private final @Nullable Image image;
   private volatile boolean pastWorkersFiles;
 
-  JobSite(RunnerContext machine, Lease lease, Output output, @Nullable Path setupFolder) {
+  JobSite(RunnerContext machine, Lease lease, Output output, @Nullable Path setupFolder, @Nullable Image image) {
+    this.image = image;
     this.machine = machine;
     this.lease = lease;
     this.output = output;
     spec = lease.getSpec();
     folder = new JobFolder(machine.workspace().newPath("j"));
     visible = setupFolder == null ? List.of(folder.root()) : List.of(folder.root(), setupFolder);
-    variables = Environments.forJob(machine.settings(), lease, folder);
+    variables = Environments.forJob(machine.settings(), lease, folder, image);
     if (setupFolder != null) {
       variables.put("SQUALL_SETUP_DIR", setupFolder.toString());
     }
@@ -44,11 +46,11 @@ final class JobSite {
     all.putAll(moreVariables);
     Path cwd = folder.work().resolve(spec.getCwd());
     SpawnRequest command =
-        machine.confinement().apply(new SpawnRequest(arguments, all, cwd), visible);
+        machine.confinement().apply(new SpawnRequest(arguments, all, cwd), visible, image);
     pastWorkersFiles = true;
-    if (!spec.getCwd().isEmpty() && !cwd.toFile().isDirectory()) {
-      throw new CannotRun(
-          "the machine " + machine.settings().worker() + " has no folder " + spec.getCwd());
+    if (!spec.getCwd().isEmpty() && !command.onMachine(cwd).toFile().isDirectory()) {
+      String where = image == null ? "the machine " + machine.settings().worker() : "its image";
+      throw new CannotRun(where + " has no folder " + spec.getCwd());
     }
     return command;
   }

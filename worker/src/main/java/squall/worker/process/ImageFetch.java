@@ -1,0 +1,47 @@
+package squall.worker.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.Map;
+import squall.worker.linux.SpawnRequest;
+
+/**
+ * Fetches an image with skopeo, which checks its digests, and unpacks it with umoci. They run as
+ * the worker, with its registry's keys. See journal/images.md.
+ */
+record ImageFetch(RunnerSettings settings, String source, boolean plainHttp)
+    implements SetupCache.Recipe {
+  private static final String SCRIPT =
+      """
+      set -e
+      skopeo --insecure-policy --tmpdir "$2" copy --quiet --retry-times 3 \
+        --src-tls-verify="$3" "$1" "oci:$2/image:it"
+      skopeo inspect "oci:$2/image:it" > facts.json
+      umoci raw unpack --rootless --image "$2/image:it" root
+      chmod 755 root
+      """;
+
+  @Override
+  public String name() {
+    return "the image's fetch";
+  }
+
+  /** Only the worker may enter, since an image's programs may be set to run as their owner. */
+  @Override
+  public void layOut(Path folder, Path tmp) throws IOException {
+    var closed = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+    Files.createDirectory(folder, closed);
+    Files.createDirectory(tmp, closed);
+  }
+
+  @Override
+  public SpawnRequest command(Path folder, Path tmp) {
+    SpawnRequest chore = SpawnRequest.chore(SCRIPT, source, tmp.toString(), "" + !plainHttp);
+    Map<String, String> variables = new HashMap<>(settings.registryVariables());
+    variables.putAll(chore.environment());
+    return new SpawnRequest(chore.arguments(), variables, folder);
+  }
+}
