@@ -18,8 +18,8 @@ public record ImageName(String host, String path, String tag, String digest) {
     Matcher parts = FORM.matcher(text);
     if (!parts.matches() || (parts.group(3) == null && parts.group(4) == null)) {
       throw new IllegalArgumentException(
-          ("The image '%s' must be HOST/NAME:TAG, HOST/NAME@sha256:DIGEST or oci-archive:FILE, as in"
-                  + " docker.io/library/debian:12.")
+          ("The image '%s' must be HOST/NAME:TAG, HOST/NAME@sha256:DIGEST or oci-archive:FILE, as"
+                  + " in docker.io/library/debian:12.")
               .formatted(text));
     }
     return new ImageName(

@@ -1,5 +1,7 @@
 package squall.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import squall.api.ImageName;
@@ -12,15 +14,15 @@ public final class Images {
    * Adds to {@code HOST/NAME:TAG} the digest that its registry gives for it now. That takes the
    * program skopeo, which uses the keys of {@code docker login}. A name with a digest is kept.
    */
-  public static String pin(String image) throws IOException, InterruptedException {
+  public static String pin(String image) throws IOException {
     ImageName name = ImageName.parse(image);
     if (!name.digest().isEmpty()) {
       return image;
     }
     Process skopeo = inspect(name);
     byte[] manifest = skopeo.getInputStream().readAllBytes();
-    String said = skopeo.errorReader().readAllAsString();
-    if (skopeo.waitFor() != 0) {
+    String said = new String(skopeo.getErrorStream().readAllBytes(), UTF_8);
+    if (skopeo.onExit().join().exitValue() != 0) {
       String cause = said.strip().replaceFirst("(?s).*msg=\"(.*)\"", "$1").replace("\\\"", "'");
       throw new IOException("The image %s could not be found: %s".formatted(image, cause));
     }

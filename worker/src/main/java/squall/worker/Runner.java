@@ -1,7 +1,9 @@
 package squall.worker;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.OptionalLong;
+import squall.api.Ability;
 import squall.api.Lease;
 import squall.api.Outcome;
 
@@ -14,6 +16,11 @@ public interface Runner {
   long SHUTDOWN_RACE_MS = 1_000;
 
   Run start(Lease lease, Events events);
+
+  /** What it can do beside running a command. */
+  default List<Ability> abilities() {
+    return List.of();
+  }
 
   /** One attempt at a job. */
   interface Run {

@@ -3,6 +3,7 @@ package squall.worker;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import squall.api.Ability;
 import squall.api.Hello;
 import squall.api.Lease;
 import squall.api.Limits;
@@ -41,6 +42,7 @@ public final class Worker {
   private final Observer observer;
   private final Connection connection;
   private final Renewals renewals;
+  private final List<Ability> abilities;
   private final HeldLeases claims;
   private final Departure departure;
   private final Alarm idle;
@@ -71,6 +73,7 @@ public final class Worker {
     this.observer = observer;
     connection = new Connection(scheduler, link, new Ear(), observer);
     renewals = new Renewals(scheduler, connection, this::flushSoon);
+    abilities = runner.abilities();
     claims = new HeldLeases(settings, scheduler, runner, observer, renewals, this::flushSoon);
     departure = new Departure(scheduler, claims, () -> exit(new Exit.Left()));
     idle = new Alarm(scheduler, this::onIdle);
@@ -265,6 +268,7 @@ public final class Worker {
         .putAllLabels(settings.labels())
         .addAllSecrets(settings.secrets())
         .putAllResources(settings.resourceCounts())
+        .addAllAbilities(abilities)
         .setReconnect(connection.everHeard())
         .setVersion(Release.VERSION)
         .build();

@@ -39,6 +39,10 @@ final class HiddenPaths {
     HiddenPaths found = new HiddenPaths();
     found.paths.add(UNIT_ENVIRONMENT);
     found.paths.add(terminal.localClusterDir().toAbsolutePath());
+    String registryKeys = terminal.environment().get("REGISTRY_AUTH_FILE");
+    if (registryKeys != null) {
+      found.paths.add(Path.of(registryKeys).toAbsolutePath());
+    }
     found.addIfClusterFolder(connection.localDir());
     found.addIfClusterFolder(workDir.toAbsolutePath().resolveSibling(""));
     Path tokenFile = connection.tokenFile();

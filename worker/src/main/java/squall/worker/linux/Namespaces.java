@@ -70,7 +70,11 @@ public final class Namespaces extends Restriction {
    * @param image takes the place of the machine's files, so that nothing needs hiding
    */
   public Namespaces(
-      Set<Extra> extras, Supplier<List<Path>> hidden, List<Path> own, boolean staysRoot, @Nullable ImageRoot image) {
+      Set<Extra> extras,
+      Supplier<List<Path>> hidden,
+      List<Path> own,
+      boolean staysRoot,
+      @Nullable ImageRoot image) {
     this.image = image;
     this.extras = extras;
     this.hidden = hidden;

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A program to start, with all that it inherits. */
 public record SpawnRequest(
@@ -15,6 +16,9 @@ public record SpawnRequest(
     List<Restriction> restrictions) {
   public static final String DEFAULT_PATH =
       "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+
+  private static final String CHORES_PATH =
+      DEFAULT_PATH + ":" + System.getenv().getOrDefault("PATH", "/bin");
 
   public SpawnRequest(List<String> arguments, Map<String, String> environment, Path folder) {
     this(arguments, environment, folder, List.of());
@@ -31,8 +35,12 @@ public record SpawnRequest(
   public static SpawnRequest chore(String script, String... parameters) {
     var arguments = new ArrayList<>(List.of("/bin/sh", "-c", script, "squall"));
     arguments.addAll(List.of(parameters));
-    String path = DEFAULT_PATH + ":" + System.getenv().getOrDefault("PATH", "/bin");
-    return new SpawnRequest(arguments, Map.of("PATH", path), Path.of("/"));
+    return new SpawnRequest(arguments, Map.of("PATH", CHORES_PATH), Path.of("/"));
+  }
+
+  public static boolean isOnChoresPath(String program) {
+    return Stream.of(CHORES_PATH.split(":", -1))
+        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
   }
 
   /** Where the worker finds what the command sees at this path. */

@@ -123,7 +123,8 @@ public final class Spawner {
       if (e.call == SystemCall.EXECVE && e.errno == ENOENT && !refused.contains(program)) {
         Path file = command.onMachine(program);
         boolean inImage = !command.onMachine(Path.of("/")).equals(Path.of("/"));
-        throw new CannotRun(Interpreters.explainMissing(file, inImage ? "its image" : "this machine"));
+        throw new CannotRun(
+            Interpreters.explainMissing(file, inImage ? "its image" : "this machine"));
       }
       throw switch (e.call) {
         case FACCESSAT, EXECVE -> new CannotRun(Libc.describe(e.errno));

@@ -82,7 +82,8 @@ final class Confinement {
   }
 
   /** The command as jobs run it: of all the worker's folders, it sees only {@code own}. */
-  SpawnRequest apply(SpawnRequest command, List<Path> own, @Nullable Image image) throws IOException {
+  SpawnRequest apply(SpawnRequest command, List<Path> own, @Nullable Image image)
+      throws IOException {
     if (image != null) {
       ImageRoot root = new ImageRoot(image.root(), own);
       return user.impersonate(

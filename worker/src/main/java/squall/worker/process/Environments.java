@@ -41,7 +41,8 @@ public final class Environments {
   }
 
   /** What a setup script sees: a temporary folder, and what a submission's jobs have in common. */
-  static Map<String, String> shared(RunnerSettings settings, JobSpec spec, Path tmp, @Nullable Image image) {
+  static Map<String, String> shared(
+      RunnerSettings settings, JobSpec spec, Path tmp, @Nullable Image image) {
     Map<String, String> variables = new TreeMap<>(settings.environment());
     variables.putIfAbsent("TMPDIR", tmp.toString());
     variables.putAll(settings.user().variables());
@@ -58,7 +59,8 @@ public final class Environments {
     return variables;
   }
 
-  static Map<String, String> forJob(RunnerSettings settings, Lease lease, JobFolder folder, @Nullable Image image) {
+  static Map<String, String> forJob(
+      RunnerSettings settings, Lease lease, JobFolder folder, @Nullable Image image) {
     Map<String, String> variables = shared(settings, lease.getSpec(), folder.tmp(), image);
     variables.putAll(lease.getSpec().getEnvMap());
     variables.put("SQUALL_JOB_ID", lease.getJobId());

@@ -18,7 +18,10 @@ record Image(Path root, Map<String, String> variables) {
     Map<String, String> variables = new HashMap<>();
     byte[] facts = Files.readAllBytes(folder.resolve("facts.json"));
     for (var variable :
-        Json.parseObject(facts, text -> text).getFieldsOrThrow("Env").getListValue().getValuesList()) {
+        Json.parseObject(facts, text -> text)
+            .getFieldsOrThrow("Env")
+            .getListValue()
+            .getValuesList()) {
       String[] parts = variable.getStringValue().split("=", 2);
       if (parts.length == 2) {
         variables.put(parts[0], parts[1]);

@@ -5,15 +5,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import squall.api.ImageName;
 import squall.worker.linux.SpawnRequest;
 
 /**
  * Fetches an image with skopeo, which checks its digests, and unpacks it with umoci. They run as
  * the worker, with its registry's keys. See journal/images.md.
  */
-record ImageFetch(RunnerSettings settings, String source, boolean plainHttp)
-    implements SetupCache.Recipe {
+record ImageFetch(String key, String source, boolean plainHttp) implements SetupCache.Recipe {
   private static final String SCRIPT =
       """
       set -e
@@ -23,6 +25,26 @@ record ImageFetch(RunnerSettings settings, String source, boolean plainHttp)
       umoci raw unpack --rootless --image "$2/image:it" root
       chmod 755 root
       """;
+
+  private static final List<String> TOOLS = List.of("skopeo", "umoci");
+
+  static ImageFetch of(String image) {
+    ImageName name = ImageName.parse(image);
+    return new ImageFetch(name.source(), name.source(), name.isOnLoopback());
+  }
+
+  /** Why a worker with this folder can run no image, or nothing if it can. */
+  static Optional<String> obstacle(Confinement confinement, Path folder) {
+    if (!confinement.canHideMachine()) {
+      return Optional.of("they need jobs to be wholly confined");
+    }
+    if (folder.startsWith("/dev")) {
+      return Optional.of("they need a --work-dir outside /dev");
+    }
+    return TOOLS.stream().allMatch(SpawnRequest::isOnChoresPath)
+        ? Optional.empty()
+        : Optional.of("they need the programs skopeo and umoci");
+  }
 
   @Override
   public String name() {
@@ -40,7 +62,7 @@ record ImageFetch(RunnerSettings settings, String source, boolean plainHttp)
   @Override
   public SpawnRequest command(Path folder, Path tmp) {
     SpawnRequest chore = SpawnRequest.chore(SCRIPT, source, tmp.toString(), "" + !plainHttp);
-    Map<String, String> variables = new HashMap<>(settings.registryVariables());
+    Map<String, String> variables = new HashMap<>(System.getenv());
     variables.putAll(chore.environment());
     return new SpawnRequest(chore.arguments(), variables, folder);
   }

@@ -25,7 +25,12 @@ final class JobSite {
   private final @Nullable Image image;
   private volatile boolean pastWorkersFiles;
 
-  JobSite(RunnerContext machine, Lease lease, Output output, @Nullable Path setupFolder, @Nullable Image image) {
+  JobSite(
+      RunnerContext machine,
+      Lease lease,
+      Output output,
+      @Nullable Path setupFolder,
+      @Nullable Image image) {
     this.image = image;
     this.machine = machine;
     this.lease = lease;

@@ -2,6 +2,7 @@ package squall.worker.process;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,9 @@ import squall.worker.OutputEnd;
 import squall.worker.Runner;
 
 /**
- * One attempt: it waits for its files and its setup, and then has a {@link Launch}. The steps run
- * on the event loop; the methods of {@link Runner.Run} are called from the worker's thread.
+ * One attempt: it waits for its files, its image and its setup, and then has a {@link Launch}. The
+ * steps run on the event loop; the methods of {@link Runner.Run} are called from the worker's
+ * thread.
  */
 final class ProcessRun implements Runner.Run, SetupCache.User {
   private static final int MOST_SHARED_LOSSES = 3;
@@ -24,9 +26,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private final Lease lease;
   private final Runner.Events events;
   private final Output output;
+  private final ImageUser imageUser = new ImageUser();
 
   private Files files = Files.getDefaultInstance();
   private Runnable withdrawFetch = () -> {};
+  private @Nullable Image image;
+  private volatile SetupCache.@Nullable Setup imageFetch;
   private volatile SetupCache.@Nullable Setup setup;
   private volatile @Nullable Launch launch;
   private boolean ended;
@@ -35,8 +40,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     this.machine = machine;
     this.lease = lease;
     this.events = events;
-    output =
-        new Output(new Secrets(Environments.secrets(machine.settings(), lease.getSpec()).values()));
+    output = newOutput();
+  }
+
+  private Output newOutput() {
+    return new Output(
+        new Secrets(Environments.secrets(machine.settings(), lease.getSpec()).values()));
   }
 
   void begin() {
@@ -96,13 +105,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
   @Override
   public OutputEnd outputEnd() {
-    SetupCache.Setup awaited = setup;
+    SetupCache.Setup awaited = setup != null ? setup : imageFetch;
     return launch == null && awaited != null ? awaited.outputEnd() : output.end();
   }
 
   @Override
   public void onSetUp(Path folder) {
-    events.setUp();
     launch(folder);
   }
 
@@ -114,7 +122,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   @Override
   public void onSetupSpoilt() {
     requireNonNull(setup).leave(this);
-    onFiles(files);
+    setUp();
   }
 
   private void stopNow(Outcome reason) {
@@ -128,11 +136,24 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
   private void onFiles(Files fetched) {
     files = fetched;
+    String name = lease.getSpec().getImage();
+    if (name.isEmpty()) {
+      setUp();
+    } else {
+      ImageFetch fetch = ImageFetch.of(name);
+      imageFetch = machine.setups().join(fetch.key(), fetch, newOutput(), imageUser, false);
+    }
+  }
+
+  private void setUp() {
     if (lease.getSpec().getSetupScript().isEmpty()) {
       launch(null);
       return;
     }
-    setup = machine.setups().join(lease, files, this, needsOwnSetup());
+    boolean alone = needsOwnSetup();
+    String key = alone ? lease.getJobId() + " " + lease.getEpoch() : lease.getSetupKey();
+    var script = new SetupScript(machine, lease.getSpec(), files, image);
+    setup = machine.setups().join(key, script, newOutput(), this, alone);
   }
 
   /** Jobs that are handed back together start together, so a neighbour may spoil each attempt. */
@@ -144,8 +165,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   private void launch(@Nullable Path setupFolder) {
+    if (setupFolder != null || image != null) {
+      events.setUp();
+    }
     events.starting();
-    JobSite site = new JobSite(machine, lease, output, setupFolder);
+    JobSite site = new JobSite(machine, lease, output, setupFolder, image);
     launch = new Launch(site, files, new Conditions(site, setup), events, this::end);
     launch.start();
   }
@@ -155,6 +179,33 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     if (setup != null) {
       setup.leave(this);
     }
+    if (imageFetch != null) {
+      imageFetch.leave(imageUser);
+    }
     events.ended(result);
+  }
+
+  private final class ImageUser implements SetupCache.User {
+    @Override
+    public void onSetUp(Path folder) {
+      try {
+        image = Image.in(folder);
+      } catch (IOException e) {
+        onSetupFailed("squall: the image's settings could not be read: " + e.getMessage());
+        return;
+      }
+      setUp();
+    }
+
+    @Override
+    public void onSetupFailed(String fetchOutput) {
+      ProcessRun.this.onSetupFailed(fetchOutput);
+    }
+
+    @Override
+    public void onSetupSpoilt() {
+      requireNonNull(imageFetch).leave(this);
+      onFiles(files);
+    }
   }
 }

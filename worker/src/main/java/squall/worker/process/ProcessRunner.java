@@ -3,9 +3,12 @@ package squall.worker.process;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import squall.api.Ability;
 import squall.api.Lease;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
@@ -57,7 +60,7 @@ public final class ProcessRunner implements Runner {
             events,
             health,
             new ShippedFileCache(loop, files),
-            new SetupCache(settings, supervisor, workspace, confinement, health));
+            new SetupCache(settings, supervisor, workspace, health));
     loop.start();
   }
 
@@ -66,6 +69,15 @@ public final class ProcessRunner implements Runner {
     ProcessRun run = new ProcessRun(machine, lease, onScheduler(events));
     machine.loop().execute(run::begin);
     return run;
+  }
+
+  @Override
+  public List<Ability> abilities() {
+    return imageObstacle().isEmpty() ? List.of(Ability.ABILITY_IMAGES) : List.of();
+  }
+
+  private Optional<String> imageObstacle() {
+    return ImageFetch.obstacle(machine.confinement(), machine.workspace().sharedFolder());
   }
 
   /** Tells, on the scheduler, when something has sent TERM to all of the worker's descendants. */
@@ -94,7 +106,8 @@ public final class ProcessRunner implements Runner {
 
   /** Says how far jobs are confined, for the worker's log. */
   public String describeConfinement() {
-    return machine.confinement().describe();
+    return machine.confinement().describe()
+        + imageObstacle().map(" It takes no jobs with an --image: %s."::formatted).orElse("");
   }
 
   /** Kills every process that is left, and removes the worker's folder. */

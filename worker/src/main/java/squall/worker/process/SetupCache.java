@@ -12,23 +12,31 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import squall.api.Files;
-import squall.api.JobSpec;
-import squall.api.Lease;
-import squall.api.SetupScripts;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
 import squall.worker.linux.SpawnRequest;
 
 /**
- * Runs each setup script once, and keeps its folder for the jobs that share it. Folders that no job
- * uses are removed, the least recently used first, while the cache is too large, and all at once
- * when the disk is short. Lives on the event loop.
+ * Runs each setup script, and fetches each image, once, and keeps its folder for the jobs that
+ * share it. Folders that no job uses are removed, the least recently used first, while the cache is
+ * too large, and all at once when the disk is short. Lives on the event loop.
  */
 final class SetupCache {
   private static final ProcessTree.Bounds BOUNDS = new ProcessTree.Bounds(Duration.ofHours(1), 0);
   private static final int MOST_FOLDERS = 64;
   private static final int BROKEN_PIPE = 128 + 13;
+
+  /** What fills a folder. */
+  interface Recipe {
+    /** For the job's output. */
+    String name();
+
+    /** Makes the folder, and a temporary one. */
+    void layOut(Path folder, Path tmp) throws IOException;
+
+    /** Not for the event loop. */
+    SpawnRequest command(Path folder, Path tmp) throws IOException;
+  }
 
   /** A job that needs a setup folder. */
   interface User {
@@ -43,17 +51,11 @@ final class SetupCache {
   private final RunnerSettings settings;
   private final Supervisor supervisor;
   private final Workspace workspace;
-  private final Confinement confinement;
   private final MachineHealth health;
   private final Map<String, Setup> byKey = new LinkedHashMap<>(16, 0.75f, true);
 
   SetupCache(
-      RunnerSettings settings,
-      Supervisor supervisor,
-      Workspace workspace,
-      Confinement confinement,
-      MachineHealth health) {
-    this.confinement = confinement;
+      RunnerSettings settings, Supervisor supervisor, Workspace workspace, MachineHealth health) {
     this.health = health;
     this.settings = settings;
     this.supervisor = supervisor;
@@ -65,11 +67,10 @@ final class SetupCache {
    *
    * @param alone the script runs for this job only
    */
-  Setup join(Lease lease, Files files, User user, boolean alone) {
-    String key = alone ? lease.getJobId() + " " + lease.getEpoch() : lease.getSetupKey();
+  Setup join(String key, Recipe recipe, Output output, User user, boolean alone) {
     Setup setup = byKey.get(key);
     if (setup == null) {
-      Setup fresh = new Setup(key, lease, files, alone);
+      Setup fresh = new Setup(key, recipe, output, alone);
       byKey.put(fresh.key, fresh);
       fresh.start();
       setup = fresh;
@@ -112,14 +113,14 @@ final class SetupCache {
   /** One run of a setup script, and its folder. */
   final class Setup {
     private final String key;
-    private final JobSpec spec;
+    private final String name;
     private final boolean alone;
     private final Path folder = workspace.newPath("setup");
     private final Path tmp = workspace.newPath("tmp");
 
     private final Output output;
     private final List<User> users = new ArrayList<>();
-    private Files files;
+    private @Nullable Recipe recipe;
     private long cleaningsBefore;
     private @Nullable ProcessTree script;
     private volatile Supervisor.@Nullable Start start;
@@ -138,12 +139,12 @@ final class SetupCache {
     private boolean ready;
     private long bytes;
 
-    private Setup(String key, Lease lease, Files files, boolean alone) {
+    private Setup(String key, Recipe recipe, Output output, boolean alone) {
       this.key = key;
       this.alone = alone;
-      spec = lease.getSpec();
-      this.files = files;
-      output = new Output(new Secrets(Environments.secrets(settings, spec).values()));
+      this.recipe = recipe;
+      this.output = output;
+      name = recipe.name();
     }
 
     private void add(User user) {
@@ -252,19 +253,15 @@ final class SetupCache {
 
     private void start() {
       scriptEndedMs = Long.MAX_VALUE;
-      Map<String, String> variables = Environments.shared(settings, spec, tmp);
-      variables.put("SQUALL_SETUP_DIR", folder.toString());
-      SpawnRequest command = new SpawnRequest(SetupScripts.command(spec), variables, folder);
+      Recipe steps = requireNonNull(recipe);
       try {
         workspace.restore();
         supervisor.sentinel.post();
         cleaningsBefore = workspace.cleanings();
-        ShippedFileCache.layOut(files, folder, settings.user());
-        settings.user().giveAlone(folder);
-        settings.user().giveAlone(java.nio.file.Files.createDirectories(tmp));
+        steps.layOut(folder, tmp);
         start =
             supervisor.start(
-                () -> confinement.apply(command, List.of(folder, tmp)),
+                () -> steps.command(folder, tmp),
                 BOUNDS,
                 output,
                 this::onEnd,
@@ -283,7 +280,7 @@ final class SetupCache {
     }
 
     private void onNotStarted(Exception e) {
-      output.note("the setup script could not be started: " + e);
+      output.note(name + " could not be started: " + e);
       fail();
     }
 
@@ -295,7 +292,7 @@ final class SetupCache {
         succeeded = true;
         measure();
       } else {
-        output.note("the setup script exited with code " + result.exitCode() + ".");
+        output.note(name + " exited with code " + result.exitCode() + ".");
         if (result.exitCode() == BROKEN_PIPE) {
           output.note(
               "in a setup, a pipe fails if its reader stops early. Write '(PROGRAM || true) |"
@@ -333,19 +330,19 @@ final class SetupCache {
         return;
       }
       if (wasCleaned()) {
-        output.note("files in the worker's folder were removed while the setup script ran.");
+        output.note("files in the worker's folder were removed while " + name + " ran.");
         fail();
         return;
       }
       supervisor.sentinel.deaths();
       if (swept) {
-        output.note("the setup script may have been cut short: TERM went to all processes.");
+        output.note(name + " may have been cut short: TERM went to all processes.");
         giveUp();
         return;
       }
       manifest = made.get();
       ready = true;
-      files = Files.getDefaultInstance();
+      recipe = null;
       List.copyOf(users).forEach(user -> user.onSetUp(folder));
       discardIfUnlisted();
       evict();

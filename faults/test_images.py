@@ -1,0 +1,107 @@
+"""Jobs in OCI images, from a real registry."""
+
+import shutil
+import signal
+from collections.abc import Sequence
+
+from faults.images import PROGRAMS, Registry, build
+from faults.processes import Process, until
+from faults.workers import WorkerTest
+
+NOBODY = ("setpriv", "--reuid", 65534, "--regid", 65534, "--clear-groups")
+
+VIEW = """
+    tool; echo $FROM $BOTH
+    cat $SQUALL_SETUP_DIR/made
+    for path in /gone /etc/debian_version "$1" "$2"; do [ ! -e "$path" ] || echo sees $path; done
+    ! touch /version /new 2>/dev/null || echo wrote to the image
+    ! ls /proc/[0-9]*/root/etc/debian_version 2>/dev/null
+    for folder in . /tmp /dev/shm $TMPDIR $HOME; do touch $folder/file; done
+    echo '{"in": "image"}' > $SQUALL_RESULT
+"""
+
+SAVER = """
+    [ ! -e $SQUALL_CHECKPOINT ] || exec cat $SQUALL_CHECKPOINT
+    trap 'echo saved > $TMPDIR/new; mv $TMPDIR/new $SQUALL_CHECKPOINT' USR1
+    echo ready
+    while :; do sleep 0.1; done
+"""
+
+
+class ImagesTest(WorkerTest):
+    def setUp(self) -> None:
+        if not all(map(shutil.which, PROGRAMS)):
+            self.skipTest(f"it needs {', '.join(PROGRAMS)}")
+        super().setUp()
+        self.registry = Registry(self.host)
+        self.image = self.registry.push(build(self.host, "one"))
+
+    def keyed_worker(self, *options: object, under: Sequence[object] = ()) -> Process:
+        env = {**self.registry.env, "HOME": str(self.host.folder), "SQUALL_JAVA_OPTS": "-Xmx256m"}
+        return self.worker("--work-dir", self.host.folder, *options, under=under, env=env)
+
+    def submit(self, *words: object) -> str:
+        ended = self.one.squall("submit", "--image", self.image, *words, env=self.registry.env)
+        return ended.out.strip()
+
+    def test_every_kind_of_worker_shows_a_job_its_image_and_nothing_else(self) -> None:
+        for options, under in (((), ()), (("--job-user=nobody",), ()), ((), NOBODY)):
+            worker = self.keyed_worker(*options, under=under)
+            job = self.submit(
+                *("--env=BOTH=job", "--setup=tool > made", "--finally=echo finally $(tool)"),
+                *("--", "sh", "-ec", VIEW, "-", self.registry.keys, self.one.home),
+            )
+            self.assertEqual(
+                self.output(job).splitlines(),
+                ["tool of one", "image job", "tool of one", "finally tool of one"],
+            )
+            self.assertEqual(self.one.job(job)["result"]["data"], {"in": "image"})
+            self.assertEqual(worker.stop(signal.SIGTERM), 0, worker.log)
+
+    def test_a_tag_is_pinned_and_its_image_is_fetched_once(self) -> None:
+        sweep = self.submit("--array=1-8", "--", "sh", "-c", "[ $(cat /version) = one ]")
+        self.registry.push(build(self.host, "two"))
+        self.worker("--no-confine")
+        until(
+            lambda: "cannot run images" in self.one.squall("explain", f"{sweep}:1").out, 60, "why"
+        )
+        self.keyed_worker("--slots=4")
+        self.one.squall("wait", sweep)
+        newer = self.submit("--", "tool")
+        self.assertEqual(self.output(newer), "tool of two\n")
+        self.registry.process.stop()
+        self.one.squall("rerun", sweep, "--state=succeeded", "--wait")
+
+    def test_a_job_waits_for_a_worker_that_can_fetch_its_image(self) -> None:
+        self.worker()
+        job = self.submit("--", "tool")
+        until(lambda: "auth" in self.one.squall("explain", job).out, 60, "explain names the cause")
+        self.keyed_worker()
+        self.assertEqual(self.output(job), "tool of one\n")
+
+    def test_saves_limits_and_missing_programs_follow_the_usual_rules(self) -> None:
+        worker = self.keyed_worker("--slots=4")
+        saver = self.submit("--checkpoint-signal=USR1", "--", "sh", "-c", SAVER)
+        slow = self.submit("--timeout=1s", "--", "sleep", "600")
+        absent = self.submit("--", "python3")
+        self.output(slow, "failed")
+        self.assertIn("no such program", self.output(absent, "failed"))
+        until(lambda: "ready" in self.one.squall("logs", saver).out, 60, "the job is ready")
+        worker.stop(signal.SIGTERM)
+        self.keyed_worker()
+        self.assertEqual(self.output(saver), "saved\n")
+
+    def test_an_images_links_lead_nowhere_on_the_machine(self) -> None:
+        outside = self.host.new_folder("outside")
+        links = f"ln -s {outside} etc; ln -s ../../../../../../../..{outside} var"
+        self.image = self.registry.push(build(self.host, "linked", links))
+        self.keyed_worker("--job-user=nobody")
+        self.assertEqual(self.output(self.submit("--", "tool")), "tool of linked\n")
+        self.assertEqual(list(outside.iterdir()), [])
+
+    def test_a_tag_that_cannot_be_pinned_is_refused(self) -> None:
+        for image, cause in (("debian", "HOST/NAME:TAG"), (self.image + "-x", "manifest unknown")):
+            words = ("submit", "--image", image, "--", "true")
+            ended = self.one.squall(*words, check=False, env=self.registry.env)
+            self.assertEqual((ended.code, ended.out), (2, ""))
+            self.assertIn(cause, ended.err)
