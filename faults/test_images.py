@@ -17,8 +17,9 @@ VIEW = """
     ! touch /version /new 2>/dev/null || echo wrote to the image
     ! ls /proc/[0-9]*/root/etc/debian_version 2>/dev/null
     for folder in . /tmp /dev/shm $TMPDIR $HOME; do touch $folder/file; done
-    echo '{"in": "image"}' > $SQUALL_RESULT
 """
+
+FINALLY = """echo '{"by": "'$(tool)'"}' > $SQUALL_RESULT"""
 
 SAVER = """
     [ ! -e $SQUALL_CHECKPOINT ] || exec cat $SQUALL_CHECKPOINT
@@ -48,14 +49,14 @@ class ImagesTest(WorkerTest):
         for options, under in (((), ()), (("--job-user=nobody",), ()), ((), NOBODY)):
             worker = self.keyed_worker(*options, under=under)
             job = self.submit(
-                *("--env=BOTH=job", "--setup=tool > made", "--finally=echo finally $(tool)"),
+                *("--env=BOTH=job", "--setup=tool > made", f"--finally={FINALLY}"),
                 *("--", "sh", "-ec", VIEW, "-", self.registry.keys, self.one.home),
             )
             self.assertEqual(
                 self.output(job).splitlines(),
-                ["tool of one", "image job", "tool of one", "finally tool of one"],
+                ["tool of one", "image job", "tool of one"],
             )
-            self.assertEqual(self.one.job(job)["result"]["data"], {"in": "image"})
+            self.assertEqual(self.one.job(job)["result"]["data"], {"by": "tool of one"})
             self.assertEqual(worker.stop(signal.SIGTERM), 0, worker.log)
 
     def test_a_tag_is_pinned_and_its_image_is_fetched_once(self) -> None:
