@@ -11,7 +11,8 @@ public final class Roles {
           Role.ROLE_USER,
           Role.ROLE_READ_ONLY,
           Role.ROLE_WORKER,
-          Role.ROLE_AUTOSCALER);
+          Role.ROLE_AUTOSCALER,
+          Role.ROLE_JOIN);
 
   private Roles() {}
 
@@ -28,6 +29,6 @@ public final class Roles {
       }
     }
     throw new IllegalArgumentException(
-        "'" + word + "' is not a role. Use admin, user, read-only, worker or autoscaler.");
+        "'" + word + "' is not a role. Use admin, user, read-only, worker, autoscaler or join.");
   }
 }

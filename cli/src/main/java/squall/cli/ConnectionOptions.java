@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import squall.api.Durations;
@@ -91,6 +92,11 @@ public final class ConnectionOptions {
   /** Where it would look for a local cluster. */
   public Path localDir() {
     return finder(null).localDir();
+  }
+
+  /** The local cluster's folder, if the servers that are meant are its own. */
+  public Optional<Path> localDirOfServers() {
+    return finder(givenToken()).localDirOfServers();
   }
 
   private ClusterFinder finder(@Nullable String secret) {

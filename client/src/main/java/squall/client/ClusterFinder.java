@@ -50,6 +50,13 @@ public record ClusterFinder(
         : variable("SQUALL_CLUSTER").map(Path::of).orElseGet(this::defaultDir);
   }
 
+  /** The local cluster's folder, if the servers that are meant are its own. */
+  public Optional<Path> localDirOfServers() {
+    return localCluster()
+        .filter(it -> it.servers().containsAll(settings().servers()))
+        .map(_ -> localDir());
+  }
+
   /** Whether anything says which cluster is meant. */
   public boolean namesCluster() {
     return servers != null

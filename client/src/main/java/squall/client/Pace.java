@@ -42,6 +42,7 @@ record Pace(Duration patience, Duration limit) {
       case "GetJobs", "StageRows", "GetLogs" -> BULK;
       case "Count", "Failures", "Act", "Rerun" -> SCAN;
       case "AddServer",
+          "Join",
           "RemoveServer",
           "TrustServer",
           "CreateToken",

@@ -21,6 +21,14 @@ public interface Network {
     BULK
   }
 
+  /** A hash of the public key that this server proves to its peers. Empty if it proves none. */
+  default String key() {
+    return "";
+  }
+
+  /** Lets a guard refuse peers, if they prove keys. Called once, before anything is sent. */
+  default void guard(PeerGuard guard) {}
+
   /** Starts to accept messages. Called once. */
   void listen(Receiver receiver);
 

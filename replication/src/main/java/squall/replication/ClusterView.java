@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * What one server knows of the cluster. It needs no majority.
  *
+ * @param retired servers that were taken off the list for their silence, and may return
  * @param healthy every partition has a leader and all its replicas, caught up, and no disk is full
  * @param balanced replicas and leaders are spread evenly, and none is moving
  * @param problems what is wrong, whom the cluster waits for, and the command that mends it
@@ -12,6 +13,7 @@ import java.util.List;
 public record ClusterView(
     String clusterId,
     List<ServerView> servers,
+    List<String> retired,
     List<PartitionView> partitions,
     boolean healthy,
     boolean balanced,

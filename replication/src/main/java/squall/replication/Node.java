@@ -25,6 +25,7 @@ import squall.replication.directory.ClusterHealth;
 import squall.replication.directory.Directories;
 import squall.replication.directory.DirectoryClient;
 import squall.replication.directory.DirectoryMachine;
+import squall.replication.directory.MemberKeys;
 import squall.replication.directory.PlacementController;
 import squall.replication.directory.Receipts;
 import squall.replication.log.SharedLog;
@@ -58,6 +59,7 @@ public final class Node implements Cluster {
   private final Loop upkeep;
   private final Storage storage;
   private final Roster roster;
+  private final MemberKeys keys;
   private final Copies copies;
   private final Network network;
   private final Gossip gossip;
@@ -83,6 +85,8 @@ public final class Node implements Cluster {
     storage = new Storage(platform, config, Directories.unheard(config), upkeep);
     Identity identity = storage.identity();
     roster = new Roster(config.self(), identity.getDirectory(), identity.getLossesMap());
+    keys = new MemberKeys(roster, network.key(), roster::dismiss);
+    network.guard(keys);
     copies = new Copies(roster, identity.getOnlyCopy());
     gossip = new Gossip(control, network, roster, new Self());
     // The control loop has run nothing yet, so its generator is free.
@@ -151,6 +155,7 @@ public final class Node implements Cluster {
             control,
             roster,
             config.tuning(),
+            keys,
             (plan, done) -> directory.change(plan, _ -> done.run()));
     groups.start();
     network.listen(new Inbox(control, roster, gossip, groups, services));
@@ -213,12 +218,38 @@ public final class Node implements Cluster {
 
   /** Answers once the server is listed. Replicas move to it after it has started. */
   public void addServer(Server server, Executor on, Consumer<Answer> callback) {
-    addServer(server, Receipt.NONE, on, callback);
+    addServer(server, "", Receipt.NONE, on, callback);
   }
 
-  /** The same, at most once for a receipt. */
-  public void addServer(Server server, Receipt receipt, Executor on, Consumer<Answer> callback) {
-    control.execute(() -> directory.add(server, receipt, via(on, callback)));
+  /** The same, at most once for a receipt, and with the hash of its key if that is known. */
+  public void addServer(
+      Server server, String key, Receipt receipt, Executor on, Consumer<Answer> callback) {
+    control.execute(() -> directory.add(server, key, receipt, via(on, callback)));
+  }
+
+  /**
+   * Lists a blank server if fewer than {@code size} run, and sends a silent one away for it if need
+   * be. At a silent server's address, it gets that one's name. A repeat changes nothing.
+   */
+  public void admitSpare(
+      Server spare, String key, int size, Executor on, Consumer<Answer> callback) {
+    long silentMs = config.tuning().replaceMs();
+    control.execute(() -> directory.join(spare, key, size, silentMs, via(on, callback)));
+  }
+
+  /** Every server in the directory, as last heard. */
+  public List<Server> listed() {
+    return roster.directory().getServersList().stream().map(Directories::server).toList();
+  }
+
+  /** How many listed servers are neither leaving nor lost. */
+  public int staying() {
+    return roster.staying().size();
+  }
+
+  /** Whether a spare has taken this server's place, and others hold all that it had. */
+  public boolean superseded() {
+    return roster.superseded();
   }
 
   /** Answers once the server is leaving, or is known lost. It stays listed until it is empty. */

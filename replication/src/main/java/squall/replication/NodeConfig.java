@@ -19,6 +19,7 @@ public record NodeConfig(
     int replicas,
     Tuning tuning) {
   public static final int MAX_PARTITIONS = 1024;
+  public static final int MAX_SERVERS = 64;
 
   public NodeConfig {
     seeds = List.copyOf(seeds);

@@ -5,7 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 /**
  * Timers and limits. None of them bears on safety.
  *
- * @param replaceMs how long a server may be silent before its replicas are rebuilt on other servers
+ * @param replaceMs how long a server may be silent before its replicas are rebuilt on other
+ *     servers, and a spare may take its place
  * @param logKeepMs how long entries stay in the log, for the machine and for replicas that lag
  * @param logFloorBytes the size below which the log is not trimmed
  * @param logCapBytes the size past which it is trimmed whatever its age; two thirds of the room
@@ -27,7 +28,7 @@ public record Tuning(
   public static final long LEADER_TIMEOUT_MS = 1000;
 
   public static final Tuning DEFAULT =
-      new Tuning(90_000, 90_000, 64L << 20, 16L << 30, 4 << 20, 32L << 20);
+      new Tuning(20_000, 90_000, 64L << 20, 16L << 30, 4 << 20, 32L << 20);
 
   /** So small that a few commands bring on saves, trimming and snapshots. For simulations. */
   public static final Tuning TINY = new Tuning(12_000, 4_000, 8 << 10, 1 << 20, 4 << 10, 1 << 20);

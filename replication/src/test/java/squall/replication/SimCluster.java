@@ -217,6 +217,11 @@ final class SimCluster {
     return await(done -> via.node().addServer(box.server, clients, done));
   }
 
+  /** The spare's key is its name. */
+  Answer admit(Box via, Box spare, int size) {
+    return await(done -> via.node().admitSpare(spare.server, spare.name, size, clients, done));
+  }
+
   Answer remove(Box via, Box box, boolean lost) {
     return await(done -> via.node().removeServer(box.name, lost, clients, done));
   }

@@ -104,7 +104,7 @@ final class ClusterAddCommand extends ClientCommand {
     }
     ClusterConfig grown = config.withServers(servers);
     String trusted = config.tls() ? Files.readString(folder.authority()) : "";
-    folder.issue(grown, server);
+    String key = folder.issue(grown, server);
     if (config.tls() && !trusted.equals(Files.readString(folder.authority()))) {
       terminal.note(
           folder.authority()
@@ -112,9 +112,9 @@ final class ClusterAddCommand extends ClientCommand {
               + " Prometheus. Tokens, workers and the other servers need no change.");
     }
     if (listed) {
-      confirm(client, folder, server);
+      confirm(client, folder, server, key);
     } else {
-      admit(client, folder, server);
+      admit(client, folder, server, key);
     }
     folder.save(grown);
     terminal.note(
@@ -155,10 +155,10 @@ final class ClusterAddCommand extends ClientCommand {
   }
 
   /** A failure leaves no folder behind, so that the same command can be given again. */
-  private static void admit(SquallClient client, ClusterFolder folder, Server server)
+  private static void admit(SquallClient client, ClusterFolder folder, Server server, String key)
       throws IOException {
     try {
-      add(client, server);
+      add(client, server, key);
     } catch (SquallException e) {
       folder.withdraw(server);
       throw e;
@@ -166,9 +166,10 @@ final class ClusterAddCommand extends ClientCommand {
   }
 
   /** The server that listed it may be cut off, and not know that it has been dropped. */
-  private static void confirm(SquallClient client, ClusterFolder folder, Server server) {
+  private static void confirm(
+      SquallClient client, ClusterFolder folder, Server server, String key) {
     try {
-      add(client, server);
+      add(client, server, key);
     } catch (SquallException e) {
       if (e.code() == Status.Code.UNAVAILABLE) {
         throw new CliException(
@@ -185,7 +186,7 @@ final class ClusterAddCommand extends ClientCommand {
     }
   }
 
-  private static void add(SquallClient client, Server server) {
+  private static void add(SquallClient client, Server server, String key) {
     client.call(
         AdminGrpc.getAddServerMethod(),
         AddServerRequest.newBuilder()
@@ -193,6 +194,7 @@ final class ClusterAddCommand extends ClientCommand {
             .setUrl(server.url())
             .setPeerAddress(server.peerAddress())
             .setZone(server.zone())
+            .setMemberKey(key)
             .build());
   }
 }

@@ -52,7 +52,7 @@ final class ClusterRemoveCommand extends ClientCommand {
         RemoveServerRequest.newBuilder()
             .setName(name)
             .setLost(lost)
-            .setConfigProof(config.proof())
+            .setConfigProof(config.proof(terminal, connection()))
             .build());
     terminal.note(
         lost

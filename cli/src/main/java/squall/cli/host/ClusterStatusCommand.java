@@ -49,6 +49,11 @@ final class ClusterStatusCommand extends ClientCommand {
     if (partitions) {
       terminal.println("\n" + partitions(status));
     }
+    if (status.getRetiredCount() > 0) {
+      terminal.println(
+          "\nRetired, and free to return: "
+              + Text.line(String.join(", ", status.getRetiredList())));
+    }
     status.getProblemsList().forEach(problem -> terminal.println("\n" + Text.block(problem)));
     return ExitCode.OK;
   }

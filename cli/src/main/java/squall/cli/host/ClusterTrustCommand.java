@@ -58,7 +58,7 @@ final class ClusterTrustCommand extends ClientCommand {
         TrustServerRequest.newBuilder()
             .setName(name)
             .setMoved(moved)
-            .setConfigProof(config.proof())
+            .setConfigProof(config.proof(terminal, connection()))
             .setAcceptLoss(acceptLoss)
             .build());
     terminal.note(

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import squall.cli.CliException;
 import squall.cli.Terminal;
 import squall.server.host.config.NamedValues;
 import squall.server.host.config.ServerConfig;
@@ -62,14 +63,27 @@ final class ConfigOptions {
   Optional<ServerConfig> read() throws IOException {
     Path named =
         file != null ? file : terminal.variable("SQUALL_CONFIG").map(Path::of).orElse(null);
-    if (named == null) {
-      return Optional.empty();
+    return named == null
+        ? Optional.empty()
+        : Optional.of(ServerConfig.read(overriding(NamedValues.read(named))));
+  }
+
+  /** For a server that joins. Its --data is a whole server's folder, which has the data inside. */
+  ServerConfig over(NamedValues base, Path folder) {
+    if (file != null) {
+      throw CliException.usage("Give --config or --join, not both.");
     }
-    return Optional.of(
-        ServerConfig.read(
-            NamedValues.read(named)
-                .withEnvironment(terminal.environment())
-                .withFlags(overrides)
-                .withFlags(flags)));
+    return ServerConfig.read(
+        overriding(base).withFlags(Map.of("data", folder.resolve("data").toString())));
+  }
+
+  /** A setting that a flag or a variable gives. */
+  Optional<String> given(String key) {
+    return Optional.ofNullable(flags.getOrDefault(key, overrides.get(key)))
+        .or(() -> terminal.variable(NamedValues.variable(key)));
+  }
+
+  private NamedValues overriding(NamedValues base) {
+    return base.withEnvironment(terminal.environment()).withFlags(overrides).withFlags(flags);
   }
 }

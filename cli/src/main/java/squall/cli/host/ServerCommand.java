@@ -1,6 +1,8 @@
 package squall.cli.host;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -10,32 +12,74 @@ import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.server.host.SquallServer;
 import squall.server.host.config.ServerConfig;
+import squall.server.host.config.SpareFolder;
 
 @Command(
     description = {
       "Run one server, in the foreground.",
       "On TERM it hands its leadership and its workers to the others, then exits."
     },
-    footer = "  squall server --config /etc/squall/server.toml --data /var/lib/squall")
+    footer = {
+      "  squall server --config /etc/squall/server.toml --data /var/lib/squall",
+      "  squall server --join https://10.0.1.5:7400 --token-file join.token --zone zone-a"
+    })
 final class ServerCommand implements Callable<Integer> {
+  private static final Duration WATCH = Duration.ofSeconds(1);
+
+  private final Terminal terminal;
   @Mixin private final ConfigOptions options;
+  @Mixin private final JoinOptions join;
 
   ServerCommand(Terminal terminal) {
+    this.terminal = terminal;
     options = new ConfigOptions(terminal);
+    join = new JoinOptions(terminal);
   }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ServerConfig config =
-        options
-            .read()
-            .orElseThrow(
-                () -> CliException.usage("Give --config FILE. 'squall cluster init' writes it."));
+    if (join.given()) {
+      serveOrStandBy();
+    } else {
+      ServerConfig config =
+          options
+              .read()
+              .orElseThrow(
+                  () ->
+                      CliException.usage(
+                          "Give --config FILE, which 'squall cluster init' writes, or --join"
+                              + " URL."));
+      startLog(config);
+      start(config);
+      Thread.currentThread().join();
+    }
+    return ExitCode.OK;
+  }
+
+  static void startLog(ServerConfig config) {
     Logs.start(Logs.Format.valueOf(config.logFormat().toUpperCase(Locale.ROOT)), config.logLevel());
+  }
+
+  /** A server whose place was taken while it was away becomes the next spare. */
+  private void serveOrStandBy() throws IOException, InterruptedException {
+    SpareFolder folder =
+        new SpareFolder(
+            options
+                .given("data")
+                .map(Path::of)
+                .orElseGet(() -> terminal.localClusterDir().resolveSibling("server")));
+    SquallServer server = start(new Spare(join, options, folder).becomeServer());
+    while (!server.superseded()) {
+      Thread.sleep(WATCH);
+    }
+    folder.supersede();
+    server.restart("A spare took this server's place while it was silent");
+  }
+
+  private static SquallServer start(ServerConfig config) throws IOException {
     SquallServer server = SquallServer.start(config);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
-    Thread.currentThread().join();
-    return ExitCode.OK;
+    return server;
   }
 
   /** Halting gives the exit code of a success, where TERM would leave 143. */

@@ -13,8 +13,12 @@ import squall.api.AdminGrpc;
 import squall.api.ListTokensReply;
 import squall.api.ListTokensRequest;
 import squall.api.RevokeTokenRequest;
+import squall.api.Role;
 import squall.api.Roles;
+import squall.api.SealedAuthority;
+import squall.api.Secrets;
 import squall.api.Token;
+import squall.cli.CliException;
 import squall.cli.ClientCommand;
 import squall.cli.ExitCode;
 import squall.cli.JsonOption;
@@ -33,7 +37,8 @@ final class TokenCommand {
       description = "Make a token and print it. It cannot be shown again.",
       footer = {
         "  squall token create ci --role user --queue-prefix ci- > ci.token",
-        "  squall token create grafana --role read-only"
+        "  squall token create grafana --role read-only",
+        "  squall token create spares --role join --max-servers 3 --dir prod > join.token"
       })
   static final class Create extends ClientCommand {
     @Parameters(paramLabel = "NAME", description = "Shown in the record of who did what.")
@@ -42,7 +47,7 @@ final class TokenCommand {
     @Option(
         names = "--role",
         paramLabel = "ROLE",
-        description = "admin, user, read-only, worker or autoscaler. Default: user.")
+        description = "admin, user, read-only, worker, autoscaler or join. Default: user.")
     private String role = "user";
 
     @Option(
@@ -57,6 +62,18 @@ final class TokenCommand {
         description = "The highest that it may give.")
     private @Nullable Integer maxPriority;
 
+    @Option(
+        names = "--max-servers",
+        paramLabel = "N",
+        description = "A join token admits a server while fewer run. Default: as many as now.")
+    private @Nullable Integer maxServers;
+
+    @Option(
+        names = "--dir",
+        paramLabel = "D",
+        description = "The folder of 'squall cluster init', whose authority a join token needs.")
+    private @Nullable Path dir;
+
     @Mixin private final JsonOption json = new JsonOption();
 
     Create(Terminal terminal) {
@@ -64,16 +81,25 @@ final class TokenCommand {
     }
 
     @Override
-    protected int run(SquallClient client) {
+    protected int run(SquallClient client) throws IOException {
       Token.Builder wanted =
           Token.newBuilder().setName(name).setRole(Roles.parse(role)).setQueuePrefix(queuePrefix);
       if (maxPriority != null) {
         wanted.setMaxPriority(maxPriority);
       }
+      if (maxServers != null && maxServers < 1) {
+        throw CliException.usage("--max-servers must be at least 1.");
+      } else if (maxServers != null) {
+        wanted.setMaxServers(maxServers);
+      }
+      String pin = connection().settings().token().pin();
+      if (pin != null && (dir != null || wanted.getRole() == Role.ROLE_JOIN)) {
+        wanted.setSecret(Secrets.draw());
+        wanted.setSealedAuthority(SealedAuthority.seal(authority(pin), wanted.getSecret()));
+      }
       Token made = client.call(AdminGrpc.getCreateTokenMethod(), wanted.build());
       // It pins the authority that the admin's own token has just vouched for.
-      String whole =
-          new AccessToken(made.getSecret(), connection().settings().token().pin()).reveal();
+      String whole = new AccessToken(made.getSecret(), pin).reveal();
       makeOutputFilePrivate();
       if (json.wanted()) {
         terminal.printJson(made.toBuilder().setSecret(whole).build());
@@ -81,6 +107,19 @@ final class TokenCommand {
         terminal.println(whole);
       }
       return ExitCode.OK;
+    }
+
+    private String authority(String pin) throws IOException {
+      if (dir == null) {
+        throw CliException.usage(
+            "Give --dir with the folder of 'squall cluster init': servers that join need"
+                + " certificates from its authority.");
+      }
+      String pem = SealedAuthority.read(dir);
+      if (!SealedAuthority.pin(pem).equals(pin)) {
+        throw CliException.usage("%s is the folder of another cluster.", dir);
+      }
+      return pem;
     }
 
     /** The shell makes the file of "> FILE" readable by all. One with text in it is a log. */
@@ -112,13 +151,14 @@ final class TokenCommand {
         terminal.printJson(reply);
         return ExitCode.OK;
       }
-      Table table = new Table("NAME", "ROLE", "QUEUES", "MAX PRIORITY", "CREATED");
+      Table table = new Table("NAME", "ROLE", "QUEUES", "MAX PRIORITY", "MAX SERVERS", "CREATED");
       for (Token token : reply.getTokensList()) {
         table.row(
             token.getName(),
             Roles.word(token.getRole()),
             token.getQueuePrefix() + "*",
             token.hasMaxPriority() ? Integer.toString(token.getMaxPriority()) : "-",
+            token.getMaxServers() > 0 ? Integer.toString(token.getMaxServers()) : "-",
             Text.time(token.getCreatedMs()));
       }
       terminal.println(table.toString());

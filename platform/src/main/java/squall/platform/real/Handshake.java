@@ -2,19 +2,25 @@ package squall.platform.real;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Enums;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.DecoderException;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import squall.platform.PeerGuard;
+import squall.platform.PeerGuard.Credential;
+import squall.platform.PeerGuard.Standing;
 
 /**
  * Each end sends a greeting, then a keyed hash of both greetings that proves it knows the cluster's
  * secret. Greetings hold a fresh nonce, so a proof cannot be replayed, and each end puts its own
- * first, so a proof cannot be sent back to its maker.
+ * first, so a proof cannot be sent back to its maker. With the proof goes what this end thinks of
+ * the other's certificate, so that a removed server learns why it is refused.
  */
 final class Handshake {
   static final int MAX_FRAME_BYTES = 1024;
@@ -22,13 +28,16 @@ final class Handshake {
 
   private final PeerSettings self;
   private final @Nullable String dialled;
+  private final PeerGuard guard;
   private final String greeting;
+  private @Nullable Credential theirCredential;
   private String theirGreeting = "";
   private String theirAddress = "";
 
   /** {@code dialled} is the address that this end called, or null if it accepted the call. */
-  Handshake(PeerSettings self, @Nullable String dialled) {
+  Handshake(PeerSettings self, @Nullable String dialled, PeerGuard guard) {
     this.self = self;
+    this.guard = guard;
     this.dialled = dialled;
     this.greeting =
         String.join(
@@ -49,8 +58,8 @@ final class Handshake {
     return !theirGreeting.isEmpty();
   }
 
-  /** Checks the other end's greeting, and returns this end's proof. */
-  ByteString answer(ByteString frame) {
+  /** Checks the other end's greeting, and returns this end's proof. Only TLS shows a credential. */
+  ByteString answer(ByteString frame, @Nullable Credential shown) {
     // The fields go into logs.
     String text = frame.toStringUtf8().replaceAll("[^ -~]", "?");
     List<String> fields = Splitter.on(' ').splitToList(text);
@@ -64,15 +73,41 @@ final class Handshake {
       require("peer address", theirAddress, dialled);
     }
     theirGreeting = text;
-    return ByteString.copyFrom(proof(greeting, theirGreeting));
+    theirCredential = shown;
+    return ByteString.copyFrom(proof(greeting, theirGreeting))
+        .concat(ByteString.copyFromUtf8(theirStanding().name()));
   }
 
   /** Checks the other end's proof, and returns its address. */
   String verify(ByteString frame) {
-    if (!MessageDigest.isEqual(frame.toByteArray(), proof(theirGreeting, greeting))) {
+    byte[] expected = proof(theirGreeting, greeting);
+    if (!MessageDigest.isEqual(Arrays.copyOf(frame.toByteArray(), expected.length), expected)) {
       throw new DecoderException("it does not know this cluster's secret");
     }
+    if (theirStanding() != Standing.WELCOME) {
+      throw new DecoderException("its certificate is " + whose(theirStanding()));
+    }
+    Standing own =
+        Enums.getIfPresent(Standing.class, frame.substring(expected.length).toStringUtf8())
+            .or(Standing.MISPLACED);
+    if (own == Standing.REMOVED || own == Standing.SUPERSEDED) {
+      guard.dismissed(own);
+    }
+    if (own != Standing.WELCOME) {
+      throw new DecoderException("it takes this server's certificate for " + whose(own));
+    }
     return theirAddress;
+  }
+
+  /** As it is now. */
+  Standing theirStanding() {
+    return theirCredential == null ? Standing.WELCOME : guard.judge(theirAddress, theirCredential);
+  }
+
+  private static String whose(Standing standing) {
+    return standing == Standing.MISPLACED
+        ? "that of another server"
+        : "that of a server that has left the cluster";
   }
 
   private byte[] proof(String own, String other) {

@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Network;
+import squall.platform.PeerGuard;
 
 /**
  * Either end of one connection: the handshake, then messages from the caller to the called.
@@ -54,8 +55,12 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean gaveUp;
 
   PeerConnection(
-      PeerSettings self, @Nullable String dialled, Owner owner, Consumer<Throwable> onBug) {
-    this.handshake = new Handshake(self, dialled);
+      PeerSettings self,
+      @Nullable String dialled,
+      PeerGuard guard,
+      Owner owner,
+      Consumer<Throwable> onBug) {
+    this.handshake = new Handshake(self, dialled, guard);
     this.calls = dialled != null;
     this.owner = owner;
     this.onBug = onBug;
@@ -79,7 +84,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         peer = handshake.verify(frame);
         owner.ready();
       } else {
-        send(context, handshake.answer(frame));
+        send(context, handshake.answer(frame, PeerTls.shownAt(context.channel())));
       }
     }
     if (peer != null) {
@@ -118,7 +123,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       write(context, Frames.writeHeartbeat(context.alloc().ioBuffer(Frames.HEADER_BYTES)));
     }
     int limit = peer == null ? HANDSHAKE_TICKS : calls ? CALLER_SILENT_TICKS : CALLED_SILENT_TICKS;
-    if (++silentTicks > limit) {
+    if (++silentTicks > limit || handshake.theirStanding() != PeerGuard.Standing.WELCOME) {
       gaveUp = true;
       context.close();
     }

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.platform.Network;
+import squall.platform.PeerGuard;
 
 /** Messages over TCP. Each server calls each of its peers once for each kind of traffic. */
 public final class PeerNetwork implements Network, AutoCloseable {
@@ -59,6 +60,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder droppedMessages = new LongAdder();
   private volatile @Nullable Receiver receiver;
+  private volatile PeerGuard guard = PeerGuard.NONE;
 
   /** Binds the port at once, but lets callers wait until {@link #listen}. */
   PeerNetwork(PeerSettings self, int threads, Consumer<Throwable> onBug) throws IOException {
@@ -74,6 +76,16 @@ public final class PeerNetwork implements Network, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("peers", true), EpollIoHandler.newFactory());
     this.listener = bind(local);
+  }
+
+  @Override
+  public String key() {
+    return tls == null ? "" : tls.key();
+  }
+
+  @Override
+  public void guard(PeerGuard guard) {
+    this.guard = guard;
   }
 
   @Override
@@ -193,7 +205,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
       channel.pipeline().addLast(tls.answering(channel));
     }
     Caller caller = new Caller(channel);
-    channel.pipeline().addLast(new PeerConnection(self, null, caller, onBug));
+    channel.pipeline().addLast(new PeerConnection(self, null, guard, caller, onBug));
   }
 
   private void connect(String address, InetSocketAddress remote, EventLoop loop, Link link) {
@@ -209,7 +221,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
                   if (tls != null) {
                     channel.pipeline().addLast(tls.calling(channel));
                   }
-                  channel.pipeline().addLast(new PeerConnection(self, address, link, onBug));
+                  channel.pipeline().addLast(new PeerConnection(self, address, guard, link, onBug));
                   link.opened(channel);
                 }))
         .connect(remote, source)

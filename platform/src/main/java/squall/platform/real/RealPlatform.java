@@ -172,7 +172,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
   }
 
   @Override
-  public void restart(String reason, Throwable cause) {
+  public void restart(String reason, @Nullable Throwable cause) {
     if (!closed) {
       LOG.error("{}. Starting again.", reason, cause);
       CompletableFuture.runAsync(this::exec, restarter).join();

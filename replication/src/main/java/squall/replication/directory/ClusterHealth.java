@@ -74,6 +74,7 @@ public final class ClusterHealth {
     return new ClusterView(
         clusterId,
         roster.directory().getServersList().stream().map(this::server).toList(),
+        roster.directory().getRetiredList().stream().map(Listing::getName).toList(),
         partitions().mapToObj(this::partition).toList(),
         healthy,
         healthy && balanced(),

@@ -58,7 +58,7 @@ public final class Directories {
         .setZone(server.zone());
   }
 
-  static Server server(Listing listing) {
+  public static Server server(Listing listing) {
     return new Server(
         listing.getName(), listing.getUrl(), listing.getPeerAddress(), listing.getZone());
   }

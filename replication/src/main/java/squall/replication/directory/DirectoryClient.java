@@ -79,20 +79,50 @@ public final class DirectoryClient {
     change(Receipts.changeWith(receipt).setSetting(setting), callback);
   }
 
-  public void add(Server server, Receipt receipt, Consumer<Answer> callback) {
+  public void add(Server server, String key, Receipt receipt, Consumer<Answer> callback) {
     if (server.name().isEmpty() || server.peerAddress().isEmpty()) {
       callback.accept(new Answer.Refused("A server needs a name and a peer address."));
       return;
     }
-    awaitRoomFor(server, loop.nowMs() + DROP_MS, callback, () -> list(server, receipt, callback));
+    awaitRoomFor(
+        server,
+        loop.nowMs() + DROP_MS,
+        callback,
+        () -> list(Receipts.changeWith(receipt).setAdd(listing(server, key)), server, callback));
   }
 
-  private void list(Server server, Receipt receipt, Consumer<Answer> callback) {
-    int losses = roster.losses().getOrDefault(server.name(), 0);
-    Listing.Builder listing = Directories.listing(server).setEarlierLosses(losses);
-    change(
-        Receipts.changeWith(receipt).setAdd(listing),
-        answer -> greet(server.name(), loop.nowMs() + GREETING_MS, answer, callback));
+  /**
+   * Admits a spare if fewer than {@code size} servers run. One does not if it has been silent here
+   * for {@code silentMs}, and no other server reaches it.
+   */
+  public void join(Server spare, String key, int size, long silentMs, Consumer<Answer> callback) {
+    List<String> silent =
+        roster.names().stream()
+            .filter(name -> roster.apartMs(name) >= silentMs && !roster.reachedByAny(name))
+            .filter(name -> !roster.lost(name))
+            .toList();
+    DirectoryChange.Join.Builder join =
+        DirectoryChange.Join.newBuilder()
+            .setServer(listing(spare, key))
+            .setSize(size)
+            .addAllSilent(silent);
+    // A spare asks every second, and most often in vain. That should write nothing.
+    try {
+      Listings.join(roster.directory().toBuilder(), join.build());
+      change(DirectoryChange.newBuilder().setJoin(join), callback);
+    } catch (Refusal refusal) {
+      callback.accept(new Answer.Refused(String.valueOf(refusal.getMessage())));
+    }
+  }
+
+  private Listing.Builder listing(Server server, String key) {
+    return Directories.listing(server)
+        .setEarlierLosses(roster.losses().getOrDefault(server.name(), 0))
+        .addAllKeys(key.isEmpty() ? List.of() : List.of(key));
+  }
+
+  private void list(DirectoryChange.Builder change, Server server, Consumer<Answer> callback) {
+    change(change, answer -> greet(server.name(), loop.nowMs() + GREETING_MS, answer, callback));
   }
 
   /** Its replicas move away one by one, and no group ever has fewer because of it. */

@@ -1,5 +1,7 @@
 package squall.replication.directory;
 
+import static squall.replication.directory.Refusal.require;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -9,12 +11,10 @@ import java.util.function.Consumer;
 import squall.replication.Keyspace;
 import squall.replication.Receipt;
 import squall.replication.ReplicatedStateMachine;
-import squall.replication.Server;
 import squall.replication.store.StoreKeys;
 import squall.replication.wire.Directory;
 import squall.replication.wire.DirectoryChange;
 import squall.replication.wire.DirectoryOutcome;
-import squall.replication.wire.Listing;
 
 /**
  * The directory group's state: one document, which starts empty and takes the founding directory
@@ -23,15 +23,7 @@ import squall.replication.wire.Listing;
 public final class DirectoryMachine implements ReplicatedStateMachine {
   private static final byte[] KEY = StoreKeys.directoryKey();
   private static final int MAX_BYTES = 1 << 20;
-  private static final int MAX_SERVERS = 64;
   private static final String FOREIGN = "This is no request for the cluster's directory.";
-
-  /** Why a change is not made. */
-  private static final class Refusal extends Exception {
-    Refusal(String reason) {
-      super(reason, null, false, false);
-    }
-  }
 
   private final Keyspace state;
   private final Consumer<Directory> publish;
@@ -118,12 +110,13 @@ public final class DirectoryMachine implements ReplicatedStateMachine {
     }
     switch (change.getChangeCase()) {
       case SETTING -> set(next, change.getSetting());
-      case ADD -> add(next, change.getAdd());
-      case LEAVE -> leave(next, change.getLeave());
+      case ADD -> Listings.add(next, change.getAdd());
+      case LEAVE -> Listings.leave(next, change.getLeave());
+      case JOIN -> Listings.join(next, change.getJoin());
       case CHANGE_NOT_SET -> throw new Refusal(FOREIGN);
       case PLAN -> {
         require(change.getKnown().getVersion() == base.getVersion(), "The plan is out of date.");
-        next.clearServers().addAllServers(change.getPlan().getServersList());
+        Listings.plan(next, change.getPlan());
         next.clearPlacements().addAllPlacements(change.getPlan().getPlacementsList());
         next.setVersion(next.getVersion() + change.getPlan().getVersionsSkipped());
       }
@@ -144,39 +137,6 @@ public final class DirectoryMachine implements ReplicatedStateMachine {
       next.putSettings(setting.getKey(), setting.getValue());
     } else {
       next.removeSettings(setting.getKey());
-    }
-  }
-
-  private static void add(Directory.Builder next, Listing server) throws Refusal {
-    for (Listing other : next.getServersList()) {
-      require(!other.getName().equals(server.getName()), Server.nameIsTaken(server.getName()));
-      require(
-          !other.getPeerAddress().equals(server.getPeerAddress()),
-          "Server "
-              + other.getName()
-              + " already has the address "
-              + server.getPeerAddress()
-              + ".");
-    }
-    require(
-        next.getServersCount() < MAX_SERVERS, "A cluster has at most " + MAX_SERVERS + " servers.");
-    next.addServers(server);
-  }
-
-  private static void leave(Directory.Builder next, String name) throws Refusal {
-    int at = next.getServersList().stream().map(Listing::getName).toList().indexOf(name);
-    require(at >= 0, "The cluster has no server named " + name + ".");
-    next.getServersBuilder(at).setLeaving(true);
-    long staying = next.getServersList().stream().filter(server -> !server.getLeaving()).count();
-    require(
-        staying >= next.getReplicas(),
-        "Without %s, %d servers would be left for %d replicas of each partition. Add a server first."
-            .formatted(name, staying, next.getReplicas()));
-  }
-
-  private static void require(boolean condition, String otherwise) throws Refusal {
-    if (!condition) {
-      throw new Refusal(otherwise);
     }
   }
 }

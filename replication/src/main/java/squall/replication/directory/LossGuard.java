@@ -21,6 +21,7 @@ final class LossGuard {
     if (roster.lost(name)) {
       return Optional.empty();
     } else if (roster.listing(name) == null
+        && roster.retired(name) == null
         && reports.stream().noneMatch(report -> report.getWaitsForList().contains(name))) {
       return Optional.of("The cluster has no server named " + name + ".");
     } else if (roster.running(name)

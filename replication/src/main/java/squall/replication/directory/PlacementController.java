@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import squall.platform.Loop;
 import squall.replication.Tuning;
 import squall.replication.peers.Roster;
-import squall.replication.replica.Memberships;
 import squall.replication.wire.Directory;
 import squall.replication.wire.DirectoryChange;
 import squall.replication.wire.Listing;
@@ -26,9 +25,7 @@ public final class PlacementController {
   private static final int MOVES_AT_ONCE = 3;
   private static final int LEADER_MOVES_IN_A_PLAN = 2;
 
-  /**
-   * How long a server must have been fit before it is given work, or empty before it is dropped.
-   */
+  /** How long a server must have been fit before it is given work. */
   private static final long STEADY_MS = 1500;
 
   private static final long VERSIONS_SKIPPED_AFTER_A_LOSS = 1_000_000;
@@ -46,7 +43,7 @@ public final class PlacementController {
   private final Tuning tuning;
   private final BiConsumer<DirectoryChange.Builder, Runnable> propose;
   private final Map<String, Long> fitMs = new HashMap<>();
-  private final Map<String, Long> emptyMs = new HashMap<>();
+  private final Departures departures;
   private boolean proposing;
 
   /** {@code propose} runs its second argument on the loop when the change has ended, either way. */
@@ -54,11 +51,13 @@ public final class PlacementController {
       Loop loop,
       Roster roster,
       Tuning tuning,
+      MemberKeys keys,
       BiConsumer<DirectoryChange.Builder, Runnable> propose) {
     this.loop = loop;
     this.roster = roster;
     this.tuning = tuning;
     this.propose = propose;
+    departures = new Departures(roster, tuning, keys);
   }
 
   public void tick() {
@@ -66,14 +65,15 @@ public final class PlacementController {
     for (Listing server : directory.getServersList()) {
       String name = server.getName();
       fitMs.put(name, roster.fit(name) ? fitMs.getOrDefault(name, 0L) + PLAN_MS : 0);
-      boolean empty = server.getLeaving() && holdsNone(name, groups());
-      emptyMs.put(name, empty ? emptyMs.getOrDefault(name, 0L) + PLAN_MS : 0);
     }
+    fitMs.keySet().retainAll(roster.names());
+    departures.tick(PLAN_MS);
     Report own = roster.report(roster.self(), directory.getPartitions());
     if (own.hasMembership() && own.getKeepingUp() && directory.getVersion() > 0 && !proposing) {
       DirectoryChange.Plan plan = plan(directory, own.getEra());
       if (plan.getVersionsSkipped() > 0
           || !plan.getServersList().equals(directory.getServersList())
+          || !plan.getRetiredList().equals(directory.getRetiredList())
           || !plan.getPlacementsList().equals(directory.getPlacementsList())) {
         proposing = true;
         propose.accept(DirectoryChange.newBuilder().setPlan(plan), () -> proposing = false);
@@ -92,16 +92,11 @@ public final class PlacementController {
   }
 
   private DirectoryChange.Plan plan(Directory directory, int era) {
-    List<Listing> kept =
-        directory.getServersList().stream()
-            .filter(server -> !roster.lost(server.getName()))
-            .filter(server -> emptyMs.getOrDefault(server.getName(), 0L) < STEADY_MS)
-            .map(server -> server.toBuilder().setReplaced(isReplaced(server)).build())
-            .toList();
+    DirectoryChange.Plan.Builder plan = departures.plan();
     List<String> staying = roster.staying();
     List<String> steady = staying.stream().filter(this::steady).toList();
     List<String> standIns =
-        kept.stream()
+        plan.getServersList().stream()
             .filter(server -> server.getLeaving() && roster.tooFewStay())
             .map(Listing::getName)
             .filter(this::steady)
@@ -125,9 +120,7 @@ public final class PlacementController {
     boolean grows = roster.placement(own).getServersCount() == 1 && layout.servers(own).size() > 1;
     long skipped = loss ? VERSIONS_SKIPPED_AFTER_A_LOSS : grows ? VERSIONS_SKIPPED_AT_GROWTH : 0;
     long shortOfEra = ((long) era << BITS_OF_VERSIONS_IN_AN_ERA) - directory.getVersion();
-    return DirectoryChange.Plan.newBuilder()
-        .addAllServers(kept)
-        .addAllPlacements(layout.placements())
+    return plan.addAllPlacements(layout.placements())
         .setVersionsSkipped(Math.max(shortOfEra, skipped))
         .build();
   }
@@ -215,25 +208,6 @@ public final class PlacementController {
 
   private boolean steady(String server) {
     return fitMs.getOrDefault(server, 0L) >= STEADY_MS;
-  }
-
-  /** A new leader of the directory has not timed the silence, so only a return takes it back. */
-  private boolean isReplaced(Listing server) {
-    String name = server.getName();
-    return server.getReplaced()
-        ? !roster.reachable(name)
-        : roster.apartMs(name) >= tuning.replaceMs()
-            && holdsNone(name, IntStream.range(0, roster.directory().getPartitions()));
-  }
-
-  private boolean holdsNone(String server, IntStream groups) {
-    return groups.allMatch(
-        group -> {
-          Report leader = roster.leaderReport(group);
-          return leader != null
-              && !Memberships.members(leader.getMembership()).contains(server)
-              && !roster.placement(group).getServersList().contains(server);
-        });
   }
 
   private IntStream groups() {

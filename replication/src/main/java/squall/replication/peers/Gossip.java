@@ -135,6 +135,7 @@ public final class Gossip {
         pulseSoon();
       }
     }
+    roster.heardOutsider(from, address, pulse);
     compareDirectories(from, address, pulse.getDirectoryVersion());
   }
 

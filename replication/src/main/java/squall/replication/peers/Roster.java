@@ -10,7 +10,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import squall.platform.PeerGuard;
 import squall.replication.wire.Directory;
+import squall.replication.wire.FormerServer;
 import squall.replication.wire.Frame;
 import squall.replication.wire.Listing;
 import squall.replication.wire.Placement;
@@ -46,6 +48,11 @@ public final class Roster {
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private volatile Listed listed;
   private volatile long cutMs;
+  private volatile PeerGuard.Standing standing = PeerGuard.Standing.WELCOME;
+
+  /** Retired servers that have shown that they have the current directory. */
+  private final Set<String> returned = ConcurrentHashMap.newKeySet();
+
   private volatile Set<String> onSlowLinks = Set.of();
   private volatile Tick lastTick = new Tick(Long.MAX_VALUE / 2, 0);
   private volatile ImmutableSortedMap<String, Integer> losses;
@@ -143,8 +150,38 @@ public final class Roster {
 
   /** Declared lost, and not added again since. */
   public boolean lost(String name) {
-    Listing listing = listing(name);
-    return losses.getOrDefault(name, 0) > (listing == null ? 0 : listing.getEarlierLosses());
+    Listing listing = listing(name) != null ? listing(name) : retired(name);
+    return losses.getOrDefault(name, 0) > (listing == null ? 0 : listing.getEarlierLosses())
+        || (standing != PeerGuard.Standing.WELCOME && name.equals(self));
+  }
+
+  /** Its listing, if it was taken off the list for its silence, and may return. */
+  public @Nullable Listing retired(String name) {
+    return directory().getRetiredList().stream()
+        .filter(server -> server.getName().equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether a retired server hears this one and is heard, since the directory last changed. */
+  public boolean hasReturned(String name) {
+    return returned.contains(name);
+  }
+
+  /** A peer refuses this server's key. It then counts as lost: it keeps its data, and is out. */
+  public void dismiss(PeerGuard.Standing own) {
+    standing = own;
+  }
+
+  /** Whether a spare has taken this server's place, and others hold all that it had. */
+  public boolean superseded() {
+    return standing == PeerGuard.Standing.SUPERSEDED
+        || (listing(self) == null
+            && retired(self) == null
+            && directory().getFormerList().reversed().stream()
+                .filter(former -> former.getName().equals(self))
+                .limit(1)
+                .anyMatch(FormerServer::getSuperseded));
   }
 
   /** Listed and not lost. Only such servers' groups talk to each other. */
@@ -154,8 +191,14 @@ public final class Roster {
 
   /** What to tell an operator who asks this server while it is not admitted. */
   public String outsider() {
-    return "Server %s is not in the cluster, so ask another. To make it a member: `squall cluster add`."
-        .formatted(self);
+    return "Server %s is not in the cluster, so ask another. %s"
+        .formatted(
+            self,
+            retired(self) != null && !lost(self)
+                ? "It was retired for its silence, and returns once the directory's leader hears"
+                    + " it."
+                : "To make it a member, give it a new folder: `squall cluster add`, or `--join` on"
+                    + " an empty one.");
   }
 
   /** Has missed no more than a few pulses. */
@@ -169,8 +212,12 @@ public final class Roster {
 
   /** Heard lately by this server, if only one way, or reached by one that this server hears. */
   public boolean running(String name) {
+    return heardLately(name) || reachedByAny(name);
+  }
+
+  /** Reached by this server, or by one that this server hears. */
+  public boolean reachedByAny(String name) {
     return reachable(name)
-        || heardLately(name)
         || names().stream()
             .filter(peer -> !peer.equals(self) && heardLately(peer))
             .anyMatch(peer -> pulse(peer).getReachedList().contains(name));
@@ -268,6 +315,7 @@ public final class Roster {
     if (newer) {
       listed = index(directory);
       peers.keySet().retainAll(names());
+      returned.clear();
     }
     return newer;
   }
@@ -278,6 +326,15 @@ public final class Roster {
     boolean changed = !merged.equals(losses);
     losses = ImmutableSortedMap.copyOf(merged);
     return changed;
+  }
+
+  void heardOutsider(String name, String address, Pulse pulse) {
+    Listing listing = retired(name);
+    if (listing != null
+        && listing.getPeerAddress().equals(address)
+        && pulse.getDirectoryVersion() == directory().getVersion()) {
+      returned.add(name);
+    }
   }
 
   void heard(String name, Pulse pulse) {

@@ -20,10 +20,13 @@ import squall.api.BackupRequest;
 import squall.api.ClusterStatus;
 import squall.api.ClusterStatusRequest;
 import squall.api.Done;
+import squall.api.JoinReply;
+import squall.api.JoinRequest;
 import squall.api.ListTokensReply;
 import squall.api.ListTokensRequest;
 import squall.api.RemoveServerRequest;
 import squall.api.RevokeTokenRequest;
+import squall.api.Role;
 import squall.api.Token;
 import squall.api.TrustServerRequest;
 import squall.platform.Loop;
@@ -36,7 +39,7 @@ import squall.replication.Waiver;
 import squall.server.call.Caller;
 import squall.server.call.Calls;
 import squall.server.call.Refusal.Kind;
-import squall.server.host.config.Addresses;
+import squall.server.host.config.ClusterConfig;
 import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
 import squall.server.jobs.input.Stamp;
@@ -49,7 +52,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   private final Node node;
   private final Tokens tokens;
   private final Loop loop;
-  private final boolean tls;
+  private final Admissions admissions;
   private final byte[] configProof;
   private final ClusterStatuses statuses;
 
@@ -57,15 +60,15 @@ final class AdminService extends AdminGrpc.AdminImplBase {
       Node node,
       Tokens tokens,
       Loop loop,
-      boolean tls,
-      String configProof,
+      ClusterConfig cluster,
+      String trusted,
       IntSupplier workers,
       Divergences divergences) {
     this.node = node;
     this.tokens = tokens;
     this.loop = loop;
-    this.tls = tls;
-    this.configProof = configProof.getBytes(UTF_8);
+    this.admissions = new Admissions(node, tokens, loop, cluster, trusted);
+    this.configProof = cluster.proof().getBytes(UTF_8);
     this.statuses = new ClusterStatuses(node, loop, workers, divergences);
   }
 
@@ -93,7 +96,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   }
 
   private CompletableFuture<Answer> refreshDirectory() {
-    return changeServers(done -> node.refreshSettings(REFRESH_TIMEOUT_MS, loop, done));
+    return Admissions.change(done -> node.refreshSettings(REFRESH_TIMEOUT_MS, loop, done));
   }
 
   @Override
@@ -104,11 +107,33 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         loop,
         caller,
         () -> {
-          Server server = checked(request);
+          Server server = admissions.checked(request);
           Receipt receipt = Stamp.of("add server", request.getKey(), request).receipt();
           return () ->
-              changeDirectory(editor, done -> node.addServer(server, receipt, loop, done))
+              changeDirectory(
+                      editor,
+                      done -> node.addServer(server, request.getMemberKey(), receipt, loop, done))
                   .thenApply(_ -> logged(by, "added server " + server.name()));
+        });
+  }
+
+  @Override
+  public void join(JoinRequest request, StreamObserver<JoinReply> caller) {
+    String by = callerName();
+    Tokens.Pass pass = Tokens.CALLER.get();
+    Calls.answer(
+        loop,
+        caller,
+        () -> {
+          Server spare = admissions.checked(request);
+          return () ->
+              admissions
+                  .admit(pass, spare, request)
+                  .thenApply(
+                      reply -> {
+                        logged(by, "joined as server " + reply.getName() + " at " + spare.url());
+                        return reply;
+                      });
         });
   }
 
@@ -184,7 +209,11 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     String by = callerName();
     Tokens.Pass editor = Tokens.CALLER.get();
     String secret = request.getSecret().isEmpty() ? TokenTable.newSecret() : request.getSecret();
-    Token token = request.toBuilder().setCreatedMs(loop.wallMs()).setSecret(secret).build();
+    Token.Builder wanted = request.toBuilder().setCreatedMs(loop.wallMs()).setSecret(secret);
+    if (request.getRole() == Role.ROLE_JOIN && request.getMaxServers() == 0) {
+      wanted.setMaxServers(node.staying());
+    }
+    Token token = wanted.build();
     Calls.answerOnLoop(
         loop,
         caller,
@@ -234,41 +263,16 @@ final class AdminService extends AdminGrpc.AdminImplBase {
                     table -> ListTokensReply.newBuilder().addAllTokens(table.list()).build()));
   }
 
-  private Server checked(AddServerRequest request) {
-    Server server =
-        new Server(
-            request.getName(), request.getUrl(), request.getPeerAddress(), request.getZone());
-    try {
-      if (Addresses.usesTls(Addresses.checked(server)) != tls) {
-        throw Kind.INVALID.because("This cluster's URLs begin with " + (tls ? "https." : "http."));
-      }
-      return server;
-    } catch (IllegalArgumentException e) {
-      throw Kind.INVALID.because(String.valueOf(e.getMessage()));
-    }
-  }
-
   /** The call may have been let in by a server that was cut off, and missed a revocation. */
   private CompletableFuture<Answer> changeDirectory(
       Tokens.Pass editor, Consumer<Consumer<Answer>> change) {
-    return tokens.confirm(editor).thenCompose(_ -> changeServers(change));
+    return tokens.confirm(editor).thenCompose(_ -> Admissions.change(change));
   }
 
   private CompletableFuture<Answer> repair(
       Tokens.Pass editor, String proof, Consumer<Consumer<Answer>> change) {
     boolean hasConfig = MessageDigest.isEqual(proof.getBytes(UTF_8), configProof);
-    return tokens.confirmForRepair(editor, hasConfig).thenCompose(_ -> changeServers(change));
-  }
-
-  private static CompletableFuture<Answer> changeServers(Consumer<Consumer<Answer>> change) {
-    return Calls.ask(change)
-        .thenApply(
-            answer ->
-                switch (answer) {
-                  case Answer.Value _ -> answer;
-                  case Answer.Refused(String reason) -> throw Kind.CONFLICT.because(reason);
-                  case Answer.Unknown(String reason) -> throw Kind.UNAVAILABLE.because(reason);
-                });
+    return tokens.confirmForRepair(editor, hasConfig).thenCompose(_ -> Admissions.change(change));
   }
 
   private static BackupPage page(BackupAnswer answer) {

@@ -48,6 +48,7 @@ final class ClusterStatuses {
         ClusterStatus.newBuilder()
             .setApiLevel(Release.API_LEVEL)
             .setClusterId(view.clusterId())
+            .addAllRetired(view.retired())
             .setHealthy(view.healthy())
             .setBalanced(view.balanced())
             .addAllProblems(view.problems());

@@ -5,6 +5,7 @@ import io.grpc.ServerServiceDefinition;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,8 +85,8 @@ public final class SquallServer {
                 node,
                 tokens,
                 loop,
-                tls != null,
-                config.cluster().proof(),
+                config.cluster(),
+                config.tls() == null ? "" : Files.readString(config.tls().authority()),
                 api::workers,
                 divergences)
             .bindService());
@@ -118,6 +119,16 @@ public final class SquallServer {
         config.data());
     server.loop.execute(server::watch);
     return server;
+  }
+
+  /** Whether a spare has taken this server's place, and others hold all that it had. */
+  public boolean superseded() {
+    return node.superseded();
+  }
+
+  /** Runs this process's command again in its place. */
+  public void restart(String reason) {
+    platform.restart(reason, null);
   }
 
   /** Sends leadership and workers elsewhere, lets the calls in hand end, and lets go of all. */

@@ -36,6 +36,7 @@ import squall.replication.Server;
 import squall.server.Front;
 import squall.server.TestCluster;
 import squall.server.call.Caller;
+import squall.server.host.config.ClusterConfig;
 import squall.server.host.http.AsJson;
 import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
@@ -125,7 +126,15 @@ final class WholeServer {
     List<BindableService> services = new ArrayList<>(front.join().services());
     Tokens tokens = new Tokens(node, loop);
     pass = tokens.recognise("Bearer " + SECRET, loop).getNow(pass);
-    services.add(new AdminService(node, tokens, loop, false, "proof", () -> 0, divergences));
+    services.add(
+        new AdminService(
+            node,
+            tokens,
+            loop,
+            ClusterConfig.fresh(List.of(self), PARTITIONS, 1),
+            "",
+            () -> 0,
+            divergences));
     for (BindableService service : services) {
       for (ServerMethodDefinition<?, ?> method : service.bindService().getMethods()) {
         methods.put(

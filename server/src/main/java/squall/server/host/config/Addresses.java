@@ -91,7 +91,7 @@ public final class Addresses {
         : HostAndPort.fromParts("0.0.0.0", advertised.getPort());
   }
 
-  private static boolean isWildcard(HostAndPort address) {
+  public static boolean isWildcard(HostAndPort address) {
     return InetAddresses.isInetAddress(address.getHost())
         && InetAddresses.forString(address.getHost()).isAnyLocalAddress();
   }

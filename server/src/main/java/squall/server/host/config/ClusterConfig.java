@@ -108,7 +108,7 @@ public record ClusterConfig(
   }
 
   /** Holds only plain keys, so that an operator can add more at the end. */
-  String toToml() {
+  public String toToml() {
     return """
     # Keep these alike on all servers.
     %s

@@ -1,14 +1,13 @@
 package squall.server.host.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static squall.server.host.config.ServerFolder.hosts;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.security.cert.X509Certificate;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +16,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import squall.api.FileTrees;
 import squall.api.Role;
+import squall.api.SealedAuthority;
 import squall.api.Token;
+import squall.platform.real.Credentials;
 import squall.platform.real.FileDisk;
 import squall.replication.Node;
 import squall.replication.Server;
@@ -28,11 +29,9 @@ import squall.server.host.security.TokenTable;
 /** The operator's folder: a cluster's secrets, and a folder to hand to each of its servers. */
 public record ClusterFolder(Path root) {
   private static final String CLUSTER = "cluster.toml";
-  private static final String CA = "ca.pem";
-  private static final String CA_KEY = "ca.key";
-
-  /** The authority's first certificate, which tokens pin, once {@link #CA} is a later one. */
-  private static final String CA_PINNED = "ca-pinned.pem";
+  private static final String CA = SealedAuthority.CERTIFICATE;
+  private static final String CA_KEY = SealedAuthority.KEY;
+  private static final String CA_PINNED = SealedAuthority.PINNED;
 
   /**
    * Each server's own certificate, for tools that cannot read the authority's limits on addresses.
@@ -51,6 +50,11 @@ public record ClusterFolder(Path root) {
     return Files.exists(root.resolve(CLUSTER));
   }
 
+  /** What all servers share. */
+  public Path sharedConfig() {
+    return root.resolve(CLUSTER);
+  }
+
   public Path adminToken() {
     return root.resolve("admin.token");
   }
@@ -64,11 +68,11 @@ public record ClusterFolder(Path root) {
   }
 
   public Path serverConfig(String name) {
-    return root.resolve(name).resolve("server.toml");
+    return folderOf(name).config();
   }
 
   public Path data(String name) {
-    return root.resolve(name).resolve("data");
+    return folderOf(name).data();
   }
 
   /** Whether certificates come from the operator, rather than from the cluster's own authority. */
@@ -122,12 +126,15 @@ public record ClusterFolder(Path root) {
     save(config);
   }
 
-  /** Writes the folder of a server that will join with an empty disk. */
-  public void issue(ClusterConfig config, Server server) throws IOException {
+  /**
+   * Writes the folder of a server that will join with an empty disk. Returns the hash of its key,
+   * or nothing if its certificate is not made here.
+   */
+  public String issue(ClusterConfig config, Server server) throws IOException {
     checkFree(server.name());
     PrivateFiles.createFolder(root.resolve(server.name()));
     try {
-      writeServer(config, server);
+      return writeServer(config, server);
     } catch (IOException e) {
       withdraw(server);
       throw e;
@@ -223,60 +230,55 @@ public record ClusterFolder(Path root) {
     PrivateFiles.write(adminToken(), admin + pin + "\n");
     PrivateFiles.write(workerToken(), worker + pin + "\n");
     Token.Builder token = Token.newBuilder().setCreatedMs(System.currentTimeMillis());
+    ByteString sealed =
+        pin.isEmpty() ? ByteString.EMPTY : SealedAuthority.seal(SealedAuthority.read(root), admin);
     TokenTable table =
         TokenTable.EMPTY
-            .with(token.setName("admin").setRole(Role.ROLE_ADMIN).setSecret(admin).build())
+            .with(
+                token
+                    .clone()
+                    .setName("admin")
+                    .setRole(Role.ROLE_ADMIN)
+                    .setSecret(admin)
+                    .setSealedAuthority(sealed)
+                    .build())
             .with(token.setName("worker").setRole(Role.ROLE_WORKER).setSecret(worker).build());
     return table.stored();
   }
 
-  private void writeServer(ClusterConfig config, Server server) throws IOException {
-    Path folder = PrivateFiles.createFolder(root.resolve(server.name()));
-    List<String> lines = new ArrayList<>();
-    lines.add("# One server of a Squall cluster. It holds a secret. Paths start from this folder.");
-    lines.add("name = \"" + server.name() + "\"");
-    lines.add("data = \"data\"");
-    if (config.tls()) {
-      writeCertificates(folder, server);
-      lines.add("tls_certificate = \"server.pem\"");
-      lines.add("tls_key = \"server.key\"");
-      lines.add("tls_ca = \"ca.pem\"");
-    } else if (!Addresses.isLocal(server)) {
-      lines.add("allow_plaintext = true");
-    }
-    PrivateFiles.write(
-        serverConfig(server.name()), String.join("\n", lines) + "\n\n" + config.toToml());
-  }
-
-  private void writeCertificates(Path folder, Server server) throws IOException {
-    if (!hasOutsideAuthority()) {
+  /** Returns the hash of its key, or nothing if its certificate is not made here. */
+  private String writeServer(ClusterConfig config, Server server) throws IOException {
+    ServerFolder folder = folderOf(server.name());
+    PrivateFiles.createFolder(folder.root());
+    String key = "";
+    if (config.tls() && !hasOutsideAuthority()) {
       Authority.Issued issued = authorityFor(hosts(server)).issue(server.name(), hosts(server));
-      PrivateFiles.write(folder.resolve("server.pem"), Pem.write(issued.chain()));
-      PrivateFiles.write(folder.resolve("server.key"), Pem.write(issued.key()));
+      folder.writeCertificate(issued);
       Path all = root.resolve(SERVERS);
       String earlier = Files.exists(all) ? Files.readString(all) : "";
       PrivateFiles.write(all, earlier + Pem.write(List.of(issued.chain().getFirst())));
+      key = Credentials.hash(issued.chain().getFirst().getPublicKey());
     }
-    PrivateFiles.write(folder.resolve(CA), Files.readString(authority()));
+    if (config.tls()) {
+      folder.writeTrusted(Files.readString(authority()));
+    }
+    folder.writeSettings(server, config.toToml());
+    return key;
+  }
+
+  private ServerFolder folderOf(String server) {
+    return new ServerFolder(root.resolve(server));
   }
 
   /** Replaces the authority's certificate if that does not permit these hosts. */
   private Authority authorityFor(List<String> hosts) throws IOException {
-    List<X509Certificate> certificates = new ArrayList<>(Pem.certificates(authority()));
-    if (Files.exists(root.resolve(CA_PINNED))) {
-      certificates.addAll(Pem.certificates(root.resolve(CA_PINNED)));
-    }
-    Authority before = new Authority(certificates, Pem.key(root.resolve(CA_KEY)));
+    Authority before = Authority.parse(SealedAuthority.read(root));
     Authority after = before.permitting(hosts);
     if (!after.equals(before)) {
-      PrivateFiles.write(root.resolve(CA_PINNED), Pem.write(List.of(certificates.getLast())));
+      PrivateFiles.write(
+          root.resolve(CA_PINNED), Pem.write(List.of(before.certificates().getLast())));
       PrivateFiles.write(authority(), Pem.write(List.of(after.certificate())));
     }
     return after;
-  }
-
-  private static List<String> hosts(Server server) {
-    return List.of(
-        Addresses.ofUrl(server).getHost(), Addresses.hostAndPort(server.peerAddress()).getHost());
   }
 }

@@ -49,8 +49,13 @@ public final class NamedValues {
 
   /** Reads a TOML file. */
   public static NamedValues read(Path file) throws IOException {
+    return parse(file, Files.readAllBytes(file));
+  }
+
+  /** As if that file held these bytes. */
+  static NamedValues parse(Path file, byte[] toml) throws IOException {
     try {
-      return new NamedValues(file, new TomlMapper().readTree(Files.readAllBytes(file)));
+      return new NamedValues(file, new TomlMapper().readTree(toml));
     } catch (JacksonException e) {
       JsonLocation at = e.getLocation();
       throw new IllegalArgumentException(
@@ -76,6 +81,11 @@ public final class NamedValues {
   public NamedValues withFlags(Map<String, String> flags) {
     flags.forEach((key, text) -> put(key, text, "the flag for " + key));
     return this;
+  }
+
+  /** The variable of the environment that sets a key. */
+  public static String variable(String key) {
+    return VARIABLE_PREFIX + key.toUpperCase(Locale.ROOT);
   }
 
   /** Whether a variable of the environment would change a server's settings. */

@@ -3,6 +3,7 @@ package squall.server.host.security;
 import io.grpc.MethodDescriptor;
 import java.util.EnumSet;
 import java.util.Set;
+import squall.api.AdminGrpc;
 import squall.api.FleetsGrpc;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
@@ -39,6 +40,9 @@ public record Access(String action, Set<Role> roles) {
     }
     if (LeasesGrpc.SERVICE_NAME.equals(method.getServiceName()) || FOR_WORKERS.contains(name)) {
       roles.add(Role.ROLE_WORKER);
+    }
+    if (method.getFullMethodName().equals(AdminGrpc.getJoinMethod().getFullMethodName())) {
+      roles.add(Role.ROLE_JOIN);
     }
     return new Access(name, roles);
   }

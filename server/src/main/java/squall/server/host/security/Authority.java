@@ -1,7 +1,5 @@
 package squall.server.host.security;
 
-import com.google.common.hash.Hashing;
-import com.google.common.io.BaseEncoding;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -32,6 +30,8 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import squall.api.SealedAuthority;
+import squall.platform.real.Credentials;
 
 /**
  * A cluster's own certificate authority. Its certificate permits only the hosts of that cluster's
@@ -60,6 +60,13 @@ public record Authority(List<X509Certificate> certificates, PrivateKey key) {
     }
   }
 
+  /** From its key and then its certificates, in PEM. */
+  public static Authority parse(String pem) throws IOException {
+    String origin = "The cluster's authority";
+    String certificates = pem.substring(Math.max(0, pem.indexOf("-----BEGIN CERTIFICATE")));
+    return new Authority(Pem.certificates(certificates, origin), Pem.key(pem, origin));
+  }
+
   public X509Certificate certificate() {
     return certificates.getFirst();
   }
@@ -84,12 +91,15 @@ public record Authority(List<X509Certificate> certificates, PrivateKey key) {
 
   /** A certificate that both accepts connections and, towards peers, makes them. */
   public Issued issue(String server, List<String> hosts) throws IOException {
+    return issue(server, hosts, newKeys());
+  }
+
+  /** The same, for keys that were drawn before. */
+  public Issued issue(String server, List<String> hosts, KeyPair keys) throws IOException {
     GeneralName[] names =
         hosts.stream().distinct().map(Authority::name).toArray(GeneralName[]::new);
-    // With spaces in it, nobody takes this for a host that the constraints must permit.
-    X500Principal subject = new X500Principal("CN=Squall server " + server);
+    X500Principal subject = Credentials.subject(server);
     try {
-      KeyPair keys = newKeys();
       X509v3CertificateBuilder draft =
           draft(certificate().getSubjectX500Principal(), subject, keys)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
@@ -111,8 +121,7 @@ public record Authority(List<X509Certificate> certificates, PrivateKey key) {
   /** What a token carries so that its holder can recognise this authority. */
   public String pin() throws IOException {
     try {
-      byte[] digest = Hashing.sha256().hashBytes(certificates.getLast().getEncoded()).asBytes();
-      return BaseEncoding.base64Url().omitPadding().encode(digest);
+      return SealedAuthority.pin(certificates.getLast().getEncoded());
     } catch (GeneralSecurityException e) {
       throw new IOException(e);
     }
@@ -133,10 +142,14 @@ public record Authority(List<X509Certificate> certificates, PrivateKey key) {
         InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
   }
 
-  private static KeyPair newKeys() throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    return generator.generateKeyPair();
+  public static KeyPair newKeys() throws IOException {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"));
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IOException("A key could not be made: " + e.getMessage(), e);
+    }
   }
 
   private static X509v3CertificateBuilder draft(

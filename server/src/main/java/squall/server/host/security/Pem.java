@@ -1,8 +1,11 @@
 package squall.server.host.security;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.Reader;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +26,11 @@ public final class Pem {
 
   /** At least one, in the file's order. */
   public static List<X509Certificate> certificates(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
+    return certificates(Files.readString(file, ISO_8859_1), file.toString());
+  }
+
+  static List<X509Certificate> certificates(String pem, String origin) throws IOException {
+    try (InputStream in = new ByteArrayInputStream(pem.getBytes(ISO_8859_1))) {
       List<X509Certificate> found =
           CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
               .map(X509Certificate.class::cast)
@@ -33,19 +40,22 @@ public final class Pem {
       }
       return found;
     } catch (CertificateException e) {
-      throw new IOException(file + " holds no certificate in PEM: " + e.getMessage(), e);
+      throw new IOException(origin + " holds no certificate in PEM: " + e.getMessage(), e);
     }
   }
 
   public static PrivateKey key(Path file) throws IOException {
-    try (Reader text = Files.newBufferedReader(file);
-        PEMParser parser = new PEMParser(text)) {
+    return key(Files.readString(file, ISO_8859_1), file.toString());
+  }
+
+  static PrivateKey key(String pem, String origin) throws IOException {
+    try (PEMParser parser = new PEMParser(new StringReader(pem))) {
       if (parser.readObject() instanceof PrivateKeyInfo key) {
         return new JcaPEMKeyConverter().getPrivateKey(key);
       }
     }
     throw new IOException(
-        file + " holds no plain PKCS #8 key. Convert it with 'openssl pkcs8 -topk8 -nocrypt'.");
+        origin + " holds no plain PKCS #8 key. Convert it with 'openssl pkcs8 -topk8 -nocrypt'.");
   }
 
   public static String write(List<X509Certificate> certificates) throws IOException {

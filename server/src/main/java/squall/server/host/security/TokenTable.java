@@ -16,6 +16,7 @@ import squall.api.Role;
 import squall.api.Secrets;
 import squall.api.Token;
 import squall.core.model.Codecs;
+import squall.replication.NodeConfig;
 import squall.server.call.Refusal;
 import squall.server.call.Refusal.Kind;
 
@@ -30,6 +31,7 @@ public final class TokenTable {
   public static final TokenTable EMPTY = new TokenTable(List.of());
 
   private static final int MAX_TOKENS = 1_000;
+  private static final int MAX_SEALED_BYTES = 16 << 10;
   private static final String PREFIX = "sq_";
   private static final int SECRET_CHARS = PREFIX.length() + 43;
 
@@ -72,11 +74,13 @@ public final class TokenTable {
     return byHash.get(hash);
   }
 
-  boolean isOldestAdmin(String hash) {
+  /** Empty if the token carries none. */
+  public ByteString sealedAuthority(Tokens.Pass pass) {
     return hashed.stream()
-        .filter(token -> token.getRole() == Role.ROLE_ADMIN)
-        .limit(1)
-        .anyMatch(token -> token.getSecret().equals(hash));
+        .filter(token -> token.getSecret().equals(pass.hash()))
+        .findFirst()
+        .map(Token::getSealedAuthority)
+        .orElse(ByteString.EMPTY);
   }
 
   /** The token that has this secret, if any. */
@@ -127,7 +131,18 @@ public final class TokenTable {
     }
     if (token.getRole() == Role.ROLE_UNSPECIFIED || token.getRole() == Role.UNRECOGNIZED) {
       throw Kind.INVALID.because(
-          "A token needs a role: admin, user, read-only, worker or autoscaler.");
+          "A token needs a role: admin, user, read-only, worker, autoscaler or join.");
+    }
+    if (token.getMaxServers() != 0 && token.getRole() != Role.ROLE_JOIN) {
+      throw Kind.INVALID.because("Only a join token has a number of servers.");
+    }
+    if (Integer.compareUnsigned(token.getMaxServers(), NodeConfig.MAX_SERVERS) > 0) {
+      throw Kind.INVALID.because("A cluster has at most " + NodeConfig.MAX_SERVERS + " servers.");
+    }
+    boolean joins = token.getRole() == Role.ROLE_JOIN || token.getRole() == Role.ROLE_ADMIN;
+    if (token.getSealedAuthority().size() > (joins ? MAX_SEALED_BYTES : 0)) {
+      throw Kind.INVALID.because(
+          "Only a token that may join carries an authority, of up to 16 KiB.");
     }
     if (token.getRole() != Role.ROLE_USER
         && (token.hasMaxPriority() || !token.getQueuePrefix().isEmpty())) {
@@ -139,6 +154,6 @@ public final class TokenTable {
   }
 
   private static Token shown(Token token) {
-    return token.toBuilder().clearSecret().build();
+    return token.toBuilder().clearSecret().clearSealedAuthority().build();
   }
 }

@@ -1,0 +1,177 @@
+package squall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.replication.SimCluster.Box;
+
+/** Spares fill vacancies, and dead servers are retired, with no operator. */
+class HealingTest {
+  private static final long SILENCE_MS = Tuning.TINY.replaceMs();
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "4, 3", "5, 3", "5, 5", "7, 3"})
+  void serversDieInTurnAndSparesTakeTheirPlaces(int size, int replicas) {
+    SimCluster cluster = SimCluster.of(size, 3, replicas);
+    for (int round = 0; round < 10; round++) {
+      cluster.running().getFirst().losePower();
+      Box via = cluster.running().getLast();
+      Box spare = cluster.newBox("");
+      cluster.within(SILENCE_MS + 2_000, () -> admitted(cluster, via, spare, size));
+      spare.start();
+      cluster.write(via, 2);
+      cluster.within(20_000, () -> names(via).equals(namesOf(cluster.running())));
+      assertThat(cluster.settle().problems()).isEmpty();
+      assertThat(via.view().retired()).isEmpty();
+    }
+  }
+
+  @Test
+  void oneDeathAdmitsOneSpareAndOnlyAfterItsSilence() {
+    SimCluster cluster = SimCluster.of(3, 2, 3);
+    Box a = cluster.box("a");
+    Box first = cluster.newBox("");
+    Box second = cluster.newBox("");
+    cluster.box("c").losePower();
+    cluster.world.runFor(SILENCE_MS - 1_000);
+    assertThat(cluster.admit(a, first, 3)).isInstanceOf(Answer.Refused.class);
+
+    cluster.world.runFor(2_000);
+    assertThat(admitted(cluster, a, first, 3)).isTrue();
+    assertThat(admitted(cluster, cluster.box("b"), first, 3)).as("a repeat").isTrue();
+    assertThat(cluster.admit(cluster.box("b"), second, 3)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void aServerThatAnotherReachesLeavesNoVacancy() {
+    SimCluster cluster = SimCluster.of(3, 2, 3);
+    Box a = cluster.box("a");
+    cluster.world.network().cut(a.host, cluster.box("c").host);
+    cluster.world.runFor(2 * SILENCE_MS);
+
+    assertThat(cluster.admit(a, cluster.newBox(""), 3)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void aSpareThatNeverStartsTakesNoVoteAndIsReplacedInTurn() {
+    SimCluster cluster = SimCluster.of(3, 2, 3);
+    Box a = cluster.box("a");
+    cluster.box("c").losePower();
+    cluster.world.runFor(SILENCE_MS + 1_000);
+    assertThat(admitted(cluster, a, cluster.newBox(""), 3)).isTrue();
+    cluster.world.runFor(2 * SILENCE_MS);
+    assertThat(a.view().partitions())
+        .allSatisfy(it -> assertThat(it.voters()).containsExactlyInAnyOrder("a", "b", "c"));
+
+    Box next = cluster.newBox("");
+    assertThat(admitted(cluster, a, next, 3)).isTrue();
+    next.start();
+    cluster.within(20_000, () -> names(a).equals(List.of("a", "b", "e")));
+    cluster.settle();
+  }
+
+  @Test
+  void aSpareAtASilentServersAddressBecomesThatServer() {
+    SimCluster cluster = SimCluster.of(3, 2, 3);
+    Box a = cluster.box("a");
+    Box c = cluster.box("c");
+    Server spare = new Server("spare", c.server.url(), c.server.peerAddress(), "");
+    c.losePower();
+    cluster.world.runFor(SILENCE_MS + 1_000);
+
+    Answer answer =
+        cluster.await(done -> a.node().admitSpare(spare, "k", 3, cluster.clients, done));
+    assertThat(answer).isInstanceOf(Answer.Value.class);
+    c.restartEmpty();
+    assertThat(cluster.settle().servers())
+        .extracting(it -> it.server().name())
+        .containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aServerWhosePlaceWasTakenLearnsOfItAndStaysOut() {
+    SimCluster cluster = SimCluster.of(3, 2, 3);
+    Box a = cluster.box("a");
+    Box c = cluster.box("c");
+    c.host.pause();
+    Box spare = cluster.newBox("");
+    cluster.within(2 * SILENCE_MS, () -> admitted(cluster, a, spare, 3));
+    spare.start();
+    cluster.within(20_000, () -> !names(a).contains("c"));
+
+    c.host.resume();
+    cluster.within(5_000, () -> c.node().superseded());
+    cluster.world.runFor(5_000);
+    assertThat(names(a)).containsExactly("a", "b", "d");
+  }
+
+  @Test
+  void aRebuiltServerIsRetiredAndNobodyWaitsForItAfterAPowerCut() {
+    SimCluster cluster = withRetired();
+    assertThat(cluster.box("a").view().problems()).isEmpty();
+
+    List<Box> left = cluster.running();
+    left.forEach(Box::losePower);
+    left.forEach(Box::start);
+    cluster.settle();
+  }
+
+  @Test
+  void aRetiredServerReturnsByItself() {
+    SimCluster cluster = withRetired();
+    cluster.box("d").start();
+
+    cluster.within(10_000, () -> names(cluster.box("a")).contains("d"));
+    assertThat(cluster.settle().servers()).hasSize(4).allMatch(server -> server.replicas() == 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aRetiredServerThatIsRemovedDoesNotReturn(boolean lost) {
+    SimCluster cluster = withRetired();
+    Box a = cluster.box("a");
+    assertThat(cluster.remove(a, cluster.box("d"), lost)).isInstanceOf(Answer.Value.class);
+    cluster.box("d").start();
+    cluster.world.runFor(10_000);
+
+    assertThat(names(a)).containsExactly("a", "b", "c");
+    assertThat(a.view().retired()).isEmpty();
+    assertThat(cluster.box("d").node().superseded()).isFalse();
+  }
+
+  @Test
+  void silenceRetiresNoServerWhoseZoneKeepsTheDirectoryAtFive() {
+    SimCluster cluster =
+        new SimCluster(1, List.of("x", "x", "x", "y", "y", "z"), 2, 3, Tuning.TINY);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+    cluster.box("e").losePower();
+    cluster.world.runFor(4 * SILENCE_MS);
+
+    assertThat(names(cluster.box("a"))).contains("e");
+  }
+
+  private static SimCluster withRetired() {
+    SimCluster cluster = SimCluster.of(4, 4, 3);
+    cluster.box("d").losePower();
+    cluster.within(3 * SILENCE_MS, () -> cluster.box("a").view().retired().contains("d"));
+    assertThat(names(cluster.box("a"))).containsExactly("a", "b", "c");
+    cluster.write(cluster.box("a"), 2);
+    return cluster;
+  }
+
+  private static boolean admitted(SimCluster cluster, Box via, Box spare, int size) {
+    return cluster.admit(via, spare, size) instanceof Answer.Value;
+  }
+
+  private static List<String> names(Box via) {
+    return via.node().listed().stream().map(Server::name).toList();
+  }
+
+  private static List<String> namesOf(List<Box> boxes) {
+    return boxes.stream().map(box -> box.name).toList();
+  }
+}
