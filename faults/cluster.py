@@ -4,10 +4,12 @@ import contextlib
 import itertools
 import json
 import signal
+import ssl
+import string
 import uuid
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from http.client import HTTPConnection, HTTPException
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any
 
@@ -52,7 +54,9 @@ class Cluster:
         self._turns = itertools.count()
         self._cuts: list[tuple[str, ...]] = []
         founders = [f"--server={name}={address(name)}" for name in names]
-        host.run(SQUALL, "cluster", "init", "--dir", self.home, "--no-tls", *founders, *options)
+        self.scheme = "https" if "--tls" in options else "http"
+        plain = [] if "--tls" in options else ["--no-tls"]
+        host.run(SQUALL, "cluster", "init", "--dir", self.home, *plain, *founders, *options)
         self.token = (self.home / "admin.token").read_text().strip()
         self.worker_token = (self.home / "worker.token").read_text().strip()
 
@@ -71,6 +75,26 @@ class Cluster:
         self.squall("cluster", "add", "--dir", self.home, f"--server={server}={address(server)}")
         self.names += server
         self.start(server)
+
+    def join_token(self, *options: object) -> Path:
+        name = f"spares-{next(self._turns)}"
+        made = self.squall("token", "create", name, "--role", "join", "--dir", self.home, *options)
+        return self.host.write("join.token", made.out)
+
+    def join(self, server: str, token: Path, *options: object, env: Env | None = None) -> Process:
+        """Starts a spare. The cluster will know it by another name."""
+        self.servers[server] = self.host.spawn(
+            *(SQUALL, "server", "--join", self.env()["SQUALL_SERVERS"], "--token-file", token),
+            *("--listen", address(server), "--data", self.home / server, *options),
+            env=env,
+            name=server,
+        )
+        return self.servers[server]
+
+    def listed(self) -> str:
+        """The servers that the cluster lists, by the letters of their addresses."""
+        urls = "".join(server["url"] for server in self.ok("/v1/cluster")["servers"])
+        return "".join(name for name in string.ascii_lowercase if address(name) in urls)
 
     def stop(self, servers: Iterable[str], number: signal.Signals = signal.SIGKILL) -> None:
         for name in servers:
@@ -118,6 +142,11 @@ class Cluster:
     ) -> Reply:
         """One try: a GET without a request, or else a POST."""
         link = HTTPConnection(address(server), timeout=within_s, source_address=("127.0.0.1", 0))
+        if self.scheme == "https":
+            trust = ssl.create_default_context(cafile=self.home / "ca.pem")
+            link = HTTPSConnection(
+                address(server), timeout=within_s, source_address=("127.0.0.1", 0), context=trust
+            )
         body = None if request is None else json.dumps(request)
         headers = {"Authorization": f"Bearer {token or self.token}"}
         try:
@@ -159,7 +188,7 @@ class Cluster:
         until(lambda: self.state(job) == state, within_s, f"{job} is {state}")
 
     def env(self, via: str = "", token: str | None = None) -> dict[str, str]:
-        urls = ",".join(f"http://{address(server)}" for server in via or self.names)
+        urls = ",".join(f"{self.scheme}://{address(server)}" for server in via or self.names)
         return {"SQUALL_SERVERS": urls, "SQUALL_TOKEN": token or self.token}
 
     def squall(

@@ -233,7 +233,7 @@ public final class Node implements Cluster {
    */
   public void admitSpare(
       Server spare, String key, int size, Executor on, Consumer<Answer> callback) {
-    long silentMs = config.tuning().replaceMs();
+    long silentMs = config.tuning().vacantMs();
     control.execute(() -> directory.join(spare, key, size, silentMs, via(on, callback)));
   }
 
@@ -382,9 +382,7 @@ public final class Node implements Cluster {
 
   @Override
   public boolean hearsMostOfTheDirectory() {
-    List<String> voters = roster.placement(config.partitions()).getServersList();
-    long heard = voters.stream().filter(it -> it.equals(self()) || roster.reachable(it)).count();
-    return 2 * heard > voters.size();
+    return roster.hearsMostOfTheDirectory();
   }
 
   @Override

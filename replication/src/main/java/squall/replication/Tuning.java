@@ -27,8 +27,11 @@ public record Tuning(
   /** How long a leader may be silent before another is elected. */
   public static final long LEADER_TIMEOUT_MS = 1000;
 
+  /** Longer than a restart of a process takes. */
+  private static final long VACANT_MS = 20_000;
+
   public static final Tuning DEFAULT =
-      new Tuning(20_000, 90_000, 64L << 20, 16L << 30, 4 << 20, 32L << 20);
+      new Tuning(90_000, 90_000, 64L << 20, 16L << 30, 4 << 20, 32L << 20);
 
   /** So small that a few commands bring on saves, trimming and snapshots. For simulations. */
   public static final Tuning TINY = new Tuning(12_000, 4_000, 8 << 10, 1 << 20, 4 << 10, 1 << 20);
@@ -43,6 +46,11 @@ public record Tuning(
         "The log needs a time to keep, a floor of at least 4096 bytes and a cap no lower.");
     checkArgument(saveBytes >= 1024, "A keyspace must buffer at least 1024 bytes.");
     checkArgument(snapshotBytesPerSecond > 0, "The rate of snapshots must be positive.");
+  }
+
+  /** How long a server may be silent before a spare takes its place. */
+  public long vacantMs() {
+    return Math.min(replaceMs, VACANT_MS);
   }
 
   /** The same, but for how long and how large the log may be. */

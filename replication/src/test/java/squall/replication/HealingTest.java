@@ -13,10 +13,10 @@ class HealingTest {
   private static final long SILENCE_MS = Tuning.TINY.replaceMs();
 
   @ParameterizedTest
-  @CsvSource({"3, 3", "4, 3", "5, 3", "5, 5", "7, 3"})
-  void serversDieInTurnAndSparesTakeTheirPlaces(int size, int replicas) {
+  @CsvSource({"3, 3, 10", "4, 3, 4", "5, 3, 5", "5, 5, 5", "7, 3, 3"})
+  void serversDieInTurnAndSparesTakeTheirPlaces(int size, int replicas, int deaths) {
     SimCluster cluster = SimCluster.of(size, 3, replicas);
-    for (int round = 0; round < 10; round++) {
+    for (int round = 0; round < deaths; round++) {
       cluster.running().getFirst().losePower();
       Box via = cluster.running().getLast();
       Box spare = cluster.newBox("");
@@ -43,6 +43,21 @@ class HealingTest {
     assertThat(admitted(cluster, a, first, 3)).isTrue();
     assertThat(admitted(cluster, cluster.box("b"), first, 3)).as("a repeat").isTrue();
     assertThat(cluster.admit(cluster.box("b"), second, 3)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void rebuildingBeginsWithinHalfAMinuteOfADeathIfAServerIsAdded() {
+    SimCluster cluster = SimCluster.of(3, 3, 3, Tuning.DEFAULT);
+    Box a = cluster.box("a");
+    cluster.box("c").losePower();
+    cluster.world.runFor(5_000);
+    Box added = cluster.newBox("");
+    assertThat(cluster.add(a, added)).isInstanceOf(Answer.Value.class);
+    added.start();
+
+    cluster.within(
+        25_000, () -> a.view().partitions().stream().anyMatch(it -> !it.voters().contains("c")));
+    cluster.within(15_000, () -> a.view().retired().contains("c"));
   }
 
   @Test

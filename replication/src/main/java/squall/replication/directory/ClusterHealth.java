@@ -342,11 +342,16 @@ public final class ClusterHealth {
             ? "`squall cluster trust %s%s --moved` (its disk has moved: first destroy the copy that"
                 + " it left, or reboot that machine)"
             : "`squall cluster trust %s%s`")
-        .formatted(name, options);
+        .formatted(name, options + proof());
   }
 
-  private static String lose(String name) {
-    return "`squall cluster remove " + name + " --lost`";
+  private String lose(String name) {
+    return "`squall cluster remove " + name + " --lost" + proof() + "`";
+  }
+
+  /** No token is enough at a server that may have missed its revocation. */
+  private String proof() {
+    return roster.hearsMostOfTheDirectory() ? "" : " --config cluster.toml";
   }
 
   private String leader(int group) {

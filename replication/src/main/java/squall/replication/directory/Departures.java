@@ -74,6 +74,22 @@ final class Departures {
     return plan.addAllRetired(retiring);
   }
 
+  /**
+   * Whether a silent server's replicas are to be rebuilt. That waits out a reboot, unless a server
+   * was added since this one was last heard, and so is probably meant to replace it.
+   */
+  boolean isGone(String name) {
+    long apartMs = roster.apartMs(name);
+    long knew = roster.pulse(name).getDirectoryVersion();
+    return apartMs >= tuning.replaceMs()
+        || (apartMs >= tuning.vacantMs()
+            && roster.directory().getServersList().stream()
+                .anyMatch(
+                    other ->
+                        other.getAddedAfter() >= Math.max(1, knew)
+                            && roster.reachable(other.getName())));
+  }
+
   /** Silence alone must leave no group with fewer voters, as fewer servers or zones could. */
   private boolean mayRetire(String name) {
     Directory directory = roster.directory();
@@ -91,8 +107,7 @@ final class Departures {
     String name = server.getName();
     return server.getReplaced()
         ? !roster.reachable(name)
-        : roster.apartMs(name) >= tuning.replaceMs()
-            && holdsNone(name, roster.directory().getPartitions());
+        : isGone(name) && holdsNone(name, roster.directory().getPartitions());
   }
 
   /** Of the first so many groups. */

@@ -1,6 +1,7 @@
 package squall.replication.directory;
 
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -100,6 +101,7 @@ public final class DirectoryClient {
         roster.names().stream()
             .filter(name -> roster.apartMs(name) >= silentMs && !roster.reachedByAny(name))
             .filter(name -> !roster.lost(name))
+            .sorted(Comparator.comparingLong(roster::apartMs).reversed())
             .toList();
     DirectoryChange.Join.Builder join =
         DirectoryChange.Join.newBuilder()
@@ -118,6 +120,7 @@ public final class DirectoryClient {
   private Listing.Builder listing(Server server, String key) {
     return Directories.listing(server)
         .setEarlierLosses(roster.losses().getOrDefault(server.name(), 0))
+        .setAddedAfter(roster.directory().getVersion())
         .addAllKeys(key.isEmpty() ? List.of() : List.of(key));
   }
 

@@ -93,7 +93,9 @@ final class Listings {
       return;
     }
     List<Listing.Builder> silent =
-        staying.stream().filter(server -> join.getSilentList().contains(server.getName())).toList();
+        join.getSilentList().stream()
+            .flatMap(name -> staying.stream().filter(server -> server.getName().equals(name)))
+            .toList();
     require(
         staying.size() - silent.size() < join.getSize(),
         "There is no vacancy: the token allows %d servers.".formatted(join.getSize()));

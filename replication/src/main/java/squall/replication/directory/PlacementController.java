@@ -40,7 +40,6 @@ public final class PlacementController {
 
   private final Loop loop;
   private final Roster roster;
-  private final Tuning tuning;
   private final BiConsumer<DirectoryChange.Builder, Runnable> propose;
   private final Map<String, Long> fitMs = new HashMap<>();
   private final Departures departures;
@@ -55,7 +54,6 @@ public final class PlacementController {
       BiConsumer<DirectoryChange.Builder, Runnable> propose) {
     this.loop = loop;
     this.roster = roster;
-    this.tuning = tuning;
     this.propose = propose;
     departures = new Departures(roster, tuning, keys);
   }
@@ -131,7 +129,7 @@ public final class PlacementController {
     for (String server : layout.servers(group)) {
       boolean unwanted =
           !staying.contains(server)
-              || roster.apartMs(server) >= tuning.replaceMs()
+              || departures.isGone(server)
               || DiskRoom.ranOut(roster, group, server);
       if (roster.lost(server)
           || (unwanted

@@ -3,6 +3,7 @@ package squall.replication.peers;
 import static java.util.Objects.requireNonNull;
 import static squall.replication.Tuning.PULSE_MS;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -205,7 +206,10 @@ public final class Gossip {
     Frame frame = describe().build();
     roster.heard(roster.self(), frame.getPulse());
     ByteString bytes = frame.toByteString();
-    for (Listing server : roster.directory().getServersList()) {
+    // A retired server that returns may know none of those that are listed now.
+    Directory directory = roster.directory();
+    for (Listing server :
+        Iterables.concat(directory.getServersList(), directory.getRetiredList())) {
       if (!server.getName().equals(roster.self())) {
         network.send(server.getPeerAddress(), Traffic.CONTROL, bytes);
       }

@@ -189,6 +189,13 @@ public final class Roster {
     return listing(name) != null && !lost(name);
   }
 
+  /** Whether it hears most of the directory's voters, so that no setting can change unheard. */
+  public boolean hearsMostOfTheDirectory() {
+    List<String> voters = placement(directory().getPartitions()).getServersList();
+    return 2 * voters.stream().filter(it -> it.equals(self) || reachable(it)).count()
+        > voters.size();
+  }
+
   /** What to tell an operator who asks this server while it is not admitted. */
   public String outsider() {
     return "Server %s is not in the cluster, so ask another. %s"

@@ -1,0 +1,147 @@
+"""Blank machines become servers, and those that have left stay out."""
+
+import shutil
+import signal
+import sys
+import time
+from pathlib import Path
+
+from faults.case import FaultTest
+from faults.cluster import Cluster
+from faults.processes import PROJECT, SQUALL, Process, until
+
+QUICK = {"SQUALL_SERVER_REPLACE_AFTER": "4s"}
+
+SUBMITTER = """
+import time, squall
+client = squall.Client()
+while True:
+    print(client.submit(squall.JobSpec(["true"], queue="python")), flush=True)
+    time.sleep(0.2)
+"""
+
+
+def awaits_vacancy(spare: Process) -> None:
+    until(lambda: "There is no vacancy" in spare.log, 90, "the spare is told to wait")
+
+
+def becomes(cluster: Cluster, names: str) -> None:
+    cluster.names = names
+    until(lambda: cluster.listed() == names, 120, f"the servers are {names}")
+    cluster.await_health()
+
+
+def holds(folder: Path, text: str) -> bool:
+    return any(text.encode() in it.read_bytes() for it in folder.rglob("*") if it.is_file())
+
+
+class JoiningTest(FaultTest):
+    def quick_cluster(self, names: str = "abc", *options: object) -> Cluster:
+        cluster = Cluster(self.host, names, "--partitions", 3, *options)
+        cluster.start(names, QUICK)
+        cluster.await_health()
+        return cluster
+
+    def test_all_servers_die_in_turn_and_no_worker_or_client_notices(self) -> None:
+        cluster = self.quick_cluster("abc", "--tls")
+        token = cluster.join_token()
+        cluster.worker("--slots", 2)
+        script = self.host.script("echo ran >> $T/runs; await done")
+        job = cluster.submitted("--", *script)
+        until(lambda: self.host.lines("runs"), 90, "the job runs")
+        env = {**cluster.env(), "PYTHONPATH": str(PROJECT / "clients/python/src")}
+        python = self.host.spawn(sys.executable, "-Pc", SUBMITTER, env=env, name="python")
+        java = self.host.spawn(SQUALL, "wait", job, env=cluster.env(), name="wait")
+        until(lambda: python.log, 60, "the Python client submits")
+
+        for dead, spare in zip("abc", "def", strict=True):
+            cluster.join(spare, token, env=QUICK)
+            cluster.stop(dead)
+            becomes(cluster, cluster.names.replace(dead, "") + spare)
+
+        submitted = python.log.count("\n")
+        until(lambda: python.log.count("\n") > submitted + 2, 60, "the Python client goes on")
+        self.assertTrue(python.running, python.log)
+        (self.host.folder / "done").touch()
+        self.assertEqual(java.wait(), 0, java.log)
+        self.assertEqual(self.host.lines("runs"), ["ran"])
+        key = (cluster.home / "ca.key").read_text().split("\n")[1]
+        self.assertFalse(holds(cluster.home / "f", key), "a server has the authority's key")
+
+    def test_a_token_fills_only_vacancies_and_can_be_revoked(self) -> None:
+        cluster = self.quick_cluster("abc", "--tls")
+        token = cluster.join_token("--max-servers", 4)
+        secret = token.read_text().strip()
+        for path, request in (("/v1/cluster", None), ("/v1/cluster/remove", {"name": "a"})):
+            self.assertEqual(cluster.call("a", path, request, token=secret).status, 403)
+
+        cluster.join("d", token)
+        becomes(cluster, "abcd")
+        waiting = cluster.join("e", token)
+        awaits_vacancy(waiting)
+        (name,) = (it["name"] for it in cluster.ok("/v1/tokens")["tokens"] if "maxServers" in it)
+        cluster.squall("token", "revoke", name)
+        self.assertEqual(waiting.wait(), 3, waiting.log)
+        self.assertFalse((cluster.home / "e/server.toml").exists())
+
+        cluster.stop("d")
+        cluster.join("d", token)
+        becomes(cluster, "abcd")
+
+    def test_a_server_that_returns_too_late_is_the_next_spare(self) -> None:
+        cluster = self.quick_cluster("ab", "--tls")
+        token = cluster.join_token("--max-servers", 3)
+        late = cluster.join("c", token, env=QUICK)
+        becomes(cluster, "abc")
+        awaits_vacancy(cluster.join("d", token, env=QUICK))
+        late.send(signal.SIGSTOP)
+        becomes(cluster, "abd")
+
+        late.send(signal.SIGCONT)
+        awaits_vacancy(late)
+        self.assertFalse((cluster.home / "c/data").exists())
+        cluster.stop("a")
+        becomes(cluster, "bcd")
+
+    def test_a_blank_disk_at_a_dead_servers_address_takes_its_name(self) -> None:
+        cluster = self.quick_cluster("abc", "--tls")
+        token = cluster.join_token()
+        cluster.stop("c")
+        shutil.rmtree(cluster.home / "c")
+
+        cluster.join("c", token)
+        becomes(cluster, "abc")
+        self.assertEqual([it["name"] for it in cluster.ok("/v1/cluster")["servers"]], list("abc"))
+
+    def test_a_removed_servers_folder_opens_nothing(self) -> None:
+        cluster = self.cluster("abcd", "--tls", "--partitions", 3)
+        cluster.squall("cluster", "remove", "d", "--wait")
+        cluster.names = "abc"
+        cluster.stop("cd")
+        cluster.submitted("--env", "LATER=after-the-removal", "--", "true")
+
+        disk = self.host.new_folder("disk")
+        command = (SQUALL, "server", "--config", cluster.config("d"), "--set", "name=c")
+        stray = self.host.spawn(*command, "--data", disk, name="stray")
+        until(lambda: "has left the cluster" in stray.log, 90, "it is told why it is refused")
+        time.sleep(3)
+        self.assertFalse(holds(disk, "after-the-removal"))
+        stray.stop()
+        cluster.start("c")
+        cluster.await_health()
+
+    def test_a_revoked_token_repairs_nothing_at_a_cut_off_server_not_even_the_oldest(self) -> None:
+        cluster = self.cluster("abc", "--partitions", 3)
+        cluster.cut("a", "bc")
+        cluster.ok("/v1/tokens", {"name": "successor", "role": "ROLE_ADMIN"}, via="bc")
+        cluster.ok("/v1/tokens/revoke", {"name": "admin"}, via="b")
+
+        def cut_off() -> bool:
+            servers = cluster.call("a", "/v1/cluster").body["servers"]
+            return [it["state"] for it in servers[1:]] == ["unreachable"] * 2
+
+        until(cut_off, 60, "a misses the others")
+        for path, request in (("remove", {"name": "b", "lost": True}), ("trust", {"name": "a"})):
+            refusal = cluster.call("a", f"/v1/cluster/{path}", request)
+            self.assertEqual(refusal.status, 403, refusal)
+            self.assertIn("--config", refusal.body["message"])
