@@ -54,7 +54,7 @@ public record ClusterFinder(
   public Optional<Path> localDirOfServers() {
     return localCluster()
         .filter(it -> it.servers().containsAll(settings().servers()))
-        .map(_ -> localDir());
+        .map(local -> localDir());
   }
 
   /** Whether anything says which cluster is meant. */
