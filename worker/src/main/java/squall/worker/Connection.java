@@ -190,7 +190,12 @@ final class Connection {
       // We were paused, and the answer may be waiting in the socket.
       silence.setIn(patienceMs());
     } else {
+      boolean wasInStep = failures == 0 && owner.unhurriedMs() > 0;
       fail("it does not answer.");
+      if (wasInStep) {
+        // Each worker found out by its own renewal, so they are already spread over a period.
+        reopening.setIn(0);
+      }
     }
   }
 

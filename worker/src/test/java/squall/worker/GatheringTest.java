@@ -98,6 +98,25 @@ class GatheringTest {
   }
 
   @Test
+  void theWorkersOfASilentServerMoveAsSoonAsEachFindsOutAndNoFasterThanTheyRenew() {
+    cluster.gatherMs = 5_000;
+    List<FakeMachine> fleet =
+        Stream.generate(() -> new FakeMachine(cluster, 1)).limit(300).toList();
+    var _ = cluster.sweep(fleet.size(), 3_600_000);
+    time.advance(20_000);
+    int before = cluster.sessions.size();
+    cluster.health[0] = FakeServers.Health.FROZEN;
+    time.advance(5_000);
+    int inFirstSecond = cluster.sessions.size() - before;
+    time.advance(4_050);
+    int withinPeriodAndPatience = cluster.sessions.size() - before;
+    time.advance(60_000);
+
+    assertThat(inFirstSecond).isBetween(1, withinPeriodAndPatience / 3);
+    assertThat(cluster.sessions).hasSize(before + withinPeriodAndPatience);
+  }
+
+  @Test
   void aSaveOnRequestGoesAtOnce() {
     machine.stopMs = 5_000;
     machine.worker.leave(Duration.ZERO);
