@@ -14,42 +14,26 @@ root=$(readlink -f "$(dirname "$0")/..")
 
 settings=${DESTDIR:-}/etc/squall/worker.env
 
-refuse() {
-  echo "boot-worker.sh: $1" >&2
-  exit 2
-}
+# shellcheck source=deploy/boot-common.sh
+source "$root/deploy/boot-common.sh"
 
-[[ $* != *[\'\"\\$'\n']* ]] || refuse "options cannot hold quotes, backslashes or line breaks."
-options=""
+options=$(options_line WORKER_OPTIONS "$@")
 previous=""
 variables=("${!SQUALL_@}")
 for option in "$@"; do
-  options+="\"$option\" "
   if [[ $previous =~ ^--(secret|pass-env)$ || $option =~ ^--(secret|pass-env)= ]]; then
     variables+=("${option#--*=}")
   fi
   previous=$option
 done
-if [[ -n ${SQUALL_CA_FILE:-} ]]; then
-  [[ -f $SQUALL_CA_FILE ]] || refuse "SQUALL_CA_FILE names $SQUALL_CA_FILE, which is not a file."
-  SQUALL_CA_FILE=$(readlink -f "$SQUALL_CA_FILE")
-fi
+make_ca_file_absolute
 
 command -v nft >/dev/null ||
   refuse "install nftables first. Without it, jobs could read the worker's token in the user data."
 firewall=$root/deploy/hide-metadata.nft
 [[ ${JOBS_SEE_METADATA:-} != yes ]] || firewall=/dev/null
 
-lines=""
-for name in "${variables[@]}"; do
-  [[ $name =~ ^[A-Za-z_][A-Za-z0-9_]*$ ]] || refuse "'$name' is not the name of a variable."
-  value=$(printenv "$name" && echo .) || refuse "$name is not set. Export it, or drop its option."
-  value=${value%$'\n.'}
-  for special in "\\" '"' '$' '`'; do
-    value=${value//"$special"/"\\$special"}
-  done
-  lines+="$name=\"$value\""$'\n'
-done
+lines=$(variable_lines "${variables[@]}")
 
 mkdir -p "${DESTDIR:-}"/{opt,etc/squall,etc/systemd/system}
 [[ $root == /opt/squall-worker ]] || ln -sfnT "$root" "${DESTDIR:-}/opt/squall-worker"
@@ -57,16 +41,6 @@ id squall-job &>/dev/null || useradd --system --create-home --home-dir /var/lib/
 install -m 644 "$firewall" "${DESTDIR:-}/etc/squall/jobs.nft"
 nft --check -f "${DESTDIR:-}/etc/squall/jobs.nft" || refuse "this machine cannot load $firewall."
 install -m 600 /dev/null "$settings"
-echo "${lines}WORKER_OPTIONS='$options'" >"$settings"
+printf '%s\n' "$lines" "$options" >"$settings"
 install -m 644 "$root/deploy/systemd/squall-worker.service" "${DESTDIR:-}/etc/systemd/system/"
-systemctl enable squall-worker
-systemctl restart --no-block squall-worker
-
-# A worker that refuses its options does so at once, and systemd does not start it again.
-for _ in 1 2 3 4 5; do
-  sleep 1
-  if [[ $(systemctl show --property ActiveState --value squall-worker) == failed ]]; then
-    journalctl --unit squall-worker --lines 10 --no-pager >&2 || true
-    refuse "the worker did not start. Its log says why."
-  fi
-done
+start_unit squall-worker ActiveState failed

@@ -77,8 +77,9 @@ class Cluster:
         self.start(server)
 
     def join_token(self, *options: object) -> Path:
-        name = f"spares-{next(self._turns)}"
-        made = self.squall("token", "create", name, "--role", "join", "--dir", self.home, *options)
+        made = self.squall(
+            "token", "create", "spares", "--role", "join", "--dir", self.home, *options
+        )
         return self.host.write("join.token", made.out)
 
     def join(self, server: str, token: Path, *options: object, env: Env | None = None) -> Process:

@@ -79,8 +79,7 @@ class JoiningTest(FaultTest):
         becomes(cluster, "abcd")
         waiting = cluster.join("e", token)
         awaits_vacancy(waiting)
-        (name,) = (it["name"] for it in cluster.ok("/v1/tokens")["tokens"] if "maxServers" in it)
-        cluster.squall("token", "revoke", name)
+        cluster.squall("token", "revoke", "spares")
         self.assertEqual(waiting.wait(), 3, waiting.log)
         self.assertFalse((cluster.home / "e/server.toml").exists())
 

@@ -1,6 +1,7 @@
 """A cluster of `squall cluster init`, made and changed as docs/operations.md says."""
 
 import itertools
+import re
 import shutil
 import ssl
 import subprocess
@@ -67,6 +68,8 @@ class FoundedCluster(Cluster):
         self._hosts = ["127.0.0.1"] * (shape.servers + 1)
         self._new_hosts = map(str, IPv4Network("127.1.0.0/16").hosts())
         self._backup = backup
+        # By name, of the servers that came by `--join`.
+        self._joined: dict[str, Path] = {}
         self.network = network
         self.shape = shape
         self._lease_s = lease_s
@@ -100,11 +103,31 @@ class FoundedCluster(Cluster):
         return min(set(range(len(self.names))).difference(self.addresses.members))
 
     def disk(self, server: int) -> Path:
-        return self.home / self.names[server] / "data"
+        return self._folder(server) / "data"
 
     def add(self, server: int) -> subprocess.CompletedProcess[str]:
         """Admits the server and writes its folder. It is not started."""
         return self.squall("cluster", "add", "--dir", str(self.home), *self._option(server))
+
+    def boot_spare(self, server: int, token: Path) -> None:
+        """Starts it on an empty folder. It has no name until `has_joined`."""
+        folder = self._joined[self.names[server]] = self._folder(server)
+        urls = ",".join(self.urls[member] for member in self.addresses.members)
+        self.servers[server] = self._process(
+            server,
+            *("--join", urls, "--token-file", str(token), "--data", str(folder)),
+            *("--listen", self._address(server)),
+            *(["--peer", self._peer_address(server)] if self.network else []),
+        )
+        self.servers[server].start()
+
+    def has_joined(self, server: int) -> bool:
+        config = self._folder(server) / "server.toml"
+        name = config.exists() and re.search(r'^name = "(.*)"', config.read_text(), re.MULTILINE)
+        if name:
+            self._joined[name[1]] = self._joined.pop(self.names[server])
+            self.names[server] = name[1]
+        return bool(name)
 
     def enlist(self, server: int) -> None:
         """Has clients call it from now on."""
@@ -123,7 +146,9 @@ class FoundedCluster(Cluster):
         self.servers[server].env = self._memory()
 
     def erase(self, server: int) -> None:
-        shutil.rmtree(self.home / self.names[server])
+        shutil.rmtree(self._folder(server))
+        if self._joined.pop(self.names[server], None):
+            self.servers[server] = self._process(server)
 
     def rename(self, server: int) -> None:
         """Leaves its number to a server at a new address."""
@@ -159,9 +184,13 @@ class FoundedCluster(Cluster):
     def _peer_address(self, server: int) -> str:
         return f"{peer_host(server)}:{self.port + 2 * server + 1}"
 
-    def _process(self, server: int) -> Process:
+    def _folder(self, server: int) -> Path:
+        return self._joined.get(self.names[server], self.home / self.names[server])
+
+    def _process(self, server: int, *joining: str) -> Process:
         name = self.names[server]
-        command = [LAUNCHER, "server", "--config", str(self.home / name / "server.toml")]
+        config = ("--config", str(self._folder(server) / "server.toml"))
+        command = [LAUNCHER, "server", *(joining or config)]
         if self._relayed:
             command += ["--peer-listen", f"{peer_host(server)}:{self.port + _RELAYED_PORT}"]
         elif self.network:

@@ -64,6 +64,7 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         changes.lost_for_good,
         changes.new_machine,
         changes.replace_all,
+        changes.die_in_turn,
         machines.die_in_finally,
         backups.backup,
         backups.backup_by_pages,

@@ -3,6 +3,7 @@
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from audit.api import eventually
 from audit.faults.hand import RECOVERY_S, Hand
@@ -79,6 +80,37 @@ def replace_all(hand: Hand) -> None:
     """No address is left that the running workers and commands were given."""
     for server in hand.pick():
         hand.dice.choice((_replace_live, _replace_dead))(hand, server)
+    _expect_a_worker(hand)
+
+
+def die_in_turn(hand: Hand) -> None:
+    """Every server in turn is gone for good, and a blank one boots. Nobody gives a command."""
+    cluster = hand.cluster
+    name = f"spares-{hand.dice.getrandbits(32)}"
+    made = cluster.squall("token", "create", name, "--role", "join", "--dir", str(cluster.home))
+    hand.expect_success(made)
+    (token := cluster.folder / f"{name}.token").write_text(made.stdout)
+    for dead in hand.pick():
+        _leave_to_a_spare(hand, dead, token)
+    _expect_a_worker(hand)
+
+
+def _leave_to_a_spare(hand: Hand, dead: int, token: Path) -> None:
+    cluster, spare = hand.cluster, hand.cluster.vacancy
+    hand.kill(dead)
+    hand.note("forgot", servers=[dead])
+    hand.note("away", servers=[spare])
+    cluster.boot_spare(spare, token)
+    hand.expect("a spare is admitted", eventually(lambda: cluster.has_joined(spare), RECOVERY_S))
+    hand.note("waking", servers=[spare])
+    cluster.enlist(spare)
+    left = eventually(lambda: not _state_of(hand, dead), RECOVERY_S)
+    hand.expect("a dead server is retired", left, "" if left else hand.status())
+    _retire(hand, dead)
+    _expect_even(hand)
+
+
+def _expect_a_worker(hand: Hand) -> None:
     query = {"labels": {"name": STEADY_WORKER}, "machines": 1}
     followed = eventually(
         lambda: hand.api.call("/v1/query/fleet", query).reply.get("machines"), RECOVERY_S

@@ -10,7 +10,7 @@ from pathlib import Path
 from clusters import LAUNCHER
 
 DEPLOY = LAUNCHER.parent / "deploy"
-PROGRAMS = ("aws", "az", "gcloud", "systemctl", "journalctl", "useradd", "sleep", "nft")
+PROGRAMS = ("aws", "az", "gcloud", "systemctl", "journalctl", "useradd", "sleep", "nft", "chown")
 
 # It records its call, and prints the file that is named as one of its arguments ends.
 # The Nth call to stop machines fails if there is a refusal called N.
@@ -60,6 +60,30 @@ class DeployScriptsTest(unittest.TestCase):
             calls.append(file.read_text().strip())
             file.unlink()
         return calls
+
+    def test_a_blank_machine_joins_with_a_token_that_only_its_server_can_read(self) -> None:
+        self.variables |= {"SQUALL_SERVER_LOG_FORMAT": "json", "AWS_REGION": "north"}
+        calls = self.calls("boot-server.sh", "--zone", "zone-a")
+        self.assertIn("systemctl enable squall-server", calls)
+        token, settings = (self.work / "etc/squall" / it for it in ("join.token", "server.env"))
+        self.assertEqual(token.read_text(), "token\n")
+        self.assertEqual({it.stat().st_mode & 0o777 for it in (token, settings)}, {0o600})
+        self.assertEqual(
+            settings.read_text().replace('"', "").splitlines(),
+            [
+                "SQUALL_SERVERS=https://a:7400",
+                "SQUALL_SERVER_LOG_FORMAT=json",
+                "AWS_REGION=north",
+                "SERVER_OPTIONS='--join https://a:7400 --token-file /etc/squall/join.token"
+                " --zone zone-a '",
+            ],
+        )
+
+    def test_a_server_whose_token_is_refused_fails_its_boot_script(self) -> None:
+        self.answer("squall-server", "3")
+        done = self.script("boot-server.sh")
+        self.assertEqual(done.returncode, 2)
+        self.assertIn("the server did not start", done.stderr)
 
     def test_aws_has_no_maximum_of_its_own(self) -> None:
         (call,) = self.calls("aws/group.sh", "spot", "grow", "40000")

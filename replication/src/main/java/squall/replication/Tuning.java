@@ -5,8 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 /**
  * Timers and limits. None of them bears on safety.
  *
- * @param replaceMs how long a server may be silent before its replicas are rebuilt on other
- *     servers, and a spare may take its place
+ * @param replaceMs how long a server may be silent before its replicas are rebuilt on other servers
  * @param logKeepMs how long entries stay in the log, for the machine and for replicas that lag
  * @param logFloorBytes the size below which the log is not trimmed
  * @param logCapBytes the size past which it is trimmed whatever its age; two thirds of the room

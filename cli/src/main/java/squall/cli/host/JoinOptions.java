@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import squall.cli.CliException;
@@ -42,15 +45,40 @@ final class JoinOptions {
       description = "With --join: certificates to trust, if the token pins none.")
   private @Nullable Path caFile;
 
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      description =
+          "With --join: where clients reach it. Default: --listen, or port 7400 of the address from"
+              + " which it reaches the cluster.")
+  private @Nullable String address;
+
+  @Option(
+      names = "--peer",
+      paramLabel = "HOST:PORT",
+      description =
+          "With --join: where servers reach it. Default: --peer-listen, or the next port up.")
+  private @Nullable String peer;
+
   JoinOptions(Terminal terminal) {
     this.terminal = terminal;
   }
 
   boolean given() {
-    if (servers == null && (tokenFile != null || !zone.isEmpty() || caFile != null)) {
-      throw CliException.usage("--token-file, --zone and --ca-file go with --join URL.");
+    if (servers == null
+        && (!zone.isEmpty()
+            || Stream.of(tokenFile, caFile, address, peer).anyMatch(Objects::nonNull))) {
+      throw CliException.usage("That option is for a server that joins. Give --join URL too.");
     }
     return servers != null;
+  }
+
+  Optional<String> address() {
+    return Optional.ofNullable(address);
+  }
+
+  Optional<String> peer() {
+    return Optional.ofNullable(peer);
   }
 
   String zone() {

@@ -128,21 +128,25 @@ final class Spare {
   }
 
   private Server describe() throws IOException {
-    HostAndPort address = advertised(options.given("listen"), USUAL_PORT);
-    Optional<String> peers = options.given("peer_listen");
+    HostAndPort address = advertised(givenAddress());
+    Optional<String> peers = join.peer().or(() -> options.given("peer_listen"));
     return Addresses.server(
         "spare=" + address + (join.zone().isEmpty() ? "" : "@" + join.zone()),
-        peers.isPresent() ? advertised(peers, 0).toString() : null,
+        peers.isPresent() ? advertised(peers).toString() : null,
         join.servers().getFirst().tls());
   }
 
+  private Optional<String> givenAddress() {
+    return join.address().or(() -> options.given("listen"));
+  }
+
   /** Where it listens, or if that is everywhere, the address from which it reaches the cluster. */
-  private HostAndPort advertised(Optional<String> listen, int usualPort) throws IOException {
+  private HostAndPort advertised(Optional<String> listen) throws IOException {
     Optional<HostAndPort> given = listen.map(Addresses::hostAndPort);
     return given.isPresent() && !Addresses.isWildcard(given.get())
         ? given.get()
         : HostAndPort.fromParts(
-            routeTo(join.servers()), given.map(HostAndPort::getPort).orElse(usualPort));
+            routeTo(join.servers()), given.map(HostAndPort::getPort).orElse(USUAL_PORT));
   }
 
   /** Connecting a datagram socket sends nothing. */
@@ -160,7 +164,7 @@ final class Spare {
 
   /** Its data may be needed, so it does not join anew by itself. */
   private void checkStillAt(HostAndPort address) throws IOException {
-    if (InetAddresses.isInetAddress(address.getHost())) {
+    if (join.address().isEmpty() && InetAddresses.isInetAddress(address.getHost())) {
       InetAddress host = InetAddresses.forString(address.getHost());
       if (!host.isLoopbackAddress() && NetworkInterface.getByInetAddress(host) == null) {
         throw CliException.usage(

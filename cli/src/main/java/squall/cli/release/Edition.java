@@ -74,6 +74,7 @@ enum Edition {
               "CHANGELOG.md",
               "LICENSE",
               "NOTICE",
+              "deploy/boot-common.sh",
               "deploy/boot-worker.sh",
               "deploy/hide-metadata.nft",
               "deploy/systemd/squall-worker.service");

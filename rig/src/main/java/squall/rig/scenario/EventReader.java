@@ -19,6 +19,7 @@ final class EventReader {
     "server_kill",
     "server_pause",
     "server_partition",
+    "server_replace",
     "server_restart"
   };
 
@@ -72,6 +73,10 @@ final class EventReader {
   }
 
   private void requireApart(Table table, Timed one, Timed other) {
+    List<Effect> both = List.of(one.fault().effect(), other.fault().effect());
+    table.require(
+        !both.contains(Effect.REPLACE) || both.stream().noneMatch(Effect::isCut),
+        "server_replace and server_partition cannot be in one scenario");
     if (one.fault().overlaps(other.fault())) {
       table.require(
           one.atSpeedOne().overlaps(other.atSpeedOne()),
@@ -132,6 +137,7 @@ final class EventReader {
   private static Effect effect(Table table, String kind) {
     return switch (kind) {
       case "server_kill" -> Effect.KILL;
+      case "server_replace" -> Effect.REPLACE;
       case "server_pause" -> Effect.PAUSE;
       case "server_partition" ->
           table.firstOr("from", "peers", "everyone").equals("peers")

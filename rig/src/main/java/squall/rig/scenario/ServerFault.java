@@ -22,7 +22,8 @@ public record ServerFault(long atMs, Target target, Effect effect, long forMs, l
     CUT_FROM_EVERYONE("cut off from everyone"),
     RESTART("killed, to restart"),
     RESTART_EMPTY("killed, to restart on an empty disk"),
-    RESTART_OLD("killed, to restart on an old disk");
+    RESTART_OLD("killed, to restart on an old disk"),
+    REPLACE("killed, for a blank machine to replace");
 
     private final String words;
 
@@ -39,7 +40,7 @@ public record ServerFault(long atMs, Target target, Effect effect, long forMs, l
     }
 
     boolean losesData() {
-      return this == KILL || this == RESTART_EMPTY || this == RESTART_OLD;
+      return this == KILL || this == REPLACE || this == RESTART_EMPTY || this == RESTART_OLD;
     }
   }
 

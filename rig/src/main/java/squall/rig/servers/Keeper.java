@@ -34,7 +34,6 @@ public final class Keeper implements Actor {
   private final RunClock clock;
   private final List<ServerFault> faults;
   private final List<SettableFuture<Hit>> hits;
-  private final DataFolder data;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private Consumer<Event> history = _ -> {};
 
@@ -51,7 +50,6 @@ public final class Keeper implements Actor {
     clock = script.clock();
     faults = script.scenario().serverFaults();
     hits = faults.stream().map(_ -> SettableFuture.<Hit>create()).toList();
-    data = new DataFolder(server.launch().data());
   }
 
   @Override
@@ -94,7 +92,7 @@ public final class Keeper implements Actor {
 
   private void apply(int number) throws IOException, ExecutionException, InterruptedException {
     ServerFault fault = faults.get(number);
-    Path oldDisk = data.path().resolveSibling(data.path().getFileName() + "-old-" + number);
+    Path oldDisk = data().path().resolveSibling(data().path().getFileName() + "-old-" + number);
     if (fault.effect() == Effect.RESTART_OLD) {
       // Every server is copied, since nobody knows yet which one will be hit.
       clock.sleepUntil(Math.max(0, fault.atMs() - fault.ageMs()));
@@ -113,14 +111,14 @@ public final class Keeper implements Actor {
       clock.sleepUntil(fault.atMs() + fault.forMs());
       setCut(hit, fault.effect(), false);
       if (mine) {
-        end(fault.effect(), oldDisk);
+        end(number, fault.effect(), oldDisk);
         awaitServing(number);
       }
     }
   }
 
   private synchronized void copyData(Path copy) throws IOException {
-    data.copyTo(copy, silenced ? () -> {} : server::freeze, silenced ? () -> {} : server::thaw);
+    data().copyTo(copy, silenced ? () -> {} : server::freeze, silenced ? () -> {} : server::thaw);
   }
 
   /** A killed server is only frozen for now, because its death would close its sockets. */
@@ -133,16 +131,18 @@ public final class Keeper implements Actor {
     }
   }
 
-  private synchronized void end(Effect effect, Path oldDisk) throws IOException {
+  private synchronized void end(int number, Effect effect, Path oldDisk) throws IOException {
     silenced = false;
     if (effect == Effect.PAUSE) {
       server.thaw();
     } else if (!effect.isCut()) {
       server.kill();
       if (effect == Effect.RESTART_EMPTY) {
-        data.empty();
+        data().empty();
       } else if (effect == Effect.RESTART_OLD) {
-        data.replaceWith(oldDisk);
+        data().replaceWith(oldDisk);
+      } else if (effect == Effect.REPLACE) {
+        server.replace(number, urls);
       }
       server.start();
     }
@@ -181,14 +181,18 @@ public final class Keeper implements Actor {
                 .setServer(server.url().toString())
                 .setCpuMs(cpuMs)
                 .setRssBytes(Processes.rssBytes(now.toHandle()))
-                .setDiskBytes(data.bytes())
-                .setLogBytes(data.logBytes());
+                .setDiskBytes(data().bytes())
+                .setLogBytes(data().logBytes());
         history.accept(Records.at(clock).setVitals(vitals).build());
       }
       clock.sleepUntil(atMs + REPORT_EVERY_MS);
     }
     report(ServerChange.Kind.KIND_DOWN, "found to have ended");
     trouble("ended by itself. See " + server.launch().log() + ".");
+  }
+
+  private DataFolder data() {
+    return new DataFolder(server.launch().data());
   }
 
   private void report(ServerChange.Kind kind, String what) {

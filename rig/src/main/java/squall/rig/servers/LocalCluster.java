@@ -16,6 +16,7 @@ import squall.client.ConnectionSettings;
 import squall.client.ServerUrl;
 import squall.rig.part.Processes;
 import squall.rig.scenario.Scenario;
+import squall.rig.scenario.ServerFault;
 
 /** A new cluster on this machine, made and started with the commands that an operator would use. */
 public final class LocalCluster implements AutoCloseable {
@@ -58,7 +59,12 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns, with an admin's settings, once every server serves. */
   public ConnectionSettings start() throws IOException, InterruptedException {
     init();
-    return resume();
+    ConnectionSettings admin = resume();
+    if (scenario.serverFaults().stream()
+        .anyMatch(it -> it.effect() == ServerFault.Effect.REPLACE)) {
+      makeJoinToken(admin);
+    }
+    return admin;
   }
 
   /** The same for a cluster that was made before, in this folder and on these ports. */
@@ -137,6 +143,18 @@ public final class LocalCluster implements AutoCloseable {
     Path log = dir.resolve("init.log");
     if (Processes.start(Processes.squall(arguments, "", log)).waitFor() != 0) {
       throw new IOException("The cluster could not be made:\n" + Files.readString(log).strip());
+    }
+  }
+
+  private void makeJoinToken(ConnectionSettings admin) throws IOException, InterruptedException {
+    Path home = dir.resolve("cluster");
+    Path log = dir.resolve("init.log");
+    List<String> arguments = List.of("token", "create", "spares", "--role=join", "--dir=" + home);
+    ProcessBuilder command =
+        Processes.connected(Processes.squall(arguments, "", log), admin)
+            .redirectOutput(home.resolve(ServerProcess.JOIN_TOKEN).toFile());
+    if (Processes.start(command).waitFor() != 0) {
+      throw new IOException("No join token could be made:\n" + Files.readString(log).strip());
     }
   }
 

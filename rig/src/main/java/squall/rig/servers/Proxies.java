@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import squall.client.ServerUrl;
 import squall.rig.scenario.Scenario;
 
@@ -24,6 +25,7 @@ public final class Proxies implements AutoCloseable {
   private final List<String> serverArguments = new ArrayList<>();
   private final Set<InetAddress> cutServers = ConcurrentHashMap.newKeySet();
   private volatile boolean cutFromClients;
+  private @Nullable Proxy forwarder;
 
   public Proxies(ServerUrl server, Scenario scenario) throws IOException {
     this.server = server;
@@ -55,6 +57,18 @@ public final class Proxies implements AutoCloseable {
     }
     if (target.equals(server)) {
       cutFromClients = cut && fromEveryone;
+    }
+  }
+
+  /** Passes callers of the server's port on to that port of another host. */
+  synchronized void forwardTo(String host) throws IOException {
+    InetSocketAddress target = new InetSocketAddress(host, server.port());
+    if (forwarder == null) {
+      InetSocketAddress own = new InetSocketAddress(address(server), server.port());
+      forwarder = new Proxy(own, target, _ -> false, Thread.ofVirtual());
+      proxies.add(forwarder);
+    } else {
+      forwarder.retarget(target);
     }
   }
 

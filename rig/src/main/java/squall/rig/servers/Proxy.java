@@ -22,7 +22,7 @@ final class Proxy implements AutoCloseable {
   private static final long RECHECK_MS = 20;
 
   private final ServerSocket listener = ServerSocketChannel.open().socket();
-  private final InetSocketAddress target;
+  private volatile InetSocketAddress target;
   private final Predicate<InetAddress> isCut;
   private final ExecutorService threads;
 
@@ -44,6 +44,11 @@ final class Proxy implements AutoCloseable {
     listener.setReuseAddress(true);
     listener.bind(address, BACKLOG);
     spawn(this::acceptAll);
+  }
+
+  /** For connections from now on. */
+  void retarget(InetSocketAddress next) {
+    target = next;
   }
 
   int port() {

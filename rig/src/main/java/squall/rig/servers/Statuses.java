@@ -44,8 +44,11 @@ public final class Statuses implements AutoCloseable {
 
   static Optional<ServerStatus> ifUp(ClusterStatus cluster, ServerUrl server) {
     return cluster.getServersList().stream()
+        .filter(each -> !each.getLeaving())
         .filter(
-            each -> each.getState().equals("up") && ServerUrl.parse(each.getUrl()).equals(server))
+            each ->
+                each.getState().equals("up")
+                    && ServerProcess.standsFor(ServerUrl.parse(each.getUrl()), server))
         .findFirst();
   }
 

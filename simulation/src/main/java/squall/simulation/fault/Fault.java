@@ -39,6 +39,8 @@ public enum Fault {
   REMOVED_SERVER,
   /** A server is gone for good, declared lost and replaced. */
   LOST_SERVER,
+  /** A server is gone for good, and a spare takes its place with no command. */
+  DEAD_SERVER,
   PAUSED_WORKER,
   CUT_OFF_WORKER,
   BROKEN_STREAM,

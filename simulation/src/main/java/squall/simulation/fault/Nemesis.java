@@ -98,6 +98,7 @@ public final class Nemesis {
       case ADDED_SERVER -> operator.addServer();
       case REMOVED_SERVER -> operator.removeServer();
       case LOST_SERVER -> operator.replaceServer();
+      case DEAD_SERVER -> operator.leaveToSpares();
       case PAUSED_WORKER -> stage.any(workers).pause(workerMs);
       case CUT_OFF_WORKER -> cutOff(stage.any(workers), workerMs);
       case BROKEN_STREAM -> stage.any(workers).link().reset();

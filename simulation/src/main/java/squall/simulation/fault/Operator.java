@@ -1,5 +1,8 @@
 package squall.simulation.fault;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -71,6 +74,55 @@ final class Operator {
         (at, answer) -> at.node().removeServer(server.name(), true, at.loop(), answer),
         view -> view.healthy() && !lists(view, server),
         () -> add(losses::awaitRepair));
+  }
+
+  /** It only keeps the number of machines up, as a cloud's group does. */
+  void leaveToSpares() {
+    if (busy || !losses.reserve()) {
+      return;
+    }
+    int size = servers.all().size();
+    SimServer dead = servers.any();
+    stage.trace().note("FAULT: %s is gone for good", dead);
+    servers.retire(dead, Host.Crash.POWER_LOSS);
+    busy = true;
+    List<SimServer> spares = new ArrayList<>();
+    AtomicBoolean open = new AtomicBoolean(true);
+    stage.repeat(REPEAT_MS, open::get, () -> keepUp(size, spares));
+    servers.whenStatus(
+        _ -> true,
+        view ->
+            view.healthy()
+                && view.servers().size() == size
+                && servers.all().size() == size
+                && servers.all().stream().allMatch(server -> lists(view, server)),
+        () -> {
+          stage.trace().note("A spare has taken the place of %s", dead);
+          stage.trace().count("servers replaced by spares", 1);
+          open.set(false);
+          busy = false;
+          losses.awaitRepair();
+        });
+  }
+
+  /** A spare may take the place of a server that was only away. That one is switched off. */
+  private void keepUp(int size, List<SimServer> spares) {
+    for (SimServer server : servers.all()) {
+      ServerProcess process = server.process();
+      if (process != null && process.node().superseded()) {
+        servers.retire(server, Host.Crash.KILL);
+        spares.remove(server);
+      }
+    }
+    if (servers.all().size() < size) {
+      spares.add(servers.provision());
+    }
+    ServerProcess at = servers.any().process();
+    if (at != null) {
+      for (SimServer spare : spares) {
+        at.node().admitSpare(Servers.listing(spare.name()), spare.name(), size, at.loop(), _ -> {});
+      }
+    }
   }
 
   private void add(Runnable done) {
