@@ -1,6 +1,7 @@
 package squall.core;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -11,7 +12,10 @@ import squall.core.command.Grants;
 import squall.core.command.Leases;
 import squall.core.command.Orders;
 import squall.core.model.EntryLayout;
+import squall.core.model.FlatCheckpoints;
+import squall.core.model.FlatLeases;
 import squall.core.model.Footprints;
+import squall.core.model.Shipment;
 import squall.core.model.Store;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
@@ -21,10 +25,8 @@ import squall.core.proto.MemoryUse;
 import squall.core.proto.Order;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
-import squall.core.proto.Renewals;
 import squall.core.proto.Replies;
 import squall.core.proto.Ruling;
-import squall.core.proto.Save;
 import squall.core.proto.StateCheck;
 import squall.core.query.JobViews;
 import squall.core.query.Queries;
@@ -88,12 +90,15 @@ public final class Partition {
     view.setLossTerm(lossTerm);
   }
 
-  /** Applies one {@link EntryLayout}. Without {@code answering} the replies are not to be used. */
-  public Replies.Builder apply(long index, ByteString bytes, boolean answering) {
+  /**
+   * Applies one {@link EntryLayout}, a kind of command at a time, and gives the replies to each of
+   * its shipments. Without {@code answering} those are not to be used.
+   */
+  public List<Replies.Builder> apply(long index, ByteString bytes, boolean answering) {
     EntryLayout entry = EntryLayout.decode(bytes);
-    Commands commands = entry.commands();
-    state.beginEntry(index, bytes, entry);
-    Replies.Builder replies = Replies.newBuilder();
+    // The leader's own commands have an entry to themselves.
+    Commands commands = entry.shipments().getFirst().commands();
+    state.beginEntry(index, bytes, entry.format(), commands);
     if (commands.hasRollCall()) {
       Branches.hear(commands.getRollCall(), state);
     }
@@ -104,16 +109,18 @@ public final class Partition {
       state.wholeQueues.rewriteSome();
       state.pruner.pruneSome();
     }
-    renew(commands.getRenewals(), answering, replies);
-    report(commands, entry.dataOffset(), answering, replies);
-    for (Order order : commands.getOrdersList()) {
-      replies.addOrders(orders.obey(order));
-    }
+    List<Replies.Builder> replies = new ArrayList<>();
+    entry.shipments().forEach(_ -> replies.add(Replies.newBuilder()));
+    forEach(entry, replies, (from, to) -> renew(from.renewals(), answering, to));
+    forEach(entry, replies, (from, to) -> save(from, answering, to));
+    forEach(entry, replies, (from, to) -> finish(from.commands().getFinishesList(), answering, to));
+    forEach(entry, replies, (from, to) -> obey(from.commands(), to));
     orders.followUp(commands.hasTickMs());
-    grant(commands, answering, replies);
+    grants.beginEntry();
+    forEach(entry, replies, (from, to) -> grant(from.commands(), answering, to));
     state.policies.sendPermits();
-    if (answering && commands.hasHintsSince()) {
-      replies.setHints(state.queues.hints(commands.getHintsSince()));
+    if (answering) {
+      forEach(entry, replies, (from, to) -> addHints(from.commands(), to));
     }
     comparison = commands.hasCheck() ? hashes.check(commands.getCheck()) : null;
     state.endEntry();
@@ -126,23 +133,36 @@ public final class Partition {
    */
   public void endLeases(long wallMs) {
     Commands nothing = Commands.newBuilder().setWallMs(wallMs).build();
-    state.beginEntry(
-        state.now.index(), ByteString.EMPTY, new EntryLayout(EntryLayout.FORMAT, nothing, 0));
+    state.beginEntry(state.now.index(), ByteString.EMPTY, EntryLayout.FORMAT, nothing);
     leases.endAll();
     state.losses.noteRestore();
     state.policies.sendPermits();
     state.endEntry();
   }
 
-  private void renew(Renewals renewals, boolean answering, Replies.Builder replies) {
-    int count = renewals.getBatchesCount();
-    IntConsumer prefetch =
-        state.batches.started().prefetcher(count, renewals::getBatches, renewals::getIndexes);
+  private void forEach(
+      EntryLayout entry,
+      List<Replies.Builder> replies,
+      BiConsumer<Shipment, Replies.Builder> step) {
+    for (int i = 0; i < replies.size(); i++) {
+      Shipment shipment = entry.shipments().get(i);
+      state.turnTo(shipment.commands());
+      step.accept(shipment, replies.get(i));
+    }
+  }
+
+  private IntConsumer prefetcher(FlatLeases list) {
+    return state.batches.started().prefetcher(list.count(), list::batch, list::index);
+  }
+
+  private void renew(FlatLeases renewals, boolean answering, Replies.Builder replies) {
+    int count = renewals.count();
+    IntConsumer prefetch = prefetcher(renewals);
     for (int i = 0; i < count; i++) {
       prefetch.accept(i);
-      long batch = renewals.getBatches(i);
-      int index = renewals.getIndexes(i);
-      Started job = leases.renew(batch, index, renewals.getEpochs(i));
+      long batch = renewals.batch(i);
+      int index = renewals.index(i);
+      Started job = leases.renew(batch, index, renewals.epoch(i));
       if (job != null && answering && job.reprioritized()) {
         replies.putPriorities(i, job.priority());
       } else if (job == null && answering) {
@@ -154,26 +174,28 @@ public final class Partition {
     }
   }
 
-  private void report(
-      Commands commands, int dataOffset, boolean answering, Replies.Builder replies) {
-    int offset = dataOffset;
-    List<Save> saves = commands.getSavesList();
+  private void save(Shipment shipment, boolean answering, Replies.Builder replies) {
+    FlatCheckpoints saves = shipment.checkpoints();
+    IntConsumer prefetch = prefetcher(saves);
+    for (int i = 0, offset = shipment.dataOffset(); i < saves.count(); offset += saves.size(i++)) {
+      prefetch.accept(i);
+      Ruling ruling = leases.save(saves, i, offset, answering);
+      if (answering) {
+        boolean stale = ruling == Ruling.RULING_STALE;
+        replies.addSaves(stale ? leases.whyStale(saves.batch(i), saves.index(i)) : ruling);
+      }
+    }
+  }
+
+  private void finish(List<Finish> ends, boolean answering, Replies.Builder replies) {
     IntConsumer prefetch =
         state
             .batches
             .started()
-            .prefetcher(saves.size(), i -> saves.get(i).getBatch(), i -> saves.get(i).getIndex());
-    for (int i = 0; i < saves.size(); i++) {
+            .prefetcher(ends.size(), i -> ends.get(i).getBatch(), i -> ends.get(i).getIndex());
+    for (int i = 0; i < ends.size(); i++) {
       prefetch.accept(i);
-      Save save = saves.get(i);
-      Ruling ruling = leases.save(save, offset, answering);
-      offset += save.getSize();
-      if (answering) {
-        boolean stale = ruling == Ruling.RULING_STALE;
-        replies.addSaves(stale ? leases.whyStale(save.getBatch(), save.getIndex()) : ruling);
-      }
-    }
-    for (Finish finish : commands.getFinishesList()) {
+      Finish finish = ends.get(i);
       Ruling ruling = leases.finish(finish);
       if (answering) {
         replies.addFinishes(ruling == Ruling.RULING_STALE ? leases.whyStale(finish) : ruling);
@@ -181,14 +203,25 @@ public final class Partition {
     }
   }
 
+  private void obey(Commands commands, Replies.Builder replies) {
+    for (Order order : commands.getOrdersList()) {
+      replies.addOrders(orders.obey(order));
+    }
+  }
+
   private void grant(Commands commands, boolean answering, Replies.Builder replies) {
-    grants.beginEntry();
     for (Grant grant : commands.getGrantsList()) {
       Granted.Builder answer = answering ? Granted.newBuilder() : null;
       grants.grant(grant, answer);
       if (answer != null) {
         replies.addGrants(answer);
       }
+    }
+  }
+
+  private void addHints(Commands commands, Replies.Builder replies) {
+    if (commands.hasHintsSince()) {
+      replies.setHints(state.queues.hints(commands.getHintsSince()));
     }
   }
 

@@ -21,6 +21,7 @@ import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.Row;
 import squall.core.filter.Scopes;
+import squall.core.model.EarlierEntries;
 import squall.core.model.EncodedLeases;
 import squall.core.model.EntryLayout;
 import squall.core.model.IndexRanges;
@@ -85,7 +86,7 @@ public final class TestPartition {
     private StateHashes.@Nullable Comparison comparison;
 
     private Replies apply(ByteString entry, boolean answering) {
-      Replies replies = partition.apply(index, entry, answering).build();
+      Replies replies = partition.apply(index, entry, answering).getFirst().build();
       store.log.put(index, entry);
       comparison = partition.comparison();
       return replies;
@@ -157,7 +158,8 @@ public final class TestPartition {
     index++;
     commands.setWallMs(++wallMs).setLeaseMs(LEASE_MS);
     ByteString encoded = EntryLayout.encode(commands.build(), List.of(checkpoints));
-    ByteString entry = ByteString.copyFrom(new byte[] {format}).concat(encoded.substring(1));
+    ByteString entry =
+        format < EntryLayout.FORMAT ? EarlierEntries.backdate(encoded, format) : encoded;
     Replies replies = steady.apply(entry, true);
     assertThat(restless.apply(entry, true)).isEqualTo(replies);
     var _ = follower.apply(entry, false);

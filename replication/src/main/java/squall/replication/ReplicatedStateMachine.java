@@ -1,6 +1,7 @@
 package squall.replication;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -14,10 +15,18 @@ import squall.platform.Loop;
  */
 public interface ReplicatedStateMachine {
   /**
-   * Applies a committed command. Indexes rise, with gaps. The answer is dropped unless {@code
-   * wantsAnswer}, which must change nothing else.
+   * Applies a committed entry, and gives an answer to each command in it. Indexes rise, with gaps.
+   * The answers are dropped unless {@code wantsAnswer}, which must change nothing else.
    */
-  ByteString apply(long index, ByteString command, boolean wantsAnswer);
+  List<ByteString> apply(long index, ByteString command, boolean wantsAnswer);
+
+  /**
+   * Whether it can tell apart commands that are laid end to end. If so, those that wait together at
+   * a leader share an entry. What it proposes itself always has one of its own.
+   */
+  default boolean joinsCommands() {
+    return false;
+  }
 
   /**
    * Answers a query, from a state that holds every command answered before the query was sent. The

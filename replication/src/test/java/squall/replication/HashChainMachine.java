@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -93,7 +94,7 @@ final class HashChainMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
+  public List<ByteString> apply(long index, ByteString command, boolean wantsAnswer) {
     byte[] bytes = command.toByteArray();
     head = head.after(bytes);
     inLog.add(
@@ -103,7 +104,7 @@ final class HashChainMachine implements ReplicatedStateMachine {
       inLog.removeIf(entry -> entry.count() < head.count() - kept);
     }
     witness.applied(index, command, head);
-    return wantsAnswer ? head.bytes() : ByteString.EMPTY;
+    return wantsAnswer ? List.of(head.bytes()) : List.of();
   }
 
   @Override

@@ -147,12 +147,12 @@ class ReplicationTrial {
     }
 
     @Override
-    public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
+    public List<ByteString> apply(long index, ByteString command, boolean wantsAnswer) {
       for (int at = 0; keys != null && at < command.size(); at += VALUE_BYTES) {
         byte[] value = command.substring(at, at + VALUE_BYTES).toByteArray();
         keys.put(Longs.toByteArray(count++ % KEYS), value);
       }
-      return ByteString.EMPTY;
+      return List.of(ByteString.EMPTY);
     }
 
     @Override

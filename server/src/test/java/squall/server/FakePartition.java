@@ -12,7 +12,9 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import squall.core.model.EarlierEntries;
 import squall.core.model.EntryLayout;
+import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.platform.Loop;
 import squall.replication.Answer;
@@ -114,7 +116,7 @@ public final class FakePartition {
   /** The ends of attempts in its log. */
   public List<Finish> finishes() {
     return log.entries.stream()
-        .flatMap(entry -> EntryLayout.decode(entry).commands().getFinishesList().stream())
+        .flatMap(entry -> commandsOf(entry).getFinishesList().stream())
         .toList();
   }
 
@@ -146,7 +148,7 @@ public final class FakePartition {
   }
 
   private long delayMs(ByteString command) {
-    long workMs = orderMs * EntryLayout.decode(command).commands().getOrdersCount();
+    long workMs = orderMs * commandsOf(command).getOrdersCount();
     busyUntilMs = Math.max(busyUntilMs, loop.nowMs()) + workMs;
     return commitMs + busyUntilMs - loop.nowMs();
   }
@@ -161,7 +163,7 @@ public final class FakePartition {
   private Answer apply(ByteString proposed) {
     ByteString command = withFormat(proposed);
     log.entries.add(command);
-    ByteString reply = machine.apply(log.entries.size(), command, true);
+    ByteString reply = machine.apply(log.entries.size(), command, true).getFirst();
     if (machine.wantsSave()) {
       machine.save(log.entries.size());
     }
@@ -170,8 +172,11 @@ public final class FakePartition {
 
   /** An entry that is replayed keeps an earlier format. */
   private ByteString withFormat(ByteString entry) {
-    byte[] format = {(byte) Math.min(entryFormat, entry.byteAt(0))};
-    return ByteString.copyFrom(format).concat(entry.substring(1));
+    return entryFormat < entry.byteAt(0) ? EarlierEntries.backdate(entry, entryFormat) : entry;
+  }
+
+  private static Commands commandsOf(ByteString entry) {
+    return EntryLayout.decode(entry).shipments().getFirst().commands();
   }
 
   private final class Log

@@ -8,11 +8,11 @@ import squall.api.Attempt;
 import squall.api.JobSpec;
 import squall.api.Outcome;
 import squall.api.Retries;
+import squall.core.model.FlatCheckpoints;
 import squall.core.model.MachineIds;
 import squall.core.proto.Ended;
 import squall.core.proto.Finish;
 import squall.core.proto.Ruling;
-import squall.core.proto.Save;
 import squall.core.proto.Verdict;
 import squall.core.query.JobViews;
 import squall.core.state.ApplyContext;
@@ -80,26 +80,26 @@ public final class Leases {
   }
 
   /** One with the accepted sequence changes nothing either way, so only its sender need be told. */
-  public Ruling save(Save save, int dataOffset, boolean answering) {
-    Started job = holder(save.getBatch(), save.getIndex(), save.getEpoch());
+  public Ruling save(FlatCheckpoints saves, int place, int dataOffset, boolean answering) {
+    Started job = holder(saves.batch(place), saves.index(place), saves.epoch(place));
     if (job == null) {
       return Ruling.RULING_STALE;
     }
-    if (save.getSequence() > job.checkpointSequence()) {
-      ledger.acceptCheckpoint(job, save, dataOffset);
+    if (saves.sequence(place) > job.checkpointSequence()) {
+      ledger.acceptCheckpoint(job, saves, place, dataOffset);
       return Ruling.RULING_ACCEPTED;
     }
-    return answering && isRepeat(job, save, dataOffset)
+    return answering && isRepeat(job, saves, place, dataOffset)
         ? Ruling.RULING_ACCEPTED
         : Ruling.RULING_OLD_SEQUENCE;
   }
 
-  private boolean isRepeat(Started job, Save save, int dataOffset) {
+  private boolean isRepeat(Started job, FlatCheckpoints saves, int place, int dataOffset) {
     return job.checkpointSequence() != 0
-        && save.getSequence() == job.checkpointSequence()
-        && save.getCrc32C() == job.checkpointCrc()
+        && saves.sequence(place) == job.checkpointSequence()
+        && saves.crc32c(place) == job.checkpointCrc()
         && now.entry()
-            .substring(dataOffset, dataOffset + save.getSize())
+            .substring(dataOffset, dataOffset + saves.size(place))
             .equals(checkpoints.read(job).getData());
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import squall.core.model.BatchIds;
 import squall.core.model.EntryLayout;
 import squall.core.proto.Branch;
+import squall.core.proto.Commands;
 
 /** Which partition this is, and the moment that it has reached. All of it comes from the log. */
 public final class ApplyContext {
@@ -45,18 +46,21 @@ public final class ApplyContext {
     this.partitions = partitions;
   }
 
-  void beginEntry(long index, ByteString bytes, EntryLayout decoded) {
+  void beginEntry(long index, ByteString bytes, int format, Commands first) {
     this.index = index;
+    this.format = format;
     entry = bytes;
-    format = decoded.format();
-    wallMs = decoded.commands().getWallMs();
-    leaseMs = decoded.commands().getLeaseMs();
-    shipment = decoded.commands().getShipment();
-    if (format >= 4
-        && (decoded.commands().getRollCall().hasSeed() || decoded.commands().getStoodStill())) {
+    turnTo(first);
+    if (format >= 4 && (first.getRollCall().hasSeed() || first.getStoodStill())) {
       // A stall is of the jobs that have only just started too.
-      stoodClockMs = clockMs + (decoded.commands().getStoodStill() ? 1 : 0);
+      stoodClockMs = clockMs + (first.getStoodStill() ? 1 : 0);
     }
+  }
+
+  void turnTo(Commands commands) {
+    wallMs = commands.getWallMs();
+    leaseMs = commands.getLeaseMs();
+    shipment = commands.getShipment();
   }
 
   /**

@@ -14,11 +14,11 @@ import squall.api.Cause;
 import squall.api.Durations;
 import squall.api.Outcome;
 import squall.api.RunTime;
+import squall.core.model.FlatCheckpoints;
 import squall.core.proto.Ended;
 import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
 import squall.core.proto.Review;
-import squall.core.proto.Save;
 import squall.core.proto.StoredStarted;
 import squall.core.proto.Totals;
 import squall.core.proto.Verdict;
@@ -185,9 +185,9 @@ public final class JobTransitions {
   }
 
   /** The data is at this offset of the entry that is being applied. */
-  public void acceptCheckpoint(Started job, Save save, int offset) {
-    Preconditions.checkState(job.isRunning() && save.getSequence() > job.checkpointSequence());
-    job.acceptCheckpoint(save, now, offset);
+  public void acceptCheckpoint(Started job, FlatCheckpoints saves, int place, int offset) {
+    Preconditions.checkState(job.isRunning() && saves.sequence(place) > job.checkpointSequence());
+    job.acceptCheckpoint(saves, place, now, offset);
     job.setLosses(0);
   }
 

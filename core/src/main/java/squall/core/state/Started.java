@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.CheckpointInfo;
 import squall.api.Limits;
+import squall.core.model.FlatCheckpoints;
 import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
 import squall.core.proto.Placement;
 import squall.core.proto.Review;
-import squall.core.proto.Save;
 import squall.core.proto.Shape;
 import squall.core.proto.StoredStarted;
 
@@ -95,10 +95,10 @@ public final class Started {
   }
 
   /** The data is at this offset of the entry that is being applied. */
-  void acceptCheckpoint(Save save, ApplyContext now, int offset) {
-    set(Column.CHECKPOINT_SEQUENCE, save.getSequence());
-    set(Column.CHECKPOINT_SIZE, save.getSize());
-    set(Column.CHECKPOINT_CRC, save.getCrc32C());
+  void acceptCheckpoint(FlatCheckpoints saves, int place, ApplyContext now, int offset) {
+    set(Column.CHECKPOINT_SEQUENCE, saves.sequence(place));
+    set(Column.CHECKPOINT_SIZE, saves.size(place));
+    set(Column.CHECKPOINT_CRC, saves.crc32c(place));
     set(Column.CHECKPOINT_WALL_MS, now.wallMs);
     set(Column.CHECKPOINT_ENTRY, now.index);
     set(Column.CHECKPOINT_OFFSET, offset);

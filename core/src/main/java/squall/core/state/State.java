@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import squall.api.Action;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
-import squall.core.model.EntryLayout;
 import squall.core.model.Footprints;
 import squall.core.model.Store;
 import squall.core.proto.BatchHeader;
+import squall.core.proto.Commands;
 import squall.core.proto.Image;
 
 /**
@@ -133,8 +133,13 @@ public final class State {
     }
   }
 
-  public void beginEntry(long index, ByteString bytes, EntryLayout decoded) {
-    now.beginEntry(index, bytes, decoded);
+  public void beginEntry(long index, ByteString bytes, int format, Commands first) {
+    now.beginEntry(index, bytes, format, first);
+  }
+
+  /** The commands that follow are of this shipment of the entry. */
+  public void turnTo(Commands shipment) {
+    now.turnTo(shipment);
   }
 
   /** Takes the ID of a new batch at home here. */

@@ -92,6 +92,7 @@ final class MemoryTest {
     long lane =
         partition
             .apply(entry, EntryLayout.encode(submit.build(), List.of()), true)
+            .getFirst()
             .getHints()
             .getLanes(0)
             .getId();
@@ -99,6 +100,7 @@ final class MemoryTest {
     grant.addGrants(Grant.newBuilder().setLane(lane).setCount(JOBS).setWorker("w"));
     while (partition
             .apply(entry + 1, EntryLayout.encode(grant.setHintsSince(0).build(), List.of()), true)
+            .getFirst()
             .getHints()
             .getLanesCount()
         > 0) {}

@@ -5,6 +5,7 @@ import static squall.replication.directory.Refusal.require;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -47,7 +48,7 @@ public final class DirectoryMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
+  public List<ByteString> apply(long index, ByteString command, boolean wantsAnswer) {
     DirectoryOutcome.Builder outcome = DirectoryOutcome.newBuilder();
     try {
       directory = change(request(DirectoryChange.parser(), command));
@@ -55,7 +56,7 @@ public final class DirectoryMachine implements ReplicatedStateMachine {
     } catch (Refusal refusal) {
       outcome.setRefusal(String.valueOf(refusal.getMessage()));
     }
-    return outcome.setVersion(directory.getVersion()).build().toByteString();
+    return List.of(outcome.setVersion(directory.getVersion()).build().toByteString());
   }
 
   /** The query is a directory with only a version. The answer is empty unless this one is newer. */

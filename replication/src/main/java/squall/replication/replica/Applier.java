@@ -28,7 +28,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   interface Audience {
     boolean wantsAnswer(long index);
 
-    void applied(long index, ByteString answer);
+    void applied(long index, List<ByteString> answers);
   }
 
   private final ReplicaContext seat;
@@ -179,14 +179,14 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
 
   private void apply(StoredEntry entry) {
     long index = entry.index();
-    ByteString answer = ByteString.EMPTY;
+    List<ByteString> answers = List.of();
     if (entry.kind() == EntryKind.ENTRY_KIND_COMMAND) {
       boolean wanted = audience != null && audience.wantsAnswer(index);
-      answer = machine.apply(index, log.body(entry), wanted);
+      answers = machine.apply(index, log.body(entry), wanted);
     }
     applied = index;
     if (audience != null) {
-      audience.applied(index, answer);
+      audience.applied(index, answers);
     }
   }
 

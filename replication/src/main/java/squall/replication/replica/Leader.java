@@ -208,8 +208,8 @@ final class Leader implements Applier.Audience {
   }
 
   @Override
-  public void applied(long index, ByteString answer) {
-    proposals.applied(index, answer);
+  public void applied(long index, List<ByteString> answers) {
+    proposals.applied(index, answers);
     if (index == firstIndex) {
       ready = true;
       applier.machine().lead(new Term());
@@ -289,7 +289,7 @@ final class Leader implements Applier.Audience {
       if (closed) {
         over.run();
       } else {
-        admit(new Request(false, command, Long.MAX_VALUE, soonest, over), proposals::addFirst);
+        admit(new Request(false, command, Long.MAX_VALUE, soonest, over), proposals::addOwn);
       }
     }
   }

@@ -2,7 +2,9 @@ package squall.replication.replica;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import squall.replication.Answer;
@@ -17,15 +19,19 @@ final class Proposals {
   /** Committed or not, how far the log may run ahead of this server's disk and its machine. */
   private static final long AHEAD_BYTES = 64 << 20;
 
+  /** A larger entry would save nothing more, and hold up its loop for longer. */
+  private static final int JOINED_BYTES = 1 << 20;
+
   private static final int HEAP_BYTES_FOR_A_REQUEST = 256;
 
-  private record Appended(long index, Consumer<Answer> callback) {}
+  private record Appended(long index, List<Consumer<Answer>> callbacks) {}
 
   private final ReplicaContext seat;
   private final GroupLog log;
   private final Consensus consensus;
   private final Applier applier;
-  private final Deque<Request> waiting = new ArrayDeque<>();
+  private final Deque<Request> own = new ArrayDeque<>();
+  private final Queue<Request> waiting = new ArrayDeque<>();
   private final Queue<Appended> appended = new ArrayDeque<>();
   private long waitingBytes;
 
@@ -47,21 +53,41 @@ final class Proposals {
     }
   }
 
-  /** For the machine's own commands, which are few and small. */
-  void addFirst(Request request) {
-    waiting.addFirst(request);
-    waitingBytes += weight(request);
+  /** For the machine's own commands, which are few and small. The last goes first. */
+  void addOwn(Request request) {
+    own.addFirst(request);
   }
 
   void append() {
-    if (!waiting.isEmpty()) {
+    if (!waiting.isEmpty() || !own.isEmpty()) {
       applier.machine().beforeAppend();
     }
-    for (dropExpired(); !waiting.isEmpty() && hasRoom(); dropExpired()) {
-      Request request = take();
-      consensus.propose(request.body());
-      appended.add(new Appended(log.lastIndex(), request.callback()));
+    while (!own.isEmpty() && hasRoom()) {
+      Request request = own.remove();
+      append(request.body(), List.of(request.callback()));
     }
+    for (dropExpired(); !waiting.isEmpty() && hasRoom(); dropExpired()) {
+      ByteString body = ByteString.EMPTY;
+      List<Consumer<Answer>> callbacks = new ArrayList<>();
+      do {
+        Request request = take();
+        body = body.concat(request.body());
+        callbacks.add(request.callback());
+        dropExpired();
+      } while (nextCanJoin(body));
+      append(body, callbacks);
+    }
+  }
+
+  private boolean nextCanJoin(ByteString body) {
+    return applier.machine().joinsCommands()
+        && !waiting.isEmpty()
+        && body.size() + waiting.element().body().size() <= JOINED_BYTES;
+  }
+
+  private void append(ByteString body, List<Consumer<Answer>> callbacks) {
+    consensus.propose(body);
+    appended.add(new Appended(log.lastIndex(), callbacks));
   }
 
   void dropExpired() {
@@ -78,15 +104,19 @@ final class Proposals {
     return !appended.isEmpty() && appended.element().index() == index;
   }
 
-  void applied(long index, ByteString answer) {
+  void applied(long index, List<ByteString> answers) {
     if (awaits(index)) {
-      appended.remove().callback().accept(new Answer.Value(answer));
+      List<Consumer<Answer>> callbacks = appended.remove().callbacks();
+      for (int i = 0; i < callbacks.size(); i++) {
+        callbacks.get(i).accept(new Answer.Value(answers.get(i)));
+      }
     }
   }
 
   void close() {
     Answer unknown = new Answer.Unknown("The leader of partition " + seat.group + " changed.");
-    appended.forEach(entry -> entry.callback().accept(unknown));
+    appended.forEach(entry -> entry.callbacks().forEach(callback -> callback.accept(unknown)));
+    own.forEach(request -> request.redirect().run());
     waiting.forEach(request -> request.redirect().run());
   }
 

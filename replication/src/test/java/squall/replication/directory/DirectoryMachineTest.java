@@ -23,7 +23,7 @@ class DirectoryMachineTest {
         new DirectoryMachine(new BufferedKeyspace(store, new StoreKeys(0, 1)), published::add);
     List<ByteString> answers = new ArrayList<>();
 
-    ByteString outcome = machine.apply(2, ByteString.fromHex(hex), true);
+    ByteString outcome = machine.apply(2, ByteString.fromHex(hex), true).getFirst();
     machine.query(ByteString.fromHex(hex), answers::add);
 
     assertThat(DirectoryMachine.parse(DirectoryOutcome.parser(), outcome).getRefusal())

@@ -1,6 +1,7 @@
 package squall.server.call;
 
 import io.grpc.Context;
+import java.util.function.Consumer;
 import squall.api.Limits;
 import squall.api.Token;
 
@@ -13,6 +14,10 @@ public final class Caller {
   /** About how large a page of jobs the server can spare it just now. */
   public static final Context.Key<Integer> PAGE_BYTES =
       Context.keyWithDefault("page bytes", Limits.PAGE_BYTES);
+
+  /** Lets the service of a stream ask for each message's bytes, in place of the parsed message. */
+  public static final Context.Key<Consumer<Consumer<byte[]>>> STREAM_BYTES =
+      Context.keyWithDefault("stream's bytes", _ -> {});
 
   private Caller() {}
 }

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import squall.api.Done;
 import squall.api.Hello;
-import squall.api.LeaseRef;
+import squall.core.model.FlatLeases;
 import squall.core.model.JobId;
 import squall.core.proto.JobsQuery;
 import squall.core.proto.Query;
@@ -156,17 +156,15 @@ final class Consolidator {
     return completedFuture(Done.getDefaultInstance());
   }
 
-  private void dismissUnlessHeld(Session session, List<LeaseRef> leases) {
+  private void dismissUnlessHeld(Session session, FlatLeases leases) {
     Map<Integer, JobsQuery.Builder> questions = new TreeMap<>();
-    for (LeaseRef lease : leases) {
-      JobId job = JobId.parse(lease.getJobId(), parts.partitions().count());
-      if (job != null) {
-        questions
-            .computeIfAbsent(
-                job.partition(parts.partitions().count()),
-                _ -> JobsQuery.newBuilder().setBrief(true).setOnlyHeld(true))
-            .addJobs(job.toRef());
-      }
+    for (int i = 0; i < leases.count(); i++) {
+      JobId job = leases.job(i);
+      questions
+          .computeIfAbsent(
+              job.partition(parts.partitions().count()),
+              _ -> JobsQuery.newBuilder().setBrief(true).setOnlyHeld(true))
+          .addJobs(job.toRef());
     }
     CompletableFuture<Boolean> held = completedFuture(false);
     for (var question : questions.entrySet()) {

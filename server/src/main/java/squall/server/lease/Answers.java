@@ -13,10 +13,10 @@ import squall.core.model.EncodedLeases;
 import squall.core.proto.Ruling;
 import squall.platform.Loop;
 import squall.server.call.Refusal;
-import squall.server.route.Reply;
+import squall.server.route.ReportListener;
 
 /** Gathers what one worker is to be told into few messages. The front's loop owns it. */
-final class Answers {
+final class Answers implements ReportListener {
   private static final int TRY_AGAIN_MS = 200;
 
   /** Keeps a message under the limit for a reply, to which one entry's leases may add half. */
@@ -115,12 +115,6 @@ final class Answers {
     return next();
   }
 
-  /** Expects the answer to a report, and tells the worker what became of it. */
-  Reply<Ruling> receipt(long reportId) {
-    expect();
-    return new Receipt(reportId);
-  }
-
   /** Sends what has gathered, and nothing after it. */
   void close(@Nullable Refusal cause) {
     flush();
@@ -150,39 +144,31 @@ final class Answers {
     flushQueued = false;
   }
 
-  private final class Receipt implements Reply<Ruling> {
-    private final long reportId;
-
-    Receipt(long reportId) {
-      this.reportId = reportId;
+  @Override
+  public void ruled(long reportId, Ruling ruling) {
+    switch (ruling) {
+      case RULING_ACCEPTED -> answer(false).addAccepted(reportId);
+      case RULING_CANCELLED -> reject(reportId, Rejection.Kind.KIND_CANCELLED);
+      case RULING_OLD_SEQUENCE -> reject(reportId, Rejection.Kind.KIND_OLD_SEQUENCE);
+      default -> reject(reportId, Rejection.Kind.KIND_STALE);
     }
+  }
 
-    @Override
-    public void answered(Ruling ruling) {
-      switch (ruling) {
-        case RULING_ACCEPTED -> answer(false).addAccepted(reportId);
-        case RULING_CANCELLED -> reject(Rejection.Kind.KIND_CANCELLED);
-        case RULING_OLD_SEQUENCE -> reject(Rejection.Kind.KIND_OLD_SEQUENCE);
-        default -> reject(Rejection.Kind.KIND_STALE);
-      }
+  @Override
+  public void failed(long reportId, Refusal refusal) {
+    switch (refusal.kind()) {
+      case NOT_FOUND -> reject(reportId, Rejection.Kind.KIND_STALE);
+      case OVERLOADED, UNAVAILABLE ->
+          reject(reportId, Rejection.Kind.KIND_TRY_AGAIN)
+              .setRetryAfterMs(Math.max(TRY_AGAIN_MS, refusal.retryAfterMs()));
+      default -> reject(reportId, Rejection.Kind.KIND_INVALID).setMessage(refusal.getMessage());
     }
+  }
 
-    @Override
-    public void failed(Refusal refusal) {
-      switch (refusal.kind()) {
-        case NOT_FOUND -> reject(Rejection.Kind.KIND_STALE);
-        case OVERLOADED, UNAVAILABLE ->
-            reject(Rejection.Kind.KIND_TRY_AGAIN)
-                .setRetryAfterMs(Math.max(TRY_AGAIN_MS, refusal.retryAfterMs()));
-        default -> reject(Rejection.Kind.KIND_INVALID).setMessage(refusal.getMessage());
-      }
-    }
-
-    private Rejection.Builder reject(Rejection.Kind kind) {
-      return answer(kind != Rejection.Kind.KIND_TRY_AGAIN)
-          .addRejectedBuilder()
-          .setId(reportId)
-          .setKind(kind);
-    }
+  private Rejection.Builder reject(long reportId, Rejection.Kind kind) {
+    return answer(kind != Rejection.Kind.KIND_TRY_AGAIN)
+        .addRejectedBuilder()
+        .setId(reportId)
+        .setKind(kind);
   }
 }

@@ -18,8 +18,10 @@ import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 import squall.core.proto.Ruling;
 import squall.server.FrontParts;
+import squall.server.call.Caller;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
+import squall.server.route.CheckedReport;
 import squall.server.route.Reply;
 
 /** What workers call: single calls for any language, and the stream onto the same code. */
@@ -62,7 +64,8 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
         parts.loop(),
         caller,
         () -> {
-          Renewer.Renewal renewal = sessions.renewer.prepare(request.getLeasesList());
+          Renewer.Renewal renewal = sessions.renewer.prepare();
+          request.getLeasesList().forEach(renewal::add);
           return () -> {
             CompletableFuture<RenewalAnswer> answer = new CompletableFuture<>();
             SingleLeases known = sessions.singleLeases;
@@ -110,7 +113,9 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
 
   @Override
   public StreamObserver<WorkerMessage> work(StreamObserver<ServerMessage> worker) {
-    return new WorkStream(sessions, worker);
+    WorkStream stream = new WorkStream(sessions, worker);
+    Caller.STREAM_BYTES.get().accept(stream::read);
+    return stream;
   }
 
   private void report(
@@ -118,12 +123,12 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
       String id,
       int epoch,
       boolean endsLease,
-      Supplier<Reports.Checked> check) {
+      Supplier<CheckedReport> check) {
     Calls.answer(
         parts.loop(),
         caller,
         () -> {
-          Reports.Checked report = check.get();
+          CheckedReport report = check.get();
           return () -> {
             CompletableFuture<Ruling> ruling = new CompletableFuture<>();
             sessions.reports.send(report, Reply.completing(ruling));

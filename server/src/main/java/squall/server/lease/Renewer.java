@@ -1,18 +1,18 @@
 package squall.server.lease;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import squall.api.LeaseRef;
 import squall.api.Limits;
 import squall.api.RenewalAnswer;
+import squall.core.model.FlatLeases;
 import squall.core.model.JobId;
 import squall.platform.Loop;
 import squall.server.call.Refusal;
 import squall.server.route.Partitions;
-import squall.server.route.Renew;
-import squall.server.route.Reply;
+import squall.server.route.RenewalListener;
 
 /** Splits a worker's renewal over the partitions of its leases, and joins their answers. */
 final class Renewer {
@@ -23,6 +23,9 @@ final class Renewer {
 
   /** For this long after a slow entry, workers are told not to repeat a slow renewal. */
   private static final int BUSY_MS = 4_000;
+
+  private static final int USUAL_LEASES = 32;
+  private static final ByteBuffer NO_LEASES = ByteBuffer.allocate(0);
 
   private final Partitions partitions;
   private final Loop loop;
@@ -41,14 +44,9 @@ final class Renewer {
     loop.execute(this::sweep);
   }
 
-  /** Any thread may prepare a renewal. Throws a {@link Refusal} if it is too long. */
-  Renewal prepare(List<LeaseRef> leases) {
-    if (leases.size() > Limits.ITEMS_IN_CALL) {
-      throw Refusal.Kind.TOO_LARGE.because(
-          "A renewal names %d leases; the limit is %d."
-              .formatted(leases.size(), Limits.ITEMS_IN_CALL));
-    }
-    return new Renewal(leases);
+  /** Any thread may prepare a renewal, and add its leases. */
+  Renewal prepare() {
+    return new Renewal();
   }
 
   /**
@@ -75,11 +73,11 @@ final class Renewer {
   }
 
   /** One worker's renewal. After it is prepared, the front's loop owns it. */
-  final class Renewal implements Reply<List<LeaseRef>> {
+  final class Renewal implements RenewalListener {
     private final RenewalAnswer.Builder answer = RenewalAnswer.newBuilder();
 
-    /** By partition, until they are sent. */
-    private @Nullable Renew[] commands = new Renew[partitions.count()];
+    /** Until they are sent. */
+    private ByteBuffer leases = NO_LEASES;
 
     private Consumer<RenewalAnswer.Builder> caller = _ -> {};
     private Consumer<RenewalAnswer.Builder> ifLate = _ -> {};
@@ -87,16 +85,45 @@ final class Renewer {
     private int awaited;
     private long dueMs;
 
-    private Renewal(List<LeaseRef> leases) {
-
-      for (LeaseRef lease : leases) {
-        JobId job = JobId.parse(lease.getJobId(), partitions.count());
-        if (job == null) {
-          answer.addLost(lease);
-        } else {
-          commandFor(job.partition(commands.length)).add(job, lease.getEpoch());
-        }
+    /** Throws a {@link Refusal} if there are too many. */
+    void add(JobId job, int epoch) {
+      checkRoom();
+      if (!leases.hasRemaining()) {
+        int bytes = Math.max(USUAL_LEASES * FlatLeases.BYTES, 2 * leases.capacity());
+        leases =
+            ByteBuffer.allocate(bytes)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(leases.slice(0, leases.position()));
       }
+      FlatLeases.put(leases, job.batch(), job.index(), epoch);
+      awaited++;
+    }
+
+    void add(LeaseRef lease) {
+      JobId job = JobId.parse(lease.getJobId(), partitions.count());
+      if (job == null) {
+        checkRoom();
+        answer.addLost(lease);
+      } else {
+        add(job, lease.getEpoch());
+      }
+    }
+
+    private void checkRoom() {
+      if (count() >= Limits.ITEMS_IN_CALL) {
+        throw Refusal.Kind.TOO_LARGE.because(
+            "A renewal names too many leases; the limit is %d.".formatted(Limits.ITEMS_IN_CALL));
+      }
+    }
+
+    /** Only before it is sent. */
+    int count() {
+      return awaited + answer.getLostCount();
+    }
+
+    /** Likewise. */
+    FlatLeases leases() {
+      return new FlatLeases(leases.slice(0, leases.position()));
     }
 
     /** Is told if, after an answer that could not wait for them, all partitions confirm it. */
@@ -124,37 +151,26 @@ final class Renewer {
         dueMs = loop.nowMs() + patienceMs - SWEEP_MS;
         hurried.addLast(this);
       }
-      for (int partition = 0; partition < commands.length; partition++) {
-        Renew command = commands[partition];
-        if (command != null) {
-          partitions.send(partition, command);
-        }
-      }
-      commands = new Renew[0];
+      partitions.renew(leases(), this);
+      leases = NO_LEASES;
     }
 
     @Override
-    public void answered(List<LeaseRef> news) {
-      for (LeaseRef lease : news) {
-        var _ = lease.hasPriority() ? answer.addReprioritized(lease) : answer.addLost(lease);
-      }
-      arrive();
+    public void lost(LeaseRef lease) {
+      answer.addLost(lease);
     }
 
     @Override
-    public void failed(Refusal refusal) {
-      failed = true;
-      arrive();
+    public void reprioritized(LeaseRef lease) {
+      answer.addReprioritized(lease);
     }
 
-    private Renew commandFor(int partition) {
-      Renew command = commands[partition];
-      if (command == null) {
-        command = new Renew(this);
-        commands[partition] = command;
-        awaited++;
+    @Override
+    public void settled(boolean answered) {
+      failed |= !answered;
+      if (--awaited == 0) {
+        answer();
       }
-      return command;
     }
 
     private void answer() {
@@ -165,12 +181,6 @@ final class Renewer {
           answer
               .setUnconfirmed(unconfirmed)
               .setBusy(unconfirmed && partitions.wasBehindWithin(BUSY_MS)));
-    }
-
-    private void arrive() {
-      if (--awaited == 0) {
-        answer();
-      }
     }
   }
 }

@@ -5,7 +5,6 @@ import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.call.Refusal.Kind.TOO_LARGE;
 
 import com.google.protobuf.ByteString;
-import java.util.function.Function;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.Durations;
@@ -17,14 +16,15 @@ import squall.api.ReleaseRequest;
 import squall.api.ResultData;
 import squall.core.model.EntryLayout;
 import squall.core.model.JobId;
+import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Ruling;
-import squall.core.proto.Save;
 import squall.core.proto.Verdict;
 import squall.server.call.Refusal;
-import squall.server.route.PartitionCommand;
+import squall.server.route.CheckedReport;
 import squall.server.route.Partitions;
 import squall.server.route.Reply;
+import squall.server.route.ReportListener;
 
 /**
  * Checks what workers report and turns it into commands, for single calls and streams alike. The
@@ -33,44 +33,36 @@ import squall.server.route.Reply;
 final class Reports {
   private final Partitions partitions;
 
-  /** A report that is ready to be sent, from the front's loop. */
-  record Checked(int partition, Function<Reply<Ruling>, PartitionCommand> command) {}
-
   Reports(Partitions partitions) {
     this.partitions = partitions;
   }
 
-  void send(Checked report, Reply<Ruling> reply) {
-    partitions.send(report.partition, report.command.apply(reply));
+  /** On the front's loop. */
+  void send(CheckedReport report, Reply<Ruling> reply) {
+    partitions.report(report, ReportListener.of(reply), 0);
   }
 
-  Checked checkpoint(CheckpointRequest request) {
+  CheckedReport checkpoint(CheckpointRequest request) {
     JobId job = job(request.getId());
-    ByteString data = request.getData();
+    return checkpoint(job, request.getEpoch(), request.getSequence(), request.getData(), false);
+  }
+
+  static CheckedReport checkpoint(
+      JobId job, int epoch, long sequence, ByteString data, boolean byReference) {
     requireSize("checkpoint", data.size(), Limits.CHECKPOINT_BYTES);
-    if (request.getSequence() <= 0) {
+    if (sequence <= 0) {
       throw INVALID.because("A checkpoint's sequence starts at 1, and stays below 2^63.");
     }
-    Save save =
-        Save.newBuilder()
-            .setBatch(job.batch())
-            .setIndex(job.index())
-            .setEpoch(request.getEpoch())
-            .setSequence(request.getSequence())
-            .setSize(data.size())
-            .setCrc32C(EntryLayout.checksum(data))
-            .build();
-    return new Checked(
-        job.partition(partitions.count()),
-        reply -> new PartitionCommand.SaveCheckpoint(save, data, reply));
+    return new CheckedReport.Checkpoint(
+        job, epoch, sequence, data, EntryLayout.checksum(data), byReference);
   }
 
-  Checked complete(CompleteRequest request) {
+  CheckedReport complete(CompleteRequest request) {
     Finish.Builder finish = Finish.newBuilder().setVerdict(verdict(request));
     return finish(request.getId(), request.getEpoch(), finish);
   }
 
-  Checked provisional(CompleteRequest request) {
+  CheckedReport provisional(CompleteRequest request) {
     Finish.Builder finish = Finish.newBuilder().setVerdict(verdict(request)).setProvisional(true);
     return finish(request.getId(), request.getEpoch(), finish);
   }
@@ -126,7 +118,7 @@ final class Reports {
   }
 
   /** {@code instance} is from the hello of a stream, and otherwise 0. */
-  Checked release(ReleaseRequest request, long instance) {
+  CheckedReport release(ReleaseRequest request, long instance) {
     requireSize("detail", request.getDetailBytes().size(), Limits.OUTPUT_BYTES);
     Outcome outcome =
         switch (request.getOutcome()) {
@@ -207,12 +199,11 @@ final class Reports {
     };
   }
 
-  private Checked finish(String id, int epoch, Finish.Builder how) {
+  private CheckedReport finish(String id, int epoch, Finish.Builder how) {
     JobId job = job(id);
     Finish finish = how.setBatch(job.batch()).setIndex(job.index()).setEpoch(epoch).build();
-    return new Checked(
-        job.partition(partitions.count()),
-        reply -> new PartitionCommand.FinishAttempt(finish, reply));
+    return new CheckedReport.Finish(
+        job, Commands.newBuilder().addFinishes(finish).build().toByteString());
   }
 
   private JobId job(String id) {

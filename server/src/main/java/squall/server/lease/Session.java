@@ -11,7 +11,6 @@ import squall.api.Credit;
 import squall.api.FleetCounts;
 import squall.api.Hello;
 import squall.api.Inquiry;
-import squall.api.LeaseRef;
 import squall.api.Limits;
 import squall.api.Offer;
 import squall.api.Order;
@@ -20,6 +19,7 @@ import squall.api.SetupFailure;
 import squall.api.Tail;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
+import squall.core.model.FlatLeases;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Pull;
@@ -61,7 +61,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   private boolean offering;
   private boolean owesQuiet;
   private Order standingOrder = Order.ORDER_RESUME;
-  private @Nullable Consumer<List<LeaseRef>> onRenewal;
+  private @Nullable Consumer<FlatLeases> onRenewal;
   private boolean leavesWhenMovable;
   private boolean closed;
 
@@ -82,6 +82,10 @@ public final class Session implements Pull.Taker, Credits.Asker {
       renewedMs = heardMs;
       tellPace();
     }
+    if (renewal != null && onRenewal != null) {
+      onRenewal.accept(renewal.leases());
+      onRenewal = null;
+    }
     if (renewal != null) {
       long renewalId = message.getRenewal().getId();
       answers.expect();
@@ -92,10 +96,6 @@ public final class Session implements Pull.Taker, Credits.Asker {
           true,
           answer ->
               answers.answer(false).addRenewals(answer.setId(renewalId).addAllGiveWay(giveWay)));
-    }
-    if (renewal != null && onRenewal != null) {
-      onRenewal.accept(message.getRenewal().getLeasesList());
-      onRenewal = null;
     }
     if (message.hasStatus()) {
       hear(message.getStatus());
@@ -264,7 +264,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   }
 
   /** Is shown the leases of its next renewal, if one comes. */
-  public void onNextRenewal(Consumer<List<LeaseRef>> listener) {
+  public void onNextRenewal(Consumer<FlatLeases> listener) {
     onRenewal = listener;
   }
 

@@ -49,6 +49,7 @@ public final class Sessions {
   private static final int SWEEP_MS = 1_000;
 
   final Loop loop;
+  final Partitions partitions;
   final Mailbox mailbox;
   final Dispatcher dispatcher;
   final Reports reports;
@@ -72,7 +73,6 @@ public final class Sessions {
   /** The single calls that wait for jobs. */
   final Set<Acquisition> acquisitions = new LinkedHashSet<>();
 
-  private final Partitions partitions;
   private final Board board;
   private final Absentees absentees;
   private final int leaseMs;

@@ -2,13 +2,12 @@ package squall.server.lease;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.util.ArrayList;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
 import squall.api.Preemptible;
-import squall.api.Report;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 import squall.server.call.Refusal;
@@ -50,11 +49,16 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
 
   @Override
   public void onNext(WorkerMessage message) {
+    read(message.toByteArray());
+  }
+
+  /** Takes a serialized WorkerMessage. */
+  void read(byte[] bytes) {
     if (refused) {
       return;
     }
     try {
-      pass(message, session == null ? greet(message) : session);
+      pass(new Delivery(sessions, bytes, session == null ? greet(bytes) : session));
     } catch (Refusal refusal) {
       refused = true;
       Session open = session;
@@ -89,7 +93,13 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     }
   }
 
-  private Session greet(WorkerMessage first) {
+  private Session greet(byte[] bytes) {
+    WorkerMessage first;
+    try {
+      first = WorkerMessage.parseFrom(bytes);
+    } catch (IOException e) {
+      throw Delivery.unreadable(e);
+    }
     if (!first.hasHello()) {
       throw Refusal.Kind.INVALID.because("The first message of a Work stream must have a hello.");
     }
@@ -103,7 +113,8 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
    * When the loop falls behind, the next message is not asked for until this one is handled, which
    * keeps this one charged to the transport's budget.
    */
-  private void pass(WorkerMessage message, Session to) {
+  private void pass(Delivery delivery) {
+    WorkerMessage message = delivery.message;
     Reports.requireSize("worker's status", message.getStatus().getSerializedSize(), STATUS_BYTES);
     message
         .getTailsList()
@@ -118,24 +129,17 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
       throw Refusal.Kind.TOO_LARGE.because(
           "`due` and `preemptible` may have %d items each.".formatted(Limits.ITEMS_IN_CALL));
     }
-    if (items(message) > MANY_ITEMS && sessions.inboxBytes.get() >= sessions.inboxLimitBytes) {
+    if (delivery.items() > MANY_ITEMS && sessions.inboxBytes.get() >= sessions.inboxLimitBytes) {
       throw Refusal.overloaded(
           "This server is behind with its workers.", 500, ThreadLocalRandom.current());
     }
-    Renewer.Renewal renewal =
-        message.hasRenewal()
-            ? sessions.renewer.prepare(message.getRenewal().getLeasesList())
-            : null;
-    List<Runnable> reports = new ArrayList<>(message.getReportsCount());
-    message.getReportsList().forEach(report -> reports.add(check(report, to)));
     WorkerMessage kept = withFewPreemptible(message);
-    long weight = ITEM_BYTES * items(message) + message.getSerializedSize();
+    long weight = ITEM_BYTES * delivery.items() + delivery.bytes;
     boolean keepingUp = sessions.inboxBytes.addAndGet(weight) < sessions.inboxLimitBytes;
     sessions.mailbox.execute(
         () -> {
           sessions.inboxBytes.addAndGet(-weight);
-          reports.forEach(Runnable::run);
-          to.hear(kept, renewal);
+          delivery.handOver(kept);
           if (!keepingUp) {
             readOn();
           }
@@ -156,35 +160,6 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
         .clearPreemptible()
         .addAllPreemptible(levels.subList(0, MAX_PREEMPTIBLE));
     return fewer.build();
-  }
-
-  /** Returns what the loop is to do with a report. */
-  private Runnable check(Report report, Session to) {
-    long id = report.getId();
-    Reports reports = sessions.reports;
-    try {
-      Reports.Checked checked =
-          switch (report.getKindCase()) {
-            case CHECKPOINT -> reports.checkpoint(report.getCheckpoint());
-            case COMPLETE -> reports.complete(report.getComplete());
-            case PROVISIONAL -> reports.provisional(report.getProvisional());
-            case RELEASE -> reports.release(report.getRelease(), to.hello().getInstance());
-            case KIND_NOT_SET -> throw Refusal.Kind.INVALID.because("The report is empty.");
-          };
-      return () -> reports.send(checked, to.answers.receipt(id));
-    } catch (Refusal refusal) {
-      return () -> to.answers.receipt(id).failed(refusal);
-    }
-  }
-
-  private static long items(WorkerMessage message) {
-    return 1L
-        + message.getReportsCount()
-        + message.getRenewal().getLeasesCount()
-        + message.getRenewal().getDueCount()
-        + message.getWantedCount()
-        + message.getInquiriesCount()
-        + message.getTailsCount();
   }
 
   private void readOn() {

@@ -3,6 +3,7 @@ package squall.server.partition;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -98,8 +99,13 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
-    Replies.Builder replies = partition.apply(index, command, wantsAnswer);
+  public boolean joinsCommands() {
+    return true;
+  }
+
+  @Override
+  public List<ByteString> apply(long index, ByteString command, boolean wantsAnswer) {
+    List<Replies.Builder> replies = partition.apply(index, command, wantsAnswer);
     slices.noteEntry();
     if (partition.tickedMs() > 0) {
       long now = loop.nowMs();
@@ -115,9 +121,10 @@ public final class PartitionMachine implements ReplicatedStateMachine {
     if (ticker != null) {
       ticker.wake();
     }
-    if (!wantsAnswer) {
-      return ByteString.EMPTY;
-    }
+    return wantsAnswer ? replies.stream().map(this::encode).toList() : List.of();
+  }
+
+  private ByteString encode(Replies.Builder replies) {
     if (replies.hasHints()) {
       addLocal(replies.getHintsBuilder());
     }

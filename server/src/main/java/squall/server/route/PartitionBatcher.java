@@ -50,6 +50,7 @@ final class PartitionBatcher {
   private final Loop loop;
   private final FrontConfig config;
   private final Linger beat;
+  private final Buffers buffers;
   private final HintListener hints;
   private final List<Waitlist> lines;
   private final List<CommandBatch> inFlight = new ArrayList<>();
@@ -71,7 +72,9 @@ final class PartitionBatcher {
       Loop loop,
       FrontConfig config,
       Linger beat,
+      Buffers buffers,
       HintListener hints) {
+    this.buffers = buffers;
     this.beat = beat;
     this.partition = partition;
     this.cluster = cluster;
@@ -87,15 +90,46 @@ final class PartitionBatcher {
 
   void send(PartitionCommand command) {
     Waitlist line = line(command.traffic());
-    if (line.fullness() > 1) {
-      String cause =
-          "Partition %d has too many %s waiting.".formatted(partition, line.traffic.label);
-      command.reply().failed(Refusal.overloaded(cause, 1_000, loop.random()));
+    if (line.isFull()) {
+      command.failed(() -> full(line));
       return;
     }
     Waiting waiting = new Waiting(command, loop.nowMs());
     line.add(waiting);
     plan(line, waiting.arrivedMs);
+  }
+
+  void renew(long batch, int index, int epoch, RenewalListener listener, long now) {
+    Waitlist line = line(Traffic.RENEWALS);
+    if (line.isFull()) {
+      listener.settled(false);
+    } else if (line.openRun(now) instanceof RenewalRun run) {
+      run.add(batch, index, epoch, listener);
+      line.grown();
+    } else {
+      RenewalRun run = new RenewalRun(buffers);
+      run.add(batch, index, epoch, listener);
+      send(run);
+    }
+  }
+
+  void report(CheckedReport report, ReportListener listener, long reportId, long now) {
+    Waitlist line = line(report.traffic());
+    if (line.isFull()) {
+      listener.failed(reportId, full(line));
+    } else if (line.openRun(now) instanceof ReportRun run) {
+      run.add(report, listener, reportId);
+      line.grown();
+    } else {
+      ReportRun run = new ReportRun(line.traffic, buffers);
+      run.add(report, listener, reportId);
+      send(run);
+    }
+  }
+
+  private Refusal full(Waitlist line) {
+    String cause = "Partition %d has too many %s waiting.".formatted(partition, line.traffic.label);
+    return Refusal.overloaded(cause, 1_000, loop.random());
   }
 
   /** From 0 when submissions flow freely, to 1 when no more should be taken. */

@@ -1,23 +1,18 @@
 package squall.server.route;
 
-import com.google.protobuf.ByteString;
-import squall.core.proto.Finish;
+import java.util.function.Supplier;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
-import squall.core.proto.Ruling;
-import squall.core.proto.Save;
 import squall.core.proto.SweepDefinition;
+import squall.server.call.Refusal;
 
-/** One thing for a partition to do, and who waits for its answer. */
+/** Something for a partition to do, and who waits for its answer. */
 public sealed interface PartitionCommand
-    permits Renew,
-        PartitionCommand.SaveCheckpoint,
-        PartitionCommand.FinishAttempt,
-        PartitionCommand.GrantJobs,
-        PartitionCommand.Ask {
-  Reply<?> reply();
+    permits Run, PartitionCommand.GrantJobs, PartitionCommand.Ask {
+  /** Tells each who waits, with a refusal of their own. */
+  void failed(Supplier<Refusal> why);
 
   /** About what it adds to an entry, or to the memory of the calls that wait. */
   int bytes();
@@ -29,37 +24,13 @@ public sealed interface PartitionCommand
     return true;
   }
 
-  /** Saves a checkpoint. */
-  record SaveCheckpoint(Save save, ByteString data, Reply<Ruling> reply)
-      implements PartitionCommand {
-    private static final int LARGE_BYTES = 16 << 10;
-
-    @Override
-    public int bytes() {
-      return 64 + data.size();
-    }
-
-    @Override
-    public Traffic traffic() {
-      return data.size() > LARGE_BYTES ? Traffic.LARGE_CHECKPOINTS : Traffic.CHECKPOINTS;
-    }
-  }
-
-  /** Ends an attempt, with a result or by handing the job back. */
-  record FinishAttempt(Finish finish, Reply<Ruling> reply) implements PartitionCommand {
-    @Override
-    public int bytes() {
-      return 64 + finish.getSerializedSize();
-    }
-
-    @Override
-    public Traffic traffic() {
-      return Traffic.RESULTS;
-    }
-  }
-
   /** Leases jobs of one lane. */
   record GrantJobs(Grant grant, Reply<Granted> reply) implements PartitionCommand {
+    @Override
+    public void failed(Supplier<Refusal> why) {
+      reply.failed(why.get());
+    }
+
     @Override
     public int bytes() {
       return 64 + grant.getSerializedSize();
@@ -79,6 +50,11 @@ public sealed interface PartitionCommand
 
   /** Anything else. */
   record Ask(Order order, boolean repeatable, Reply<OrderReply> reply) implements PartitionCommand {
+    @Override
+    public void failed(Supplier<Refusal> why) {
+      reply.failed(why.get());
+    }
+
     @Override
     public int bytes() {
       return 256 + order.getSerializedSize() + indexBytes();

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import squall.core.model.Codecs;
+import squall.core.model.FlatLeases;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Query;
@@ -36,6 +37,7 @@ public final class Partitions {
   private final Cluster cluster;
   private final Loop loop;
   private final Linger beat;
+  private final Buffers buffers = new Buffers();
   private final List<PartitionBatcher> links;
   private final List<Runnable> gathered = new ArrayList<>();
   private long gatheredForMs = Long.MIN_VALUE;
@@ -49,7 +51,8 @@ public final class Partitions {
     links =
         IntStream.range(0, cluster.partitions())
             .mapToObj(
-                partition -> new PartitionBatcher(partition, cluster, loop, config, beat, hints))
+                partition ->
+                    new PartitionBatcher(partition, cluster, loop, config, beat, buffers, hints))
             .toList();
     loop.execute(this::review);
   }
@@ -92,6 +95,20 @@ public final class Partitions {
     links.get(partition).send(command);
   }
 
+  /** Extends leases, of any partitions. */
+  public void renew(FlatLeases leases, RenewalListener listener) {
+    long now = loop.nowMs();
+    for (int i = 0; i < leases.count(); i++) {
+      links
+          .get(leases.job(i).partition(count()))
+          .renew(leases.batch(i), leases.index(i), leases.epoch(i), listener, now);
+    }
+  }
+
+  public void report(CheckedReport report, ReportListener listener, long reportId) {
+    links.get(report.job().partition(count())).report(report, listener, reportId, loop.nowMs());
+  }
+
   /** Sends an order that is harmless to repeat, again if its leader changes meanwhile. */
   public CompletableFuture<OrderReply> order(int partition, Order order) {
     return order(partition, order, true);
@@ -116,6 +133,11 @@ public final class Partitions {
   /** Of commands that have yet to be sent, to all partitions. */
   public long waitingBytes() {
     return links.stream().mapToLong(PartitionBatcher::waitingBytes).sum();
+  }
+
+  /** Of the buffers of commands that have yet to be answered. */
+  public long heldBytes() {
+    return buffers.heldBytes();
   }
 
   public CompletableFuture<QueryReply> query(int partition, Query query) {

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One link's commands of one kind, from their arrival to their answer. */
 final class Waitlist {
+  /** A run's commands all count as being as old as its first. */
+  private static final int RUN_MS = 100;
+
   final Traffic traffic;
 
   private final long limitBytes;
@@ -34,6 +37,10 @@ final class Waitlist {
     return (double) bytes / limitBytes;
   }
 
+  boolean isFull() {
+    return bytes > limitBytes;
+  }
+
   @Nullable Waiting first() {
     return waiting.peekFirst();
   }
@@ -41,6 +48,26 @@ final class Waitlist {
   void add(Waiting command) {
     waiting.addLast(command);
     bytes += command.bytes;
+  }
+
+  /** The run at its end, if that may still take commands. */
+  @Nullable Run openRun(long nowMs) {
+    Waiting last = waiting.peekLast();
+    return last != null
+            && last.command instanceof Run run
+            && !last.sent
+            && nowMs - last.arrivedMs < RUN_MS
+            && !run.isFull()
+        ? run
+        : null;
+  }
+
+  /** That run has grown. */
+  void grown() {
+    Waiting last = waiting.getLast();
+    bytes -= last.bytes;
+    last.bytes = last.command.bytes();
+    bytes += last.bytes;
   }
 
   void putBack(Waiting command) {
@@ -67,6 +94,7 @@ final class Waitlist {
     long leaveBytes = bytes - traffic.entryBytes;
     while (canSend() && bytes > leaveBytes) {
       entry.add(take());
+      entry.getLast().sent = true;
       unansweredBytes += entry.getLast().bytes;
       unanswered++;
     }

@@ -6,9 +6,11 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import squall.api.Lease;
 import squall.core.model.EncodedLeases;
 import squall.core.model.EntryLayout;
-import squall.core.proto.Commands;
+import squall.core.model.Shipment;
+import squall.core.proto.Order;
 import squall.core.proto.Replies;
 import squall.core.state.StateHashes.Comparison;
 import squall.platform.sim.World;
@@ -145,22 +147,29 @@ public final class Audit {
   /** The first replica to apply an entry has done so. */
   void committed(int partition, long index, ByteString command) {
     Reference reference = truth.partition(partition);
-    Replies replies = reference.apply(index, command).replies();
-    Commands commands = EntryLayout.decode(command).commands();
+    List<Replies> replies = reference.apply(index, command).replies();
+    List<Shipment> shipments = EntryLayout.decode(command).shipments();
     trace.mix(command.hashCode());
-    if (commands.getOrdersList().stream().anyMatch(order -> order.getActOnQueue().hasAtOnce())) {
-      trace.count("acts at once", 1);
+    trace.count("entries shared by servers", shipments.size() > 1 ? 1 : 0);
+    for (int i = 0; i < shipments.size(); i++) {
+      List<Order> orders = shipments.get(i).commands().getOrdersList();
+      if (orders.stream().anyMatch(order -> order.getActOnQueue().hasAtOnce())) {
+        trace.count("acts at once", 1);
+      }
+      if (trace.isTold()) {
+        trace.note(
+            "entry %d.%d: %s",
+            partition, index, Entries.describe(shipments.get(i), replies.get(i)));
+      }
     }
-    if (trace.isTold()) {
-      trace.note("entry %d.%d: %s", partition, index, Entries.describe(commands, replies));
-    }
+    List<List<Lease>> granted =
+        replies.stream()
+            .flatMap(each -> each.getGrantsList().stream())
+            .map(grant -> EncodedLeases.decode(grant.getLeasesList()))
+            .toList();
     cuts.committed(partition, index);
-    replies
-        .getGrantsList()
-        .forEach(grant -> EncodedLeases.decode(grant.getLeasesList()).forEach(cuts::granted));
-    leases.get(partition).applied(commands, replies, reference.justChanged());
-    replies
-        .getGrantsList()
-        .forEach(grant -> starts.granted(EncodedLeases.decode(grant.getLeasesList())));
+    granted.forEach(grant -> grant.forEach(cuts::granted));
+    leases.get(partition).applied(shipments, replies, reference.justChanged());
+    granted.forEach(starts::granted);
   }
 }

@@ -3,33 +3,34 @@ package squall.simulation.check;
 import java.util.StringJoiner;
 import squall.api.Lease;
 import squall.core.model.EncodedLeases;
+import squall.core.model.FlatCheckpoints;
 import squall.core.model.JobId;
+import squall.core.model.Shipment;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Granted;
 import squall.core.proto.Order;
 import squall.core.proto.Replies;
-import squall.core.proto.Save;
 
-/** Puts a log entry into one line of a trace. */
+/** Puts a shipment into one line of a trace. */
 final class Entries {
   private Entries() {}
 
-  static String describe(Commands commands, Replies replies) {
+  static String describe(Shipment shipment, Replies replies) {
+    Commands commands = shipment.commands();
     StringJoiner line = new StringJoiner("; ");
     if (commands.hasTickMs()) {
       line.add("tick " + commands.getTickMs());
     }
-    int renewals = commands.getRenewals().getEpochsCount();
+    int renewals = shipment.renewals().count();
     if (renewals > 0) {
       line.add("renew %d, of which %d lost".formatted(renewals, replies.getLostCount()));
     }
-    for (int i = 0; i < commands.getSavesCount(); i++) {
-      Save save = commands.getSaves(i);
-      JobId job = new JobId(save.getBatch(), save.getIndex());
+    FlatCheckpoints saves = shipment.checkpoints();
+    for (int i = 0; i < saves.count(); i++) {
       line.add(
           "save %s@%d #%d %s"
-              .formatted(job, save.getEpoch(), save.getSequence(), replies.getSaves(i)));
+              .formatted(saves.job(i), saves.epoch(i), saves.sequence(i), replies.getSaves(i)));
     }
     for (int i = 0; i < commands.getFinishesCount(); i++) {
       Finish end = commands.getFinishes(i);

@@ -1,5 +1,6 @@
 package squall.simulation.check;
 
+import static com.google.common.collect.Streams.forEachPair;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultimap;
@@ -8,6 +9,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import squall.api.Job;
@@ -16,15 +18,15 @@ import squall.api.Lease;
 import squall.api.Outcome;
 import squall.core.Partition;
 import squall.core.model.EncodedLeases;
+import squall.core.model.FlatLeases;
 import squall.core.model.JobId;
+import squall.core.model.Shipment;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Granted;
 import squall.core.proto.Order;
-import squall.core.proto.Renewals;
 import squall.core.proto.Replies;
 import squall.core.proto.Ruling;
-import squall.core.proto.Save;
 import squall.core.proto.Verdict;
 import squall.platform.sim.World;
 
@@ -101,32 +103,41 @@ final class LeaseRules {
         });
   }
 
-  void applied(Commands commands, Replies replies, boolean movedJobs) {
+  /** Takes an entry in the order in which it was applied: a kind of command at a time. */
+  void applied(List<Shipment> shipments, List<Replies> replies, boolean movedJobs) {
     workingMs += Math.min(inFlightMs, world.nowMs() - lastEntryMs);
     lastEntryMs = world.nowMs();
-    renewals(commands.getRenewals(), new HashSet<>(replies.getLostList()));
-    reports(commands, replies);
-    for (Order order : commands.getOrdersList()) {
+    List<Commands> all = shipments.stream().map(Shipment::commands).toList();
+    forEachPair(shipments.stream(), replies.stream(), this::renewals);
+    forEachPair(shipments.stream(), replies.stream(), this::checkpoints);
+    forEachPair(all.stream(), replies.stream(), this::finishes);
+    List<Order> orders = all.stream().flatMap(each -> each.getOrdersList().stream()).toList();
+    for (Order order : orders) {
       if (order.hasRecall()
           && live.values().removeIf(lease -> lease.shipment == order.getRecall())) {
         trace.count("grants recalled", 1);
       }
     }
-    if (movedJobs && commands.hasTickMs()) {
+    if (movedJobs && all.getFirst().hasTickMs()) {
       live.entrySet().removeIf(lease -> expired(lease.getKey(), lease.getValue()));
-    } else if (movedJobs && (commands.getOrdersCount() > 0 || hasFailure(commands))) {
+    } else if (movedJobs && (!orders.isEmpty() || all.stream().anyMatch(LeaseRules::hasFailure))) {
       live.keySet().removeIf(lease -> now(lease).getState() == JobState.JOB_STATE_CANCELLED);
     }
+    forEachPair(all.stream(), replies.stream(), this::grants);
+  }
+
+  private void grants(Commands commands, Replies replies) {
     for (Granted grant : replies.getGrantsList()) {
       EncodedLeases.decode(grant.getLeasesList())
           .forEach(lease -> granted(lease, commands.getShipment()));
     }
   }
 
-  private void renewals(Renewals renewals, Set<Integer> lost) {
-    for (int i = 0; i < renewals.getEpochsCount(); i++) {
-      JobId job = new JobId(renewals.getBatches(i), renewals.getIndexes(i));
-      Held lease = new Held(job, renewals.getEpochs(i));
+  private void renewals(Shipment shipment, Replies replies) {
+    Set<Integer> lost = new HashSet<>(replies.getLostList());
+    FlatLeases renewals = shipment.renewals();
+    for (int i = 0; i < renewals.count(); i++) {
+      Held lease = new Held(renewals.job(i), renewals.epoch(i));
       boolean isLive = live.replace(lease, new Renewed(workingMs, calmMs, 0)) != null;
       if (isLive && lost.contains(i)) {
         trace.fail(Check.LEASE_LASTS, lease + " is live, but was called lost.", null);
@@ -136,14 +147,17 @@ final class LeaseRules {
     }
   }
 
-  private void reports(Commands commands, Replies replies) {
-    for (int i = 0; i < commands.getSavesCount(); i++) {
-      Save save = commands.getSaves(i);
-      Held lease = new Held(new JobId(save.getBatch(), save.getIndex()), save.getEpoch());
+  private void checkpoints(Shipment shipment, Replies replies) {
+    FlatLeases saves = shipment.checkpoints();
+    for (int i = 0; i < saves.count(); i++) {
+      Held lease = new Held(saves.job(i), saves.epoch(i));
       if (replies.getSaves(i) == Ruling.RULING_ACCEPTED && !live.containsKey(lease)) {
         stale("A checkpoint", lease);
       }
     }
+  }
+
+  private void finishes(Commands commands, Replies replies) {
     for (int i = 0; i < commands.getFinishesCount(); i++) {
       Finish end = commands.getFinishes(i);
       Held lease = new Held(new JobId(end.getBatch(), end.getIndex()), end.getEpoch());

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -22,7 +23,7 @@ import squall.core.proto.Replies;
 /** A copy of a partition to which nothing ever happens: it keeps every entry, and never saves. */
 final class Reference {
   /** A committed command, the index of the one before it, and its answer. */
-  record Committed(long previous, ByteString command, Replies replies) {}
+  record Committed(long previous, ByteString command, List<Replies> replies) {}
 
   private final Map<Long, Committed> log = new HashMap<>();
   private final Partition partition;
@@ -41,7 +42,10 @@ final class Reference {
   }
 
   Committed apply(long index, ByteString command) {
-    Replies replies = partition.apply(index, command, true).clearHints().build();
+    List<Replies> replies =
+        partition.apply(index, command, true).stream()
+            .map(each -> each.clearHints().build())
+            .toList();
     Committed entry = new Committed(last, command, replies);
     log.put(index, entry);
     last = index;

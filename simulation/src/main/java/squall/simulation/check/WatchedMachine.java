@@ -2,6 +2,7 @@ package squall.simulation.check;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -42,8 +43,13 @@ final class WatchedMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
-    ByteString answer = machine.apply(index, command, wantsAnswer);
+  public boolean joinsCommands() {
+    return machine.joinsCommands();
+  }
+
+  @Override
+  public List<ByteString> apply(long index, ByteString command, boolean wantsAnswer) {
+    List<ByteString> answer = machine.apply(index, command, wantsAnswer);
     if (index > reference.last() && applied == reference.last()) {
       audit.committed(partition, index, command);
     }
@@ -153,7 +159,9 @@ final class WatchedMachine implements ReplicatedStateMachine {
     return Query.newBuilder().setHints(HintsQuery.getDefaultInstance());
   }
 
-  private static Replies withoutHints(ByteString answer) {
-    return Codecs.parse(Replies.parser(), answer).toBuilder().clearHints().build();
+  private static List<Replies> withoutHints(List<ByteString> answers) {
+    return answers.stream()
+        .map(answer -> Codecs.parse(Replies.parser(), answer).toBuilder().clearHints().build())
+        .toList();
   }
 }

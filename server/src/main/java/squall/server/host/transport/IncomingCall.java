@@ -128,6 +128,10 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
   /** Tells a stream's service if it may send more. */
   void tellIfReady() {}
 
+  Context rootContext() {
+    return Context.ROOT;
+  }
+
   /** Whether anyone still waits for the answer. */
   final boolean isWanted() {
     if (!connection.channel.isActive()) {
@@ -181,13 +185,14 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
    */
   final Listener<Message> startService(@Nullable Message onlyRequest) {
     Context caller =
-        Context.ROOT.withValues(
-            Caller.TOKEN,
-            requireNonNull(pass).token(),
-            Caller.PAGE_BYTES,
-            pageBytes,
-            Tokens.CALLER,
-            pass);
+        rootContext()
+            .withValues(
+                Caller.TOKEN,
+                requireNonNull(pass).token(),
+                Caller.PAGE_BYTES,
+                pageBytes,
+                Tokens.CALLER,
+                pass);
     Context before = caller.attach();
     try {
       Listener<Message> started = endpoint.start(this);

@@ -3,12 +3,15 @@ package squall.server.host.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.Message;
+import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import squall.server.call.Caller;
 import squall.server.call.Refusal;
 
 /**
@@ -28,6 +31,7 @@ final class StreamCall extends IncomingCall {
 
   private final ArrayDeque<byte[]> unread = new ArrayDeque<>(1);
   private @Nullable Listener<Message> service;
+  private @Nullable Consumer<byte[]> reader;
   private long demand;
 
   /** The charge for messages that the service has been given. */
@@ -56,6 +60,11 @@ final class StreamCall extends IncomingCall {
     attach(service);
     loop.guard.openStreams.incrementAndGet();
     connection.streams++;
+  }
+
+  @Override
+  Context rootContext() {
+    return Context.ROOT.withValue(Caller.STREAM_BYTES, wanted -> reader = wanted);
   }
 
   @Override
@@ -98,7 +107,12 @@ final class StreamCall extends IncomingCall {
       byte[] message = unread.remove();
       demand--;
       deliveredBytes += OVERHEAD_BYTES + message.length;
-      listener.onMessage(endpoint.parse(message));
+      if (reader == null) {
+        listener.onMessage(endpoint.parse(message));
+      } else {
+        Parts.check(endpoint.prototype().getDescriptorForType(), message);
+        reader.accept(message);
+      }
     }
     delivering = false;
     if (halfClosed && unread.isEmpty()) {

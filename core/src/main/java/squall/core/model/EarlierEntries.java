@@ -1,0 +1,83 @@
+package squall.core.model;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import squall.core.proto.Commands;
+import squall.core.proto.Renewals;
+import squall.core.proto.Save;
+
+/**
+ * Entries of formats 1 to 8, which are only replayed. One is a format byte, a big-endian length, a
+ * Commands that also holds the renewals and the checkpoints' heads, and the checkpoints' data.
+ */
+public final class EarlierEntries {
+  public static final int LAST_FORMAT = 8;
+
+  private static final int PREFIX_BYTES = 1 + Integer.BYTES;
+
+  private EarlierEntries() {}
+
+  static Shipment decode(ByteString entry) {
+    int end = PREFIX_BYTES + entry.substring(1, PREFIX_BYTES).asReadOnlyByteBuffer().getInt();
+    Commands commands = Codecs.parse(Commands.parser(), entry.substring(PREFIX_BYTES, end));
+    return new Shipment(
+        new FlatLeases(renewals(commands).flip()),
+        new FlatCheckpoints(checkpoints(commands).flip()),
+        commands,
+        end);
+  }
+
+  /** An entry of one shipment, as a release with an earlier format would have logged it. */
+  public static ByteString backdate(ByteString entry, int format) {
+    Shipment shipment = EntryLayout.decode(entry).shipments().getFirst();
+    Commands.Builder commands = shipment.commands().toBuilder();
+    FlatLeases renewals = shipment.renewals();
+    for (int i = 0; i < renewals.count(); i++) {
+      commands
+          .getRenewalsBuilder()
+          .addBatches(renewals.batch(i))
+          .addIndexes(renewals.index(i))
+          .addEpochs(renewals.epoch(i));
+    }
+    FlatCheckpoints saves = shipment.checkpoints();
+    for (int i = 0; i < saves.count(); i++) {
+      commands
+          .addSavesBuilder()
+          .setBatch(saves.batch(i))
+          .setIndex(saves.index(i))
+          .setEpoch(saves.epoch(i))
+          .setSequence(saves.sequence(i))
+          .setSize(saves.size(i))
+          .setCrc32C(saves.crc32c(i));
+    }
+    ByteString message = commands.build().toByteString();
+    ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES).put((byte) format).putInt(message.size());
+    return ByteString.copyFrom(prefix.flip())
+        .concat(message)
+        .concat(entry.substring(shipment.dataOffset()));
+  }
+
+  static ByteBuffer renewals(Commands commands) {
+    Renewals all = commands.getRenewals();
+    ByteBuffer flat = allocate(all.getBatchesCount() * FlatLeases.BYTES);
+    for (int i = 0; i < all.getBatchesCount(); i++) {
+      FlatLeases.put(flat, all.getBatches(i), all.getIndexes(i), all.getEpochs(i));
+    }
+    return flat;
+  }
+
+  static ByteBuffer checkpoints(Commands commands) {
+    ByteBuffer flat = allocate(commands.getSavesCount() * FlatCheckpoints.HEAD_BYTES);
+    for (Save save : commands.getSavesList()) {
+      FlatLeases.put(flat, save.getBatch(), save.getIndex(), save.getEpoch());
+      FlatCheckpoints.putRest(flat, save.getSequence(), save.getSize(), save.getCrc32C(), false);
+    }
+    return flat;
+  }
+
+  private static ByteBuffer allocate(int bytes) {
+    return ByteBuffer.allocate(bytes).order(LITTLE_ENDIAN);
+  }
+}

@@ -1,0 +1,31 @@
+package squall.server.route;
+
+import com.google.protobuf.ByteString;
+import squall.core.model.JobId;
+
+/** A worker's report on its way from the thread that checked it to its partition's line. */
+public sealed interface CheckedReport {
+  JobId job();
+
+  Traffic traffic();
+
+  /** A checkpoint. Its data may be part of the worker's message. */
+  record Checkpoint(
+      JobId job, int epoch, long sequence, ByteString data, int crc32c, boolean byReference)
+      implements CheckedReport {
+    private static final int LARGE_BYTES = 16 << 10;
+
+    @Override
+    public Traffic traffic() {
+      return data.size() > LARGE_BYTES ? Traffic.LARGE_CHECKPOINTS : Traffic.CHECKPOINTS;
+    }
+  }
+
+  /** The end of an attempt, as a serialized Commands that holds only its Finish. */
+  record Finish(JobId job, ByteString commands) implements CheckedReport {
+    @Override
+    public Traffic traffic() {
+      return Traffic.RESULTS;
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package squall.server.route;
+
+import squall.api.LeaseRef;
+
+/** Hears what became of the leases in a renewal, on the front's loop. */
+public interface RenewalListener {
+  void lost(LeaseRef lease);
+
+  void reprioritized(LeaseRef lease);
+
+  /** Called once for each lease, after any news of it, with whether its partition answered. */
+  void settled(boolean answered);
+}
