@@ -85,8 +85,9 @@ public final class TestPartition {
     private Partition partition = Partition.open(number, partitions, store);
     private StateHashes.@Nullable Comparison comparison;
 
-    private Replies apply(ByteString entry, boolean answering) {
-      Replies replies = partition.apply(index, entry, answering).getFirst().build();
+    private List<Replies> apply(ByteString entry, boolean answering) {
+      List<Replies> replies =
+          partition.apply(index, entry, answering).stream().map(Replies.Builder::build).toList();
       store.log.put(index, entry);
       comparison = partition.comparison();
       return replies;
@@ -155,12 +156,18 @@ public final class TestPartition {
   }
 
   public Replies apply(Commands.Builder commands, ByteString... checkpoints) {
-    index++;
     commands.setWallMs(++wallMs).setLeaseMs(LEASE_MS);
     ByteString encoded = EntryLayout.encode(commands.build(), List.of(checkpoints));
     ByteString entry =
         format < EntryLayout.FORMAT ? EarlierEntries.backdate(encoded, format) : encoded;
-    Replies replies = steady.apply(entry, true);
+    return applyTogether(entry).getFirst();
+  }
+
+  /** Applies encoded shipments as one entry. */
+  public List<Replies> applyTogether(ByteString... shipments) {
+    index++;
+    ByteString entry = ByteString.copyFrom(List.of(shipments));
+    List<Replies> replies = steady.apply(entry, true);
     assertThat(restless.apply(entry, true)).isEqualTo(replies);
     var _ = follower.apply(entry, false);
     restless.fidget();

@@ -109,6 +109,11 @@ public final class Front {
     return partitions.waitingBytes();
   }
 
+  /** The memory of the buffers of commands that have no answer yet. Only its loop may ask. */
+  public long heldBytes() {
+    return partitions.heldBytes();
+  }
+
   /** How long the partitions now take over an entry. Any thread may ask. */
   public long entryMs() {
     return partitions.entryMs();

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import squall.api.CheckpointRequest;
@@ -48,6 +49,12 @@ final class SlowPartitionTest {
         SubmitRequest.newBuilder().addAllJobs(Collections.nCopies(JOBS, job)).build());
     LeaseRequest room = LeaseRequest.newBuilder().setWorker("w").setSlots(JOBS).build();
     leases.addAll(cluster.call(service::acquire, room).getLeasesList());
+  }
+
+  @AfterEach
+  void everyBufferIsFreedOnceAllAreAnswered() {
+    cluster.advance(10_000);
+    assertThat(cluster.front(0).heldBytes()).isZero();
   }
 
   @Test
