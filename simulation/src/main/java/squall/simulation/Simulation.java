@@ -13,7 +13,6 @@ import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Limits;
 import squall.api.Outcome;
-import squall.core.model.Codecs;
 import squall.core.model.EntryLayout;
 import squall.core.proto.Commands;
 import squall.simulation.check.Check;
@@ -186,9 +185,7 @@ public final class Simulation {
       GetJobsRequest request = fullCall(ids.subList(next, ids.size()));
       List<Job> cancelled = cancelledAmong(request);
       Reply<GetJobsReply> reply = ask((front, caller) -> front.jobs().getJobs(request, caller));
-      // The server leaves the jobs as bytes.
-      List<Job> jobs =
-          Codecs.parse(GetJobsReply.parser(), reply.value().toByteString()).getJobsList();
+      List<Job> jobs = reply.value().getJobsList();
       List<Job> overtaken = cancelled.stream().filter(this::hasGainedItsLastWords).toList();
       if (!overtaken.isEmpty()) {
         jobs.stream()

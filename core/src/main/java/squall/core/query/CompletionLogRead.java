@@ -33,6 +33,7 @@ final class CompletionLogRead extends Read {
   private final Scope scope;
   private final Selection selection;
   private final JobPage page;
+  private final boolean encoded;
   private final Iterator<PlacedRun> runs;
   private final long end;
 
@@ -61,6 +62,7 @@ final class CompletionLogRead extends Read {
     page =
         new JobPage(
             reply, new JobViews(state), query.getLimit(), query.getLimitBytes(), query.getBrief());
+    encoded = query.getEncoded();
     boolean fromNow = Long.compareUnsigned(query.getPosition(), state.journalEnd()) > 0;
     boolean given = query.hasRunsEnd() && !fromNow;
     end = given ? query.getRunsEnd() : state.journalEnd();
@@ -169,7 +171,11 @@ final class CompletionLogRead extends Read {
         if (page.isFull()) {
           return false;
         }
-        page.add(batch, index);
+        if (encoded) {
+          page.addEncoded(batch, index);
+        } else {
+          page.add(batch, index);
+        }
         position++;
         return true;
       }

@@ -1,7 +1,7 @@
 package squall.core.query;
 
+import com.google.protobuf.ByteString;
 import squall.api.Job;
-import squall.api.JobState;
 import squall.api.Limits;
 import squall.core.proto.EncodedJob;
 import squall.core.proto.QueryReply;
@@ -14,6 +14,9 @@ final class JobPage {
 
   /** What a job takes in a reply beyond its own bytes. */
   private static final int FRAMING_BYTES = 4;
+
+  /** Two messages end to end are read as one. */
+  private static final ByteString FLAKY = Job.newBuilder().setFlaky(true).build().toByteString();
 
   private final QueryReply.Builder reply;
   private final JobViews views;
@@ -51,24 +54,31 @@ final class JobPage {
   }
 
   void addEncoded(Family.Tests tests, int index) {
-    Job job = job(tests.share(), index);
-    reply.addEncodedJobs(
+    Family.Share share = tests.share();
+    ByteString job = views.encoded(share.batch(), index, brief);
+    add(
         EncodedJob.newBuilder()
             .setIndex(index)
             .setBatch(tests.firstRun())
-            .setJob(job.toByteString()));
-    count(job);
+            .setJob(share.flaky().contains(index) ? job.concat(FLAKY) : job));
   }
 
-  void addEncoded(Job job) {
-    boolean missing = job.getState() == JobState.JOB_STATE_UNSPECIFIED;
-    reply.addEncodedJobs(EncodedJob.newBuilder().setJob(job.toByteString()).setMissing(missing));
-    count(job);
+  void addEncoded(Batch batch, int index) {
+    add(EncodedJob.newBuilder().setJob(views.encoded(batch, index, brief)));
+  }
+
+  void addMissing(Job idAlone) {
+    add(EncodedJob.newBuilder().setJob(idAlone.toByteString()).setMissing(true));
+  }
+
+  private void add(EncodedJob.Builder job) {
+    reply.addEncodedJobs(job);
+    count(job.getJob().size());
   }
 
   void add(Job job) {
     reply.addJobs(job);
-    count(job);
+    count(job.getSerializedSize());
   }
 
   private Job job(Family.Share share, int index) {
@@ -76,8 +86,8 @@ final class JobPage {
     return share.flaky().contains(index) ? job.toBuilder().setFlaky(true).build() : job;
   }
 
-  private void count(Job job) {
+  private void count(int bytes) {
     jobsLeft--;
-    bytesLeft -= job.getSerializedSize() + FRAMING_BYTES;
+    bytesLeft -= bytes + FRAMING_BYTES;
   }
 }

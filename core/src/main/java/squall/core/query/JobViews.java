@@ -136,6 +136,11 @@ public final class JobViews {
     return shared.bytes;
   }
 
+  /** The same as {@link #job}, serialized. All that callers read in bulk comes this way. */
+  ByteString encoded(Batch batch, int index, boolean brief) {
+    return job(batch, index, brief).toByteString();
+  }
+
   /** The batch must have that job. */
   Job job(Batch batch, int index, boolean brief) {
     Job.Builder job = Job.newBuilder().setId(new JobId(batch.id, index).toString());

@@ -1,6 +1,5 @@
 package squall.core.query;
 
-import org.jspecify.annotations.Nullable;
 import squall.api.Job;
 import squall.core.model.JobId;
 import squall.core.proto.JobRef;
@@ -36,18 +35,18 @@ final class JobsRead extends Read {
       if (batch != null && started != null && (started.held() || state.isHeld(batch.queue()))) {
         page.add(batch, job.getIndex());
       }
-    } else if (query.getEncoded()) {
-      page.addEncoded(describe(job, batch));
+    } else if (!query.getEncoded()) {
+      page.add(batch == null ? idAlone(job) : views.job(batch, job.getIndex(), query.getBrief()));
+    } else if (batch == null) {
+      page.addMissing(idAlone(job));
     } else {
-      page.add(describe(job, batch));
+      page.addEncoded(batch, job.getIndex());
     }
     return next < query.getJobsCount() && !page.isFull();
   }
 
-  private Job describe(JobRef job, @Nullable Batch batch) {
-    return batch == null
-        ? Job.newBuilder().setId(JobId.of(job).toString()).build()
-        : views.job(batch, job.getIndex(), query.getBrief());
+  private static Job idAlone(JobRef job) {
+    return Job.newBuilder().setId(JobId.of(job).toString()).build();
   }
 
   @Override

@@ -2,10 +2,12 @@ package squall.simulation.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.function.Consumer;
+import squall.core.model.Codecs;
 
 /** What a service answers one call through. A process that has ended reaches nobody by it. */
 final class ServerEnd<T> extends ServerCallStreamObserver<T> {
@@ -42,8 +44,16 @@ final class ServerEnd<T> extends ServerCallStreamObserver<T> {
   @Override
   public void onNext(T message) {
     if (isHeard()) {
-      onMessage.accept(message);
+      onMessage.accept(asReceived(message));
     }
+  }
+
+  /** A service may leave part of its reply as bytes. */
+  @SuppressWarnings("unchecked") // A message's own parser gives its own type.
+  private static <T> T asReceived(T reply) {
+    return reply instanceof Message sent && !sent.getUnknownFields().asMap().isEmpty()
+        ? (T) Codecs.parse(sent.getParserForType(), sent.toByteString())
+        : reply;
   }
 
   @Override

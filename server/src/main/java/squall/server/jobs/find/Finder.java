@@ -13,10 +13,11 @@ import squall.api.Counts;
 import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
-import squall.api.JobState;
 import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.proto.BatchHeader;
+import squall.core.proto.EncodedJob;
 import squall.core.proto.JobRef;
 import squall.core.proto.PartsQuery;
 import squall.core.proto.Query;
@@ -68,14 +69,17 @@ public final class Finder {
   }
 
   public CompletableFuture<Job> job(JobId id, boolean brief) {
-    JobLookups lookups = brief ? briefJobs : fullJobs;
-    return find(
-        id.batch(), id.partition(partitionCount()), () -> lookups.get(id), job -> !exists(job), id);
+    return encodedJob(id, brief).thenApply(found -> Codecs.parse(Job.parser(), found.getJob()));
   }
 
-  /** A job that does not exist is answered with its ID alone. */
-  public static boolean exists(Job job) {
-    return job.getState() != JobState.JOB_STATE_UNSPECIFIED;
+  public CompletableFuture<EncodedJob> encodedJob(JobId id, boolean brief) {
+    JobLookups lookups = brief ? briefJobs : fullJobs;
+    return find(
+        id.batch(),
+        id.partition(partitionCount()),
+        () -> lookups.get(id),
+        EncodedJob::getMissing,
+        id);
   }
 
   /** The header of the target's batch, once its filter is known to suit it. */

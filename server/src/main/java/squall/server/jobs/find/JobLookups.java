@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import squall.api.Job;
 import squall.core.model.JobId;
+import squall.core.proto.EncodedJob;
 import squall.core.proto.JobsQuery;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -27,15 +27,14 @@ final class JobLookups {
   /** By partition: those in the query that has yet to leave. */
   private final Map<Integer, List<Lookup>> gathering = new HashMap<>();
 
-  private record Lookup(JobId id, CompletableFuture<Job> job) {}
+  private record Lookup(JobId id, CompletableFuture<EncodedJob> job) {}
 
   JobLookups(Partitions partitions, boolean brief) {
     this.partitions = partitions;
     this.brief = brief;
   }
 
-  /** A job that its partition lacks has only its ID. */
-  CompletableFuture<Job> get(JobId id) {
+  CompletableFuture<EncodedJob> get(JobId id) {
     Lookup lookup = new Lookup(id, new CompletableFuture<>());
     int partition = id.partition(partitions.count());
     List<Lookup> lookups = gathering.get(partition);
@@ -59,17 +58,17 @@ final class JobLookups {
 
   private Query close(int partition, List<Lookup> lookups) {
     stopGathering(partition, lookups);
-    JobsQuery.Builder jobs = JobsQuery.newBuilder().setBrief(brief);
+    JobsQuery.Builder jobs = JobsQuery.newBuilder().setBrief(brief).setEncoded(true);
     lookups.forEach(lookup -> jobs.addJobs(lookup.id.toRef()));
     return Query.newBuilder().setJobs(jobs).build();
   }
 
   /** Large jobs may fill the reply before all are in it. */
   private void answer(int partition, List<Lookup> lookups, QueryReply reply) {
-    for (int i = 0; i < reply.getJobsCount(); i++) {
-      lookups.get(i).job.complete(reply.getJobs(i));
+    for (int i = 0; i < reply.getEncodedJobsCount(); i++) {
+      lookups.get(i).job.complete(reply.getEncodedJobs(i));
     }
-    askEachAlone(partition, lookups.subList(reply.getJobsCount(), lookups.size()));
+    askEachAlone(partition, lookups.subList(reply.getEncodedJobsCount(), lookups.size()));
   }
 
   /** A job that cannot be described must fail no other caller's read. */

@@ -9,10 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import squall.api.FollowReply;
 import squall.api.FollowRequest;
-import squall.api.Job;
 import squall.api.Limits;
 import squall.core.Partition;
 import squall.core.model.BatchIds;
+import squall.core.proto.EncodedJob;
 import squall.core.proto.FollowQuery;
 import squall.core.proto.PlacedRun;
 import squall.core.proto.Query;
@@ -24,6 +24,7 @@ import squall.server.jobs.find.ReadLimit;
 import squall.server.jobs.find.ReplyPage;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.read.Encoded;
 
 /** One Follow call. It holds jobs only during a turn of a {@link ReadLimit}. */
 final class FollowCall {
@@ -125,7 +126,8 @@ final class FollowCall {
   }
 
   private CompletableFuture<FollowReply> readInTurn(ReadLimit limit, int weight) {
-    ReplyPage<Job> page = new ReplyPage<>(pageSize, ReplyPage.BYTES / Following.FULL_PAGE * weight);
+    ReplyPage<EncodedJob> page =
+        new ReplyPage<>(pageSize, ReplyPage.BYTES / Following.FULL_PAGE * weight);
     return limit
         .run(weight, patienceMs(), () -> fill(page, limit), () -> true)
         .thenCompose(
@@ -144,7 +146,7 @@ final class FollowCall {
   }
 
   /** Gives whether its last queries got anywhere. */
-  private CompletableFuture<Boolean> fill(ReplyPage<Job> page, ReadLimit limit) {
+  private CompletableFuture<Boolean> fill(ReplyPage<EncodedJob> page, ReadLimit limit) {
     List<Ask> asks = plan();
     if (!page.jobs().isEmpty()) {
       asks.removeIf(ask -> ask.place.caughtUp);
@@ -187,11 +189,12 @@ final class FollowCall {
         && (topic.batch() == 0 || place.partition != BatchIds.home(topic.batch()));
   }
 
-  private CompletableFuture<QueryReply> send(Ask ask, ReplyPage<Job> page, int asks) {
+  private CompletableFuture<QueryReply> send(Ask ask, ReplyPage<EncodedJob> page, int asks) {
     FollowQuery.Builder query =
         FollowQuery.newBuilder()
             .setScope(target.scope())
             .setBrief(brief)
+            .setEncoded(true)
             .setLimit(Math.ceilDiv(page.room(), asks))
             .setLimitBytes(page.bytesToAsk(asks))
             .setPosition(ask.place.position)
@@ -205,16 +208,16 @@ final class FollowCall {
   }
 
   /** An answer that the page has no room for is dropped whole, so they take turns to be first. */
-  private boolean take(List<Ask> asks, List<QueryReply> replies, ReplyPage<Job> page) {
+  private boolean take(List<Ask> asks, List<QueryReply> replies, ReplyPage<EncodedJob> page) {
     boolean moved = false;
     int first = loop.random().nextInt(Math.max(1, asks.size()));
     for (int i = first; i < first + asks.size(); i++) {
       Place place = asks.get(i % asks.size()).place;
       QueryReply reply = replies.get(i % asks.size());
-      boolean taken = page.canTake(reply.getJobsList());
+      boolean taken = page.canTake(reply.getEncodedJobsList());
       place.caughtUp = taken && reply.getCaughtUp();
       if (taken) {
-        reply.getJobsList().forEach(page::add);
+        reply.getEncodedJobsList().forEach(page::add);
         moved |= place.position != reply.getPosition();
         place.position = reply.getPosition();
         place.endedAfter = reply.getEndedAfter();
@@ -269,12 +272,12 @@ final class FollowCall {
   }
 
   /** A place that no partition has fixed yet would mean "from whenever this cursor is used". */
-  private FollowReply answer(List<Job> jobs, boolean behind) {
+  private FollowReply answer(List<EncodedJob> jobs, boolean behind) {
     if (places.stream().anyMatch(place -> place.position == Long.MAX_VALUE)) {
       throw Refusal.overloaded("This server has too many followers waiting.", 1_000, loop.random());
     }
     return FollowReply.newBuilder()
-        .addAllJobs(jobs)
+        .setUnknownFields(Encoded.asField(FollowReply.JOBS_FIELD_NUMBER, jobs))
         .setCursor(source.cursor(Place.encode(cursor)))
         .setBehind(behind)
         .build();

@@ -1,23 +1,26 @@
 package squall.server.jobs.read;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnknownFieldSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import squall.api.Job;
 import squall.core.proto.EncodedJob;
-import squall.core.proto.QueryReply;
 
-/**
- * Listed jobs cross the front as bytes. Parsing each and writing it again would take most of its
- * one loop's time in a large download.
- */
-final class Encoded {
+/** Jobs cross the front as bytes. Parsing each and writing it again would take most of its loop. */
+public final class Encoded {
   private Encoded() {}
 
-  /** In whichever form the partition's leader gave them. */
-  static List<EncodedJob> jobsOf(QueryReply reply) {
-    return reply.getJobsCount() == 0
-        ? reply.getEncodedJobsList()
-        : reply.getJobsList().stream().map(Encoded::of).toList();
+  /** On the wire it is a job like any other. Only its outermost fields are told apart. */
+  static Job asReply(EncodedJob job) {
+    try {
+      CodedInputStream bytes = job.getJob().newCodedInput();
+      bytes.enableAliasing(true);
+      return Job.newBuilder().setUnknownFields(UnknownFieldSet.parseFrom(bytes)).build();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static EncodedJob of(Job job) {
@@ -25,7 +28,7 @@ final class Encoded {
   }
 
   /** On the wire it is a field of jobs like any other. */
-  static UnknownFieldSet asField(int number, List<EncodedJob> jobs) {
+  public static UnknownFieldSet asField(int number, List<EncodedJob> jobs) {
     UnknownFieldSet.Field.Builder field = UnknownFieldSet.Field.newBuilder();
     jobs.forEach(job -> field.addLengthDelimited(job.getJob()));
     return UnknownFieldSet.newBuilder().addField(number, field.build()).build();

@@ -101,7 +101,7 @@ final class IndexWalk {
     // One partition has all the jobs of an index, so any at the index where it stopped come first.
     List<EncodedJob> jobs =
         replies.stream()
-            .flatMap(reply -> Encoded.jobsOf(reply).stream())
+            .flatMap(reply -> reply.getEncodedJobsList().stream())
             .filter(job -> job.getIndex() <= complete)
             .sorted(comparingInt(EncodedJob::getIndex))
             .toList();

@@ -30,7 +30,7 @@ public record JobReads(Finder finder, Machines machines) {
 
   public Supplier<CompletableFuture<Job>> job(String text) {
     JobId id = finder.jobId(text);
-    return () -> finder.job(id, false);
+    return () -> finder.encodedJob(id, false).thenApply(Encoded::asReply);
   }
 
   public Supplier<CompletableFuture<GetJobsReply>> jobs(GetJobsRequest request) {

@@ -62,7 +62,7 @@ final class PartitionWalk {
   }
 
   private CompletableFuture<String> take(QueryReply reply) {
-    List<EncodedJob> jobs = Encoded.jobsOf(reply);
+    List<EncodedJob> jobs = reply.getEncodedJobsList();
     if (!page.canTake(jobs)) {
       return stop();
     }
