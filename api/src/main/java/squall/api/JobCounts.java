@@ -37,7 +37,11 @@ public final class JobCounts {
   }
 
   public static boolean hasEnded(Job job) {
-    return switch (job.getState()) {
+    return hasEnded(job.getState());
+  }
+
+  public static boolean hasEnded(JobState state) {
+    return switch (state) {
       case JOB_STATE_SUCCEEDED, JOB_STATE_FAILED, JOB_STATE_CANCELLED -> true;
       case JOB_STATE_QUEUED, JOB_STATE_RUNNING, JOB_STATE_UNSPECIFIED, UNRECOGNIZED -> false;
     };

@@ -2,9 +2,6 @@ package squall.client;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -13,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import squall.api.Ids;
-import squall.api.Job;
 import squall.api.JobsGrpc;
 import squall.api.ListJobsReply;
 import squall.api.ListJobsRequest;
@@ -24,7 +20,7 @@ import squall.api.ListJobsRequest;
  * <p>A job is parsed only when its turn comes. A whole page of parsed jobs is ten times the size,
  * and lives just long enough for the garbage collector to copy it.
  */
-final class JobPages extends AbstractIterator<Iterator<Job>> {
+final class JobPages extends AbstractIterator<Iterator<ListedJob>> {
   private static final int STRIPES = 6;
   private static final int PAGES_AHEAD = 3;
 
@@ -43,7 +39,7 @@ final class JobPages extends AbstractIterator<Iterator<Job>> {
     }
   }
 
-  static Iterator<Job> jobs(SquallClient client, ListJobsRequest request) {
+  static Iterator<ListedJob> jobs(SquallClient client, ListJobsRequest request) {
     return Iterators.concat(new JobPages(client, request));
   }
 
@@ -52,7 +48,7 @@ final class JobPages extends AbstractIterator<Iterator<Job>> {
    * when the last has come, so with one stripe the partitions, the server and this client would
    * each wait for the others.
    */
-  static Iterator<Job> striped(SquallClient client, ListJobsRequest request) {
+  static Iterator<ListedJob> striped(SquallClient client, ListJobsRequest request) {
     ListJobsRequest.Builder part = request.toBuilder().setStripes(STRIPES);
     Deque<JobPages> stripes = new ArrayDeque<>();
     for (int stripe = 0; stripe < STRIPES; stripe++) {
@@ -61,14 +57,14 @@ final class JobPages extends AbstractIterator<Iterator<Job>> {
     if (!Ids.isSweep(request.getSelector().getId())) {
       return Iterators.concat(inTurn(stripes));
     }
-    List<Iterator<Job>> sorted = stripes.stream().map(Iterators::concat).toList();
-    return Iterators.mergeSorted(sorted, Comparator.comparingInt(Job::getIndex));
+    List<Iterator<ListedJob>> sorted = stripes.stream().map(Iterators::concat).toList();
+    return Iterators.mergeSorted(sorted, Comparator.comparingInt(ListedJob::index));
   }
 
-  private static Iterator<Iterator<Job>> inTurn(Deque<JobPages> stripes) {
+  private static Iterator<Iterator<ListedJob>> inTurn(Deque<JobPages> stripes) {
     return new AbstractIterator<>() {
       @Override
-      protected @Nullable Iterator<Job> computeNext() {
+      protected @Nullable Iterator<ListedJob> computeNext() {
         stripes.removeIf(stripe -> stripe.ahead.isEmpty());
         if (stripes.isEmpty()) {
           return endOfData();
@@ -80,7 +76,7 @@ final class JobPages extends AbstractIterator<Iterator<Job>> {
   }
 
   @Override
-  protected @Nullable Iterator<Job> computeNext() {
+  protected @Nullable Iterator<ListedJob> computeNext() {
     if (ahead.isEmpty()) {
       return endOfData();
     }
@@ -92,8 +88,8 @@ final class JobPages extends AbstractIterator<Iterator<Job>> {
     }
     // A server that is too old to encode them sends the jobs as they are.
     return page.getJobsCount() > 0
-        ? page.getJobsList().iterator()
-        : Iterators.transform(page.getEncodedJobsList().iterator(), JobPages::parse);
+        ? Iterators.transform(page.getJobsList().iterator(), ListedJob::of)
+        : Iterators.transform(page.getEncodedJobsList().iterator(), ListedJob::of);
   }
 
   private void askForMore() {
@@ -105,13 +101,5 @@ final class JobPages extends AbstractIterator<Iterator<Job>> {
         ? CompletableFuture.completedFuture(ListJobsReply.getDefaultInstance())
         : client.callAsync(
             JobsGrpc.getListJobsMethod(), request.toBuilder().setPageToken(token).build());
-  }
-
-  private static Job parse(ByteString job) {
-    try {
-      return Job.parseFrom(job);
-    } catch (InvalidProtocolBufferException e) {
-      throw new SquallException(Status.Code.DATA_LOSS, "A server sent a damaged job.", null, e);
-    }
   }
 }

@@ -1,5 +1,7 @@
 package squall.client;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.IOException;
@@ -177,13 +179,18 @@ public final class SquallClient implements AutoCloseable {
 
   /** The selected jobs as they stand, fetched page by page. A sweep's come in index order. */
   public Iterable<Job> list(Selector selector) {
+    return Iterables.transform(download(selector), ListedJob::parse);
+  }
+
+  /** The same, with each job still to be parsed. */
+  public Iterable<ListedJob> download(Selector selector) {
     ListJobsRequest request =
         ListJobsRequest.newBuilder().setSelector(selector).setPageSize(PAGE_JOBS).build();
     return () -> JobPages.striped(this, request);
   }
 
   public Iterable<Job> list(ListJobsRequest request) {
-    return () -> JobPages.jobs(this, request);
+    return () -> Iterators.transform(JobPages.jobs(this, request), ListedJob::parse);
   }
 
   /** Follows the selected jobs, from the first that ever ended. */

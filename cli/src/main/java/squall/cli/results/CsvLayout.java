@@ -3,7 +3,6 @@ package squall.cli.results;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +17,7 @@ import squall.api.RunTime;
 import squall.cli.output.JobText;
 import squall.cli.output.ProtoJson;
 import squall.cli.output.Text;
+import squall.client.ListedJob;
 
 /** A row for each job, which a spreadsheet can open without running anything. */
 final class CsvLayout implements Layout {
@@ -92,16 +92,17 @@ final class CsvLayout implements Layout {
   }
 
   @Override
-  public Chunk chunk(List<Job> jobs) {
-    return out -> write(jobs, out);
+  public ChunkWriter.Chunk chunk(List<ListedJob> jobs) {
+    return () -> rows(jobs);
   }
 
-  private void write(List<Job> jobs, OutputStream out) throws IOException {
+  private byte[] rows(List<ListedJob> jobs) throws IOException {
     StringBuilder rows = new StringBuilder();
-    for (Job job : jobs) {
+    for (ListedJob listed : jobs) {
+      Job job = listed.parse();
       addRow(rows, column -> column.value().apply(job));
     }
-    out.write(rows.toString().getBytes(UTF_8));
+    return rows.toString().getBytes(UTF_8);
   }
 
   private StringBuilder addRow(StringBuilder rows, Function<Column, Object> cells)

@@ -22,7 +22,6 @@ import squall.api.ClusterStatusRequest;
 import squall.api.Counts;
 import squall.api.GetSweepRequest;
 import squall.api.Ids;
-import squall.api.Job;
 import squall.api.JobsGrpc;
 import squall.api.ListActionsReply;
 import squall.api.ListActionsRequest;
@@ -35,7 +34,7 @@ import squall.cli.CliException;
 import squall.cli.exports.ExportFile;
 import squall.cli.output.ProtoJson;
 import squall.cli.select.Selectors;
-import squall.client.JobStates;
+import squall.client.ListedJob;
 import squall.client.SquallClient;
 
 /**
@@ -47,7 +46,7 @@ final class Export {
   private static final int DIGESTS_REMEMBERED = 100_000;
 
   private final SquallClient client;
-  private final JsonGenerator json;
+  private final JobWriter out;
   private final Set<String> digestsWritten = new HashSet<>();
   private final Set<String> sweepsWritten = new HashSet<>();
   private long jobs;
@@ -56,9 +55,9 @@ final class Export {
   /** Those that a filter on state may keep out only because they have not ended yet. */
   private long unfinishedInAnyState;
 
-  Export(SquallClient client, OutputStream out) throws IOException {
+  private Export(SquallClient client, JobWriter out) {
     this.client = client;
-    this.json = ProtoJson.generator(out);
+    this.out = out;
   }
 
   /**
@@ -66,8 +65,15 @@ final class Export {
    */
   record Totals(long jobs, long unfinished, Set<String> sweeps) {}
 
-  Totals write(Selector selector) throws IOException {
-    line("export", _ -> header(selector));
+  static Totals write(SquallClient client, Selector selector, OutputStream to, boolean compressed)
+      throws IOException {
+    try (JobWriter out = new JobWriter(new JsonLayout("{\"job\":", "}"), to, compressed)) {
+      return new Export(client, out).write(selector);
+    }
+  }
+
+  private Totals write(Selector selector) {
+    line("export", json -> header(json, selector));
     if (Ids.isSweep(selector.getId())) {
       for (Sweep sweep : family(selector.getId())) {
         writeSweep(sweep);
@@ -85,8 +91,7 @@ final class Export {
       }
       writeActions(selector.toBuilder().clearWhere().clearWhereNot().build());
     }
-    line("end", _ -> totals());
-    json.flush();
+    line("end", this::totals);
     return new Totals(jobs, Math.max(unfinished, unfinishedInAnyState), sweepsWritten);
   }
 
@@ -108,7 +113,7 @@ final class Export {
     return client.call(JobsGrpc.getGetSweepMethod(), request.build());
   }
 
-  private void header(Selector selector) throws IOException {
+  private void header(JsonGenerator json, Selector selector) throws IOException {
     json.writeNumberField("format", ExportFile.FORMAT);
     json.writeStringField("squall", Release.VERSION);
     json.writeStringField("cluster", clusterId());
@@ -121,21 +126,21 @@ final class Export {
     return client.call(AdminGrpc.getGetClusterMethod(), request).getClusterId();
   }
 
-  private void totals() throws IOException {
+  private void totals(JsonGenerator json) throws IOException {
     json.writeNumberField("jobs", jobs);
     json.writeNumberField("unfinished", unfinished);
   }
 
   /** Of a queue or the cluster. Each sweep is there whole, or not at all if it came later. */
-  private void writeSweepsAndJobs(Selector selector) throws IOException {
+  private void writeSweepsAndJobs(Selector selector) {
     Map<String, Integer> unwritten = new HashMap<>();
     for (Sweep sweep : sweeps(selector.getQueue(), true)) {
       writeSweep(sweep);
       unwritten.put(sweep.getId(), sweep.getTotal());
     }
-    for (Job job : list(selector)) {
-      if (!job.hasIndex()
-          || unwritten.computeIfPresent(Ids.sweepOf(job.getId()), (_, left) -> left - 1) != null) {
+    for (ListedJob job : list(selector)) {
+      if (!job.isOfASweep()
+          || unwritten.computeIfPresent(Ids.sweepOf(job.id()), (_, left) -> left - 1) != null) {
         writeJob(job);
       }
     }
@@ -167,50 +172,50 @@ final class Export {
     return FluentIterable.from(pages).transformAndConcat(ListSweepsReply::getSweepsList);
   }
 
-  private Iterable<Job> list(Selector selector) {
+  private Iterable<ListedJob> list(Selector selector) {
     if (Selectors.isByState(selector)) {
       // Counted first: if all have ended by now, the listing has every result that it asks for.
       Counts all = Selectors.count(client, Selectors.inAnyState(selector));
       unfinishedInAnyState += all.getQueued() + all.getRunning();
     }
-    return client.list(selector);
+    return client.download(selector);
   }
 
-  private void writeSweep(Sweep sweep) throws IOException {
+  private void writeSweep(Sweep sweep) {
     line("sweep", sweep);
     sweepsWritten.add(sweep.getId());
   }
 
-  private void writeJobs(Selector selector) throws IOException {
-    for (Job job : list(selector)) {
+  private void writeJobs(Selector selector) {
+    for (ListedJob job : list(selector)) {
       writeJob(job);
     }
   }
 
-  private void writeJob(Job job) throws IOException {
+  private void writeJob(ListedJob job) {
     writeFilesOnce(job);
-    line("job", _ -> JsonLayout.writeFields(json, job));
+    out.write(job);
     jobs++;
-    unfinished += JobStates.hasEnded(job) ? 0 : 1;
+    unfinished += job.hasEnded() ? 0 : 1;
   }
 
-  private void writeFilesOnce(Job job) throws IOException {
+  private void writeFilesOnce(ListedJob job) {
     if (digestsWritten.size() > DIGESTS_REMEMBERED) {
       digestsWritten.clear();
     }
-    String digest = job.getSpec().getFilesDigest();
+    String digest = job.filesDigest();
     if (!digest.isEmpty() && digestsWritten.add(digest)) {
-      Message files = client.call(JobsGrpc.getGetFilesMethod(), Selectors.job(job.getId()));
+      Message files = client.call(JobsGrpc.getGetFilesMethod(), Selectors.job(job.id()));
       line(
           "files",
-          _ -> {
+          json -> {
             json.writeStringField("digest", digest);
             ProtoJson.writeFields(json, files);
           });
     }
   }
 
-  private void writeActions(Selector selector) throws IOException {
+  private void writeActions(Selector selector) {
     var request = ListActionsRequest.newBuilder().setSelector(selector);
     do {
       ListActionsReply page = client.call(JobsGrpc.getListActionsMethod(), request.build());
@@ -221,16 +226,20 @@ final class Export {
     } while (!request.getPageToken().isEmpty());
   }
 
-  private void line(String kind, Message message) throws IOException {
-    line(kind, _ -> ProtoJson.writeFields(json, message));
+  private void line(String kind, Message message) {
+    line(kind, json -> ProtoJson.writeFields(json, message));
   }
 
-  private void line(String kind, ProtoJson.Content fields) throws IOException {
-    json.writeStartObject();
-    json.writeObjectFieldStart(kind);
-    fields.writeTo(json);
-    json.writeEndObject();
-    json.writeEndObject();
-    json.writeRaw('\n');
+  private void line(String kind, ProtoJson.Content fields) {
+    out.write(
+        ProtoJson.toString(
+            json -> {
+              json.writeStartObject();
+              json.writeObjectFieldStart(kind);
+              fields.writeTo(json);
+              json.writeEndObject();
+              json.writeEndObject();
+              json.writeRaw('\n');
+            }));
   }
 }

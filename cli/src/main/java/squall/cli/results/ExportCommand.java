@@ -1,6 +1,5 @@
 package squall.cli.results;
 
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -9,8 +8,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Optional;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,8 +33,6 @@ import squall.client.SquallClient;
     },
     footer = "  squall export $sweep --out release-42.jsonl.gz")
 final class ExportCommand extends ClientCommand {
-  private static final int BUFFER_BYTES = 1 << 16;
-
   @Mixin private Selection selection = new Selection();
 
   @Option(
@@ -67,7 +62,7 @@ final class ExportCommand extends ClientCommand {
     Selector selector = selection.oneOrAll();
     Export.Totals totals =
         file == null
-            ? new Export(client, terminal.out()).write(selector)
+            ? Export.write(client, selector, terminal.out(), false)
             : writeFile(client, selector, file);
     if (totals.jobs() == 0) {
       terminal.warn(Selectors.noMatch(selector));
@@ -92,8 +87,8 @@ final class ExportCommand extends ClientCommand {
     draft.toFile().deleteOnExit();
     try {
       Export.Totals totals;
-      try (OutputStream out = open(draft, given.toString().endsWith(".gz"))) {
-        totals = new Export(client, out).write(selector);
+      try (OutputStream out = Files.newOutputStream(draft)) {
+        totals = Export.write(client, selector, out, given.toString().endsWith(".gz"));
       }
       // After the listing: a job that is still there was not missed by it.
       if (before.isPresent()) {
@@ -130,18 +125,6 @@ final class ExportCommand extends ClientCommand {
       } catch (NoSuchFileException _) {
         return Optional.empty();
       }
-    }
-  }
-
-  private static OutputStream open(Path file, boolean compressed) throws IOException {
-    OutputStream out = Files.newOutputStream(file);
-    return new BufferedOutputStream(compressed ? new QuickGzip(out) : out, BUFFER_BYTES);
-  }
-
-  private static final class QuickGzip extends GZIPOutputStream {
-    QuickGzip(OutputStream out) throws IOException {
-      super(out, BUFFER_BYTES);
-      def.setLevel(Deflater.BEST_SPEED);
     }
   }
 }

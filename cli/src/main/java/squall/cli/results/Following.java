@@ -14,6 +14,7 @@ import squall.cli.watch.Outages;
 import squall.client.Drafts;
 import squall.client.Follower;
 import squall.client.JobStates;
+import squall.client.ListedJob;
 import squall.client.SquallClient;
 
 /**
@@ -35,7 +36,7 @@ record Following(
       // stop, since a waiver changes what a filter selects.
       boolean ended = outages.read(this::allEnded);
       List<Job> jobs = outages.read(() -> follower.poll(ended ? LAST_WAIT : WAIT));
-      jobs.forEach(writer::write);
+      jobs.stream().map(ListedJob::of).forEach(writer::write);
       writer.flush();
       if (!follower.cursor().equals(saved)) {
         saved = follower.cursor();

@@ -6,111 +6,101 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import squall.api.Job;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import squall.client.ListedJob;
 
 /**
  * Streams jobs in the order given. Laying one out costs more than reading it, so other threads do
- * that, and the writing, in a bounded number of chunks. One thread calls it.
+ * that, and any compressing. One thread calls it.
  */
 final class JobWriter implements Closeable {
-  private static final int THREADS = 3;
-  private static final int CHUNKS_IN_HAND = 2 * THREADS;
   private static final int CHUNK_JOBS = 256;
 
   /** As sent. A structured result can take thirty times that once parsed. */
   private static final int CHUNK_BYTES = 256 << 10;
 
   private final Layout layout;
-  private final OutputStream out;
-  private final ExecutorService threads = Executors.newFixedThreadPool(THREADS);
-
-  /** Each completes when its chunk is written, and fails if any before it did. */
-  private final Deque<CompletableFuture<Void>> written = new ArrayDeque<>();
-
-  private List<Job> chunk = new ArrayList<>();
-  private int chunkBytes;
+  private final ChunkWriter out;
+  private final boolean compresses;
+  private List<ListedJob> jobs = new ArrayList<>();
+  private int jobBytes;
 
   JobWriter(Layout layout, OutputStream out) throws IOException {
-    this.layout = layout;
-    this.out = out;
-    out.write(layout.head().getBytes(UTF_8));
-    written.add(CompletableFuture.completedFuture(null));
+    this(layout, out, false);
   }
 
-  void write(Job job) {
-    chunk.add(job);
-    chunkBytes += job.getSerializedSize();
-    if (chunk.size() == CHUNK_JOBS || chunkBytes >= CHUNK_BYTES) {
+  /** Each chunk is then a member of a gzip file. */
+  JobWriter(Layout layout, OutputStream out, boolean compresses) throws IOException {
+    this.layout = layout;
+    this.out = new ChunkWriter(out);
+    this.compresses = compresses;
+    write(layout.head());
+  }
+
+  void write(ListedJob job) {
+    jobs.add(job);
+    jobBytes += job.bytes().size();
+    if (jobs.size() == CHUNK_JOBS || jobBytes >= CHUNK_BYTES) {
       handOver();
+    }
+  }
+
+  /** Adds what is no job. */
+  void write(String text) {
+    handOver();
+    if (!text.isEmpty()) {
+      add(() -> text.getBytes(UTF_8));
     }
   }
 
   /** Passes on all that was written so far. */
   void flush() throws IOException {
     handOver();
-    await(written.getLast());
     out.flush();
   }
 
   /** Ends the document. It is not called after a failure, so that a cut-off one looks it. */
   void finish() throws IOException {
     flush();
-    out.write(layout.foot().getBytes(UTF_8));
+    write(layout.foot());
   }
 
   /** Even a stream that broke off ends with a whole job. */
   @Override
   public void close() throws IOException {
-    try (threads) {
+    try (out) {
       flush();
     }
   }
 
   private void handOver() {
-    Layout.Chunk jobs = layout.chunk(chunk);
-    chunk = new ArrayList<>(CHUNK_JOBS);
-    chunkBytes = 0;
-    written.add(
-        CompletableFuture.supplyAsync(() -> layOut(jobs), threads)
-            .thenAcceptBoth(written.getLast(), (bytes, _) -> emit(bytes)));
-    if (written.size() > CHUNKS_IN_HAND) {
-      await(written.remove());
+    if (!jobs.isEmpty()) {
+      ChunkWriter.Chunk chunk = layout.chunk(jobs);
+      jobs = new ArrayList<>(CHUNK_JOBS);
+      jobBytes = 0;
+      add(chunk);
     }
   }
 
-  /** Throws afresh each time, since a failure cannot be suppressed by itself. */
-  private static void await(CompletableFuture<Void> chunk) {
-    try {
-      chunk.join();
-    } catch (CompletionException e) {
-      throw new CompletionException(e.getCause());
-    }
+  private void add(ChunkWriter.Chunk chunk) {
+    out.add(compresses ? () -> compress(chunk.make()) : chunk);
   }
 
-  private static ByteArrayOutputStream layOut(Layout.Chunk jobs) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream(1 << 16);
-    try {
-      jobs.writeTo(bytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private static byte[] compress(byte[] plain) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream(plain.length / 8);
+    try (OutputStream gzip = new QuickGzip(packed)) {
+      gzip.write(plain);
     }
-    return bytes;
+    return packed.toByteArray();
   }
 
-  private void emit(ByteArrayOutputStream bytes) {
-    try {
-      bytes.writeTo(out);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private static final class QuickGzip extends GZIPOutputStream {
+    QuickGzip(OutputStream out) throws IOException {
+      super(out, 64 << 10);
+      def.setLevel(Deflater.BEST_SPEED);
     }
   }
 }

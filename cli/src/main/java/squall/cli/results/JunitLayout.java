@@ -16,6 +16,7 @@ import squall.api.RunTime;
 import squall.cli.output.JobText;
 import squall.cli.output.ProtoJson;
 import squall.cli.output.Text;
+import squall.client.ListedJob;
 
 /**
  * JUnit's XML, as CI servers read it. A job that was cancelled or has not ended is an error, so
@@ -68,9 +69,10 @@ final class JunitLayout implements Layout {
   }
 
   @Override
-  public Chunk chunk(List<Job> jobs) {
+  public ChunkWriter.Chunk chunk(List<ListedJob> listed) {
+    List<Job> jobs = listed.stream().map(ListedJob::parse).toList();
     List<TestNames.Name> named = jobs.stream().map(names::next).toList();
-    return out -> {
+    return () -> {
       StringBuilder xml = new StringBuilder();
       Streams.forEachPair(jobs.stream(), named.stream(), (job, name) -> testCase(xml, job, name));
       if (counts.isEmpty() && !jobs.isEmpty()) {
@@ -78,7 +80,7 @@ final class JunitLayout implements Layout {
         jobs.forEach(job -> JobCounts.add(own, JobCounts.of(job)));
         xml.insert(0, suiteStart(own.build())).append(SUITE_END);
       }
-      out.write(xml.toString().getBytes(UTF_8));
+      return xml.toString().getBytes(UTF_8);
     };
   }
 

@@ -13,7 +13,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import squall.api.Counts;
 import squall.api.Ids;
-import squall.api.Job;
 import squall.api.Selector;
 import squall.cli.CliException;
 import squall.cli.ExitCode;
@@ -25,6 +24,7 @@ import squall.cli.select.JobSource;
 import squall.cli.select.Selectors;
 import squall.cli.watch.Outages;
 import squall.client.JobStates;
+import squall.client.ListedJob;
 
 @Command(
     description = {
@@ -79,7 +79,7 @@ final class ResultsCommand extends ReadingCommand {
         new Following(client, selector, outages, cursorFile).writeTo(writer);
       } else {
         writeAll(
-            format == Format.JUNIT ? filter.list(jobs) : jobs.list(selector), selector, writer);
+            format == Format.JUNIT ? filter.list(jobs) : jobs.download(selector), selector, writer);
       }
       writer.finish();
     }
@@ -164,17 +164,17 @@ final class ResultsCommand extends ReadingCommand {
     return counts.getFailed() - counts.getWaived() + counts.getCancelled();
   }
 
-  private void writeAll(Iterable<Job> listing, Selector selector, JobWriter writer)
+  private void writeAll(Iterable<ListedJob> listing, Selector selector, JobWriter writer)
       throws IOException {
-    Iterator<Job> jobs = listing.iterator();
+    Iterator<ListedJob> jobs = listing.iterator();
     if (!jobs.hasNext()) {
       terminal.warn(Selectors.noMatch(selector));
     }
     long unfinished = 0;
     while (jobs.hasNext()) {
-      Job job = jobs.next();
+      ListedJob job = jobs.next();
       writer.write(job);
-      unfinished += JobStates.hasEnded(job) ? 0 : 1;
+      unfinished += job.hasEnded() ? 0 : 1;
     }
     if (unfinished > 0 && !readsAnExport()) {
       writer.flush();

@@ -9,6 +9,7 @@ import squall.cli.exports.OneJob;
 import squall.cli.select.JobSource;
 import squall.cli.select.Selectors;
 import squall.client.JobStates;
+import squall.client.ListedJob;
 import squall.core.filter.Conditions;
 import squall.core.filter.Scopes;
 
@@ -25,14 +26,14 @@ final class StateFilter {
   }
 
   /** The selected jobs. Walk them once. */
-  Iterable<Job> list(JobSource source) {
+  Iterable<ListedJob> list(JobSource source) {
     if (!Selectors.isByState(selector)) {
-      return source.list(selector);
+      return source.download(selector);
     }
     var scope = Scopes.of(Selectors.onlyByState(selector), MAX_PARTITIONS).orElseThrow();
     Conditions states = new Conditions(scope.getFilter());
     return Iterables.filter(
-        source.list(Selectors.orNotPassed(selector)), job -> takes(states, job));
+        source.download(Selectors.orNotPassed(selector)), job -> takes(states, job.parse()));
   }
 
   /** So far. */

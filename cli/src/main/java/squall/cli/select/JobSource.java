@@ -1,5 +1,6 @@
 package squall.cli.select;
 
+import com.google.common.collect.Iterables;
 import squall.api.Counts;
 import squall.api.FailuresReply;
 import squall.api.FailuresRequest;
@@ -8,6 +9,7 @@ import squall.api.Job;
 import squall.api.JobsGrpc;
 import squall.api.Selector;
 import squall.api.Sweep;
+import squall.client.ListedJob;
 import squall.client.SquallClient;
 
 /** Where a command reads about jobs: a cluster, or an export of one. */
@@ -21,6 +23,10 @@ public interface JobSource {
   Iterable<Job> list(Selector selector);
 
   FailuresReply failures(FailuresRequest request);
+
+  default Iterable<ListedJob> download(Selector selector) {
+    return Iterables.transform(list(selector), ListedJob::of);
+  }
 
   default Sweep sweep(String id) {
     return sweep(GetSweepRequest.newBuilder().setId(id).build());
@@ -51,6 +57,11 @@ public interface JobSource {
     @Override
     public Iterable<Job> list(Selector selector) {
       return client.list(selector);
+    }
+
+    @Override
+    public Iterable<ListedJob> download(Selector selector) {
+      return client.download(selector);
     }
 
     @Override

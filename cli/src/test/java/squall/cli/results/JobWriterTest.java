@@ -13,13 +13,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import squall.api.Job;
+import squall.client.ListedJob;
 
 @Timeout(60)
 class JobWriterTest {
   private static void write(int jobs, Layout layout, OutputStream out) throws IOException {
     try (JobWriter writer = new JobWriter(layout, out)) {
       for (int i = 0; i < jobs; i++) {
-        writer.write(Job.newBuilder().setId("j" + i).build());
+        writer.write(ListedJob.of(Job.newBuilder().setId("j" + i).build()));
       }
     }
   }

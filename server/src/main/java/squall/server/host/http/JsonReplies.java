@@ -1,13 +1,11 @@
 package squall.server.host.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import com.google.protobuf.UnknownFieldSet;
-import com.google.protobuf.util.JsonFormat;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
@@ -28,48 +26,24 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Optional;
-import java.util.StringJoiner;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.api.Counts;
-import squall.api.GetJobsReply;
-import squall.api.Job;
+import squall.api.json.JsonPrinter;
+import squall.api.json.JsonPrinter.Numbers;
 import squall.server.call.Refusal;
 
 /** Replies and errors as JSON, Armeria's own errors included. */
 final class JsonReplies implements ServerErrorHandler {
   private static final Logger LOG = LoggerFactory.getLogger(JsonReplies.class);
-  private static final Pattern QUOTED_NUMBER = Pattern.compile("\"(\\d+)\"");
-  private static final JsonFormat.Printer PRINTER =
-      JsonFormat.printer().alwaysPrintFieldsWithNoPresence().omittingInsignificantWhitespace();
 
+  /** Counts stay far below 2^53, so they are plain numbers. */
   static HttpResponse of(Message reply) {
-    try {
-      return respond(ResponseHeaders.builder(HttpStatus.OK), print(reply)).toHttpResponse();
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("A reply has no form in JSON.", e);
-    }
-  }
-
-  /** Counts stay far below 2^53, so they are plain numbers, like a sweep's. */
-  private static String print(Message reply) throws InvalidProtocolBufferException {
-    if (reply instanceof GetJobsReply jobs && jobs.getJobsCount() == 0) {
-      return printInTurn(jobs.getUnknownFields().getField(GetJobsReply.JOBS_FIELD_NUMBER));
-    }
-    String json = PRINTER.print(whole(reply));
-    return reply instanceof Counts ? QUOTED_NUMBER.matcher(json).replaceAll("$1") : json;
-  }
-
-  /** Parsed all together, the jobs of the largest reply could take a GiB. */
-  private static String printInTurn(UnknownFieldSet.Field jobs)
-      throws InvalidProtocolBufferException {
-    StringJoiner json = new StringJoiner(",", "{\"jobs\":[", "]}");
-    for (ByteString job : jobs.getLengthDelimitedList()) {
-      json.add(PRINTER.print(Job.parseFrom(job)));
-    }
-    return json.toString();
+    Numbers numbers = reply instanceof Counts ? Numbers.PLAIN : Numbers.STANDARD;
+    var json = new JsonPrinter(numbers, 1024 + 2 * reply.getSerializedSize()).print(reply);
+    return respond(ResponseHeaders.builder(HttpStatus.OK), json.append("\n").toByteArray())
+        .toHttpResponse();
   }
 
   static HttpResponse refusal(StatusRuntimeException refusal) {
@@ -143,8 +117,12 @@ final class JsonReplies implements ServerErrorHandler {
   }
 
   private static AggregatedHttpResponse respond(ResponseHeadersBuilder headers, String json) {
+    return respond(headers, (json + "\n").getBytes(UTF_8));
+  }
+
+  private static AggregatedHttpResponse respond(ResponseHeadersBuilder headers, byte[] json) {
     headers.contentType(MediaType.JSON).add(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff");
-    return AggregatedHttpResponse.of(headers.build(), HttpData.ofUtf8(json + "\n"));
+    return AggregatedHttpResponse.of(headers.build(), HttpData.wrap(json));
   }
 
   private static Optional<Integer> number(@Nullable Metadata trailers, Metadata.Key<String> key) {
@@ -160,12 +138,5 @@ final class JsonReplies implements ServerErrorHandler {
       case DEADLINE_EXCEEDED -> 504;
       default -> 500;
     };
-  }
-
-  /** A service may leave part of its reply as bytes, which only JSON needs to have parsed. */
-  private static Message whole(Message reply) throws InvalidProtocolBufferException {
-    return reply.getUnknownFields().asMap().isEmpty()
-        ? reply
-        : reply.getParserForType().parseFrom(reply.toByteString());
   }
 }

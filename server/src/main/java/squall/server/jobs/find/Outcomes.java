@@ -30,8 +30,8 @@ public final class Outcomes {
   private static Map<String, Counts> byId(List<EncodedJob> jobs, List<Standing> sweeps) {
     Map<String, Counts> counts = new HashMap<>();
     jobs.stream()
+        .filter(job -> !job.getMissing())
         .map(job -> Codecs.parse(Job.parser(), job.getJob()))
-        .filter(Finder::exists)
         .forEach(job -> counts.put(job.getId(), JobCounts.of(job)));
     sweeps.stream()
         .filter(Standing::exists)

@@ -1,0 +1,81 @@
+package squall.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.grpc.Status;
+import java.io.IOException;
+import squall.api.Job;
+import squall.api.JobCounts;
+import squall.api.JobSpec;
+import squall.api.JobState;
+
+/**
+ * A job as a server sent it, with the little that a download must know of each. Parsing is most of
+ * a download's work, so this lets other threads do that, or none.
+ *
+ * @param bytes a serialized {@link Job}
+ */
+public record ListedJob(
+    ByteString bytes, String id, JobState state, int index, String filesDigest) {
+
+  public static ListedJob of(Job job) {
+    return of(job.toByteString());
+  }
+
+  static ListedJob of(ByteString bytes) {
+    Job.Builder job = Job.newBuilder();
+    String filesDigest = "";
+    try {
+      CodedInputStream in = bytes.newCodedInput();
+      for (int tag; (tag = in.readTag()) != 0; ) {
+        switch (WireFormat.getTagFieldNumber(tag)) {
+          case Job.ID_FIELD_NUMBER -> job.setId(in.readString());
+          case Job.STATE_FIELD_NUMBER -> job.setStateValue(in.readEnum());
+          case Job.INDEX_FIELD_NUMBER -> job.setIndex(in.readUInt32());
+          case Job.SPEC_FIELD_NUMBER -> filesDigest = filesDigest(in, filesDigest);
+          default -> in.skipField(tag);
+        }
+      }
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+    return new ListedJob(
+        bytes, job.getId(), job.getState(), job.hasIndex() ? job.getIndex() : -1, filesDigest);
+  }
+
+  /** If not, its index is -1. */
+  public boolean isOfASweep() {
+    return index >= 0;
+  }
+
+  public boolean hasEnded() {
+    return JobCounts.hasEnded(state);
+  }
+
+  public Job parse() {
+    try {
+      return Job.parseFrom(bytes);
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+  }
+
+  private static String filesDigest(CodedInputStream spec, String soFar) throws IOException {
+    String digest = soFar;
+    int outer = spec.pushLimit(spec.readRawVarint32());
+    for (int tag; (tag = spec.readTag()) != 0; ) {
+      if (WireFormat.getTagFieldNumber(tag) == JobSpec.FILES_DIGEST_FIELD_NUMBER) {
+        digest = spec.readString();
+      } else {
+        spec.skipField(tag);
+      }
+    }
+    spec.popLimit(outer);
+    return digest;
+  }
+
+  private static SquallException damaged(IOException cause) {
+    return new SquallException(Status.Code.DATA_LOSS, "A server sent a damaged job.", null, cause);
+  }
+}
