@@ -81,7 +81,7 @@ choose_flags() {
       flags+=(-XX:GCCardSizeInBytes=128)
       use_cache "$1/server.aot"
       # Job IDs are in paths, so these caches would only churn.
-      flags+=(-Dcom.linecorp.armeria.routeCache=off -Dcom.linecorp.armeria.parsedPathCache=off)
+      flags+=(-Dcom.linecorp.armeria.routeCacheSpec=off -Dcom.linecorp.armeria.parsedPathCacheSpec=off)
       return
       ;;
     worker)

@@ -83,7 +83,7 @@ final class FieldIndex {
   static long varint(byte[] wire, int at) {
     long value = wire[at] & 0x7f;
     for (int i = 0; wire[at + i] < 0; i++) {
-      value |= (wire[at + i + 1] & 0x7fL) << 7 * (i + 1);
+      value |= (wire[at + i + 1] & 0x7fL) << (7 * (i + 1));
     }
     return value;
   }

@@ -2,20 +2,15 @@ package squall.server.host.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
-import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import com.google.protobuf.util.JsonFormat;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import java.io.IOException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import squall.api.CompleteRequest;
@@ -26,6 +21,8 @@ import squall.server.call.Refusal;
 final class JsonRequests {
   private static final int MAX_CAUSE_CHARS = 300;
   private static final Pattern NO_FIELDS = Pattern.compile("\\s*+(\\{\\s*+}\\s*+)?");
+  private static final FieldDescriptor EXIT_CODE =
+      CompleteRequest.getDescriptor().findFieldByNumber(CompleteRequest.EXIT_CODE_FIELD_NUMBER);
 
   private JsonRequests() {}
 
@@ -36,7 +33,6 @@ final class JsonRequests {
       throw invalid(
           "This server takes no compressed requests. Leave out Content-Encoding", encoding);
     }
-    Message.Builder request = prototype.newBuilderForType();
     boolean isGet = call.method() == HttpMethod.GET;
     if (!isGet && !call.queryParams().isEmpty()) {
       throw invalid("A POST takes its fields in its body, as JSON. Move these there", call.query());
@@ -46,27 +42,28 @@ final class JsonRequests {
           "A GET takes its fields as query parameters. Move those of the body there.");
     }
     byte[] bytes = isGet ? fromQuery(prototype, call) : body;
-    if (bytes.length > 0) {
-      String json = text(prototype, bytes);
-      merge(json, request);
-      if (request instanceof CompleteRequest.Builder result) {
-        requireEnding(result, json);
-      }
+    Message request = bytes.length == 0 ? prototype : read(prototype, bytes);
+    if (call.pathParams().isEmpty()) {
+      return request;
     }
-    call.pathParams().forEach((name, value) -> setFromPath(request, name, value));
-    return request.build();
+    Message.Builder whole = request.toBuilder();
+    call.pathParams().forEach((name, value) -> setFromPath(whole, name, value));
+    return whole.build();
   }
 
-  /** Protobuf's printers leave out a 0. A null is how a harness says that there was no exit. */
-  private static void requireEnding(CompleteRequest.Builder result, String json) {
-    FieldDescriptor exitCode =
-        result.getDescriptorForType().findFieldByNumber(CompleteRequest.EXIT_CODE_FIELD_NUMBER);
-    if (result.getOutcome() == Outcome.OUTCOME_UNSPECIFIED && JsonText.isNull(json, exitCode)) {
+  private static Message read(Message prototype, byte[] json) {
+    // A job's result is worth more than a stray character in its output.
+    var parsed = JsonReader.read(prototype, json, !(prototype instanceof CompleteRequest));
+    // Protobuf's printers leave out a 0. A null is how a harness says that there was no exit.
+    if (parsed.request() instanceof CompleteRequest result
+        && result.getOutcome() == Outcome.OUTCOME_UNSPECIFIED
+        && parsed.nulls().contains(EXIT_CODE)) {
       throw invalid(
           "`exitCode` is not valid",
           "null does not say whether the job passed, so nothing was recorded. Give its exit code,"
               + " or an `outcome` such as OUTCOME_TIMEOUT.");
     }
+    return parsed.request();
   }
 
   private static void setFromPath(Message.Builder request, String name, String value) {
@@ -97,31 +94,7 @@ final class JsonRequests {
     return json.toString().getBytes(UTF_8);
   }
 
-  private static String text(Message prototype, byte[] json) {
-    try {
-      // A job's result is worth more than a stray character in its output.
-      return JsonText.of(json, !(prototype instanceof CompleteRequest));
-    } catch (IOException e) {
-      throw invalid(
-          "The body is not valid JSON",
-          e instanceof JacksonException syntax ? syntax.getOriginalMessage() : e.getMessage());
-    }
-  }
-
-  private static void merge(String json, Message.Builder request) {
-    try {
-      JsonFormat.parser().merge(json, request);
-    } catch (InvalidProtocolBufferException e) {
-      Descriptor type = request.getDescriptorForType();
-      String what =
-          BadField.in(type, json)
-              .map(path -> "`" + path + "` is not valid")
-              .orElse("This is not a valid " + type.getName());
-      throw invalid(what, e.getMessage());
-    }
-  }
-
-  private static Refusal invalid(String what, @Nullable String cause) {
+  static Refusal invalid(String what, @Nullable String cause) {
     return Refusal.Kind.INVALID.because(
         what + ": " + Ascii.truncate(String.valueOf(cause), MAX_CAUSE_CHARS, "..."));
   }

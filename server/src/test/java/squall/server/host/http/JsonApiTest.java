@@ -81,7 +81,12 @@ class JsonApiTest {
         "{\"key\": \"k\\ud800\"} | /key has a lone surrogate",
         "{\"jobs\": [{\"command\": [\"a\\udc80b\"]}]} | /jobs/0/command/0 has a lone",
         "{\"jobs\": [{\"env\": {\"\\udc80\": \"\"}}]} | surrogate",
-        "{\"jobs\": [{\"priority\": 1e99}]} | 1e99"
+        "{\"jobs\": [{\"priority\": 1e99}]} | 1e99",
+        "{\"jobs\": [{\"priority\": \"1e999999999\"}]} | jobs[0].priority",
+        "{\"jobs\": [{\"priority\": 1e-999999999}]} | jobs[0].priority",
+        "{\"jobs\": [{\"priority\": 2147483648}]} | 32 bits",
+        "{\"jobs\": [{\"env\": {\"A\": null}}]} | jobs[0].env.A",
+        "{\"jobs\": [{\"memoryMib\": 1, \"memory_mib\": 2}]} | already been given"
       })
   void badInputIsRefusedWithItsCause(String body, String cause) {
     assertReply(server.post(USER, "/v1/jobs", body), 400, cause);

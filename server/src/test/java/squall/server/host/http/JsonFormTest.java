@@ -68,6 +68,21 @@ class JsonFormTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("messages")
+  void everyFieldIsReadAsProtobufWritesIt(Message prototype) throws IOException {
+    for (int i = 0; i < 20; i++) {
+      Message message = anyLike(prototype);
+      JsonFormat.Printer stock =
+          i % 2 == 0 ? STOCK : STOCK.preservingProtoFieldNames().printingEnumsAsInts();
+      String json = stock.print(message);
+      Message.Builder expected = prototype.newBuilderForType();
+      JsonFormat.parser().merge(json, expected);
+
+      assertThat(AsJson.request(prototype, json)).isEqualTo(expected.build());
+    }
+  }
+
   @Test
   void messagesEndToEndArePrintedAsOne() throws IOException {
     Job.Builder first = Job.newBuilder().setEpoch(1);
