@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.AdminGrpc;
+import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
 import squall.api.Methods;
 import squall.api.Role;
@@ -58,6 +59,8 @@ public final class ApiMethod {
     isUsersRead = Methods.isRead(method());
     if (LeasesGrpc.SERVICE_NAME.equals(method().getServiceName())) {
       callClass = CallClass.WORKER;
+    } else if (method().equals(JobsGrpc.getFollowMethod())) {
+      callClass = CallClass.FOLLOW;
     } else if (isUsersRead) {
       callClass = PAGED.contains(access.action()) ? CallClass.PAGE : CallClass.READ;
     } else {

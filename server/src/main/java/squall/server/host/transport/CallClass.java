@@ -2,16 +2,16 @@ package squall.server.host.transport;
 
 /** How much a call matters when a server cannot do everything. The first matters most. */
 enum CallClass {
-  // Name; rank; budget; window; calls in a round; longest round that earns them all; longest wait.
-  WORKER("workers' calls", 0, 0, Integer.MAX_VALUE, 512, 200, 2_000),
-
+  // Name; rank; budget; least and most in progress; the delay that allows the most; longest wait.
+  WORKER("workers' calls", 0, 0, 512, 512, 1, 2_000),
   /** An admin's calls about servers and tokens. No other role can take their memory. */
-  ADMINISTRATION("administration", 1, 3, 96, 256, 100, 4_000),
-  CHANGE("submissions and actions", 1, 1, 96, 256, 100, 4_000),
-  READ("reads", 2, 2, 128, 128, 20, 750),
-
+  ADMINISTRATION("administration", 1, 3, 96, 96, 1, 4_000),
+  CHANGE("submissions and actions", 1, 1, 96, 384, 120, 4_000),
+  READ("reads", 2, 2, 32, 1_024, 60, 750),
+  /** Apart from other reads, so that pollers cannot crowd out those who wait for results. */
+  FOLLOW("followers", 2, 2, 32, 256, 60, 3_000),
   /** Reads whose replies may be megabytes. Few are in progress at once. */
-  PAGE("large reads", 2, 2, 2, 8, 50, 3_000);
+  PAGE("large reads", 2, 2, 2, 2, 1, 3_000);
 
   static final int BUDGETS = 4;
 
@@ -21,27 +21,26 @@ enum CallClass {
   /** Classes with one budget share their memory. */
   final int budget;
 
-  /** How many may be in progress on one loop. */
-  final int window;
-
+  final int leastWindow;
   final int longestWaitMs;
   final ReadyRefusals tooMany;
-  private final int callsInRound;
-  private final int fullRoundMs;
+
+  private final int mostWindow;
+  private final int calmMs;
 
   CallClass(
       String label,
       int rank,
       int budget,
-      int window,
-      int callsInRound,
-      int fullRoundMs,
+      int leastWindow,
+      int mostWindow,
+      int calmMs,
       int longestWaitMs) {
     this.rank = rank;
     this.budget = budget;
-    this.window = window;
-    this.callsInRound = callsInRound;
-    this.fullRoundMs = fullRoundMs;
+    this.leastWindow = leastWindow;
+    this.mostWindow = mostWindow;
+    this.calmMs = calmMs;
     this.longestWaitMs = longestWaitMs;
     tooMany = new ReadyRefusals("This server has more " + label + " than it can take.");
   }
@@ -55,8 +54,17 @@ enum CallClass {
     return this == CHANGE || this == READ;
   }
 
-  /** How many calls may begin after a round that took this long. */
-  int credit(long roundMs) {
-    return Math.clamp((long) callsInRound * fullRoundMs / Math.max(1, roundMs), 2, callsInRound);
+  /** Whether its calls often wait for a job, and cost nothing meanwhile. */
+  boolean parks() {
+    return this == WORKER || this == FOLLOW;
+  }
+
+  /**
+   * How many calls may be in progress on one loop. A calm server needs many, since a call spends
+   * most of its time waiting for a beat. It falls as the square of the delay, for reads first.
+   */
+  int window(long delayMs) {
+    long calls = (long) mostWindow * calmMs * calmMs / Math.max(1, delayMs * delayMs);
+    return Math.clamp(calls, leastWindow, mostWindow);
   }
 }

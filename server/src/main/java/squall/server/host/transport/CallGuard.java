@@ -27,12 +27,14 @@ public final class CallGuard {
 
   private static final long MAX_STREAMS = Runtime.getRuntime().maxMemory() / STREAM_BYTES;
 
+  /** A call passes the loops several times, so with slower rounds it takes about a second. */
+  private static final int SLOW_ROUND_MS = 200;
+
   final TokenCheck tokens;
-  final LongSupplier entryMs;
+  final Load load;
   final Unpackers unpackers = new Unpackers();
   final LongAdder openCalls = new LongAdder();
   final AtomicInteger openStreams = new AtomicInteger();
-  private final List<? extends Executor> serviceLoops;
   private final List<Budget> budgets;
   private final long unsentBytesPerLoop;
   private final Map<EventLoop, CallLoop> loops = new ConcurrentHashMap<>();
@@ -54,8 +56,7 @@ public final class CallGuard {
       long callBytes,
       long unsentBytesPerLoop) {
     this.tokens = tokens;
-    this.serviceLoops = serviceLoops;
-    this.entryMs = entryMs;
+    load = new Load(serviceLoops, entryMs);
     this.unsentBytesPerLoop = unsentBytesPerLoop;
     budgets =
         IntStream.range(0, CallClass.BUDGETS)
@@ -120,8 +121,8 @@ public final class CallGuard {
   }
 
   /** Whether a call would be served sooner by another server, as this one is busy catching up. */
-  boolean isBetterElsewhere(ApiMethod endpoint, CallLoop loop) {
-    return starting && !endpoint.isVital() && loop.isSlow();
+  boolean isBetterElsewhere(ApiMethod endpoint) {
+    return starting && !endpoint.isVital() && load.roundMs() > SLOW_ROUND_MS;
   }
 
   /** Refuses every new call. */
@@ -153,8 +154,7 @@ public final class CallGuard {
   }
 
   private CallLoop loopOf(EventLoop thread) {
-    return loops.computeIfAbsent(
-        thread, _ -> new CallLoop(thread, this, serviceLoops, unsentBytesPerLoop));
+    return loops.computeIfAbsent(thread, _ -> new CallLoop(thread, this, unsentBytesPerLoop));
   }
 
   static Refusal cutOff() {

@@ -59,11 +59,8 @@ final class CallQueue {
   /** Hints ask the late calls that are refused to come back this far apart. */
   private static final int RETURN_GAP_MS = 2;
 
-  /**
-   * A flood of changes would keep every replica's loop and collector at their limit. So heavy
-   * connections get a part of the window, and half as much while there are others to delay.
-   */
-  private static final int HEAVY_SHARE = 3;
+  /** A connection with this many changes in progress is heavy, though none of them waits. */
+  private static final int CHANGES_OF_A_FLOOD = 96;
 
   /** Heavy readers' part of their window while changes are late. */
   private static final int YIELDING_SHARE = 16;
@@ -94,7 +91,6 @@ final class CallQueue {
   private long turn;
   private int waiting;
   private long lightCallMs = NEVER;
-  private int credit;
   private int answersSinceRefusal;
   private long emptyMs;
 
@@ -102,7 +98,6 @@ final class CallQueue {
     this.callClass = callClass;
     this.loop = loop;
     window = new CallWindow(callClass);
-    renewCredit(0);
   }
 
   /** Whether a connection's next call is to be refused unread. */
@@ -118,6 +113,9 @@ final class CallQueue {
   void add(IncomingCall call) {
     call.queuedMs = nowMs();
     Flow flow = flowOf(call.connection);
+    if (callClass == CallClass.CHANGE && call.connection.changesInProgress >= CHANGES_OF_A_FLOOD) {
+      flow.crowdedMs = call.queuedMs;
+    }
     if (flow.calls.size() >= CALLS_TO_PAUSE - 1) {
       flow.crowdedMs = call.queuedMs;
       if (!wouldResume() && flow.useRation(call.queuedMs)) {
@@ -145,11 +143,14 @@ final class CallQueue {
     flowOf(call.connection).rest();
   }
 
-  /** Begins as many calls as there are credit and room in the window for. */
+  /** Begins as many calls as there is room in the window for. */
   void dispatch() {
+    if (waiting == 0) {
+      return;
+    }
     long nowMs = nowMs();
-    window.dismissIdlers(nowMs, loop.guard.entryMs.getAsLong());
-    while (credit > 0 && window.hasRoom()) {
+    window.adapt(loop.guard.load, nowMs);
+    while (window.hasRoom()) {
       if (!flows.isEmpty()) {
         begin(takeTurn(flows.remove(), nowMs), nowMs);
       } else if (!late.isEmpty()) {
@@ -175,7 +176,6 @@ final class CallQueue {
     waiting--;
     if (call.isWanted()) {
       boolean heavy = flowOf(call.connection).isHeavy(nowMs);
-      credit--;
       answersSinceRefusal = Math.min(answersSinceRefusal + 1, SHORT);
       lightCallMs = heavy ? lightCallMs : nowMs;
       window.enter(call, heavy, nowMs);
@@ -204,7 +204,7 @@ final class CallQueue {
     if (isForReads()) {
       return nowMs - loop.queueOf(CallClass.CHANGE).lateMs < LASTING_MS ? YIELDING_SHARE : 1;
     }
-    return nowMs - lightCallMs < LASTING_MS ? 2 * HEAVY_SHARE : HEAVY_SHARE;
+    return nowMs - lightCallMs < LASTING_MS ? 2 : 1;
   }
 
   /** Reads one more connection if there is room for its calls, and says whether it did. */
@@ -284,14 +284,6 @@ final class CallQueue {
 
   boolean isIdle() {
     return waiting == 0 && paused.isEmpty();
-  }
-
-  boolean needsCredit() {
-    return credit <= callClass.credit(0) / 2;
-  }
-
-  void renewCredit(long roundMs) {
-    credit = callClass.credit(roundMs);
   }
 
   private Flow flowOf(ClientConnection connection) {

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 
 /**
  * The calls of one class that one event loop has in progress. Another begins only when one has
- * ended, so the slower the partitions are, the fewer they are given.
+ * ended, and the window narrows as the {@link Load} grows.
  *
  * <p>A call that takes far longer than the partitions do is waiting for something else, such as a
  * leader or a job. It gives up its place, or a few such calls would shut out all others.
@@ -15,8 +15,18 @@ final class CallWindow {
   /** A call may wait for an entry before its own, and at a partition slower than the mean. */
   private static final int STAY_IN_ENTRIES = 4;
 
+  /** One that parks has passed the loops by then. */
+  private static final int SHORTEST_PARKED_STAY_MS = 20;
+
+  /**
+   * A flood of changes would keep every replica's loop and collector at their limit. So heavy
+   * connections get a part of the least window.
+   */
+  private static final int HEAVY_CHANGES_SHARE = 3;
+
   private final CallClass callClass;
   private final ArrayDeque<IncomingCall> begun = new ArrayDeque<>();
+  private int size;
   private int calls;
   private int heavyCalls;
 
@@ -25,18 +35,20 @@ final class CallWindow {
   }
 
   boolean hasRoom() {
-    return calls < callClass.window;
+    return calls < size;
   }
 
-  /** Whether heavy connections have less than one part in so many. */
+  /** Whether heavy connections have less than one part in so many of their share. */
   boolean hasRoomForHeavy(int parts) {
-    return heavyCalls < callClass.window / parts;
+    int share = callClass.isRead() ? size / 2 : callClass.leastWindow / HEAVY_CHANGES_SHARE;
+    return heavyCalls < share / parts;
   }
 
   void enter(IncomingCall call, boolean heavy, long nowMs) {
     call.heavy = heavy;
     call.inWindow = true;
     call.begunMs = nowMs;
+    call.connection.changesInProgress += callClass == CallClass.CHANGE ? 1 : 0;
     calls++;
     heavyCalls += heavy ? 1 : 0;
     begun.add(call);
@@ -45,18 +57,24 @@ final class CallWindow {
   void leave(IncomingCall call) {
     if (call.inWindow) {
       call.inWindow = false;
+      call.connection.changesInProgress -= callClass == CallClass.CHANGE ? 1 : 0;
       calls--;
       heavyCalls -= call.heavy ? 1 : 0;
     }
   }
 
-  /** Frees the places of calls that wait for something else, given how long an entry takes. */
-  void dismissIdlers(long nowMs, long entryMs) {
-    // A page holds megabytes for as long as it takes.
-    long stayMs =
-        callClass == CallClass.PAGE
-            ? Long.MAX_VALUE
-            : Math.max(SHORTEST_STAY_MS, STAY_IN_ENTRIES * entryMs);
+  /** Sets its size, and frees the places of calls that wait for something else. */
+  void adapt(Load load, long nowMs) {
+    long delayMs = load.delayMs();
+    size = callClass.window(delayMs);
+    long stayMs;
+    if (callClass == CallClass.PAGE) {
+      stayMs = Long.MAX_VALUE; // A page holds megabytes for as long as it takes.
+    } else if (callClass.parks()) {
+      stayMs = Math.max(SHORTEST_PARKED_STAY_MS, 2 * load.roundMs());
+    } else {
+      stayMs = Math.max(SHORTEST_STAY_MS, STAY_IN_ENTRIES * delayMs);
+    }
     while (!begun.isEmpty()
         && (!begun.getFirst().inWindow || nowMs - begun.getFirst().begunMs >= stayMs)) {
       leave(begun.remove());

@@ -30,6 +30,8 @@ public final class ClientConnection {
   /** Its bytes of each budget. */
   final long[] charged = new long[CallClass.BUDGETS];
 
+  int changesInProgress;
+
   final Map<CallClass, CallQueue.Flow> flows = new EnumMap<>(CallClass.class);
 
   final PausableInput input = new PausableInput(this);

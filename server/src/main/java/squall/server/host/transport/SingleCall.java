@@ -32,7 +32,7 @@ final class SingleCall extends IncomingCall {
 
   @Override
   void opened() {
-    if (loop.guard.isBetterElsewhere(endpoint, loop)) {
+    if (loop.guard.isBetterElsewhere(endpoint)) {
       fail(CallGuard.catchingUp());
     } else if (queue().isOverShare(connection)) {
       fail(callClass.tooMany.pick());

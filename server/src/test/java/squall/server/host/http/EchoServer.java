@@ -197,7 +197,12 @@ final class EchoServer implements AutoCloseable {
     @Override
     public void getJob(JobRequest request, StreamObserver<Job> caller) {
       String id = request.getId().equals("large") ? "x".repeat(7 << 20) : request.getId();
-      answer(caller, Job.newBuilder().setId(id).build());
+      Job job = Job.newBuilder().setId(id).build();
+      if (id.equals("slow")) {
+        loop.execute(() -> answer(caller, job));
+      } else {
+        answer(caller, job);
+      }
     }
 
     /** Its token is the size that the page was allowed. */

@@ -31,6 +31,12 @@ import squall.api.WorkerMessage;
 class LoadSheddingTest {
   private static final JobRequest READ = JobRequest.newBuilder().setId("j1-0").build();
   private static final SubmitRequest SUBMISSION = SubmitRequest.getDefaultInstance();
+
+  // Like real calls, these two are answered by way of the loop.
+  private static final JobRequest SLOW_READ = JobRequest.newBuilder().setId("slow").build();
+  private static final SubmitRequest SLOW_SUBMISSION =
+      SubmitRequest.newBuilder().setKey("slow").build();
+
   private static final WorkerMessage RENEWAL = WorkerMessage.getDefaultInstance();
 
   @AutoClose private final EchoServer server = new EchoServer(1_000);
@@ -43,17 +49,16 @@ class LoadSheddingTest {
     try (FrameClient poller = caller();
         FrameClient submitter = caller();
         FrameClient worker = new FrameClient(server, WORKER_PROTOCOL, WORKER)) {
-      List<FrameClient.Answer> answers = poll(poller, 400);
+      ask(poller, SLOW_READ, 1_200);
 
-      assertThat(answers).filteredOn(answer -> answer.status().isOk()).hasSizeBetween(1, 200);
-      assertThat(answers)
-          .filteredOn(answer -> !answer.status().isOk())
+      assertThat(answers(poller, 600))
           .allMatch(answer -> answer.status().getCode() == Status.Code.RESOURCE_EXHAUSTED)
           .allMatch(answer -> answer.hintMs() > 0);
       assertThat(submitter.call(JobsGrpc.getSubmitMethod(), SUBMISSION).status().isOk()).isTrue();
       assertThat(worker.call(LeasesGrpc.getWorkMethod(), RENEWAL).status().isOk()).isTrue();
 
       server.release.complete(true);
+      assertThat(answers(poller, 600)).anyMatch(answer -> answer.status().isOk());
       assertThat(poll(poller, 50)).allMatch(answer -> answer.status().isOk());
     }
   }
@@ -61,11 +66,20 @@ class LoadSheddingTest {
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aReaderThatWasPausedIsAnsweredOrRefusedThoughSubmissionsKeepWaiting() throws Exception {
+    List<FrameClient> others = new ArrayList<>();
     server.loop.execute(server.release::join);
     try (FrameClient submitter = caller();
         FrameClient reader = caller();
         var threads = Executors.newSingleThreadExecutor()) {
-      // One at a time, they use up their credit. From then on one is always waiting.
+      // Light callers fill the window. From then on one is always waiting.
+      for (int i = 0; i < 16; i++) {
+        FrameClient light = caller();
+        others.add(light);
+        for (int calls = 0; calls < 25; calls++) {
+          var _ = light.open(JobsGrpc.getSubmitMethod(), SLOW_SUBMISSION);
+        }
+        light.flush();
+      }
       while (submitter.call(JobsGrpc.getSubmitMethod(), SUBMISSION).status().isOk()) {}
       var reads = threads.submit(() -> poll(reader, 1_000));
       while (!reads.isDone()) {
@@ -77,6 +91,9 @@ class LoadSheddingTest {
       assertThat(reads.get()).allMatch(answer -> answer.status().isOk() || answer.hintMs() > 0);
     } finally {
       server.release.complete(true);
+      for (FrameClient other : others) {
+        other.close();
+      }
     }
   }
 
@@ -86,11 +103,9 @@ class LoadSheddingTest {
     server.loop.execute(server.release::join);
     try (FrameClient submitter = caller()) {
       for (int i = 0; i < 3_000; i++) {
-        var _ = submitter.open(JobsGrpc.getSubmitMethod(), SUBMISSION);
+        var _ = submitter.open(JobsGrpc.getSubmitMethod(), SLOW_SUBMISSION);
       }
-      for (int i = 0; i < 3_000; i++) {
-        assertThat(submitter.read()).matches(it -> it.status().isOk() || it.hintMs() > 0);
-      }
+      assertThat(answers(submitter, 2_850)).allMatch(answer -> answer.hintMs() > 0);
     } finally {
       server.release.complete(true);
     }
@@ -150,9 +165,7 @@ class LoadSheddingTest {
     server.loop.execute(server.release::join);
     try (FrameClient mixed = caller()) {
       var _ = mixed.call(JobsGrpc.getSubmitMethod(), SUBMISSION);
-      for (int i = 0; i < 1_000; i++) {
-        var _ = mixed.open(JobsGrpc.getGetJobMethod(), READ);
-      }
+      ask(mixed, SLOW_READ, 1_500);
       int submission = mixed.open(JobsGrpc.getSubmitMethod(), SUBMISSION);
 
       int readsAhead = 0;
@@ -262,9 +275,18 @@ class LoadSheddingTest {
   }
 
   private static List<FrameClient.Answer> poll(FrameClient client, int reads) throws IOException {
-    for (int i = 0; i < reads; i++) {
-      var _ = client.open(JobsGrpc.getGetJobMethod(), READ);
+    ask(client, READ, reads);
+    return answers(client, reads);
+  }
+
+  private static void ask(FrameClient client, JobRequest read, int times) throws IOException {
+    for (int i = 0; i < times; i++) {
+      var _ = client.open(JobsGrpc.getGetJobMethod(), read);
     }
+  }
+
+  private static List<FrameClient.Answer> answers(FrameClient client, int reads)
+      throws IOException {
     List<FrameClient.Answer> answers = new ArrayList<>();
     while (answers.size() < reads) {
       answers.add(client.read());

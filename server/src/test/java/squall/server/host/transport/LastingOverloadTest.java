@@ -48,6 +48,20 @@ class LastingOverloadTest {
   }
 
   @Test
+  void aCalmServerWhoseCallsWaitForABeatRefusesNone() {
+    SimulatedPort port = new SimulatedPort(20_000);
+    port.beatMs = 60;
+    Crowd submitters = new Crowd(port, port.submit, 500, 2_500);
+    Crowd readers = new Crowd(port, port.read, 3, 5_000);
+
+    run(port, submitters, readers);
+
+    assertThat(submitters.answered / MEASURE_S).isGreaterThan(2_475);
+    assertThat(readers.answered / MEASURE_S).isGreaterThan(4_950);
+    assertThat(submitters.hintsMs.getCount() + readers.hintsMs.getCount()).isZero();
+  }
+
+  @Test
   void aBurstIsWaitedOutWithNoRefusal() {
     SimulatedPort port = new SimulatedPort(1_000);
     Crowd submitters = new Crowd(port, port.submit, 500, 0);

@@ -47,6 +47,9 @@ final class SimulatedPort {
   /** If not 0, one call in so many is for a partition with no leader, and is never answered. */
   int leaderlessOneIn;
 
+  /** What each call takes beyond its work, as in waiting for beats and syncs. */
+  int beatMs;
+
   private final MockTicker clock = Ticker.newMockTicker();
   private final EmbeddedChannel thread = EmbeddedChannel.builder().ticker(clock).build();
   private final CallLoop loop;
@@ -93,7 +96,7 @@ final class SimulatedPort {
     }
     long nowMicros = clock.nanoTime() / 1_000;
     busyUntilMicros = Math.max(busyUntilMicros, nowMicros) + microsPerCall;
-    long micros = busyUntilMicros - nowMicros;
+    long micros = busyUntilMicros - nowMicros + 1_000L * beatMs;
     Runnable answer =
         () -> {
           entryMs = micros / 1_000;

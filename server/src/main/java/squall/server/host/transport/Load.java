@@ -1,0 +1,54 @@
+package squall.server.host.transport;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+
+/**
+ * The one signal of load: how long work now waits in this server. That is the time that partitions
+ * take over an entry, or that of a <em>round</em> if it is longer. A round is an empty task sent
+ * through every loop that calls use, so it shows a loop that is stuck too. Any thread may ask.
+ */
+final class Load {
+  private static final int BETWEEN_ROUNDS_MS = 20;
+
+  private final List<? extends Executor> loops;
+  private final LongSupplier entryMs;
+  private final AtomicInteger loopsToPass = new AtomicInteger();
+  private volatile long roundBeganMs = CallLoop.nowMs() - BETWEEN_ROUNDS_MS;
+  private volatile long lastRoundMs;
+
+  Load(List<? extends Executor> loops, LongSupplier entryMs) {
+    this.loops = loops;
+    this.entryMs = entryMs;
+  }
+
+  long delayMs() {
+    return Math.max(roundMs(), entryMs.getAsLong());
+  }
+
+  /** Of the last round or the present one. Asking keeps rounds going. */
+  long roundMs() {
+    long nowMs = CallLoop.nowMs();
+    if (nowMs - roundBeganMs >= BETWEEN_ROUNDS_MS && loopsToPass.get() == 0) {
+      beginRound(nowMs);
+    }
+    return loopsToPass.get() == 0 ? lastRoundMs : Math.max(lastRoundMs, nowMs - roundBeganMs);
+  }
+
+  private synchronized void beginRound(long nowMs) {
+    if (loopsToPass.get() == 0) {
+      roundBeganMs = nowMs;
+      loopsToPass.set(loops.size());
+      loops.forEach(loop -> loop.execute(this::passed));
+    }
+  }
+
+  private synchronized void passed() {
+    if (loopsToPass.get() == 1) {
+      lastRoundMs = CallLoop.nowMs() - roundBeganMs;
+    }
+    loopsToPass.decrementAndGet();
+  }
+}
