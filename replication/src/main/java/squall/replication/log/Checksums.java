@@ -14,9 +14,13 @@ public final class Checksums {
 
   /** Whether the remaining bytes end with the checksum of those before. */
   public static boolean intact(ByteBuffer block) {
+    return intact(block, 0);
+  }
+
+  static boolean intact(ByteBuffer block, int salt) {
     int length = block.remaining() - Integer.BYTES;
     int from = block.position();
-    return length >= 0 && of(block.slice(from, length)) == block.getInt(from + length);
+    return length >= 0 && (of(block.slice(from, length)) ^ salt) == block.getInt(from + length);
   }
 
   static int of(ByteBuffer bytes) {

@@ -10,6 +10,8 @@ import squall.replication.log.Segment.Place;
 
 /** Writes frames through one direct buffer: a copy of each byte, and a call for each bufferful. */
 final class FrameWriter {
+  private static final byte[] PAGE = new byte[4096];
+
   private final ByteBuffer buffer;
   private final CRC32C crc = new CRC32C();
   private long position;
@@ -20,13 +22,14 @@ final class FrameWriter {
 
   /** Appends and syncs one frame. After a failure the same records may be written again. */
   List<Place> write(Segment segment, List<LogRecord> records, long nowMs) throws IOException {
-    int length = records.stream().mapToInt(LogRecord::sizeOnDisk).sum();
+    int length = LogRecord.sizeOnDisk(records);
     begin(segment, length);
     List<Place> places = new ArrayList<>(records.size());
     for (LogRecord record : records) {
       places.add(new Place(segment, position + buffer.position(), record.body().size()));
       put(segment, record);
     }
+    pad(segment);
     drain(segment);
     segment.file.sync();
     segment.grow(Segment.FRAME_HEADER_BYTES + (long) length, records.size(), nowMs);
@@ -37,6 +40,13 @@ final class FrameWriter {
   void seal(Segment segment) throws IOException {
     begin(segment, 0);
     drain(segment);
+  }
+
+  /** To write part of an old page, the kernel would first have to read it if it is not cached. */
+  private void pad(Segment segment) {
+    long end = position + buffer.position();
+    long padded = Math.min(Math.ceilDiv(end, PAGE.length) * PAGE.length, segment.reusedBytes);
+    buffer.put(PAGE, 0, Math.clamp(padded - end, 0, buffer.remaining()));
   }
 
   private void begin(Segment segment, int length) {
@@ -59,7 +69,7 @@ final class FrameWriter {
       done = end;
     }
     makeRoom(segment, Integer.BYTES);
-    buffer.putInt((int) crc.getValue());
+    buffer.putInt((int) crc.getValue() ^ segment.recordSalt);
   }
 
   private void sumFrom(int from) {

@@ -2,10 +2,11 @@ package squall.replication.log;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.List;
 import squall.replication.wire.EntryKind;
 
 /**
- * One record of the shared log. On disk it is a header, the body, and a CRC-32C of both.
+ * One record of the shared log. On disk it is a header, the body, and a salted CRC-32C of both.
  *
  * @param type an {@link EntryKind}'s number, {@link #TERM} or {@link #COMMIT}
  * @param commit an index of its group known committed when it was written
@@ -27,6 +28,14 @@ public record LogRecord(
 
   int sizeOnDisk() {
     return OVERHEAD_BYTES + body.size();
+  }
+
+  static int sizeOnDisk(List<LogRecord> records) {
+    int bytes = 0;
+    for (LogRecord record : records) {
+      bytes = Math.addExact(bytes, record.sizeOnDisk());
+    }
+    return bytes;
   }
 
   void putHeader(ByteBuffer out) {

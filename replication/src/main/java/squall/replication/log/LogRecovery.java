@@ -18,6 +18,8 @@ final class LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
   private static final int READ_BYTES = 1 << 20;
 
+  private record Header(Segment segment, long previousLength) {}
+
   private final Disk disk;
   private final long nowMs;
   private final BiConsumer<LogRecord, Place> replay;
@@ -31,12 +33,18 @@ final class LogRecovery {
   }
 
   List<Segment> run() throws IOException {
-    List<String> names = SharedLog.segmentNames(disk);
     List<Disk.File> opened = new ArrayList<>();
     try {
-      for (String name : names) {
+      for (String name : SharedLog.segmentNames(disk)) {
         opened.add(disk.open(name));
-        readSegment(name, opened.getLast(), name.equals(names.getLast()));
+        Header header = readHeader(name, opened.getLast());
+        if (!segments.isEmpty()) {
+          readFinished(segments.getLast(), header);
+        }
+        segments.add(header.segment());
+      }
+      if (!segments.isEmpty()) {
+        readLast(segments.getLast());
       }
     } catch (IOException e) {
       for (Disk.File file : opened) {
@@ -49,29 +57,34 @@ final class LogRecovery {
     return segments;
   }
 
-  private void readSegment(String name, Disk.File file, boolean last) throws IOException {
-    load(file);
-    Segment segment = readHeader(name, file);
-    segments.add(segment);
-    segment.grow(0, 0, nowMs);
-    int lastFrame = Segment.HEADER_BYTES;
-    while (segment.length() < bytes.limit()) {
-      int start = (int) segment.length();
-      if (!readFrame(segment)) {
-        trimTail(name, segment, last);
-        break;
-      }
-      lastFrame = start;
+  /** It ends where the next one's header says, whatever else its file holds. */
+  private void readFinished(Segment segment, Header next) throws IOException {
+    if (segment.number() != next.segment().number() - 1
+        || segment.file.size() < next.previousLength()) {
+      throw new DamageException("part of the log before " + next.segment() + " is missing");
     }
-    if (last) {
-      // If its sync failed, the kernel may still show the frame and yet never write it.
-      file.write(lastFrame, bytes.slice(lastFrame, (int) segment.length() - lastFrame));
-      file.sync();
+    load(segment.file, next.previousLength());
+    while (segment.length() < bytes.limit()) {
+      if (!readFrame(segment)) {
+        throw badFrame(segment);
+      }
     }
   }
 
-  private void load(Disk.File file) throws IOException {
-    int size = Math.toIntExact(file.size());
+  private void readLast(Segment segment) throws IOException {
+    load(segment.file, segment.file.size());
+    int lastFrame = Segment.HEADER_BYTES;
+    for (int start = lastFrame; readFrame(segment); start = (int) segment.length()) {
+      lastFrame = start;
+    }
+    trimTail(segment);
+    // If its sync failed, the kernel may still show the frame and yet never write it.
+    segment.file.write(lastFrame, bytes.slice(lastFrame, (int) segment.length() - lastFrame));
+    segment.file.sync();
+  }
+
+  private void load(Disk.File file, long length) throws IOException {
+    int size = Math.toIntExact(length);
     if (bytes.capacity() < size) {
       bytes = ByteBuffer.allocate(size + size / 8);
     }
@@ -81,27 +94,23 @@ final class LogRecovery {
     }
   }
 
-  private Segment readHeader(String name, Disk.File file) throws IOException {
-    ByteBuffer header = bytes.slice(0, Math.min(Segment.HEADER_BYTES, bytes.limit()));
+  private Header readHeader(String name, Disk.File file) throws IOException {
+    load(file, Math.min(Segment.HEADER_BYTES, file.size()));
+    ByteBuffer header = bytes.slice();
     if (header.limit() < Segment.HEADER_BYTES
         || !Checksums.intact(header)
         || header.getInt() != Segment.MAGIC) {
       throw new DamageException("the header of " + name + " fails its checksum");
     }
     int format = header.getInt();
-    if (format != Segment.FORMAT) {
+    if (format < 1 || format > Segment.FORMAT) {
       throw new IOException(
           "%s has log format %d, but this version of Squall reads format %d."
               .formatted(name, format, Segment.FORMAT));
     }
-    Segment segment = new Segment(header.getLong(), header.getLong(), file);
-    long previousLength = header.getLong();
-    if (!segments.isEmpty()
-        && (segments.getLast().number() != segment.number() - 1
-            || segments.getLast().length() != previousLength)) {
-      throw new DamageException("part of the log before " + name + " is missing");
-    }
-    return segment;
+    Segment segment = new Segment(format, header.getLong(), header.getLong(), file);
+    segment.grow(0, 0, nowMs);
+    return new Header(segment, header.getLong());
   }
 
   /** Replays the next frame if all of it is good. */
@@ -118,7 +127,9 @@ final class LogRecovery {
     for (int at = start + Segment.FRAME_HEADER_BYTES; at < end; ) {
       long room = end - at - LogRecord.OVERHEAD_BYTES;
       int length = room < 0 ? -1 : bytes.getInt(at);
-      if (length < 0 || length > room || !Checksums.intact(recordAt(at, length))) {
+      if (length < 0
+          || length > room
+          || !Checksums.intact(recordAt(at, length), segment.recordSalt)) {
         return false;
       }
       places.add(new Place(segment, at, length));
@@ -141,17 +152,23 @@ final class LogRecovery {
         && bytes.getInt(at + 8) == segment.frameChecksum(at, bytes.getInt(at + 4));
   }
 
-  private void trimTail(String name, Segment segment, boolean last) throws IOException {
+  /** What follows the last good frame is a torn one, or is left from an earlier segment. */
+  private void trimTail(Segment segment) throws IOException {
     int bad = (int) segment.length();
-    boolean followed = !last;
-    for (int at = bad + 1; at < bytes.limit() && !followed; at++) {
-      followed = isFrameHeader(segment, at);
+    for (int at = bad + 1; at < bytes.limit(); at++) {
+      if (isFrameHeader(segment, at)) {
+        throw badFrame(segment);
+      }
     }
-    if (followed) {
-      throw new DamageException(
-          "the frame at byte %d of %s is bad, and later ones follow it".formatted(bad, name));
+    if (isFrameHeader(segment, bad)) {
+      LOG.info("Trimming an unfinished write from {}.", segment);
     }
-    LOG.info("Trimming {} bytes of an unfinished write from {}.", bytes.limit() - bad, name);
     segment.file.truncate(bad);
+  }
+
+  private static DamageException badFrame(Segment segment) {
+    return new DamageException(
+        "the frame at byte %d of %s is bad, and later ones follow it"
+            .formatted(segment.length(), segment));
   }
 }

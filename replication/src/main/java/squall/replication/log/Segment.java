@@ -10,12 +10,13 @@ import squall.platform.Disk;
 import squall.platform.UnreadableException;
 
 /**
- * One file of the shared log: a header, then frames. A frame is the records of one sync. The log's
- * loop writes it; any loop may read what has been written.
+ * One file of the shared log: a header, then frames. A frame is the records of one sync. What an
+ * earlier segment left in the file may follow them. The log's loop writes it; any loop may read
+ * what has been written.
  */
 public final class Segment {
   public static final String PREFIX = "log-";
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
   static final int MAGIC = 0x53514c47;
   static final int HEADER_BYTES = 36;
   static final int FRAME_MAGIC = 0x46524d45;
@@ -26,12 +27,20 @@ public final class Segment {
 
   final Disk.File file;
   final long salt;
+
+  /** The size that its file had when it was begun. Only the log's loop uses it. */
+  long reusedBytes;
+
+  /** So that no record of an earlier segment can fill a hole in a torn frame. */
+  final int recordSalt;
+
   private final long number;
   private volatile long length = HEADER_BYTES;
   private volatile long weight = HEADER_BYTES;
   private volatile long writtenAtMs;
 
-  Segment(long number, long salt, Disk.File file) {
+  Segment(int format, long number, long salt, Disk.File file) {
+    this.recordSalt = format < 2 ? 0 : Long.hashCode(salt);
     this.number = number;
     this.salt = salt;
     this.file = file;
@@ -78,12 +87,17 @@ public final class Segment {
     return Checksums.of(covered.flip());
   }
 
+  @Override
+  public String toString() {
+    return name(number);
+  }
+
   /** Where one record is. */
   public record Place(Segment segment, long offset, int bodyLength) {
     ByteString readBody() throws IOException {
       ByteBuffer bytes = ByteBuffer.allocate(LogRecord.OVERHEAD_BYTES + bodyLength);
       read(offset, bytes);
-      if (!Checksums.intact(bytes.flip())) {
+      if (!Checksums.intact(bytes.flip(), segment.recordSalt)) {
         throw new DamageException(this + " fails its checksum");
       }
       return UnsafeByteOperations.unsafeWrap(bytes.array(), LogRecord.HEADER_BYTES, bodyLength);
@@ -110,7 +124,7 @@ public final class Segment {
 
     @Override
     public String toString() {
-      return "the record at byte " + offset + " of " + name(segment.number);
+      return "the record at byte " + offset + " of " + segment;
     }
   }
 }

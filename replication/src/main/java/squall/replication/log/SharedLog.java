@@ -29,20 +29,21 @@ import squall.replication.log.Segment.Place;
  */
 public final class SharedLog {
   private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
-  private static final String UNFINISHED = "next-log";
   private static final int FRAME_BYTES = 16 << 20;
   private static final long RETRY_MS = 250;
 
-  /** A disk that is told of more unused blocks at once may stall the whole machine. */
-  private static final long FREED_AT_ONCE = 4 << 20;
-
   private record Write(
-      List<LogRecord> records, Loop caller, long queuedAtMs, Consumer<List<Place>> done) {}
+      List<LogRecord> records,
+      long bytes,
+      Loop caller,
+      long queuedAtMs,
+      Consumer<List<Place>> done) {}
 
   private final Disk disk;
   private final Loop loop;
   private final long segmentBytes;
   private final FrameWriter writer;
+  private final SpareFiles spares;
   private final Queue<Write> queue = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final LongAdder bytesWritten = new LongAdder();
@@ -58,12 +59,11 @@ public final class SharedLog {
   /** An empty frame, or part of one, may lie beyond the last segment's length. */
   private boolean sealed;
 
-  private Disk.@Nullable File deleted;
-
   public SharedLog(Disk disk, Loop diskLoop, long segmentBytes) {
     this.disk = disk;
     this.loop = diskLoop;
     this.segmentBytes = segmentBytes;
+    this.spares = new SpareFiles(disk);
     this.writer = new FrameWriter(Math.clamp(segmentBytes, 1 << 10, 1 << 20));
   }
 
@@ -85,12 +85,14 @@ public final class SharedLog {
   public void recover(BiConsumer<LogRecord, Place> replay) throws IOException {
     BiConsumer<LogRecord, Place> noting = replay.andThen((record, _) -> noteTerm(record));
     segments = ImmutableList.copyOf(new LogRecovery(disk, loop.nowMs(), noting).run());
+    spares.find(loop.nowMs());
   }
 
   /** The records last together or not at all. With none, this only waits for earlier appends. */
   void append(List<LogRecord> records, Loop caller, Consumer<List<Place>> done) {
-    waitingBytes.addAndGet(sizeOnDisk(records));
-    queue.add(new Write(records, caller, caller.nowMs(), done));
+    long bytes = LogRecord.sizeOnDisk(records);
+    waitingBytes.addAndGet(bytes);
+    queue.add(new Write(records, bytes, caller, caller.nowMs(), done));
     wake();
   }
 
@@ -100,39 +102,25 @@ public final class SharedLog {
   }
 
   /**
-   * Deletes the oldest segment, or frees some more of the last one deleted, and returns whether
-   * that is all free. It blocks, and one disk loop other than the log's may call it.
+   * Drops the oldest segment, and keeps its file for a later one. It blocks, and one disk loop
+   * other than the log's may call it.
    */
-  public boolean dropSome() throws IOException {
-    Disk.File file = deleted == null ? deleteOldest() : deleted;
-    deleted = null;
-    try {
-      if (file.size() > FREED_AT_ONCE) {
-        file.truncate(file.size() - FREED_AT_ONCE);
-        deleted = file;
-      }
-    } finally {
-      if (deleted == null) {
-        file.close();
-      }
-    }
-    return deleted == null;
-  }
-
-  private Disk.File deleteOldest() throws IOException {
+  public void dropOldest() throws IOException {
     Segment oldest = segments.getFirst();
-    disk.delete(Segment.name(oldest.number()));
+    spares.retire(oldest, loop.nowMs());
     synchronized (this) {
       segments = segments.subList(1, segments.size());
     }
-    try {
-      // One at a time, or a power loss could bring back an older one and leave a gap.
-      disk.syncNames();
-    } catch (IOException e) {
-      oldest.file.close();
-      throw e;
-    }
-    return oldest.file;
+    oldest.file.close();
+    spares.settle();
+  }
+
+  /**
+   * Frees a little of the files of segments that were dropped by a given time, and returns false if
+   * none is left. It is for the loop that drops them.
+   */
+  public boolean freeSome(long droppedByMs) throws IOException {
+    return spares.freeSome(droppedByMs);
   }
 
   /** How long the oldest unsynced append has waited. */
@@ -179,7 +167,7 @@ public final class SharedLog {
     long bytes = 0;
     for (Write write : queue) {
       batch.add(write);
-      bytes += sizeOnDisk(write.records());
+      bytes += write.bytes();
       if (bytes >= FRAME_BYTES) {
         break;
       }
@@ -187,12 +175,9 @@ public final class SharedLog {
     return batch;
   }
 
-  private static long sizeOnDisk(List<LogRecord> records) {
-    return records.stream().mapToLong(LogRecord::sizeOnDisk).sum();
-  }
-
   private void write(List<Write> batch) {
-    List<LogRecord> records = batch.stream().flatMap(write -> write.records().stream()).toList();
+    List<LogRecord> records = new ArrayList<>();
+    batch.forEach(write -> records.addAll(write.records()));
     List<Place> places;
     try {
       places = records.isEmpty() ? List.of() : writeFrame(records);
@@ -203,7 +188,7 @@ public final class SharedLog {
       return;
     }
     setFailure(null);
-    waitingBytes.addAndGet(-sizeOnDisk(records));
+    waitingBytes.addAndGet(-LogRecord.sizeOnDisk(records));
     int from = 0;
     for (Write write : batch) {
       List<Place> own = places.subList(from, from + write.records().size());
@@ -252,21 +237,35 @@ public final class SharedLog {
       sealed = false;
     }
     long number = before.isEmpty() ? 1 : before.getLast().number() + 1;
-    Segment segment = new Segment(number, loop.random().nextLong(), disk.open(UNFINISHED));
+    SpareFiles.Spare spare = spares.take(loop.nowMs());
+    Segment segment;
     try {
-      segment.file.truncate(0);
-      segment.file.write(0, segment.header(before.isEmpty() ? 0 : before.getLast().length()));
-      List<LogRecord> opening = new ArrayList<>();
-      terms.forEach((group, term) -> opening.add(LogRecord.ofTerm(group, term)));
-      writer.write(segment, opening, loop.nowMs());
-      disk.rename(UNFINISHED, Segment.name(number));
-      disk.syncNames();
+      segment = begin(spare.name(), number, before.isEmpty() ? 0 : before.getLast().length());
     } catch (IOException e) {
-      segment.file.close();
+      spares.putBack(spare);
       throw e;
     }
     synchronized (this) {
       segments = ImmutableList.<Segment>builder().addAll(segments).add(segment).build();
+    }
+  }
+
+  /** Its new salt voids whatever the file held. */
+  private Segment begin(String name, long number, long previousLength) throws IOException {
+    Disk.File file = disk.open(name);
+    try {
+      Segment segment = new Segment(Segment.FORMAT, number, loop.random().nextLong(), file);
+      segment.reusedBytes = file.size();
+      file.write(0, segment.header(previousLength));
+      List<LogRecord> opening = new ArrayList<>();
+      terms.forEach((group, term) -> opening.add(LogRecord.ofTerm(group, term)));
+      writer.write(segment, opening, loop.nowMs());
+      disk.rename(name, Segment.name(number));
+      disk.syncNames();
+      return segment;
+    } catch (IOException e) {
+      file.close();
+      throw e;
     }
   }
 

@@ -13,7 +13,7 @@ import squall.replication.log.Segment;
 /**
  * Trims the log, on a disk loop of its own. When the oldest segment is due, a round takes it and
  * those that soon will be: each replica in turn saves without them, the store is flushed, and only
- * then are they deleted.
+ * then are they dropped. Their files are kept for new segments while the disk has plenty of room.
  */
 public final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
@@ -23,9 +23,10 @@ public final class Retention {
   private static final int ROUNDS_IN_KEEP = 6;
 
   private static final int DROPS_IN_KEEP = 6_000;
+  private static final long FREEING_PAUSE_MS = 15;
 
   /** The log shrinks to leave this much of the disk free, or a quarter of a small one. */
-  private static final long SPARE_BYTES = 2L << 30;
+  private static final long HEADROOM_BYTES = 2L << 30;
 
   /** How many times its cap the log may grow to, while a follower or a backup needs it. */
   private static final int PINNED_CAPS = 4;
@@ -40,6 +41,7 @@ public final class Retention {
   private final List<Replica> replicas;
   private volatile long freeBytes;
   private boolean trimming;
+  private boolean freeing;
   private int turn;
 
   public Retention(NodeContext site, Disk disk, Loop diskLoop, List<Replica> replicas) {
@@ -73,6 +75,9 @@ public final class Retention {
       trimming = true;
       release(0, lastSegmentOfRound());
     }
+    if (!freeing) {
+      freeSome();
+    }
     loop.schedule(CHECK_MS, this::tick);
   }
 
@@ -85,7 +90,7 @@ public final class Retention {
     List<Segment> segments = site.log.segments();
     long weight = segments.stream().mapToLong(Segment::weight).sum();
     long room = weight + freeBytes;
-    long affordable = room - Math.min(SPARE_BYTES, disk.totalBytes() / 4);
+    long affordable = room - headroomBytes();
     // The last third is for the store, which a round gives whatever is still needed of the log.
     long cap = Math.min(Math.min(tuning.logCapBytes(), room / 3 * 2), affordable);
     long pinned = pinnedSegment();
@@ -103,6 +108,10 @@ public final class Retention {
       weight -= segment.weight();
     }
     return last;
+  }
+
+  private long headroomBytes() {
+    return Math.min(HEADROOM_BYTES, disk.totalBytes() / 4);
   }
 
   private long pinnedSegment() {
@@ -138,22 +147,36 @@ public final class Retention {
     }
   }
 
-  /** A little at a time, since freeing gigabytes at once takes a core for a second. */
   private void drop(long released) {
     // A snapshot may have begun to read some of them during the round.
     trimming = site.log.segments().getFirst().number() <= Math.min(released, lastSegmentOfRound());
-    if (trimming) {
-      dropSome(released);
+    try {
+      if (trimming) {
+        site.log.dropOldest();
+        if (!freeing) {
+          freeSome();
+        }
+        pause(tuning.logKeepMs() / DROPS_IN_KEEP, () -> drop(released));
+      }
+    } catch (IOException e) {
+      LOG.warn("An old part of the log cannot be dropped ({}). Trying again.", e.toString());
+      trimming = false;
     }
   }
 
-  private void dropSome(long released) {
+  /** A little at a time, since freeing gigabytes at once takes a core for a second. */
+  private void freeSome() {
+    boolean plenty =
+        disk.freeBytes()
+            > site.log.bytes() + 2 * (headroomBytes() + site.snapshotRoom.reserveBytes());
     try {
-      Runnable next = site.log.dropSome() ? () -> drop(released) : () -> dropSome(released);
-      pause(tuning.logKeepMs() / DROPS_IN_KEEP, next);
+      freeing = site.log.freeSome(plenty ? loop.nowMs() - tuning.logKeepMs() : Long.MAX_VALUE);
     } catch (IOException e) {
-      LOG.warn("An old part of the log cannot be deleted ({}). Trying again.", e.toString());
-      trimming = false;
+      LOG.debug("A spare file of the log cannot be freed yet.", e);
+      freeing = false;
+    }
+    if (freeing) {
+      loop.schedule(plenty ? FREEING_PAUSE_MS : 0, this::freeSome);
     }
   }
 

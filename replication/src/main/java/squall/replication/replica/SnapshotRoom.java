@@ -67,6 +67,10 @@ public final class SnapshotRoom {
     reserveBytes = bytes;
   }
 
+  synchronized long reserveBytes() {
+    return reserveBytes;
+  }
+
   /** Once a pulse. It lets at most one group stop waiting, since that may take all the room. */
   public synchronized void describe(Pulse.Builder pulse) {
     waiting.removeIf(group -> !stillNeeded(group));

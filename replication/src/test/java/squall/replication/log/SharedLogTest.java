@@ -78,6 +78,50 @@ class SharedLogTest {
     }
   }
 
+  /** Records are all of one size, so the stale ones lie just where a torn frame's would. */
+  @Test
+  void nothingThatAReusedFileHeldComesBackAfterAPowerLoss() throws IOException {
+    long next = 1;
+    for (int round = 0; round < 300; round++) {
+      SharedLog log = reopen();
+      if (!found.isEmpty()) {
+        assertThat(found)
+            .isEqualTo(LongStream.rangeClosed(found.getFirst(), found.getLast()).boxed().toList());
+        assertThat(found.getLast()).isGreaterThanOrEqualTo(synced);
+        next = found.getLast() + 1;
+      }
+      while (log.segments().size() > 3) {
+        log.dropOldest();
+      }
+      host.crashAfterDiskChanges(world.random().nextInt(30), Host.Crash.POWER_LOSS);
+      while (host.isUp()) {
+        for (int i = 0; i < 12; i++) {
+          append(log, next++);
+        }
+        world.runFor(20);
+      }
+    }
+    assertThat(synced).isGreaterThan(1_000);
+    assertThat(disk.fileNames()).hasSizeLessThan(20);
+  }
+
+  @Test
+  void damageIsToldFromWhatAReusedFileHeld() throws IOException {
+    writeOneByOne(12);
+    SharedLog log = reopen();
+    log.dropOldest();
+    for (long index = 13, files = disk.fileNames().size(); log.segments().size() < files; index++) {
+      append(log, index);
+      world.runFor(20);
+    }
+    String last = log.segments().getLast().toString();
+    assertThat(disk.size(last)).isGreaterThan(2 * log.segments().getLast().length());
+
+    disk.flipBit(last, log.segments().getLast().length() - 1);
+
+    assertThatThrownBy(this::reopen).isInstanceOf(DamageException.class).hasMessageContaining(last);
+  }
+
   @Test
   void aFrameWhoseSyncFailedLastsOnceARestartHasReadIt() throws IOException {
     writeOneByOne(1);
@@ -113,8 +157,10 @@ class SharedLogTest {
     append(log, tenMib + 1);
     world.runFor(1_000);
 
-    assertThat(log.dropSome()).isFalse();
-    assertThat(log.dropSome()).isFalse();
+    log.dropOldest();
+    assertThat(log.freeSome(Long.MIN_VALUE)).isFalse();
+    assertThat(log.freeSome(Long.MAX_VALUE)).isTrue();
+    assertThat(log.freeSome(Long.MAX_VALUE)).isTrue();
     host.crash(Host.Crash.POWER_LOSS);
 
     reopen();
@@ -128,8 +174,8 @@ class SharedLogTest {
     world.runFor(20);
     writeOneByOne(12);
     log = reopen();
-    log.dropSome();
-    log.dropSome();
+    log.dropOldest();
+    log.dropOldest();
     term = 0;
 
     reopen();
@@ -140,13 +186,13 @@ class SharedLogTest {
   @Test
   void anotherFormatIsRefusedByNameAndNotTakenForDamage() throws IOException {
     try (Disk.File file = host.start().disk().open(Segment.name(1))) {
-      ByteBuffer header = ByteBuffer.allocate(Segment.HEADER_BYTES).putInt(Segment.MAGIC).putInt(2);
+      ByteBuffer header = ByteBuffer.allocate(Segment.HEADER_BYTES).putInt(Segment.MAGIC).putInt(3);
       file.write(0, Checksums.seal(header.position(Segment.HEADER_BYTES - Integer.BYTES)));
     }
 
     assertThatThrownBy(this::reopen)
         .isNotInstanceOf(DamageException.class)
-        .hasMessageContaining("log format 2");
+        .hasMessageContaining("log format 3");
   }
 
   private void writeOneByOne(int count) throws IOException {
