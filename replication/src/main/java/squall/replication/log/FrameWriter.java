@@ -58,7 +58,7 @@ final class FrameWriter {
   private void put(Segment segment, LogRecord record) throws IOException {
     crc.reset();
     int from = makeRoom(segment, LogRecord.HEADER_BYTES);
-    record.putHeader(buffer);
+    record.putHeader(buffer, record.body().size());
     sumFrom(from);
     ByteString body = record.body();
     for (int done = 0; done < body.size(); ) {

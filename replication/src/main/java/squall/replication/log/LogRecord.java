@@ -1,6 +1,7 @@
 package squall.replication.log;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import squall.replication.wire.EntryKind;
@@ -8,7 +9,7 @@ import squall.replication.wire.EntryKind;
 /**
  * One record of the shared log. On disk it is a header, the body, and a salted CRC-32C of both.
  *
- * @param type an {@link EntryKind}'s number, {@link #TERM} or {@link #COMMIT}
+ * @param type an {@link EntryKind}'s number, {@link #TERM}, {@link #COMMIT} or {@link #SUMMARY}
  * @param commit an index of its group known committed when it was written
  */
 public record LogRecord(
@@ -18,6 +19,9 @@ public record LogRecord(
 
   /** Says only what is committed. */
   static final int COMMIT = 101;
+
+  /** The last of a finished segment. See {@link Summary}. */
+  static final int SUMMARY = 102;
 
   static final int HEADER_BYTES = 35;
   static final int OVERHEAD_BYTES = HEADER_BYTES + Integer.BYTES;
@@ -38,13 +42,13 @@ public record LogRecord(
     return bytes;
   }
 
-  void putHeader(ByteBuffer out) {
-    out.putInt(body.size()).put((byte) type).putShort((short) group);
+  void putHeader(ByteBuffer out, int bodyLength) {
+    out.putInt(bodyLength).put((byte) type).putShort((short) group);
     out.putLong(lineage).putLong(index).putInt(term).putLong(commit);
   }
 
-  /** Reads a whole record. A command's body is left on the disk. */
-  static LogRecord parse(ByteBuffer in) {
+  /** Reads a record from its header. A command's body is left on the disk. */
+  static LogRecord parse(ByteBuffer in, Body stored) throws IOException {
     int length = in.getInt();
     int type = in.get();
     int group = in.getShort();
@@ -52,10 +56,12 @@ public record LogRecord(
     long index = in.getLong();
     int term = in.getInt();
     long commit = in.getLong();
-    ByteString body =
-        type != EntryKind.ENTRY_KIND_COMMAND_VALUE
-            ? ByteString.copyFrom(in, length)
-            : ByteString.EMPTY;
+    boolean wanted = length > 0 && type != EntryKind.ENTRY_KIND_COMMAND_VALUE && type != SUMMARY;
+    ByteString body = wanted ? stored.read() : ByteString.EMPTY;
     return new LogRecord(type, group, lineage, index, term, commit, body);
+  }
+
+  interface Body {
+    ByteString read() throws IOException;
   }
 }

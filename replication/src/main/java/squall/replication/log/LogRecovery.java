@@ -1,5 +1,6 @@
 package squall.replication.log;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,7 +13,8 @@ import squall.replication.log.Segment.Place;
 
 /**
  * Reads the log back at a start. A frame is begun only once the one before it is synced, so a power
- * loss can tear only the last: a bad frame with another after it is damage.
+ * loss can tear only the last: a bad frame with another after it is damage. Of older segments it
+ * reads only the summaries. Their commands are checked if they are ever read.
  */
 final class LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
@@ -22,11 +24,18 @@ final class LogRecovery {
 
   private final Disk disk;
   private final long nowMs;
+  private final long checkedBytes;
   private final BiConsumer<LogRecord, Place> replay;
   private final List<Segment> segments = new ArrayList<>();
+
+  /** Of the records found in the last segment. */
+  final Summary lastSummary = new Summary();
+
   private ByteBuffer bytes = ByteBuffer.allocate(0);
 
-  LogRecovery(Disk disk, long nowMs, BiConsumer<LogRecord, Place> replay) {
+  /** About the last {@code checkedBytes} of the log are read whole. */
+  LogRecovery(Disk disk, long nowMs, long checkedBytes, BiConsumer<LogRecord, Place> replay) {
+    this.checkedBytes = checkedBytes;
     this.disk = disk;
     this.nowMs = nowMs;
     this.replay = replay;
@@ -35,11 +44,16 @@ final class LogRecovery {
   List<Segment> run() throws IOException {
     List<Disk.File> opened = new ArrayList<>();
     try {
+      List<Header> headers = new ArrayList<>();
       for (String name : SharedLog.segmentNames(disk)) {
         opened.add(disk.open(name));
-        Header header = readHeader(name, opened.getLast());
+        headers.add(readHeader(name, opened.getLast()));
+      }
+      long laterBytes = headers.stream().skip(1).mapToLong(Header::previousLength).sum();
+      for (Header header : headers) {
         if (!segments.isEmpty()) {
-          readFinished(segments.getLast(), header);
+          laterBytes -= header.previousLength();
+          readFinished(segments.getLast(), header, laterBytes < checkedBytes);
         }
         segments.add(header.segment());
       }
@@ -58,14 +72,19 @@ final class LogRecovery {
   }
 
   /** It ends where the next one's header says, whatever else its file holds. */
-  private void readFinished(Segment segment, Header next) throws IOException {
+  private void readFinished(Segment segment, Header next, boolean whole) throws IOException {
     if (segment.number() != next.segment().number() - 1
         || segment.file.size() < next.previousLength()) {
       throw new DamageException("part of the log before " + next.segment() + " is missing");
     }
+    if (!whole && segment.format >= 2) {
+      int records = Summary.replay(segment, next.previousLength(), replay);
+      segment.grow(next.previousLength() - segment.length(), records, nowMs);
+      return;
+    }
     load(segment.file, next.previousLength());
     while (segment.length() < bytes.limit()) {
-      if (!readFrame(segment)) {
+      if (!readFrame(segment, replay)) {
         throw badFrame(segment);
       }
     }
@@ -73,8 +92,9 @@ final class LogRecovery {
 
   private void readLast(Segment segment) throws IOException {
     load(segment.file, segment.file.size());
+    BiConsumer<LogRecord, Place> listing = replay.andThen(lastSummary::add);
     int lastFrame = Segment.HEADER_BYTES;
-    for (int start = lastFrame; readFrame(segment); start = (int) segment.length()) {
+    for (int start = lastFrame; readFrame(segment, listing); start = (int) segment.length()) {
       lastFrame = start;
     }
     trimTail(segment);
@@ -114,7 +134,8 @@ final class LogRecovery {
   }
 
   /** Replays the next frame if all of it is good. */
-  private boolean readFrame(Segment segment) {
+  private boolean readFrame(Segment segment, BiConsumer<LogRecord, Place> found)
+      throws IOException {
     int start = (int) segment.length();
     if (!isFrameHeader(segment, start)) {
       return false;
@@ -136,7 +157,11 @@ final class LogRecovery {
       at += LogRecord.OVERHEAD_BYTES + length;
     }
     for (Place place : places) {
-      replay.accept(LogRecord.parse(recordAt((int) place.offset(), place.bodyLength())), place);
+      ByteBuffer in = recordAt((int) place.offset(), place.bodyLength());
+      LogRecord record = LogRecord.parse(in, () -> ByteString.copyFrom(in, place.bodyLength()));
+      if (record.type() != LogRecord.SUMMARY) {
+        found.accept(record, place);
+      }
     }
     segment.grow(end - start, places.size(), nowMs);
     return true;

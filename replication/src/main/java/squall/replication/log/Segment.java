@@ -27,6 +27,7 @@ public final class Segment {
 
   final Disk.File file;
   final long salt;
+  final int format;
 
   /** The size that its file had when it was begun. Only the log's loop uses it. */
   long reusedBytes;
@@ -41,6 +42,7 @@ public final class Segment {
 
   Segment(int format, long number, long salt, Disk.File file) {
     this.recordSalt = format < 2 ? 0 : Long.hashCode(salt);
+    this.format = format;
     this.number = number;
     this.salt = salt;
     this.file = file;

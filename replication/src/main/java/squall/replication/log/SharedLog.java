@@ -1,5 +1,6 @@
 package squall.replication.log;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableList;
@@ -56,8 +57,8 @@ public final class SharedLog {
   private volatile ImmutableList<Segment> segments = ImmutableList.of();
   private volatile @Nullable String failure;
 
-  /** An empty frame, or part of one, may lie beyond the last segment's length. */
-  private boolean sealed;
+  /** Of the last segment. Null once it is written, or if there is no segment. */
+  private @Nullable Summary summary;
 
   public SharedLog(Disk disk, Loop diskLoop, long segmentBytes) {
     this.disk = disk;
@@ -72,19 +73,24 @@ public final class SharedLog {
     return disk.list().stream().filter(name -> name.matches(Segment.PREFIX + "\\d+")).toList();
   }
 
-  /** Whether anything was ever appended. It reads the whole log. */
+  /** Whether anything was ever appended. It blocks. */
   public static boolean hasRecords(Disk disk) throws IOException {
     AtomicBoolean found = new AtomicBoolean();
-    for (Segment segment : new LogRecovery(disk, 0, (_, _) -> found.set(true)).run()) {
+    for (Segment segment : new LogRecovery(disk, 0, 0, (_, _) -> found.set(true)).run()) {
       segment.file.close();
     }
     return found.get();
   }
 
-  /** Called once, before any append. Throws {@link DamageException} unless the log is whole. */
-  public void recover(BiConsumer<LogRecord, Place> replay) throws IOException {
+  /**
+   * Called once, before any append. Throws {@link DamageException} unless the log is whole, but of
+   * its commands only about the last {@code checkedBytes} are read.
+   */
+  public void recover(long checkedBytes, BiConsumer<LogRecord, Place> replay) throws IOException {
     BiConsumer<LogRecord, Place> noting = replay.andThen((record, _) -> noteTerm(record));
-    segments = ImmutableList.copyOf(new LogRecovery(disk, loop.nowMs(), noting).run());
+    LogRecovery recovery = new LogRecovery(disk, loop.nowMs(), checkedBytes, noting);
+    segments = ImmutableList.copyOf(recovery.run());
+    summary = segments.isEmpty() ? null : recovery.lastSummary;
     spares.find(loop.nowMs());
   }
 
@@ -206,7 +212,6 @@ public final class SharedLog {
 
   /** A bad last frame passes for a torn write, so one that is synced should not stay the last. */
   private void seal() {
-    sealed = true;
     try {
       writer.seal(segments.getLast());
     } catch (IOException e) {
@@ -215,26 +220,33 @@ public final class SharedLog {
   }
 
   private List<Place> writeFrame(List<LogRecord> records) throws IOException {
-    if (segments.isEmpty() || segments.getLast().weight() >= segmentBytes) {
+    if (summary == null || segments.getLast().weight() >= segmentBytes) {
       startSegment();
     }
     Segment segment = segments.getLast();
     long before = segment.length();
-    List<Place> places = writer.write(segment, records, loop.nowMs());
-    sealed = false;
+    List<Place> places = writeListed(segment, records, requireNonNull(summary));
     records.forEach(this::noteTerm);
     bytesWritten.add(segment.length() - before);
     syncs.increment();
     return places;
   }
 
+  private List<Place> writeListed(Segment segment, List<LogRecord> records, Summary list)
+      throws IOException {
+    List<Place> places = writer.write(segment, records, loop.nowMs());
+    for (int i = 0; i < records.size(); i++) {
+      list.add(records.get(i), places.get(i));
+    }
+    return places;
+  }
+
   /** It gets its name only once its header is synced, so a bad header is always damage. */
   private void startSegment() throws IOException {
     List<Segment> before = segments;
-    if (sealed) {
-      // A finished segment must end with a whole frame, where the next one's header says.
-      writer.write(before.getLast(), List.of(), loop.nowMs());
-      sealed = false;
+    if (summary != null) {
+      writer.write(before.getLast(), List.of(summary.toRecord()), loop.nowMs());
+      summary = null;
     }
     long number = before.isEmpty() ? 1 : before.getLast().number() + 1;
     SpareFiles.Spare spare = spares.take(loop.nowMs());
@@ -259,9 +271,11 @@ public final class SharedLog {
       file.write(0, segment.header(previousLength));
       List<LogRecord> opening = new ArrayList<>();
       terms.forEach((group, term) -> opening.add(LogRecord.ofTerm(group, term)));
-      writer.write(segment, opening, loop.nowMs());
+      Summary fresh = new Summary();
+      writeListed(segment, opening, fresh);
       disk.rename(name, Segment.name(number));
       disk.syncNames();
+      summary = fresh;
       return segment;
     } catch (IOException e) {
       file.close();

@@ -33,7 +33,10 @@ public final class Storage {
   private static final long MAX_SEGMENT_BYTES = 32 << 20;
   private static final long RETRY_MS = 1000;
 
-  /** How much of the store a start reads, since damage found then needs no second start. */
+  /**
+   * How much of the store and of the log a start reads, since damage found then needs no second
+   * start.
+   */
   private static final long CHECKED_BYTES = 64 << 20;
 
   private static final int BYTES_FOR_A_KEY = 100;
@@ -323,7 +326,8 @@ public final class Storage {
 
   private Opened read(KeyValueStore opened) throws IOException {
     // A bad sector beyond the usual check would stop every run, and never a start.
-    AtomicLong unread = new AtomicLong(failedReads.noted() ? Long.MAX_VALUE : CHECKED_BYTES);
+    long checkedBytes = failedReads.noted() ? Long.MAX_VALUE : CHECKED_BYTES;
+    AtomicLong unread = new AtomicLong(checkedBytes);
     opened.scan(
         new byte[0],
         new byte[] {-1},
@@ -334,7 +338,8 @@ public final class Storage {
     }
     long segmentBytes = Math.min(MAX_SEGMENT_BYTES, config.tuning().logFloorBytes() / 2);
     SharedLog shared = new SharedLog(disk, logLoop, segmentBytes);
-    shared.recover((record, place) -> remains.get(record.group()).replay(record, place));
+    shared.recover(
+        checkedBytes, (record, place) -> remains.get(record.group()).replay(record, place));
     for (Remains group : remains) {
       group.verify();
     }

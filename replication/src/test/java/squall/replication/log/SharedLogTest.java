@@ -26,6 +26,8 @@ class SharedLogTest {
   private final SimDisk disk = host.disk();
   private final Loop caller = world.newLoop("caller");
   private final List<Long> found = new ArrayList<>();
+  private final List<Place> places = new ArrayList<>();
+  private long checkedBytes = Long.MAX_VALUE;
   private long synced;
   private int term;
 
@@ -42,6 +44,7 @@ class SharedLogTest {
   @Test
   void aPowerLossAtAnyMomentKeepsWhatWasSyncedAndIsNeverTakenForDamage() throws IOException {
     for (int round = 0; round < 500; round++) {
+      checkedBytes = round % 2 * Long.MAX_VALUE;
       SharedLog log = reopen();
       assertThat(found).isEqualTo(LongStream.rangeClosed(1, found.size()).boxed().toList());
       assertThat((long) found.size()).isGreaterThanOrEqualTo(synced);
@@ -140,6 +143,31 @@ class SharedLogTest {
   }
 
   @Test
+  void aFlippedBitInASegmentThatIsNotCheckedShowsAtTheStartOrWhenItsEntryIsRead()
+      throws IOException {
+    writeOneByOne(12);
+    checkedBytes = 0;
+    SimDisk.Backup whole = disk.backup();
+    int started = 0;
+    for (long at = 0; at < disk.size(Segment.name(1)); at++) {
+      disk.flipBit(Segment.name(1), at);
+      try {
+        reopen();
+        started++;
+        assertThat(found).isEqualTo(LongStream.rangeClosed(1, 12).boxed().toList());
+        for (Place place : places) {
+          assertThat(place.readBody().toByteArray()).isEqualTo(new byte[BODY_BYTES]);
+        }
+      } catch (DamageException e) {
+        assertThat(e).hasMessageContaining(Segment.name(1));
+      }
+      host.crash(Host.Crash.KILL);
+      disk.restore(whole);
+    }
+    assertThat(started).isGreaterThan(BODY_BYTES);
+  }
+
+  @Test
   void aMissingSegmentIsDamage() throws IOException {
     writeOneByOne(12);
     disk.delete(Segment.name(2));
@@ -213,7 +241,8 @@ class SharedLogTest {
     Platform platform = host.start();
     SharedLog log = new SharedLog(platform.disk(), platform.newDiskLoop("log"), 1024);
     found.clear();
-    log.recover(this::replay);
+    places.clear();
+    log.recover(checkedBytes, this::replay);
     return log;
   }
 
@@ -223,6 +252,7 @@ class SharedLogTest {
     } else {
       assertThat(place.bodyLength()).isEqualTo(BODY_BYTES);
       found.add(record.index());
+      places.add(place);
     }
   }
 }
