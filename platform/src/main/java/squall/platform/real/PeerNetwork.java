@@ -63,7 +63,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private volatile PeerGuard guard = PeerGuard.NONE;
 
   /** Binds the port at once, but lets callers wait until {@link #listen}. */
-  PeerNetwork(PeerSettings self, int threads, Consumer<Throwable> onBug) throws IOException {
+  PeerNetwork(PeerSettings self, int threads, Tick tick, Consumer<Throwable> onBug)
+      throws IOException {
     this.self = self;
     this.onBug = onBug;
     this.tls = self.tls() == null ? null : PeerTls.load(self.tls());
@@ -76,6 +77,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("peers", true), EpollIoHandler.newFactory());
     this.listener = bind(local);
+    loops.forEach(loop -> tick.pace(loop, Tick.SHORT_MS));
   }
 
   @Override

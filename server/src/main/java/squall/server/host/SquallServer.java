@@ -91,6 +91,7 @@ public final class SquallServer {
                 divergences)
             .bindService());
     new Metrics(registry).addAll(platform, node, front.fleets(), divergences, tls);
+    api.drive(platform.tick());
     api.checkPositions(
         new SignedPositions(
             config.cluster().secret(), loop::nowMs, node::seenPositions, node::requirePosition));

@@ -40,12 +40,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import squall.platform.real.Tick;
 import squall.server.dashboard.Dashboard;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.TokenCheck;
 import squall.server.host.transport.Acceptor;
 import squall.server.host.transport.ApiMethod;
-import squall.server.host.transport.BatchedReads;
 import squall.server.host.transport.CallGuard;
 import squall.server.host.transport.ClientConnection;
 import squall.server.host.transport.Connections;
@@ -107,7 +107,6 @@ public final class ApiServer implements AutoCloseable {
             options.callBytes(),
             options.unsentBytes() / options.threads());
     routes = new HttpRoutes(guard, threads.background(), scrapes);
-    workerLoops.forEach(loop -> loop.execute(new BatchedReads(loop, guard::openStreams)));
     gauge("squall.connections", "Clients' connections.", connections::open);
     gauge(
         "squall.connections.limit", "Connections past which more are refused.", connections::limit);
@@ -193,6 +192,12 @@ public final class ApiServer implements AutoCloseable {
 
   public int workers() {
     return guard.openStreams();
+  }
+
+  /** Its count of workers turns the tick on, and their loops keep it. */
+  public void drive(Tick tick) {
+    tick.follow(guard::openStreams);
+    workerLoops.forEach(loop -> tick.pace(loop, Tick.LONG_MS));
   }
 
   @Override
