@@ -20,7 +20,7 @@ unprotected, and a lease leaves 20 s for that.
 | Each front reports how far it has passed renewals on, and the clock follows the slowest | Not built. It changes the protocol, a dead front needs a timeout, and a front cannot see what waits in its sockets |
 | Count while ticks keep being answered | Not built. A starved loop answers in bursts, seconds apart |
 | Count slow time at three quarters | Not built. It spends 10 s of the promise, and no trial lost a healthy lease without it |
-| Followers keep a debt of uncounted time, which the next leader pays | Not built. It can charge a renewal for time before it was sent. A new leader counts from its own election instead |
+| Followers keep a debt of uncounted time, which the next leader pays | Built later: see below |
 
 | Trial | Longest requeue | Healthy leases lost |
 |---|---|---|
@@ -38,7 +38,7 @@ Each is one run, on a machine with more work than cores.
 
 ## Elections on slow servers
 
-The clock does not count elections, and very slow servers needed many. On twelve more seeds of the four harshest cases of `SlowMajorityTest`, 14 of 48 requeues took over 60 s.
+The clock did not count elections, and very slow servers needed many. On twelve more seeds of the four harshest cases of `SlowMajorityTest`, 14 of 48 requeues took over 60 s.
 Printing each partition's leader once a second showed where the time went.
 
 - **A quick server won, and stepped down a second later,** ten times in a row in the worst seed. Its slow voter had not yet said that it followed. A new leader now gives voters that send pulses 5 s.
@@ -56,11 +56,32 @@ No healthy worker lost a lease. A healthy cluster replaces a leader that loses p
 We had guessed that timeouts which grow with each failure would be the cure. They already grew, and the worst seeds were elections that had been won.
 We did not build timeouts from a measured round trip: a pulse already says that an answer is worth waiting for, and needs no estimate.
 
-## What is left
+## Counting elections
 
-One election with no failure still takes many turns of a loop, which came to 25 s in the last row. A starved leader also still hands over once, which costs some seconds.
+With waits of up to 3 s on both servers, 37 of 60 requeues were still late. We had built a charge for the election once, undone it, and written that no fix was possible,
+because a new leader cannot tell a live worker from a dead one. That is true only at first: it can tell once the live ones have had time to renew.
 
-A partition whose commits take over 15 s would still be late, but it answers no call either.
+Each replica times how long its log has had no command while it heard a majority (`Interregnum`). All in its log is at least that old, so the winner's first tick takes that much off every lease.
+A lease keeps three times the wait, up to half its length, or what it had.
+
+| Waits of up to 3 s on both servers, 60 seeds; each row adds to the last | Late | Longest |
+|---|---|---|
+| Before | 37 | 100 s |
+| The charge | 19 | 97 s |
+| A leader is given up by the control loop's count of its silence, after 0.5 s | 8 | 84 s |
+| An election's 8 s of patience are counted on the loop's own slow clock | **0** | **50 s** |
+
+No healthy worker lost a lease. The last row was the surprise: a vote's seven hops took 10 s, so elections that would have been won were called off, for up to 55 s.
+
+With a leader killed after each second, a lease of 30 s lasted 45 s. A charge that always spared half a lease made that 39.6 s, and sparing by the wait 35 s.
+The rest was 0.1 s after each election, in which a leader had yet to hear its followers' pulses and so counted nothing.
+
+The first attempt was undone for seed 71004861, in which a grant that only the next leader committed lasted 2.8 s of 5. Nobody held that lease, since its answer was lost with the old leader.
+The simulation's check counted at most 2 s of any election as working time, so no fix could pass it. It now counts the time that was charged, and `SlowMajorityTest` checks that an outage is not.
+
+We considered keeping the charge out of the replicated state, as a horizon that the leader works out from when it applied each tick. But the last renewals before a death are applied only after the election, so they would have gone uncharged.
+
+A partition that commits nothing for 45 s, with a majority present, is still late. It answers no call either.
 
 ## Ticks and renewals, in short
 

@@ -56,7 +56,6 @@ public final class Partition {
   private final Queries queries;
   private final StateHashes hashes;
   private boolean overdue;
-  private int tickedMs;
   private StateHashes.@Nullable Comparison comparison;
 
   private Partition(State state) {
@@ -103,7 +102,9 @@ public final class Partition {
       Branches.hear(commands.getRollCall(), state);
     }
     state.repairs.repeatOldQuestions();
-    tickedMs = commands.getTickMs();
+    if (commands.getUnledMs() > 0) {
+      state.timers.chargeLeases(commands.getUnledMs());
+    }
     if (commands.hasTickMs()) {
       overdue = leases.tick(commands.getTickMs());
       state.wholeQueues.rewriteSome();
@@ -247,11 +248,6 @@ public final class Partition {
         || state.pruner.isBehind()
         || state.repairs.isBehind()
         || orders.isBehind();
-  }
-
-  /** How far the last entry moved the lease clock. */
-  public int tickedMs() {
-    return tickedMs;
   }
 
   /** Whether the last tick left expired leases, or dependants that are due, for the next. */

@@ -131,6 +131,12 @@ public interface ReplicatedStateMachine {
     long majorityMs();
 
     /**
+     * For how long the group has had a majority since the last command reached this replica. Before
+     * the term's first command, that is what the election has cost.
+     */
+    long unledMs();
+
+    /**
      * Tells the listener, now and on each change, each voter's continuity ID: a random number that
      * is new whenever its replica may have forgotten something, as after a reboot or on an old
      * disk. It is 0 for a voter that has not followed in this term.

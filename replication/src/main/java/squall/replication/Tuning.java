@@ -23,7 +23,7 @@ public record Tuning(
   /** How often servers tell each other how they are. */
   public static final long PULSE_MS = 100;
 
-  /** How long a leader may be silent before another is elected. */
+  /** How long a leader and its followers may go without word of each other as such. */
   public static final long LEADER_TIMEOUT_MS = 1000;
 
   /** Longer than a restart of a process takes. */

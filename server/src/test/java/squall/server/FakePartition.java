@@ -211,6 +211,11 @@ public final class FakePartition {
     }
 
     @Override
+    public long unledMs() {
+      return 0;
+    }
+
+    @Override
     public long majorityMs() {
       return loop.nowMs();
     }

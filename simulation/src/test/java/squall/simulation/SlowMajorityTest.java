@@ -1,18 +1,16 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.simulation.Lab.LEASE_MS;
 import static squall.simulation.Lab.PROMISED_MS;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Lease;
 import squall.platform.sim.Host.Crash;
 import squall.simulation.client.SimWorker;
 import squall.simulation.cluster.Setup;
@@ -56,19 +54,14 @@ final class SlowMajorityTest {
     onSlowDisks(seed, 2, 1_500);
   }
 
-  /** See journal/bugs/fleet-12.md. */
-  @Test
-  @Tag("known-issue")
-  void allAreInTimeThoughElectionsTakeLongerThanALease() {
-    boolean inTime = requeuesOnTwoStarvedServers(3_000).allMatch(ms -> ms < PROMISED_MS);
-
-    assertThatThrownBy(() -> assertThat(inTime).as("every requeue is in time").isTrue())
-        .hasMessageContaining("every requeue is in time");
+  /** With an election's wait left out of the lease, or cut short, these took 68 to 84 s. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 17, 27, 28, 41})
+  void whenAnElectionTakesMostOfALease(long seed) {
+    onSlowProcessors(seed, 2, 3_000);
   }
 
-  /** See journal/bugs/fleet-12.md. Time without a leader is left out here. */
   @Test
-  @Tag("known-issue")
   void changesOfLeaderMakeNoOrphanLate() {
     Lab lab = new Lab(Setup.standard(1));
     List<SimWorker> dead = lab.busyWorkers(1, 1);
@@ -84,14 +77,38 @@ final class SlowMajorityTest {
       }
     }
 
-    long lateMs = ledMs - LEASE_MS;
-    assertThatThrownBy(() -> assertThat(lateMs).as("lateness").isLessThan(3_000))
-        .hasMessageContaining("lateness");
+    assertThat(ledMs).isBetween(LEASE_MS - 1_000L, LEASE_MS + 3_000L);
   }
 
-  private static LongStream requeuesOnTwoStarvedServers(int waitMs) {
-    return LongStream.rangeClosed(1, 60)
-        .map(seed -> requeueMs(seed, 2, server -> server.starve(waitMs)));
+  /** No vote can be saved, so the two that are left go without a leader for most of a lease. */
+  @Test
+  void aLongElectionCountsButLeavesHealthyWorkersTimeToRenew() {
+    Lab lab = new Lab(Setup.standard(1));
+    List<SimWorker> workers = lab.busyWorkers(12, 2);
+    List<SimWorker> dead = workers.subList(0, 2);
+    lab.sim.stage().audit().expectSlowCommits();
+    lab.leaderOf(0).crash(Crash.POWER_LOSS, HOUR_MS);
+    lab.servers().forEach(server -> server.disk().setStalled(true));
+    dead.forEach(SimWorker::vanish);
+    lab.sim.runFor(40_000);
+    lab.servers().forEach(server -> server.disk().setStalled(false));
+
+    assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) == 0)).isBetween(15_000L, 20_000L);
+    lab.sim.runFor(2 * LEASE_MS);
+    assertThat(lab.stillHeldBy(workers)).isEqualTo(10 * 2);
+  }
+
+  @Test
+  void timeWithoutAMajorityDoesNotCount() {
+    Lab lab = new Lab(Setup.standard(1));
+    lab.submit(Lab.ENDLESS);
+    Lease lease = lab.lease(1).getFirst();
+    SimServer leader = lab.leaderOf(0);
+    lab.anyBut(leader).crash(Crash.SILENT, 40_000);
+    leader.crash(Crash.SILENT, HOUR_MS);
+    lab.sim.runFor(40_000);
+
+    assertThat(lab.msUntil(() -> !lab.isLive(lease))).isGreaterThan(LEASE_MS - 1_000);
   }
 
   private static void check(long seed, int slowServers, Consumer<SimServer> slowDown) {

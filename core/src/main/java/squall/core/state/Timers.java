@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Timers {
   private static final int MIN_LOOK_AHEAD_MS = 1_000;
+  private static final int SPARED_FOR_EACH_MS = 3;
 
   private record Due(long atMs, long batch, int index) implements Comparable<Due> {
     @Override
@@ -41,6 +42,22 @@ public final class Timers {
     job.setDeadlineMs(deadlineMs);
     lookAheadMs = Math.max(MIN_LOOK_AHEAD_MS, now.leaseMs == 0 ? lookAheadMs : now.leaseMs / 3);
     note(job);
+  }
+
+  /**
+   * Takes time that the clock did not count off every lease. None could be renewed meanwhile, so
+   * each keeps time for that: the longer the wait, the more, up to half a lease.
+   */
+  public void chargeLeases(int uncountedMs) {
+    long sparedMs = Math.min(now.leaseMs / 2, (long) SPARED_FOR_EACH_MS * uncountedMs);
+    long sparedUntilMs = now.clockMs + sparedMs + ApplyContext.TICK_MS;
+    started.forEachDueBy(
+        Long.MAX_VALUE,
+        job -> {
+          if (job.isRunning() && job.deadlineMs() > sparedUntilMs) {
+            set(job, Math.max(sparedUntilMs, job.deadlineMs() - uncountedMs));
+          }
+        });
   }
 
   /** The job whose deadline passed first, if any has. The caller must move it on. */

@@ -152,6 +152,13 @@ public final class Consensus {
     }
   }
 
+  /** Has the library check on its leader now, and not when its timer next fires. */
+  public void lookForLeader() {
+    if (!leader().isEmpty()) {
+      tasks.watchNow();
+    }
+  }
+
   /** Moves on to a higher term, by way of a ballot that nobody cast. */
   public void observeTerm(int term) {
     if (term > log.term()) {

@@ -36,6 +36,7 @@ final class LibraryTasks implements RaftNodeExecutor {
   private final Map<Class<?>, Loop.Timer> timers = new LinkedHashMap<>();
 
   private int failedElections;
+  private Runnable heartbeat = () -> {};
 
   /**
    * @param mayWatch whether the library may act on a missing leader or a missing majority
@@ -83,6 +84,10 @@ final class LibraryTasks implements RaftNodeExecutor {
     }
   }
 
+  void watchNow() {
+    set(heartbeat, 0, mayWatch, () -> watch(heartbeat));
+  }
+
   void leaderKnown() {
     failedElections = 0;
   }
@@ -92,6 +97,7 @@ final class LibraryTasks implements RaftNodeExecutor {
   }
 
   private void watch(Runnable task) {
+    heartbeat = task;
     set(task, upToTwice(PULSE_MS * 2 / 3), mayWatch, () -> watch(task));
   }
 

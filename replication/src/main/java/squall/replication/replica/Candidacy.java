@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import squall.platform.Network.Traffic;
 import squall.replication.log.Rank;
 import squall.replication.wire.Envelope;
@@ -20,6 +21,7 @@ final class Candidacy {
   private static final long PATIENCE_MS = 8_000;
 
   private final ReplicaContext seat;
+  private final LongSupplier clockMs;
   private final Map<String, Envelope> unanswered = new TreeMap<>();
 
   /** Candidates of the same term that are left to try again first, or the vote would split anew. */
@@ -28,14 +30,16 @@ final class Candidacy {
   private int term;
   private long begunAtMs;
 
-  Candidacy(ReplicaContext seat) {
+  /** The clock runs slow on a starved loop, where a vote takes longer too. */
+  Candidacy(ReplicaContext seat, LongSupplier clockMs) {
+    this.clockMs = clockMs;
     this.seat = seat;
   }
 
   void asked(String voter, Envelope ballot) {
     if (ballot.getTerm() != term) {
       term = ballot.getTerm();
-      begunAtMs = seat.loop.nowMs();
+      begunAtMs = clockMs.getAsLong();
       unanswered.clear();
       rivals.clear();
     }
@@ -61,7 +65,7 @@ final class Candidacy {
    * Says whether the election should stay open, and repeats the ballots that may have been lost.
    */
   boolean prolong() {
-    if (term != seat.log.term() || seat.loop.nowMs() - begunAtMs >= PATIENCE_MS) {
+    if (term != seat.log.term() || clockMs.getAsLong() - begunAtMs >= PATIENCE_MS) {
       return false;
     }
     Map<String, Envelope> awaited = Maps.filterKeys(unanswered, this::present);

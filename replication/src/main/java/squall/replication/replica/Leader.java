@@ -24,6 +24,7 @@ final class Leader implements Applier.Audience {
   private final GroupLog log;
   private final Consensus consensus;
   private final Applier applier;
+  private final Interregnum interregnum;
   private final Runnable changed;
   private final int term;
   private final long firstIndex;
@@ -39,11 +40,17 @@ final class Leader implements Applier.Audience {
   private boolean closed;
 
   /** {@code changed} follows up a step of consensus, and may close this leader. */
-  Leader(ReplicaContext seat, Consensus consensus, Applier applier, Runnable changed) {
+  Leader(
+      ReplicaContext seat,
+      Consensus consensus,
+      Applier applier,
+      Interregnum interregnum,
+      Runnable changed) {
     this.seat = seat;
     this.log = seat.log;
     this.consensus = consensus;
     this.applier = applier;
+    this.interregnum = interregnum;
     this.changed = changed;
     term = log.term();
     firstIndex = log.lastIndex();
@@ -268,6 +275,11 @@ final class Leader implements Applier.Audience {
     @Override
     public boolean trustedSince(long earlierTerm) {
       return TrustTerms.skippedBetween(earlierTerm, term);
+    }
+
+    @Override
+    public long unledMs() {
+      return interregnum.lengthMs();
     }
 
     @Override

@@ -32,6 +32,9 @@ final class Participant implements Consensus.Owner {
   /** How long a leader on a slow link has to hand over by itself. */
   private static final long SLOW_LEADER_MS = 2000;
 
+  /** A leader is replaced after this silence, which is over twice what TCP takes to resend. */
+  private static final long SILENT_LEADER_MS = 500;
+
   /** The replica around it. */
   interface Owner {
     long nowMs();
@@ -55,6 +58,7 @@ final class Participant implements Consensus.Owner {
   private final Consensus consensus;
   private final Follower follower;
   private final Candidacy candidacy;
+  private final Interregnum interregnum;
   private final SnapshotReceiver snapshots;
   private @Nullable Leader leader;
 
@@ -67,6 +71,9 @@ final class Participant implements Consensus.Owner {
   /** The start whose ballot is being answered. */
   private long asker;
 
+  /** The leader that it last heard, until it votes or leads. */
+  private String lastLeader = "";
+
   private long slowLeaderMs;
   private boolean closed;
 
@@ -78,7 +85,8 @@ final class Participant implements Consensus.Owner {
     this.applier = applier;
     this.consensus = new Consensus(seat.group, seat.site.self, log, seat.loop, this);
     this.follower = new Follower(seat, consensus, applier, this::heardLeader);
-    this.candidacy = new Candidacy(seat);
+    this.candidacy = new Candidacy(seat, owner::nowMs);
+    this.interregnum = new Interregnum(seat);
     this.snapshots = new SnapshotReceiver(seat, owner);
   }
 
@@ -130,12 +138,15 @@ final class Participant implements Consensus.Owner {
   }
 
   void tick() {
+    interregnum.lengthMs();
     snapshots.tick();
     follower.tick();
     if (leader != null) {
       leader.tick();
     } else {
-      countLeadersSilence();
+      if (leaderlessMs() > 2 * PULSE_MS) {
+        replaceASilentLeader();
+      }
       deposeASlowLeader();
     }
   }
@@ -159,11 +170,29 @@ final class Participant implements Consensus.Owner {
     }
   }
 
-  /** A starved loop's clock runs slow, so the control loop knows sooner that a leader is gone. */
-  private void countLeadersSilence() {
-    String known = consensus.leader();
-    if (!known.isEmpty() && !seat.site.roster.reachable(known) && leaderlessMs() > 2 * PULSE_MS) {
-      skippedMs += Math.max(0, seat.site.roster.silentMs(known) - leaderlessMs());
+  /**
+   * Lets the library's timeouts pass if the leader has been silent this long, by this loop's clock
+   * and the control loop's. A starved loop's clock runs slow, so then the other counts alone.
+   */
+  private boolean giveUpLeaderAfter(long silenceMs) {
+    long silentMs = seat.site.roster.silentMs(lastLeader);
+    boolean gone =
+        !lastLeader.isEmpty()
+            && silentMs >= silenceMs - PULSE_MS
+            && leaderlessMs() >= (silentMs > LEADER_TIMEOUT_MS ? 2 * PULSE_MS : silenceMs);
+    if (gone) {
+      skippedMs += Math.max(0, Math.max(LEADER_TIMEOUT_MS + 1, silentMs) - leaderlessMs());
+    }
+    return gone;
+  }
+
+  /** One voter stands first, a different one from group to group, so that no vote is split. */
+  private void replaceASilentLeader() {
+    List<String> heirs =
+        log.membership().getVotersList().stream().filter(seat.site.roster::prompt).toList();
+    boolean first = !heirs.isEmpty() && heirs.get(seat.group % heirs.size()).equals(seat.site.self);
+    if (giveUpLeaderAfter(SILENT_LEADER_MS + (first ? 0 : 2 * PULSE_MS))) {
+      consensus.lookForLeader();
     }
   }
 
@@ -254,6 +283,7 @@ final class Participant implements Consensus.Owner {
       message.getVoteBuilder().setForStart(asker);
       log.committed().ifPresent(message.getVoteBuilder()::setCommitted);
       if (message.getVote().getGranted() && !message.getVote().getPre()) {
+        lastLeader = "";
         contactAtMs = nowMs();
       }
     } else if (message.getBallot().getPre() && !mayCampaign()) {
@@ -270,11 +300,12 @@ final class Participant implements Consensus.Owner {
     if (closed) {
       return;
     }
+    interregnum.watchLog();
     if (leader != null && !(consensus.leads() && leader.term() == log.term())) {
       stepDown();
     }
     if (leader == null && consensus.leads()) {
-      leader = new Leader(seat, consensus, requireNonNull(applier), this::changed);
+      leader = new Leader(seat, consensus, requireNonNull(applier), interregnum, this::changed);
       owner.leadershipChanged();
     }
     long commit = consensus.commit();
@@ -305,6 +336,8 @@ final class Participant implements Consensus.Owner {
           asker = message.getStart();
           if (!ballot.getPre()) {
             candidacy.heardRival(from, message.getTerm(), theirs);
+          } else if (giveUpLeaderAfter(SILENT_LEADER_MS - PULSE_MS) && theirs.below(rank())) {
+            consensus.lookForLeader();
           }
           consensus.receive(from, message);
         }
@@ -326,6 +359,10 @@ final class Participant implements Consensus.Owner {
         && (!comparable || log.includes(theirs, log.lastIndex()));
   }
 
+  private Rank rank() {
+    return new Rank(log.era(), log.lastTerm(), log.lastIndex());
+  }
+
   private boolean mayLead() {
     return Memberships.votes(log.membership(), seat.site.self) && owner.floor().equals(Rank.NONE);
   }
@@ -335,6 +372,7 @@ final class Participant implements Consensus.Owner {
   }
 
   private void heardLeader() {
+    lastLeader = consensus.leader();
     contactAtMs = nowMs();
     changed();
   }
@@ -343,6 +381,7 @@ final class Participant implements Consensus.Owner {
     Leader ending = leader;
     if (ending != null) {
       leader = null;
+      lastLeader = "";
       contactAtMs = nowMs();
       follower.assumeKeepingUp(keepsUp(ending));
       owner.leadershipChanged();

@@ -26,7 +26,7 @@ final class Quorum {
   private boolean lacksMajority;
 
   private final long electedAtMs;
-  private boolean inTouch;
+  private boolean inTouch = true;
   private long majorityMs;
   private long countedUntilMs;
 
@@ -96,7 +96,9 @@ final class Quorum {
   }
 
   private boolean followsNow(String voter) {
-    return following.contains(voter) && seat.site.roster.apartMs(voter) < STALL_MS;
+    boolean tooSoonToSay = seat.loop.nowMs() - electedAtMs < STALL_MS;
+    return (tooSoonToSay || following.contains(voter))
+        && seat.site.roster.apartMs(voter) < STALL_MS;
   }
 
   private void acknowledge(String voter) {

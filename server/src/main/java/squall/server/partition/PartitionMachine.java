@@ -49,9 +49,6 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   private @Nullable RollCaller rollCaller;
   private boolean watchingDisk;
 
-  /** When the ticks that were applied would have ended, had each taken its own time. */
-  private long ticksEndMs = Long.MIN_VALUE / 2;
-
   private record Held(Query query, Consumer<ByteString> answer, Loop.Timer timer) {}
 
   /** Makes the machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
@@ -107,10 +104,6 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   public List<ByteString> apply(long index, ByteString command, boolean wantsAnswer) {
     List<Replies.Builder> replies = partition.apply(index, command, wantsAnswer);
     slices.noteEntry();
-    if (partition.tickedMs() > 0) {
-      long now = loop.nowMs();
-      ticksEndMs = Math.min(now + leaseMs, Math.max(ticksEndMs, now) + partition.tickedMs());
-    }
     StateHashes.Comparison comparison = partition.comparison();
     if (comparison != null) {
       comparisons.compared(number, comparison);
@@ -248,7 +241,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   public void lead(Leadership leadership) {
     partition.setLossTerm(leadership.lossTerm());
     ticker = new Ticker(partition, leadership, loop, comparisons.server(), leaseMs);
-    ticker.start(Math.max(0, ticksEndMs - loop.nowMs()));
+    ticker.start();
     rollCaller = new RollCaller(leadership, loop, partition.calledInTerm());
     rollCaller.start();
   }

@@ -26,6 +26,7 @@ final class Ticker {
   private final Leadership leadership;
   private final Loop loop;
   private final String server;
+  private final int leaseMs;
   private final int maxUnansweredMs;
   private long ticks;
   private boolean running;
@@ -39,18 +40,17 @@ final class Ticker {
     this.leadership = leadership;
     this.loop = loop;
     this.server = server;
+    this.leaseMs = leaseMs;
     maxUnansweredMs = leaseMs / PARTS_OF_LEASE;
   }
 
-  /**
-   * Its first tick counts the time since the election. Earlier leaders' ticks, which have only just
-   * been committed, count toward the same bound.
-   */
-  void start(long inheritedMs) {
+  /** Its first tick charges the leases for the election, ahead of any renewal. */
+  void start() {
     wake();
-    long roomMs = Math.max(0, maxUnansweredMs - inheritedMs);
-    countedMs = Math.max(0, leadership.majorityMs() - roomMs);
-    tick();
+    if (running) {
+      int unledMs = (int) Math.min(leaseMs, leadership.unledMs());
+      propose(Commands.newBuilder().setTickMs(0).setUnledMs(unledMs).setLeaseMs(leaseMs));
+    }
   }
 
   /** Starts ticking if the partition now has something to time. */
@@ -88,13 +88,18 @@ final class Ticker {
     countedMs = majorityMs;
     tickedAtMs = loop.nowMs();
     if (running && !stopped && elapsedMs > 0) {
-      unansweredMs += elapsedMs;
-      Commands.Builder tick = Commands.newBuilder().setWallMs(loop.wallMs()).setTickMs(elapsedMs);
+      Commands.Builder tick = Commands.newBuilder().setTickMs(elapsedMs);
       if (++ticks % TICKS_IN_CHECK == 0) {
         tick.setCheck(partition.nextCheck().setSeed(loop.random().nextLong()).setLeader(server));
       }
-      leadership.propose(EntryLayout.encode(tick.build(), List.of()), _ -> answered(elapsedMs));
+      propose(tick);
     }
+  }
+
+  private void propose(Commands.Builder tick) {
+    int elapsedMs = tick.setWallMs(loop.wallMs()).getTickMs();
+    unansweredMs += elapsedMs;
+    leadership.propose(EntryLayout.encode(tick.build(), List.of()), _ -> answered(elapsedMs));
   }
 
   private void answered(int elapsedMs) {

@@ -20,7 +20,7 @@ final class Entries {
     Commands commands = shipment.commands();
     StringJoiner line = new StringJoiner("; ");
     if (commands.hasTickMs()) {
-      line.add("tick " + commands.getTickMs());
+      line.add("tick %d, unled %d".formatted(commands.getTickMs(), commands.getUnledMs()));
     }
     int renewals = shipment.renewals().count();
     if (renewals > 0) {

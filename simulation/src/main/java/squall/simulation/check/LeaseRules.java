@@ -66,7 +66,7 @@ final class LeaseRules {
   private boolean restored;
   private final Set<JobId> secondRunsOfOriginal = new HashSet<>();
 
-  /** The time up to the last entry, without outages. */
+  /** The time up to the last entry, without outages. An election is no outage. */
   private long workingMs;
 
   private long lastEntryMs;
@@ -105,7 +105,8 @@ final class LeaseRules {
 
   /** Takes an entry in the order in which it was applied: a kind of command at a time. */
   void applied(List<Shipment> shipments, List<Replies> replies, boolean movedJobs) {
-    workingMs += Math.min(inFlightMs, world.nowMs() - lastEntryMs);
+    long gapMs = Math.min(inFlightMs, world.nowMs() - lastEntryMs);
+    workingMs += Math.max(gapMs, shipments.getFirst().commands().getUnledMs());
     lastEntryMs = world.nowMs();
     List<Commands> all = shipments.stream().map(Shipment::commands).toList();
     forEachPair(shipments.stream(), replies.stream(), this::renewals);
