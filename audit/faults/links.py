@@ -16,7 +16,7 @@ def slow_link(hand: Hand) -> None:
 
     def is_relieved() -> bool:
         status = hand.api.call("/v1/cluster", server=witness).reply
-        named = any(f"{name} is on a slow link" in one for one in status.get("problems", []))
+        named = any(f"{name} is slow" in one for one in status.get("problems", []))
         return named and all(one.get("leader", name) != name for one in status["partitions"])
 
     hand.note("away", servers=[slow])

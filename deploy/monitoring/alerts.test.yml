@@ -105,6 +105,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="SquallCertificateExpiring", instance="a"}', value: 1 }
 
+  - name: a slow server is named at once
+    interval: 1m
+    input_series:
+      - series: 'squall_caught_up{instance="a"}'
+        values: 1x90
+      - series: 'squall_slow{instance="a"}'
+        values: 0x4 1 0x10
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="SquallServerSlow", instance="a"}', value: 1 }
+      - expr: *firing
+        eval_time: 8m
+        exp_samples: []
+
   - name: replicas differ
     interval: 1m
     input_series:

@@ -37,6 +37,14 @@ groups:
           summary: "{{ $labels.instance }} cannot reach a peer."
           action: Run `squall cluster status`, and check the peer ports.
 
+      - alert: SquallServerSlow
+        # It does not end between a server's relapses.
+        expr: max_over_time(squall_slow[1m]) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is slow, so the other servers do its work."
+          action: Check its CPU, and its links for loss, delay and a lack of bandwidth. Or replace it.
+
       - alert: SquallServerBehind
         expr: squall_caught_up == 0
         for: 10m

@@ -19,6 +19,15 @@ _LAST_BACKOFF_S = 0.8
 # After a refusal, the time that the other attempts have left. Servers answer within it.
 _LAST_WAIT_S = 5
 
+# How often a hurried call looks whether a spare has answered.
+_SPARE_CHECK_S = 0.02
+
+# Through a load balancer, with one server of three frozen, one call in 700 would need more.
+_MOST_OPEN_ATTEMPTS = 6
+
+_LONGEST_USUAL_S = 0.3
+_TIMINGS_AVERAGED = 8
+
 _FINAL: dict[int, type[errors.SquallError]] = {
     HTTPStatus.BAD_REQUEST: errors.InvalidError,
     HTTPStatus.REQUEST_ENTITY_TOO_LARGE: errors.InvalidError,
@@ -38,12 +47,28 @@ class Cluster:
         self.spares = Spares(settings, position)
         self.favourite = random.choice(self.servers)
         self.give_up_after_s = give_up_after_s
+        self._usual_s = 0.0
 
     def call(self, request: Request) -> Json:
         return _Call(self, request).answer()
 
+    def timed(self, took_s: float) -> None:
+        self._usual_s += (min(took_s, _LONGEST_USUAL_S) - self._usual_s) / _TIMINGS_AVERAGED
+
+    def patience_s(self, server: Server) -> float:
+        """For how long it may answer nothing before a hurried call also goes to another."""
+        return max(server.patience_s(), 2 * self._usual_s)
+
+    def answered_by(self, server: Server) -> None:
+        if not server.avoid:
+            self.favourite = server
+        elif server is self.favourite:
+            self.spares.search(server)
+            others = [it for it in self.servers + self.spares.found() if it is not server]
+            self.favourite = random.choice([it for it in others if not it.avoid] or [server])
+
     def close(self) -> None:
-        for server in self.servers + self.spares.found():
+        for server in {self.favourite, *self.servers, *self.spares.found()}:
             server.close_idle()
 
 
@@ -51,6 +76,7 @@ class _Call:
     """A slow server cannot be told from a frozen one, so a silent attempt is not abandoned.
 
     Another starts beside it at the next server, and the first answer wins. Keys make that harmless.
+    A hurried call's first copy follows as soon as its server has answered nothing for a moment.
     A refusal says "not saved" only of its own attempt, so it is the call's answer only if no other
     attempt can take effect.
     """
@@ -67,6 +93,8 @@ class _Call:
         self._failures = 0
         self._overload: Refusal | None = None
         self._may_be_saved = False
+        # The only open attempt's server, and the silence that it is allowed, if that is short.
+        self._early: tuple[Server, float] | None = None
 
     def answer(self) -> Json:
         next_attempt_at = time.monotonic()
@@ -76,8 +104,7 @@ class _Call:
         try:
             while True:
                 if next_attempt_at <= time.monotonic() and next_attempt_at <= give_up_at:
-                    self._attempt()
-                    next_attempt_at = time.monotonic() + self._request.patience_s
+                    next_attempt_at = self._attempt_if_due()
                 if time.monotonic() >= give_up_at and self._outcomes.empty():
                     raise self._why_given_up()
                 try:
@@ -85,10 +112,13 @@ class _Call:
                     server, outcome = self._outcomes.get(timeout=max(0, wait_s))
                 except Empty:
                     continue
-                del self._open[server]
+                took_s = time.monotonic() - self._open.pop(server).begun_at
+                self._early = None
                 self._cluster.spares.hear(server.listed)
                 if isinstance(outcome, dict):
-                    self._cluster.favourite = server
+                    self._cluster.answered_by(server)
+                    if self._request.hurried:
+                        self._cluster.timed(took_s)
                     return outcome
                 if verdict := self._verdict_in(server, outcome):
                     return self._outlast(verdict)
@@ -99,14 +129,34 @@ class _Call:
             for attempt in self._open.values():
                 attempt.abandon()
 
-    def _attempt(self) -> None:
+    def _attempt_if_due(self) -> float:
+        """Returns when to ask again."""
+        now = time.monotonic()
+        early, self._early = self._early, None
+        if early and now < (latest := self._open[early[0]].begun_at + self._request.patience_s):
+            silent_until = early[0].answered_at + early[1]
+            if now < silent_until or not self._find_free():
+                self._early = early
+                return min(latest, max(silent_until, now + _SPARE_CHECK_S))
+        if not self._find_free():
+            return now + self._request.patience_s
+        server = self._free.pop(0)
+        wait_s = self._request.patience_s
+        if self._request.hurried and not self._open:
+            wait_s = self._cluster.patience_s(server)
+            self._early = (server, wait_s)
+        self._open[server] = Attempt(server, self._request, self._outcomes)
+        return time.monotonic() + wait_s
+
+    def _find_free(self) -> bool:
         if self._open or self._failures:
-            self._cluster.spares.search(self._cluster.favourite)
+            spares = self._cluster.spares
+            spares.search(self._cluster.favourite)
             known = {*self._free, *self._open}
-            self._free[:0] = [it for it in self._cluster.spares.found() if it not in known]
-        if self._free:
-            server = self._free.pop(0)
-            self._open[server] = Attempt(server, self._request, self._outcomes)
+            self._free[:0] = [it for it in spares.found() if it not in known]
+            if not self._free and len(self._open) < _MOST_OPEN_ATTEMPTS:
+                self._free = spares.balanced()
+        return bool(self._free)
 
     def _verdict_in(self, server: Server, failure: Refusal | NoAnswer) -> errors.SquallError | None:
         """Notes a failure. Returns a refusal that no repeat would change, or raises it if sure."""

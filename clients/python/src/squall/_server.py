@@ -3,10 +3,12 @@
 import contextlib
 import http.client
 import json
+import math
 import selectors
 import socket
 import ssl
 import threading
+import time
 from collections import deque
 from dataclasses import dataclass, replace
 from queue import SimpleQueue
@@ -19,6 +21,13 @@ from ._settings import Settings
 _CONNECT_S = 5
 _IDLE_CONNECTIONS = 16
 
+# The silence that suggests that a server is gone: before a first answer, which takes a handshake;
+# while it is in use, where a client would meet all its pauses; and if it may have died unnoticed.
+_UNCONNECTED_S = 0.5
+_IN_USE_S = 0.25
+_UNHEARD_S = 0.04
+_IN_USE_FOR_S = 1.5
+
 # An attempt with no thread of its own holds up the next, so it is given up sooner.
 _PATIENCES_INLINE = 5
 
@@ -30,12 +39,14 @@ class Request:
     Attributes:
         patience_s: The silence after which another server is asked as well.
         limit_s: The silence after which an attempt is given up.
+        hurried: It is so small and so common that a copy of it may follow within moments.
     """
 
     path: str
     body: bytes | None
     patience_s: float
     limit_s: float
+    hurried: bool = False
 
 
 @dataclass(frozen=True)
@@ -67,6 +78,7 @@ class Server:
     Attributes:
         listed: The cluster's URLs, with commas between them, as this server last told them. Only a
             server that knows the token tells.
+        avoid: Whether its last answer asked callers to prefer another server.
     """
 
     def __init__(
@@ -87,6 +99,8 @@ class Server:
             "Content-Type": "application/json",
         }
         self.listed = ""
+        self.avoid = False
+        self.answered_at = -math.inf
         self.position = position
         self._host = parts.hostname
         self._address = (address or parts.hostname, parts.port or (443 if secure else 80))
@@ -98,6 +112,11 @@ class Server:
     def forget_parent(self) -> None:
         # Closing leaves the parent's connections alone, where a shutdown would end them.
         self.close_idle()
+
+    def patience_s(self) -> float:
+        if time.monotonic() - self.answered_at < _IN_USE_FOR_S:
+            return _IN_USE_S
+        return _UNHEARD_S if self._idle else _UNCONNECTED_S
 
     def borrow(self) -> http.client.HTTPConnection:
         """An open connection."""
@@ -121,7 +140,8 @@ class Server:
         return connection
 
     def give_back(self, connection: http.client.HTTPConnection) -> None:
-        if connection.sock and len(self._idle) < _IDLE_CONNECTIONS:
+        # Behind a load balancer, a new connection can reach a better server.
+        if connection.sock and not self.avoid and len(self._idle) < _IDLE_CONNECTIONS:
             self._idle.append(connection)
         else:
             connection.close()
@@ -138,6 +158,7 @@ class Attempt:
     def __init__(
         self, server: Server, request: Request, outcomes: SimpleQueue[tuple[Server, Outcome]]
     ) -> None:
+        self.begun_at = time.monotonic()
         self._server = server
         self._request = request
         self._outcomes = outcomes
@@ -204,6 +225,8 @@ class Attempt:
         response = connection.getresponse()
         body = response.read()
         self._server.listed = response.headers.get("Squall-Servers", self._server.listed)
+        self._server.avoid = "Squall-Avoid" in response.headers
+        self._server.answered_at = time.monotonic()
         position.text = response.headers.get("Squall-Position", position.text)
         if response.status != http.HTTPStatus.OK:
             return _refusal(response, body)

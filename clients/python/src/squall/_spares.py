@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 from ._server import Attempt, Outcome, Position, Request, Server
 from ._settings import Settings
 
-_BETWEEN_SEARCHES_S = 5
+_BETWEEN_SEARCHES_S = 1
 _MOST_UNLISTED = 16
 
 # A server refuses this at once and by itself, and tells its list if it knows the token.
@@ -45,15 +45,21 @@ class Spares:
         """The newest first."""
         return list(self._found.values())[::-1]
 
+    def balanced(self) -> list[Server]:
+        """New ways to the given URLs that may be load balancers, and so reach other servers."""
+        if "," not in self._listed:
+            return []
+        urls = [url for url in self._settings.urls if url not in self._ever_listed]
+        return [Server(url, self._settings, self._position) for url in urls]
+
     def search(self, informant: Server) -> None:
         if time.monotonic() < self._next_search_at:
             return
         self._next_search_at = time.monotonic() + _BETWEEN_SEARCHES_S
         for url in self._settings.urls:
             _in_background(self._greet_addresses, url)
-            # It may be a load balancer, where a second connection can reach another server.
-            if self._listed and url not in self._listed.split(","):
-                _in_background(self._greet, url)
+            if not self._listed:
+                _in_background(self._ask_for_list, url)
         # Behind a proxy that ends TLS, the servers' own URLs would send the token unprotected.
         scheme = urlsplit(informant.url).scheme + "://"
         for url in self._ever_listed:
@@ -67,12 +73,19 @@ class Spares:
                 for address in addresses:
                     _in_background(self._greet, url, address)
 
-    def _greet(self, url: str, address: str | None = None) -> None:
+    def _ask_for_list(self, url: str) -> None:
+        self.hear(self._greeted(url).listed)
+
+    def _greeted(self, url: str, address: str | None = None) -> Server:
         server = Server(url, self._settings, self._position, address)
         outcomes: SimpleQueue[tuple[Server, Outcome]] = SimpleQueue()
         Attempt(server, _GREETING, outcomes)
         outcomes.get()
         server.close_idle()
+        return server
+
+    def _greet(self, url: str, address: str | None = None) -> None:
+        server = self._greeted(url, address)
         if server.listed:
             self._found[url, address] = self._found.pop((url, address), server)
         elif gone := self._found.pop((url, address), None):

@@ -27,6 +27,7 @@ _QUICK_S = 1
 _BULK_S = 3
 _SCAN_S = 10
 _PULL_S = 30
+_SMALL_BYTES = 64 << 10
 _ATTEMPT_LIMIT_S = 30
 
 _FOLLOW_WAIT_MS = 1_000
@@ -339,7 +340,9 @@ class Client:
 
 
 def _request(path: str, body: bytes | None, patience_s: float) -> Request:
-    return Request(path, body, patience_s, _ATTEMPT_LIMIT_S * patience_s)
+    small = len(body) <= _SMALL_BYTES if body and path == "/v1/jobs" else False
+    hurried = small or (body is None and re.fullmatch(r"/v1/jobs/[^/]+", path) is not None)
+    return Request(path, body, patience_s, _ATTEMPT_LIMIT_S * patience_s, hurried)
 
 
 def _submission(key: str | None, files: Iterable[File]) -> Json:

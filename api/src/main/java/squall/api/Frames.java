@@ -52,5 +52,11 @@ public final class Frames {
    */
   public static final byte POSITION = 9;
 
+  /**
+   * From the server, outside any call: one byte, which is 1 while callers should prefer another
+   * server, as this one is slow or stopping. It is sent as {@link #SERVERS} is, after a change.
+   */
+  public static final byte AVOID = 10;
+
   private Frames() {}
 }

@@ -24,7 +24,8 @@ import squall.api.Durations;
  *
  * <p>A slow server cannot be told from a frozen one, so a silent attempt is not abandoned: another
  * starts beside it at the next server, and the first answer wins. Keys make that harmless. No
- * server has two at once, since the second would only wait behind the first.
+ * server has two at once, since the second would only wait behind the first. A small call's first
+ * copy follows as soon as its server has answered nothing for a moment.
  *
  * <p>A refusal says "not saved" only of its own attempt. It is the call's answer only if no other
  * attempt can take effect.
@@ -33,6 +34,9 @@ final class Call<Q, R> {
   /** After a refusal, the time that the other attempts have left. Servers answer within it. */
   private static final Duration LAST_WAIT = Duration.ofSeconds(5);
 
+  /** How often it looks whether a spare has greeted. */
+  private static final Duration SPARE_CHECK = Duration.ofMillis(20);
+
   private static final long FIRST_BACKOFF_MS = 50;
   private static final long LAST_BACKOFF_MS = 800;
 
@@ -40,6 +44,7 @@ final class Call<Q, R> {
   private final MethodDescriptor<Q, R> method;
   private final Q request;
   private final Pace pace;
+  private final boolean hurried;
   private final RetryBudget retries;
   private final CompletableFuture<R> answer;
   private final long startNanos = System.nanoTime();
@@ -65,6 +70,7 @@ final class Call<Q, R> {
     this.method = method;
     this.request = request;
     this.pace = Pace.of(method, request);
+    this.hurried = Pace.isHurried(method, request);
     this.retries = caller.retriesFor(method);
     this.answer = answer;
   }
@@ -83,8 +89,37 @@ final class Call<Q, R> {
     }
     Attempt attempt = new Attempt(server.get());
     open.add(attempt);
-    after(Pace.QUICK.patience(), () -> checkOn(attempt));
+    if (hurried && open.size() == 1 && silences == 0) {
+      after(Duration.ofNanos(attempt.patienceNanos), () -> checkEarly(attempt));
+    } else {
+      after(Pace.QUICK.patience(), () -> checkOn(attempt));
+    }
     attempt.start();
+  }
+
+  /** Runs until the attempt's whole server is silent and another is free, for a second at most. */
+  private void checkEarly(Attempt attempt) {
+    Duration left = pace.patience().minus(since(attempt.startNanos));
+    long silentNanos = System.nanoTime() - attempt.server.answeredNanos();
+    if (left.isNegative()) {
+      checkOn(attempt);
+    } else if (silentNanos < attempt.patienceNanos) {
+      long waitNanos = Math.min(left.toNanos() + 1, attempt.patienceNanos - silentNanos);
+      after(Duration.ofNanos(waitNanos), () -> checkEarly(attempt));
+    } else {
+      caller.servers().demote(attempt.server);
+      if (freeServer().isEmpty()) {
+        after(SPARE_CHECK, () -> checkEarly(attempt));
+      } else {
+        noteSilence(attempt);
+        retryAfter(Duration.ZERO);
+      }
+    }
+  }
+
+  private void noteSilence(Attempt attempt) {
+    silences++;
+    lastFailures.put(attempt.server.url().toString(), Failures.silence(attempt.server.url()));
   }
 
   private Optional<Server> freeServer() {
@@ -99,8 +134,7 @@ final class Call<Q, R> {
       after(Pace.QUICK.patience(), () -> checkOn(attempt));
       return;
     }
-    silences++;
-    lastFailures.put(attempt.server.url().toString(), Failures.silence(attempt.server.url()));
+    noteSilence(attempt);
     // Second copies of so many calls would add to what keeps the first from being answered.
     if (attempt.window != null && attempt.window.isFull()) {
       retries.refused();
@@ -261,6 +295,8 @@ final class Call<Q, R> {
     final Server server;
     final long startNanos = System.nanoTime();
     final long answersAtStart;
+    final long patienceNanos;
+    private final boolean wasConnected;
     private final boolean isRepeat = failures + silences > 0;
 
     /** Null for a call that may rightly take long, and so would keep others out. */
@@ -276,6 +312,8 @@ final class Call<Q, R> {
     Attempt(Server server) {
       this.server = server;
       this.answersAtStart = server.answers();
+      this.patienceNanos = caller.servers().patienceNanos(server);
+      this.wasConnected = server.isConnected();
       this.window = pace.equals(Pace.QUICK) ? server.windowFor(method) : null;
     }
 
@@ -330,6 +368,17 @@ final class Call<Q, R> {
       }
     }
 
+    private void rateServer() {
+      if (server.asksToBeAvoided()) {
+        caller.servers().demote(server);
+      } else if (silences > 0) {
+        caller.servers().promote(server);
+      }
+      if (hurried && wasConnected) {
+        caller.servers().timed(System.nanoTime() - startNanos);
+      }
+    }
+
     @Override
     public void onMessage(R message) {
       reply = message;
@@ -349,6 +398,7 @@ final class Call<Q, R> {
       R received = reply;
       if (status.isOk() && received != null) {
         end();
+        rateServer();
         retries.succeeded(isRepeat);
         caller.deliver(() -> answer.complete(received));
       } else {

@@ -51,8 +51,9 @@ import squall.api.Limits;
  * Calls to one server, over one connection in {@link Frames}. The first call makes the connection,
  * as does the first after it breaks. gRPC's stubs work on it, from any thread, and never retry.
  *
- * <p>If the server's name has several addresses, each is tried until one greets. Calls are sent
- * only then, so that none is lost in a frozen server.
+ * <p>It dials until a server greets, and each of a name's addresses in turn. Behind a load balancer
+ * that also reaches another server. Calls are sent only then, so that none is lost in a frozen one.
+ * A worker has its own rule for silence, and dials a single address once.
  *
  * <p>One event loop owns its state. Unless a call names an executor, its listener runs there and
  * must not block.
@@ -61,7 +62,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
   /** While calls are open, a server that is silent this long is pinged, and then given up. */
   private static final int SILENCE_S = 10;
 
-  /** How long one of several addresses has to greet, in the first round. */
+  /** How long an address has to greet, in the first round. */
   private static final long GREETING_MS = 1_000;
 
   /**
@@ -145,6 +146,20 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     return connection != null && connection.greeted;
   }
 
+  /** Whether its server would have callers use another. Only its loop may ask. */
+  boolean asksToBeAvoided() {
+    return connection != null && connection.avoid;
+  }
+
+  /** Only its loop may ask. */
+  void closeOnceIdle() {
+    if (connection == null || connection.calls.isEmpty()) {
+      close();
+    } else if (!loop.isShuttingDown()) {
+      var unused = loop.schedule(this::closeOnceIdle, 1, SECONDS);
+    }
+  }
+
   /** Ends the connection and its calls. */
   @Override
   public void close() {
@@ -218,6 +233,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     private boolean ready;
 
     private boolean greeted;
+    private boolean avoid;
     private boolean flushDue;
 
     Connection(int earlier) {
@@ -269,10 +285,14 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       socket
           .connect(new InetSocketAddress(addresses.get(0), server.port()))
           .addListener(done -> loop.execute(() -> onConnected(done.cause())));
-      if (addresses.size() > 1) {
+      if (redials()) {
         long waitMs = GREETING_MS << Math.min(earlier / addresses.size(), 4);
         var unused = loop.schedule(this::passTurn, waitMs, MILLISECONDS);
       }
+    }
+
+    private boolean redials() {
+      return addresses.size() > 1 || silenceChecks != null;
     }
 
     /** A silent address may only be slow, so it gets another turn after the others. */
@@ -317,7 +337,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     }
 
     private void onReady() {
-      if (ready || (addresses.size() > 1 && !greeted)) {
+      if (ready || (redials() && !greeted)) {
         return;
       }
       ready = true;
@@ -371,6 +391,8 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
             greeting.position().set(sharedPosition);
           } else if (kind == Frames.SERVERS) {
             hearServers(frame.toString(UTF_8));
+          } else if (kind == Frames.AVOID) {
+            avoid = frame.readBoolean();
           }
         } finally {
           frame.release();

@@ -4,8 +4,10 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import squall.api.BackupRequest;
 import squall.api.FollowRequest;
+import squall.api.JobsGrpc;
 import squall.api.LeaseRequest;
 import squall.api.ListJobsRequest;
+import squall.api.SubmitRequest;
 
 /**
  * How long a kind of call takes on a healthy server.
@@ -24,6 +26,8 @@ record Pace(Duration patience, Duration limit) {
 
   /** A second copy would be refused because of the first, so none is sent while that one lives. */
   private static final Pace SINGLE = new Pace(Duration.ofSeconds(30), Duration.ofSeconds(30));
+
+  private static final int SMALL_BYTES = 64 << 10;
 
   static Pace of(MethodDescriptor<?, ?> method, Object request) {
     if (request instanceof FollowRequest follow) {
@@ -52,6 +56,12 @@ record Pace(Duration patience, Duration limit) {
           SINGLE;
       default -> QUICK;
     };
+  }
+
+  /** Whether a call is so small and so common that a copy of it may follow within moments. */
+  static boolean isHurried(MethodDescriptor<?, ?> method, Object request) {
+    return method.equals(JobsGrpc.getGetJobMethod())
+        || (request instanceof SubmitRequest submit && submit.getSerializedSize() <= SMALL_BYTES);
   }
 
   /** Whether silence from a connected server is nothing unusual. */

@@ -2,6 +2,7 @@ package squall.client;
 
 import io.grpc.MethodDescriptor;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,17 @@ import squall.api.Methods;
 
 /** One server as a client knows it. Used only on the client's thread. */
 final class Server {
+  /** For a first answer, which takes a handshake, perhaps in a process that has just started. */
+  private static final Duration UNCONNECTED = Duration.ofMillis(500);
+
+  /** Longer than a server's pauses, since a client that calls often would meet them all. */
+  private static final Duration IN_USE = Duration.ofMillis(250);
+
+  /** For a server that may have died long ago, unnoticed. */
+  private static final Duration UNHEARD = Duration.ofMillis(40);
+
+  private static final long IN_USE_NANOS = Duration.ofMillis(1_500).toNanos();
+
   private final ServerUrl url;
   private final Channels channels;
   private final EventLoop thread;
@@ -17,6 +29,7 @@ final class Server {
   private final Window changes = new Window();
   private @Nullable FrameChannel channel;
   private long answers;
+  private long answeredNanos = System.nanoTime();
 
   Server(
       ServerUrl url,
@@ -56,6 +69,29 @@ final class Server {
 
   void countAnswer() {
     answers++;
+    answeredNanos = System.nanoTime();
+  }
+
+  long answeredNanos() {
+    return answeredNanos;
+  }
+
+  /** The least silence, from now on, that suggests that it is gone. */
+  Duration patience() {
+    if (!isConnected()) {
+      return UNCONNECTED;
+    }
+    return System.nanoTime() - answeredNanos < IN_USE_NANOS ? IN_USE : UNHEARD;
+  }
+
+  boolean asksToBeAvoided() {
+    return channel != null && channel.asksToBeAvoided();
+  }
+
+  void closeOnceIdle() {
+    if (channel != null) {
+      channel.closeOnceIdle();
+    }
   }
 
   void close() {

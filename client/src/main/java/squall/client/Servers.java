@@ -26,6 +26,8 @@ import java.util.function.Predicate;
 final class Servers {
   private static final long BETWEEN_DIALS_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MOST_UNLISTED = 16;
+  private static final long LONGEST_USUAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final int TIMINGS_AVERAGED = 8;
 
   private final Channels channels;
   private final EventLoop thread;
@@ -33,6 +35,7 @@ final class Servers {
   private final Map<ServerUrl, Server> spares = new HashMap<>();
   private final Set<ServerUrl> everListed = new LinkedHashSet<>();
   private List<ServerUrl> listed = List.of();
+  private long usualNanos;
   private long dialledNanos = System.nanoTime() - BETWEEN_DIALS_NANOS;
 
   Servers(Channels channels, EventLoop thread, int first) {
@@ -53,14 +56,40 @@ final class Servers {
     return order.stream().filter(busy.negate()).findFirst();
   }
 
+  /** It has won a race. */
+  void promote(Server server) {
+    if (order.remove(server)) {
+      order.add(0, server);
+    }
+  }
+
+  /** Notes how long a small call took at a server that was connected. */
+  void timed(long nanos) {
+    usualNanos += (Math.min(nanos, LONGEST_USUAL_NANOS) - usualNanos) / TIMINGS_AVERAGED;
+  }
+
+  /** For how long a server may answer nothing before a small call also goes to another. */
+  long patienceNanos(Server server) {
+    return Math.max(server.patience().toNanos(), 2 * usualNanos);
+  }
+
   void demote(Server server) {
     if (order.remove(server) && (server.isConnected() || !spares.containsValue(server))) {
       order.add(server);
     }
     if (System.nanoTime() - dialledNanos >= BETWEEN_DIALS_NANOS) {
       dialledNanos = System.nanoTime();
+      if (isBalanced(server.url()) && spares.remove(server.url(), server)) {
+        order.remove(server);
+        thread.execute(server::closeOnceIdle);
+      }
       dialSpares();
     }
+  }
+
+  /** Whether each connection to it may reach another server. */
+  private boolean isBalanced(ServerUrl url) {
+    return listed.size() > 1 && !everListed.contains(url);
   }
 
   /**

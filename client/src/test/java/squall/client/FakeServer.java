@@ -102,6 +102,10 @@ final class FakeServer implements AutoCloseable {
     server.advertise(Stream.of(urls).map(ServerUrl::toString).toList());
   }
 
+  void askToBeAvoided() {
+    server.setAvoided(true);
+  }
+
   ServerUrl url() {
     return ServerUrl.parse(server.url());
   }

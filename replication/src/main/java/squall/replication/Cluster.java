@@ -41,8 +41,8 @@ public interface Cluster {
   /** The servers of the cluster, this one included, but for those that are lost or replaced. */
   List<Member> members();
 
-  /** Whether this server's links are far slower than those between the others. */
-  boolean onSlowLink();
+  /** Whether this server is far slower than the others, which should do its work. */
+  boolean isSlow();
 
   /** Whether this server was shown to lack acknowledged work, and waits for an operator. */
   boolean hasGoneBack();
@@ -93,7 +93,7 @@ public interface Cluster {
   /**
    * One server.
    *
-   * @param reachable whether it was heard from in the last seconds, and is on no slow link
+   * @param reachable whether it was heard from in the last seconds, and is not slow
    * @param diskFull whether it had no room to write, when it was last heard
    */
   record Member(

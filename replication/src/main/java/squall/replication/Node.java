@@ -192,6 +192,13 @@ public final class Node implements Cluster {
     site.snapshotRoom.setReserve(bytes);
   }
 
+  /** How many members it has not heard from lately. */
+  public long unreachableServers() {
+    return members().stream()
+        .filter(member -> !member.reachable() && !roster.isSlow(member.name()))
+        .count();
+  }
+
   /** As measured in the last second. */
   public long freeDiskBytes() {
     return retention.freeBytes();
@@ -370,14 +377,14 @@ public final class Node implements Cluster {
                     s.getPeerAddress(),
                     s.getZone(),
                     s.getName().equals(self())
-                        || (roster.reachable(s.getName()) && !roster.onSlowLink(s.getName())),
+                        || (roster.reachable(s.getName()) && !roster.isSlow(s.getName())),
                     roster.pulse(s.getName()).getDiskFull()))
         .toList();
   }
 
   @Override
-  public boolean onSlowLink() {
-    return roster.onSlowLink(self());
+  public boolean isSlow() {
+    return roster.isSlow(self());
   }
 
   @Override

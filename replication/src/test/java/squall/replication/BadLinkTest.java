@@ -32,7 +32,7 @@ class BadLinkTest {
     assertThat(sound.getFirst().view().problems())
         .singleElement()
         .asString()
-        .startsWith("Server a is on a slow link");
+        .startsWith("Server a is slow");
 
     setLink(slow, null);
     cluster.within(40_000, this::leadsAgain);

@@ -46,7 +46,7 @@ class ClusterTest {
   }
 
   @Test
-  void aSilentLeaderIsReplacedAndCallsToItEndWithinASecondAndAHalf() {
+  void aSilentLeaderIsReplacedAndCallsToItEndWithinASecond() {
     var cluster = SimCluster.of(5, 10, 3, Tuning.DEFAULT);
     Box leader = cluster.leader(0);
     SteadyLoad load = new SteadyLoad(cluster, cluster.others(leader), 2);
@@ -56,7 +56,7 @@ class ClusterTest {
     cluster.world.runFor(3000);
     load.stop();
 
-    assertThat(load.slowestMs).isBetween(900L, 1500L);
+    assertThat(load.slowestMs).isBetween(400L, 800L);
     assertThat(load.failures).isNotEmpty().allMatch(Answer.Unknown.class::isInstance);
   }
 

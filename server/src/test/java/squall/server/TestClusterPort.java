@@ -85,7 +85,7 @@ final class TestClusterPort implements Cluster {
   }
 
   @Override
-  public boolean onSlowLink() {
+  public boolean isSlow() {
     return false;
   }
 

@@ -67,6 +67,7 @@ final class SlowMajorityTest {
     List<SimWorker> dead = lab.busyWorkers(1, 1);
     dead.forEach(SimWorker::vanish);
 
+    long vanishedMs = lab.stage.nowMs();
     long ledMs = 0;
     while (lab.stillHeldBy(dead) > 0) {
       SimServer leader = lab.leaderOf(0);
@@ -77,7 +78,7 @@ final class SlowMajorityTest {
       }
     }
 
-    assertThat(ledMs).isBetween(LEASE_MS - 1_000L, LEASE_MS + 3_000L);
+    assertThat(lab.stage.nowMs() - vanishedMs).isBetween(LEASE_MS - 1_000L, LEASE_MS + 3_000L);
   }
 
   /** No vote can be saved, so the two that are left go without a leader for most of a lease. */

@@ -64,7 +64,7 @@ public final class ClusterHealth {
         roster.directory().getVersion() > 0
             && roster.admitted(roster.self())
             && roster.names().stream().noneMatch(roster::lost)
-            && roster.names().stream().noneMatch(roster::onSlowLink)
+            && roster.names().stream().noneMatch(roster::isSlow)
             && whole()
             && LostHistories.problems(roster).isEmpty()
             && reports().noneMatch(Report::getOutvoted)
@@ -185,9 +185,9 @@ public final class ClusterHealth {
     blamed(Report::getWaitsForList)
         .forEach((name, groups) -> problems.add(describeWait(name, groups)));
     for (String name : roster.names()) {
-      if (roster.onSlowLink(name)) {
+      if (roster.isSlow(name)) {
         problems.add(
-            "Server %s is on a slow link, so the others take its partitions and workers. Check its network for lost packets and a lack of bandwidth. It is taken back once that works."
+            "Server %s is slow, so the others take its partitions, workers and clients. Check its CPU, and its links for loss, delay and a lack of bandwidth. It is taken back once it is well."
                 .formatted(name));
       } else if (!roster.reachable(name) && !roster.lost(name)) {
         problems.add("Server %s cannot be reached. %s".formatted(name, ifGone(name)));

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import squall.platform.Loop;
@@ -49,24 +51,29 @@ public final class Gossip {
   private final Network network;
   private final Roster roster;
   private final Owner owner;
-  private final SlowLinks slowLinks;
+  private final Probes probes = new Probes();
+  private final SlowServers slowServers;
   private final AtomicBoolean pulseDue = new AtomicBoolean();
   private final Map<String, Long> informedAtMs = new HashMap<>();
   private final List<Spread> spreads = new ArrayList<>();
+  private boolean starting = true;
 
   public Gossip(Loop loop, Network network, Roster roster, Owner owner) {
     this.loop = loop;
     this.network = network;
     this.roster = roster;
     this.owner = owner;
-    this.slowLinks = new SlowLinks(roster);
+    this.slowServers = new SlowServers(roster);
   }
 
   public void tick() {
     roster.tick(loop.nowMs());
-    roster.setOnSlowLinks(slowLinks.tick());
+    SortedSet<String> timed = timed();
+    probes.tick(timed, loop.nowMs());
+    roster.setSlow(slowServers.tick(timed));
     pulse();
-    probe();
+    // At a fixed moment it could miss, every time, a server that runs for a part of each period.
+    loop.schedule(loop.random().nextLong(PULSE_MS), () -> probe(timed));
     checkSpreads();
     informedAtMs.values().removeIf(atMs -> loop.nowMs() - atMs >= RESEND_MS);
     loop.schedule(PULSE_MS, this::tick);
@@ -140,8 +147,13 @@ public final class Gossip {
     compareDirectories(from, address, pulse.getDirectoryVersion());
   }
 
-  public void receiveProbe(String from, Probe probe) {
-    slowLinks.receive(from, probe);
+  /** Returns a probe to its sender. Any thread may call. */
+  public void echo(String to, Probe probe) {
+    send(to, probe.toBuilder().setEcho(true));
+  }
+
+  public void receiveEcho(String from, Probe probe) {
+    probes.echoed(from, probe.getSentAtMs(), loop.nowMs());
   }
 
   public void disconnected(String name) {
@@ -217,13 +229,27 @@ public final class Gossip {
     checkSpreads();
   }
 
-  private void probe() {
-    for (Listing server : roster.directory().getServersList()) {
-      String name = server.getName();
-      if (!name.equals(roster.self()) && roster.reachable(name)) {
-        Frame frame = roster.sign(Frame.newBuilder()).setProbe(slowLinks.probeFor(name)).build();
-        network.send(server.getPeerAddress(), Traffic.DATA, frame);
+  private SortedSet<String> timed() {
+    SortedSet<String> timed = new TreeSet<>(roster.reached());
+    timed.removeIf(name -> starting || roster.pulse(name).getStarting());
+    return timed;
+  }
+
+  private void probe(SortedSet<String> servers) {
+    for (String server : servers) {
+      if (!server.equals(roster.self())) {
+        long nowMs = loop.nowMs();
+        probes.sent(server, nowMs);
+        send(server, Probe.newBuilder().setSentAtMs(nowMs));
       }
+    }
+  }
+
+  private void send(String server, Probe.Builder probe) {
+    Listing listing = roster.listing(server);
+    if (listing != null) {
+      Frame frame = roster.sign(Frame.newBuilder()).setProbe(probe).build();
+      network.send(listing.getPeerAddress(), Traffic.DATA, frame);
     }
   }
 
@@ -233,10 +259,12 @@ public final class Gossip {
             .describe()
             .setDirectoryVersion(roster.directory().getVersion())
             .putAllLosses(roster.losses())
-            .putAllLateProbes(slowLinks.latePercents())
+            .putAllDelaysMs(probes.delaysMs())
+            .addAllSlowServers(slowServers.vote())
             .addAllUnheard(roster.unheard())
             .addAllReached(roster.reached());
-    return roster.sign(Frame.newBuilder()).setPulse(pulse);
+    starting &= !pulse.getCaughtUp();
+    return roster.sign(Frame.newBuilder()).setPulse(pulse.setStarting(starting));
   }
 
   private void checkSpreads() {

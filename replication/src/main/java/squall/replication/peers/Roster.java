@@ -53,7 +53,7 @@ public final class Roster {
   /** Retired servers that have shown that they have the current directory. */
   private final Set<String> returned = ConcurrentHashMap.newKeySet();
 
-  private volatile Set<String> onSlowLinks = Set.of();
+  private volatile Set<String> slow = Set.of();
   private volatile Tick lastTick = new Tick(Long.MAX_VALUE / 2, 0);
   private volatile ImmutableSortedMap<String, Integer> losses;
 
@@ -237,7 +237,7 @@ public final class Roster {
 
   /** Prompt, and able to lead. */
   public boolean fit(String name) {
-    return prompt(name) && pulse(name).getFit() && !onSlowLink(name);
+    return prompt(name) && pulse(name).getFit() && !isSlow(name);
   }
 
   /** For how long the two servers have not both heard each other. */
@@ -287,13 +287,13 @@ public final class Roster {
     return cutMs >= CUT_MS;
   }
 
-  /** Whether that server's links are far slower than those between the others. */
-  public boolean onSlowLink(String name) {
-    return onSlowLinks.contains(name);
+  /** Whether most servers find it far slower than the rest, or did a short while ago. */
+  public boolean isSlow(String name) {
+    return slow.contains(name);
   }
 
-  void setOnSlowLinks(Set<String> names) {
-    onSlowLinks = names;
+  void setSlow(Set<String> names) {
+    slow = names;
   }
 
   List<String> reached() {

@@ -10,8 +10,8 @@ import squall.replication.log.GroupLog;
 
 /**
  * Passes leadership on: to the preferred leader, or to anyone fit if this server is stopping,
- * leaving, or has a stalled disk, a cut or slow link or a copy that is outvoted. A server below its
- * reserve of disk passes it to one with room. New commands wait while those in the log are
+ * leaving, or has a stalled disk, a cut link or a copy that is outvoted, or is slow. A server below
+ * its reserve of disk passes it to one with room. New commands wait while those in the log are
  * answered, so that no caller is left in doubt.
  */
 final class Handover {

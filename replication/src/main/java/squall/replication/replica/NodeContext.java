@@ -22,7 +22,6 @@ public final class NodeContext {
   private static final long STALL_MS = 1000;
 
   private static final long STEADY_MS = 10_000;
-  private static final long LONGEST_PROBATION_MS = 320_000;
 
   /** How long a replica may be unable to apply, for want of a save, before the same holds. */
   private static final long BLOCKED_MS = 2000;
@@ -61,8 +60,6 @@ public final class NodeContext {
 
   // The control loop owns these.
   private long steadyFromMs = Long.MIN_VALUE;
-  private long slowAtMs = Long.MIN_VALUE / 2;
-  private long probationMs;
   private long askedAtMs = Long.MAX_VALUE / 2;
   private long resumedAtMs = Long.MIN_VALUE / 2;
 
@@ -102,7 +99,7 @@ public final class NodeContext {
         && !diskFull()
         && !stalled()
         && !roster.linkCut()
-        && !roster.onSlowLink(self);
+        && !roster.isSlow(self);
   }
 
   /** What is wrong with the disk, unless that is only a lack of room. */
@@ -132,21 +129,7 @@ public final class NodeContext {
     if (stalled() || stutters) {
       steadyFromMs = nowMs + STEADY_MS;
     }
-    if (roster.onSlowLink(self)) {
-      noteSlowLink(nowMs);
-    }
-    return fit() && nowMs >= steadyFromMs && nowMs >= slowAtMs + probationMs;
-  }
-
-  /** A link may be wide enough to follow but not to lead, so each relapse doubles the wait. */
-  private void noteSlowLink(long nowMs) {
-    long takenBackForMs = nowMs - slowAtMs - probationMs;
-    if (takenBackForMs > LONGEST_PROBATION_MS) {
-      probationMs = STEADY_MS;
-    } else if (takenBackForMs > 0) {
-      probationMs = Math.min(2 * probationMs, LONGEST_PROBATION_MS);
-    }
-    slowAtMs = nowMs;
+    return fit() && nowMs >= steadyFromMs;
   }
 
   /** What the log gives up as the disk fills. */

@@ -29,8 +29,8 @@ final class Participant implements Consensus.Owner {
   /** After a start, how long the others leave the first election to the preferred leader. */
   private static final long DEFER_MS = 600;
 
-  /** How long a leader on a slow link has to hand over by itself. */
-  private static final long SLOW_LEADER_MS = 2000;
+  /** How long a slow leader has to hand over by itself. */
+  private static final long SLOW_LEADER_MS = 1000;
 
   /** A leader is replaced after this silence, which is over twice what TCP takes to resend. */
   private static final long SILENT_LEADER_MS = 500;
@@ -152,11 +152,11 @@ final class Participant implements Consensus.Owner {
   }
 
   /**
-   * No successor may ever have all the log of a leader on a slow link, and its word that it resigns
-   * would be slow too. So its followers end the term, if they can elect another without it.
+   * No successor may ever have all the log of a slow leader, and its word that it resigns would be
+   * slow too. So its followers end the term, if they can elect another without it.
    */
   private void deposeASlowLeader() {
-    slowLeaderMs = seat.site.roster.onSlowLink(consensus.leader()) ? slowLeaderMs + PULSE_MS : 0;
+    slowLeaderMs = seat.site.roster.isSlow(consensus.leader()) ? slowLeaderMs + PULSE_MS : 0;
     if (slowLeaderMs >= SLOW_LEADER_MS && mayLead()) {
       List<String> voters = log.membership().getVotersList();
       long able =

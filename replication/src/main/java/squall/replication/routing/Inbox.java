@@ -14,6 +14,7 @@ import squall.replication.peers.Gossip;
 import squall.replication.peers.Roster;
 import squall.replication.wire.Frame;
 import squall.replication.wire.Listing;
+import squall.replication.wire.Probe;
 
 /**
  * Sorts frames onto the loops that want them, on the network's threads. What waits there is bounded
@@ -66,12 +67,15 @@ public final class Inbox implements Network.Receiver {
         && roster.admitted(from)
         && !roster.lost(roster.self())
         && roster.fits(frame)) {
-      if (frame.hasProbe()) {
-        control.execute(() -> gossip.receiveProbe(from, frame.getProbe()));
-        return;
+      Probe probe = frame.getProbe();
+      if (probe.getEcho()) {
+        control.execute(() -> gossip.receiveEcho(from, probe));
+      } else if (frame.hasProbe()) {
+        groups.anyLoop(probe.getSentAtMs()).execute(() -> gossip.echo(from, probe));
+      } else {
+        groups.receive(from, frame.getEnvelopesList());
+        services.receive(from, frame.getEnvelopesList());
       }
-      groups.receive(from, frame.getEnvelopesList());
-      services.receive(from, frame.getEnvelopesList());
     }
   }
 

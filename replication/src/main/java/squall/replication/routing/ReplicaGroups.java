@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import squall.platform.Loop;
 import squall.platform.Platform;
 import squall.replication.Answer;
 import squall.replication.log.Remains;
@@ -99,6 +100,10 @@ public final class ReplicaGroups {
         shard.receive(from, own);
       }
     }
+  }
+
+  Loop anyLoop(long seed) {
+    return shards.get(Math.floorMod(seed, shards.size())).loop();
   }
 
   public void heardPulse(String from) {

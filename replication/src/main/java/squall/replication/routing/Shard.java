@@ -79,6 +79,10 @@ final class Shard {
         });
   }
 
+  Loop loop() {
+    return loop;
+  }
+
   boolean stuck() {
     return loop.nowMs() - tickedAtMs > STUCK_MS;
   }

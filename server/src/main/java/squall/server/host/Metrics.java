@@ -91,7 +91,8 @@ record Metrics(MeterRegistry registry) {
     gauge(
         "squall.servers.unreachable",
         "Servers that this one has not heard from lately.",
-        () -> node.members().stream().filter(member -> !member.reachable()).count());
+        node::unreachableServers);
+    gauge("squall.slow", "1 while the others find it slow.", () -> node.isSlow() ? 1 : 0);
     gauge("squall.partitions", "Partitions in the cluster.", node::partitions);
     gauge(
         "squall.partitions.held", "Partitions with a copy here.", () -> node.counters().replicas());

@@ -95,7 +95,7 @@ public final class SquallServer {
     api.checkPositions(
         new SignedPositions(
             config.cluster().secret(), loop::nowMs, node::seenPositions, node::requirePosition));
-    api.start(services, () -> node.caughtUp() && !stopping);
+    api.start(services, () -> node.caughtUp() && !shouldBeAvoided());
     // Last, since on a starved server catching up would leave this thread little of the processor.
     node.join();
   }
@@ -136,6 +136,7 @@ public final class SquallServer {
   public void stop() {
     LOG.info("Stopping");
     stopping = true;
+    api.setAvoided(true);
     front.moveWorkers();
     CountDownLatch handedOver = new CountDownLatch(1);
     node.handOver(HAND_OVER.toMillis(), loop, handedOver::countDown);
@@ -154,6 +155,7 @@ public final class SquallServer {
     tokens.keepFresh();
     api.expelRevoked();
     api.advertise(node.members().stream().map(Cluster.Member::url).toList());
+    api.setAvoided(shouldBeAvoided());
     watchDisk();
     if (!announced && node.caughtUp()) {
       announced = true;
@@ -161,6 +163,10 @@ public final class SquallServer {
       LOG.info("Caught up, and serving at {}", config.self().url());
     }
     loop.schedule(WATCH_MS, this::watch);
+  }
+
+  private boolean shouldBeAvoided() {
+    return stopping || node.isSlow();
   }
 
   /** It must not touch the disk, which may hang: every change waits for this loop. */

@@ -7,8 +7,7 @@ import squall.server.FrontParts;
 /**
  * Sends workers that have room away from a server that is cut off from a partition, or has gone
  * back in time. A worker leaves by itself only when its own leases cannot be renewed, so an idle
- * one would wait here for ever. A server on a slow link sends all its workers away. The front's
- * loop owns it.
+ * one would wait here for ever. A slow server sends all its workers away. The front's loop owns it.
  */
 public final class WorkerRedirector {
   private static final int STEP_MS = 1_000;
@@ -18,6 +17,9 @@ public final class WorkerRedirector {
 
   /** They go a share at a time, since every other server may be cut off as well. */
   private static final int SHARES = 20;
+
+  /** The others are known to be well. */
+  private static final int SHARES_IF_SLOW = 3;
 
   private final FrontParts parts;
   private final Sessions sessions;
@@ -30,16 +32,17 @@ public final class WorkerRedirector {
 
   /** Takes a step, now and from now on. */
   public void start() {
-    boolean slow = parts.cluster().onSlowLink();
+    boolean slow = parts.cluster().isSlow();
     boolean cutOff =
         parts.cluster().hasGoneBack()
             || (parts.board().anyStalled()
                 && !parts.cluster().members().stream().allMatch(Cluster.Member::reachable));
     stepsCutOff = cutOff || slow ? stepsCutOff + 1 : 0;
     if (slow || stepsCutOff > PATIENCE_STEPS) {
+      int shares = slow ? SHARES_IF_SLOW : SHARES;
       sessions
           .all()
-          .filter(session -> session.id() % SHARES == stepsCutOff % SHARES)
+          .filter(session -> session.id() % shares == stepsCutOff % shares)
           .filter(session -> slow || session.pull().freeSlots() > 0)
           .forEach(session -> session.order(Order.ORDER_MOVE));
     }

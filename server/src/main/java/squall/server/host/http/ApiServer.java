@@ -80,6 +80,8 @@ public final class ApiServer implements AutoCloseable {
   public record Threads(
       List<? extends Executor> services, Executor background, LongSupplier entryMs) {}
 
+  private static final int OWN_PORT_MS = 10_000;
+
   private final Options options;
   private final PrometheusMeterRegistry metrics;
   private final Connections connections;
@@ -146,7 +148,15 @@ public final class ApiServer implements AutoCloseable {
     server = built;
     // Armeria shows its listening socket only as the parent of a connection.
     try (Socket first = new Socket()) {
-      first.connect(reachable(built.activePorts().keySet().iterator().next()));
+      InetSocketAddress own = reachable(built.activePorts().keySet().iterator().next());
+      try {
+        first.connect(own, OWN_PORT_MS);
+      } catch (IOException e) {
+        throw new IOException(
+            "cannot connect to its own port at %s:%d (%s). Let the firewall allow that."
+                .formatted(own.getHostString(), own.getPort(), e.getMessage()),
+            e);
+      }
       Channel socket = listener.join();
       socket.eventLoop().submit(() -> socket.pipeline().addFirst(acceptor)).syncUninterruptibly();
     }
@@ -167,6 +177,11 @@ public final class ApiServer implements AutoCloseable {
   /** Sets the URLs of the cluster's servers, which workers and clients are told of. */
   public void advertise(List<String> urls) {
     guard.advertise(urls);
+  }
+
+  /** Sets whether callers are told to prefer another server. Their calls are still served. */
+  public void setAvoided(boolean avoid) {
+    guard.setAvoided(avoid);
   }
 
   /** Before the start. Callers are then told how far the cluster has come, and heard on that. */

@@ -120,7 +120,7 @@ final class HttpRoutes {
                 : HttpResponse.of(
                     HttpStatus.SERVICE_UNAVAILABLE,
                     MediaType.PLAIN_TEXT_UTF_8,
-                    "Not caught up, or stopping. 'squall cluster status' says more.\n"));
+                    "Not caught up, slow, or stopping. 'squall cluster status' says more.\n"));
   }
 
   void addMetrics(ServerBuilder builder, Supplier<String> metrics, boolean open) {

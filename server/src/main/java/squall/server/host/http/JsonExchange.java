@@ -21,6 +21,7 @@ import squall.server.host.transport.ClientConnection;
 final class JsonExchange extends HttpExchange {
   private static final int LARGE_BYTES = 64 << 10;
   private static final AsciiString SERVERS = AsciiString.cached("squall-servers");
+  private static final AsciiString AVOID = AsciiString.cached("squall-avoid");
   private static final AsciiString POSITION = AsciiString.cached("squall-position");
   private static final byte[] EMPTY = new byte[0];
 
@@ -51,6 +52,9 @@ final class JsonExchange extends HttpExchange {
   @Override
   void recognised() {
     context.setAdditionalResponseHeader(SERVERS, ClientConnection.of(channel).serverUrls());
+    if (ClientConnection.of(channel).shouldAvoid()) {
+      context.setAdditionalResponseHeader(AVOID, "true");
+    }
   }
 
   @Override

@@ -61,6 +61,10 @@ public final class LoopbackServer implements AutoCloseable {
     api.advertise(urls);
   }
 
+  public void setAvoided(boolean avoid) {
+    api.setAvoided(avoid);
+  }
+
   @Override
   public void close() {
     api.close();

@@ -40,6 +40,7 @@ public final class CallGuard {
   private final Map<EventLoop, CallLoop> loops = new ConcurrentHashMap<>();
   private volatile boolean starting = true;
   private volatile boolean shut;
+  private volatile boolean avoided;
   private volatile Positions positions = Positions.NONE;
   private volatile String serverUrls = "";
   private @Nullable ByteString tokensChecked;
@@ -101,6 +102,15 @@ public final class CallGuard {
     if (!joined.equals(serverUrls)) {
       serverUrls = joined;
     }
+  }
+
+  /** Sets whether callers are told to prefer another server. Their calls are still served. */
+  public void setAvoided(boolean avoid) {
+    avoided = avoid;
+  }
+
+  boolean isAvoided() {
+    return avoided;
   }
 
   public void checkPositions(Positions by) {

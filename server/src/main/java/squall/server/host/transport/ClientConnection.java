@@ -108,6 +108,11 @@ public final class ClientConnection {
     return known ? loop.guard.serverUrls() : "";
   }
 
+  /** Whether its caller should prefer another server. */
+  public boolean shouldAvoid() {
+    return loop.guard.isAvoided();
+  }
+
   /** Its caller has seen the cluster come this far, and wants to be told more. */
   public void hearPosition(String position) {
     keepsPosition = true;

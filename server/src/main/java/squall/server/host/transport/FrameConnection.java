@@ -55,6 +55,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   private @Nullable CompletableFuture<Tokens.Pass> pass;
 
   private String toldServers = "";
+  private boolean toldToAvoid;
   private boolean usedSinceCheck;
   private boolean flushDue;
   private boolean dropDue;
@@ -114,6 +115,10 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
       toldServers = urls;
       byte[] text = urls.getBytes(UTF_8);
       write(frame(0, Frames.SERVERS, text.length).writeBytes(text), () -> {});
+    }
+    if (toldToAvoid != connection.shouldAvoid()) {
+      toldToAvoid = !toldToAvoid;
+      write(frame(0, Frames.AVOID, 1).writeBoolean(toldToAvoid), () -> {});
     }
   }
 

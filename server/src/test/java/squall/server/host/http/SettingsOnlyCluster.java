@@ -99,7 +99,7 @@ final class SettingsOnlyCluster implements Cluster {
   }
 
   @Override
-  public boolean onSlowLink() {
+  public boolean isSlow() {
     return false;
   }
 

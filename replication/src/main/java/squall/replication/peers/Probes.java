@@ -1,0 +1,81 @@
+package squall.replication.peers;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Times the way to each peer. A probe goes as an entry does, through the stream that carries them
+ * and one of the peer's replica loops, so it meets whatever holds up a commit but the disk. The
+ * control loop owns it.
+ */
+final class Probes {
+  /** A shorter round trip leaves a call well within 100 ms, and counts as none. */
+  private static final long HARMLESS_MS = 50;
+
+  private static final long LONGEST_MS = 1_000;
+  private static final int TICKS_IN_SECOND = 10;
+  private static final int SECONDS = 10;
+
+  /** One pause of a server spoils fewer, since it then stops being probed. */
+  private static final int BAD_SECONDS = 4;
+
+  private static final class Timing {
+    final ArrayDeque<Long> unanswered = new ArrayDeque<>();
+    final long[] sumsMs = new long[SECONDS];
+    long worstMs;
+  }
+
+  private final Map<String, Timing> timings = new TreeMap<>();
+  private long tick;
+
+  void sent(String peer, long nowMs) {
+    ArrayDeque<Long> unanswered = timings.computeIfAbsent(peer, _ -> new Timing()).unanswered;
+    if (unanswered.size() == TICKS_IN_SECOND * SECONDS) {
+      unanswered.remove();
+    }
+    unanswered.add(nowMs);
+  }
+
+  /** An echo also answers for earlier probes, which a new connection may have lost. */
+  void echoed(String peer, long sentAtMs, long nowMs) {
+    Timing timing = timings.get(peer);
+    if (timing != null && timing.unanswered.contains(sentAtMs)) {
+      timing.worstMs = Math.max(timing.worstMs, nowMs - sentAtMs);
+      timing.unanswered.removeIf(atMs -> atMs <= sentAtMs);
+    }
+  }
+
+  /** Takes a sample of the way to each peer that is being probed. */
+  void tick(Collection<String> probed, long nowMs) {
+    int second = (int) (++tick / TICKS_IN_SECOND % SECONDS);
+    timings.forEach(
+        (peer, timing) -> {
+          if (tick % TICKS_IN_SECOND == 0) {
+            timing.sumsMs[second] = 0;
+          }
+          if (!probed.contains(peer)) {
+            timing.unanswered.clear();
+          }
+          Long oldest = timing.unanswered.peek();
+          long sampleMs = Math.max(timing.worstMs, oldest == null ? 0 : nowMs - oldest);
+          timing.sumsMs[second] += sampleMs > HARMLESS_MS ? Math.min(sampleMs, LONGEST_MS) : 0;
+          timing.worstMs = 0;
+        });
+  }
+
+  /** By peer, the mean round trip that several of the last seconds reached, unless that is 0. */
+  Map<String, Integer> delaysMs() {
+    Map<String, Integer> delays = new TreeMap<>();
+    timings.forEach(
+        (peer, timing) -> {
+          long[] sorted = timing.sumsMs.clone();
+          Arrays.sort(sorted);
+          delays.put(peer, (int) (sorted[SECONDS - BAD_SECONDS] / TICKS_IN_SECOND));
+        });
+    delays.values().removeIf(delayMs -> delayMs == 0);
+    return delays;
+  }
+}
