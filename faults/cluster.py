@@ -49,16 +49,23 @@ class Cluster:
     def __init__(self, host: Host, names: str = "abc", *options: object) -> None:
         self.host = host
         self.names = names
+        self.client_ip = "127.0.0.1"
         self.home = host.new_path("cluster")
         self.servers: dict[str, Process] = {}
         self._turns = itertools.count()
         self._cuts: list[tuple[str, ...]] = []
-        founders = [f"--server={name}={address(name)}" for name in names]
+        founders = [f"--server={name}={self.address(name)}" for name in names]
         self.scheme = "https" if "--tls" in options else "http"
         plain = [] if "--tls" in options else ["--no-tls"]
         host.run(SQUALL, "cluster", "init", "--dir", self.home, *plain, *founders, *options)
         self.token = (self.home / "admin.token").read_text().strip()
         self.worker_token = (self.home / "worker.token").read_text().strip()
+
+    def address(self, server: str) -> str:
+        return address(server)
+
+    def server_command(self, server: str) -> list[object]:
+        return [SQUALL, "server", "--config", self.config(server)]
 
     def config(self, server: str) -> Path:
         return self.home / server / "server.toml"
@@ -68,11 +75,13 @@ class Cluster:
 
     def start(self, servers: Iterable[str], env: Env | None = None, to: int | None = None) -> None:
         for name in servers:
-            command = (SQUALL, "server", "--config", self.config(name))
+            command = self.server_command(name)
             self.servers[name] = self.host.spawn(*command, env=env, name=name, to=to)
 
     def add(self, server: str) -> None:
-        self.squall("cluster", "add", "--dir", self.home, f"--server={server}={address(server)}")
+        self.squall(
+            "cluster", "add", "--dir", self.home, f"--server={server}={self.address(server)}"
+        )
         self.names += server
         self.start(server)
 
@@ -142,11 +151,16 @@ class Cluster:
         within_s: float = 10,
     ) -> Reply:
         """One try: a GET without a request, or else a POST."""
-        link = HTTPConnection(address(server), timeout=within_s, source_address=("127.0.0.1", 0))
+        link = HTTPConnection(
+            self.address(server), timeout=within_s, source_address=(self.client_ip, 0)
+        )
         if self.scheme == "https":
             trust = ssl.create_default_context(cafile=self.home / "ca.pem")
             link = HTTPSConnection(
-                address(server), timeout=within_s, source_address=("127.0.0.1", 0), context=trust
+                self.address(server),
+                timeout=within_s,
+                source_address=(self.client_ip, 0),
+                context=trust,
             )
         body = None if request is None else json.dumps(request)
         headers = {"Authorization": f"Bearer {token or self.token}"}
@@ -189,7 +203,7 @@ class Cluster:
         until(lambda: self.state(job) == state, within_s, f"{job} is {state}")
 
     def env(self, via: str = "", token: str | None = None) -> dict[str, str]:
-        urls = ",".join(f"{self.scheme}://{address(server)}" for server in via or self.names)
+        urls = ",".join(f"{self.scheme}://{self.address(server)}" for server in via or self.names)
         return {"SQUALL_SERVERS": urls, "SQUALL_TOKEN": token or self.token}
 
     def squall(

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 PROJECT = Path(__file__).resolve().parents[1]
-SQUALL = PROJECT / "squall"
+SQUALL = Path(os.environ.get("FAULTS_SQUALL", PROJECT / "squall"))
 
 Env = Mapping[str, str]
 Value = TypeVar("Value")

@@ -10,7 +10,14 @@ _CLONE_NEWNET = 0x40000000
 _TABLE = """
 table ip audit {
   set cut { type ipv4_addr . ipv4_addr; }
-  chain input { type filter hook input priority 0; ip saddr . ip daddr @cut drop; }
+  set lossy { type ipv4_addr . ipv4_addr; }
+  set narrow { type ipv4_addr . ipv4_addr; }
+  chain input {
+    type filter hook input priority 0;
+    ip saddr . ip daddr @cut drop;
+    ip saddr . ip daddr @lossy numgen random mod 100 < 5 drop;
+    ip saddr . ip daddr @narrow limit rate over 30 kbytes/second burst 70 kbytes drop;
+  }
 }
 """
 
@@ -30,18 +37,19 @@ class Network:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         self._nft(_TABLE)
 
-    def cut(self, some: Collection[int], others: Collection[int]) -> None:
-        self._drop([pair for a in some for b in others for pair in ((a, b), (b, a))])
+    def cut(self, some: Collection[int], others: Collection[int], how: str = "cut") -> None:
+        """`how` may also be "lossy" or "narrow", which drop only some packets."""
+        self._drop([pair for a in some for b in others for pair in ((a, b), (b, a))], how)
 
     def cut_one_way(self, senders: Collection[int], receivers: Collection[int]) -> None:
         self._drop([(sender, receiver) for sender in senders for receiver in receivers])
 
-    def _drop(self, routes: list[tuple[int, int]]) -> None:
+    def _drop(self, routes: list[tuple[int, int]], how: str = "cut") -> None:
         pairs = ", ".join(f"{peer_host(a)} . {peer_host(b)}" for a, b in routes)
-        self._nft(f"add element ip audit cut {{ {pairs} }}")
+        self._nft(f"add element ip audit {how} {{ {pairs} }}")
 
     def heal(self) -> None:
-        self._nft("flush set ip audit cut")
+        self._nft("\n".join(f"flush set ip audit {how}" for how in ("cut", "lossy", "narrow")))
 
     @staticmethod
     def _nft(script: str) -> None:

@@ -49,6 +49,9 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         cuts.dwindle,
         cuts.late_settings,
         links.slow_link,
+        links.lossy_link,
+        links.narrow_link,
+        links.tenth_of_cpu,
         overload.flood,
         overload.flood_under_fire,
         overload.callers_leave,
@@ -79,7 +82,7 @@ def needs_network(name: str) -> bool:
 
 
 def needs_relay(name: str) -> bool:
-    return FAULTS[name].__module__ == links.__name__
+    return FAULTS[name] is links.slow_link
 
 
 def inflict(hand: Hand, name: str) -> bool:

@@ -75,19 +75,27 @@ def _start_starved(hand: Hand, share: float) -> None:
     hand.note("waking", servers=[server])
     options = os.environ.get("SQUALL_JAVA_OPTS", "")
     process.start({"SQUALL_JAVA_OPTS": f"{options} -XX:ActiveProcessorCount={len(cores)}"})
-    times = (f"{part * _PERIOD_S:.3f}" for part in (1 - share, share))
-    quota = Process(["sh", "-c", _QUOTA, str(process.pid), *times], process.log)
     with ExitStack() as undo:
         undo.callback(_confine, process, cores)
-        undo.callback(process.send, signal.SIGCONT)
-        undo.callback(quota.stop)
         _confine(process, {hand.dice.choice(sorted(cores))})
-        quota.start()
+        undo.enter_context(rationed(process, share))
         hand.await_listening(server)
         listening = hand.cluster.recorder.now()
         hand.expect_serving("a starved server catches up", server)
         time.sleep(max(0, listening + _STARVED_S - hand.cluster.recorder.now()))
         hand.note("starved", server=server, listening=listening)
+
+
+@contextmanager
+def rationed(process: Process, share: float) -> Iterator[None]:
+    times = (f"{part * _PERIOD_S:.3f}" for part in (1 - share, share))
+    quota = Process(["sh", "-c", _QUOTA, str(process.pid), *times], process.log)
+    quota.start()
+    try:
+        yield
+    finally:
+        quota.stop()
+        process.send(signal.SIGCONT)
 
 
 def _goes_on(served_s: float, orphans: Orphans) -> bool:

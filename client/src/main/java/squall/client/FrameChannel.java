@@ -51,9 +51,10 @@ import squall.api.Limits;
  * Calls to one server, over one connection in {@link Frames}. The first call makes the connection,
  * as does the first after it breaks. gRPC's stubs work on it, from any thread, and never retry.
  *
- * <p>It dials until a server greets, and each of a name's addresses in turn. Behind a load balancer
- * that also reaches another server. Calls are sent only then, so that none is lost in a frozen one.
- * A worker has its own rule for silence, and dials a single address once.
+ * <p>If the server's name has several addresses, each is tried until one greets. Calls are sent
+ * only then, so that none is lost in a frozen server. A client also dials a single address anew
+ * while it has sent no call and had no greeting, since a load balancer may then pick another
+ * server.
  *
  * <p>One event loop owns its state. Unless a call names an executor, its listener runs there and
  * must not block.
@@ -285,19 +286,15 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       socket
           .connect(new InetSocketAddress(addresses.get(0), server.port()))
           .addListener(done -> loop.execute(() -> onConnected(done.cause())));
-      if (redials()) {
+      if (addresses.size() > 1 || silenceChecks != null) {
         long waitMs = GREETING_MS << Math.min(earlier / addresses.size(), 4);
         var unused = loop.schedule(this::passTurn, waitMs, MILLISECONDS);
       }
     }
 
-    private boolean redials() {
-      return addresses.size() > 1 || silenceChecks != null;
-    }
-
     /** A silent address may only be slow, so it gets another turn after the others. */
     private void passTurn() {
-      if (equals(connection) && !greeted) {
+      if (equals(connection) && !greeted && !(ready && lastId > 0)) {
         List<InetAddress> next = new ArrayList<>(addresses);
         Collections.rotate(next, -1);
         redial(next);
@@ -337,7 +334,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     }
 
     private void onReady() {
-      if (ready || (redials() && !greeted)) {
+      if (ready || (addresses.size() > 1 && !greeted)) {
         return;
       }
       ready = true;

@@ -11,7 +11,7 @@ import squall.platform.sim.SimNetwork.BadLink;
 import squall.replication.SimCluster.Box;
 
 class BadLinkTest {
-  private static final BadLink NARROW = new BadLink(0, 6_000);
+  private static final BadLink NARROW = new BadLink(0, 6_000, 0);
 
   private final SimCluster cluster = SimCluster.of(3, 3, 3, Tuning.DEFAULT);
   private final Box slow = cluster.box("a");
@@ -19,9 +19,55 @@ class BadLinkTest {
   private final SteadyLoad load = new SteadyLoad(cluster, sound, 5);
 
   @ParameterizedTest
-  @CsvSource({"0, 6000", "0.2, 10000"})
-  void itHandsOverIsNamedAndIsTakenBack(double loss, long bytesPerSecond) {
-    setLink(slow, new BadLink(loss, bytesPerSecond));
+  @CsvSource({"0, 6000, 0", "0.2, 10000, 0", "0.05, 1e8, 0", "0, 1e8, 300", "0, 1e8, 40"})
+  void itHandsOverIsNamedAndIsTakenBack(double loss, double bytesPerSecond, long delayMs) {
+    setLink(slow, new BadLink(loss, (long) bytesPerSecond, delayMs));
+    expectReliefUntil(() -> setLink(slow, null));
+  }
+
+  @Test
+  void soIsAServerThatIsShortOfProcessors() {
+    slow.host.setCrowding(loop -> loop.startsWith("replicas") ? 100 : 0);
+    expectReliefUntil(() -> slow.host.setCrowding(_ -> 0));
+  }
+
+  @Test
+  void soIsOneEndOfASingleSlowLink() {
+    var network = cluster.world.network();
+    network.setBadLink(slow.host, sound.getLast().host, new BadLink(0, 100_000_000, 100));
+    expectReliefUntil(() -> network.setBadLink(slow.host, sound.getLast().host, null));
+  }
+
+  @Test
+  void aServerThatIsMerelyFartherOrPausesOnceIsNotNamed() {
+    setLink(slow, new BadLink(0, 100_000_000, 15));
+    cluster.world.runFor(15_000);
+    slow.host.pause();
+    cluster.world.runFor(5_000);
+    slow.host.resume();
+
+    for (int second = 0; second < 20; second++) {
+      cluster.world.runFor(1_000);
+      assertThat(slow.node().isSlow()).isFalse();
+    }
+  }
+
+  @Test
+  void itIsNoLongerAvoidedOnceAMajorityNeedsIt() {
+    setLink(slow, new BadLink(0, 100_000_000, 100));
+    cluster.within(15_000, slow.node()::isSlow);
+    sound.getFirst().losePower();
+    cluster.within(3_000, () -> !slow.node().isSlow());
+  }
+
+  @Test
+  void anotherServerIsNamedSoonAfterTheFirstIsBack() {
+    failAndReturnMs();
+    setLink(sound.getFirst(), NARROW);
+    cluster.within(15_000, sound.getFirst().node()::isSlow);
+  }
+
+  private void expectReliefUntil(Runnable mend) {
     cluster.world.runFor(15_000);
     load.failures.clear();
     load.slowestMs = 0;
@@ -34,7 +80,7 @@ class BadLinkTest {
         .asString()
         .startsWith("Server a is slow");
 
-    setLink(slow, null);
+    mend.run();
     cluster.within(40_000, this::leadsAgain);
     load.stop();
     assertThat(cluster.settle().problems()).isEmpty();

@@ -23,8 +23,9 @@ public final class SimNetwork {
    *
    * @param lossChance that a message must be sent again, after a timeout that doubles each time
    * @param bytesPerSecond for each stream
+   * @param delayMs added each way
    */
-  public record BadLink(double lossChance, long bytesPerSecond) {}
+  public record BadLink(double lossChance, long bytesPerSecond, long delayMs) {}
 
   private static final long RESEND_MICROS = 200_000;
 
@@ -69,6 +70,12 @@ public final class SimNetwork {
   /** Slows all that a host sends and receives. Null mends it. */
   public void setBadLink(Host host, @Nullable BadLink how) {
     badLinks.compute(host.address(), (_, _) -> how);
+  }
+
+  /** Slows only what passes between two hosts. Null mends it. */
+  public void setBadLink(Host one, Host other, @Nullable BadLink how) {
+    link(one.address(), other.address()).bad = how;
+    link(other.address(), one.address()).bad = how;
   }
 
   /** Shows every message to a test as it is sent. Those that it says false to are dropped. */
@@ -132,7 +139,8 @@ public final class SimNetwork {
     if (!filter.test(envelope) || link.cut || happens(lossChance)) {
       return;
     }
-    BadLink bad = badLinks.getOrDefault(envelope.from(), badLinks.get(envelope.to()));
+    BadLink bad =
+        badLinks.getOrDefault(envelope.from(), badLinks.getOrDefault(envelope.to(), link.bad));
     if (bad != null && !holdUp(link, envelope, bad)) {
       return;
     }
@@ -165,7 +173,9 @@ public final class SimNetwork {
       resendMicros = 2 * resendMicros + RESEND_MICROS;
     }
     long arrival =
-        Math.max(world.nowMicros() + resendMicros, link.lastArrivalMicros[stream])
+        Math.max(
+                world.nowMicros() + resendMicros + 1000 * bad.delayMs(),
+                link.lastArrivalMicros[stream])
             + envelope.message().size() * 1_000_000L / bad.bytesPerSecond();
     if (arrival - world.nowMicros() > LONGEST_WAIT_MICROS) {
       return false;
@@ -197,5 +207,6 @@ public final class SimNetwork {
   private static final class Link {
     final long[] lastArrivalMicros = new long[Traffic.values().length];
     boolean cut;
+    @Nullable BadLink bad;
   }
 }

@@ -185,7 +185,7 @@ public final class ClusterHealth {
     blamed(Report::getWaitsForList)
         .forEach((name, groups) -> problems.add(describeWait(name, groups)));
     for (String name : roster.names()) {
-      if (roster.isSlow(name)) {
+      if (roster.isSlow(name) && roster.pulse(name).getDiskFault().isEmpty()) {
         problems.add(
             "Server %s is slow, so the others take its partitions, workers and clients. Check its CPU, and its links for loss, delay and a lack of bandwidth. It is taken back once it is well."
                 .formatted(name));

@@ -18,6 +18,7 @@ final class EventReader {
     "join",
     "server_kill",
     "server_pause",
+    "server_slow",
     "server_partition",
     "server_replace",
     "server_restart"
@@ -139,6 +140,8 @@ final class EventReader {
       case "server_kill" -> Effect.KILL;
       case "server_replace" -> Effect.REPLACE;
       case "server_pause" -> Effect.PAUSE;
+      case "server_slow" ->
+          table.firstOr("by", "cpu", "link").equals("cpu") ? Effect.SHORT_OF_CPU : Effect.BAD_LINK;
       case "server_partition" ->
           table.firstOr("from", "peers", "everyone").equals("peers")
               ? Effect.CUT_FROM_PEERS

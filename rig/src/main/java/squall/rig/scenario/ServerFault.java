@@ -18,6 +18,8 @@ public record ServerFault(long atMs, Target target, Effect effect, long forMs, l
   public enum Effect {
     KILL("killed"),
     PAUSE("paused"),
+    SHORT_OF_CPU("left a tenth of its CPU"),
+    BAD_LINK("put on a bad link"),
     CUT_FROM_PEERS("cut off from its peers"),
     CUT_FROM_EVERYONE("cut off from everyone"),
     RESTART("killed, to restart"),
@@ -36,7 +38,7 @@ public record ServerFault(long atMs, Target target, Effect effect, long forMs, l
     }
 
     public boolean isCut() {
-      return this == CUT_FROM_PEERS || this == CUT_FROM_EVERYONE;
+      return this == BAD_LINK || this == CUT_FROM_PEERS || this == CUT_FROM_EVERYONE;
     }
 
     boolean losesData() {

@@ -106,6 +106,16 @@ public final class Keeper implements Actor {
     } else {
       FileTrees.delete(oldDisk);
     }
+    if (fault.effect() == Effect.SHORT_OF_CPU && mine) {
+      byTurns(fault, 90, 10, server::freeze, server::thaw);
+    } else if (fault.effect() == Effect.BAD_LINK) {
+      byTurns(
+          fault,
+          250,
+          150,
+          () -> setCut(hit, fault.effect(), true),
+          () -> setCut(hit, fault.effect(), false));
+    }
     setCut(hit, fault.effect(), true);
     if (fault.effect() != Effect.KILL) {
       clock.sleepUntil(fault.atMs() + fault.forMs());
@@ -114,6 +124,17 @@ public final class Keeper implements Actor {
         end(number, fault.effect(), oldDisk);
         awaitServing(number);
       }
+    }
+  }
+
+  /** Stops and goes for as long as a fault lasts, in step with the other keepers. */
+  private void byTurns(ServerFault fault, long stopMs, long goMs, Runnable stop, Runnable go)
+      throws InterruptedException {
+    for (long atMs = fault.atMs(); atMs < fault.atMs() + fault.forMs(); atMs += stopMs + goMs) {
+      stop.run();
+      clock.sleepUntil(atMs + stopMs);
+      go.run();
+      clock.sleepUntil(atMs + stopMs + goMs);
     }
   }
 
@@ -133,7 +154,7 @@ public final class Keeper implements Actor {
 
   private synchronized void end(int number, Effect effect, Path oldDisk) throws IOException {
     silenced = false;
-    if (effect == Effect.PAUSE) {
+    if (effect == Effect.PAUSE || effect == Effect.SHORT_OF_CPU) {
       server.thaw();
     } else if (!effect.isCut()) {
       server.kill();

@@ -24,7 +24,7 @@ public enum Fault {
   ONE_WAY_CUTS,
   /** Lost, late and reordered messages. */
   BAD_NETWORK,
-  /** One server's links lose packets or are narrow, for long enough that it hands over. */
+  /** One link or all of a server's are lossy, long or narrow, for long enough to hand over. */
   BAD_LINK,
   /** A cut, a crash or a pause just as a vote, a change of members or the like is sent. */
   AT_A_DELICATE_MOMENT,

@@ -84,10 +84,21 @@ final class NetworkFaults {
   void spoilLinksOf(SimServer server) {
     SimNetwork network = stage.world().network();
     Host host = server.host();
-    var how = new SimNetwork.BadLink(stage.between(0, 40) / 100.0, stage.anyScale(5_000, 200_000));
-    network.setBadLink(host, how);
-    spells.cast(
-        server + " has " + how, stage.between(3_000, 12_000), () -> network.setBadLink(host, null));
+    var how =
+        new SimNetwork.BadLink(
+            stage.between(0, 40) / 100.0, stage.anyScale(5_000, 200_000), stage.anyScale(1, 400));
+    long forMs = stage.between(3_000, 12_000);
+    SimServer other = servers.any();
+    if (other.equals(server) || stage.oneIn(2)) {
+      network.setBadLink(host, how);
+      spells.cast(server + " has " + how, forMs, () -> network.setBadLink(host, null));
+    } else {
+      network.setBadLink(host, other.host(), how);
+      spells.cast(
+          "%s and %s share %s".formatted(server, other, how),
+          forMs,
+          () -> network.setBadLink(host, other.host(), null));
+    }
   }
 
   /** None is lost, and the rest are prompt. */
