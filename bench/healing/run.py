@@ -8,6 +8,7 @@ are in seconds from the fault, and latencies in milliseconds.
 
 import argparse
 import contextlib
+import itertools
 import json
 import math
 import os
@@ -138,7 +139,7 @@ def describe_status(fault: Fault, seen: list[tuple[float, Json]]) -> Json:
         "named": first(seen, lambda status: " slow" in str(status.get("problems"))),
         "leadsNone": first(seen, lambda status: fewest(status, "leaders") == 0),
         "noWorkers": first(seen, lambda status: fewest(status, "workers") < 10),
-        "changesOfLeaders": sum(old != new for old, new in zip(leaders, leaders[1:], strict=False)),
+        "changesOfLeaders": sum(old != new for old, new in itertools.pairwise(leaders)),
         "healthyAfterItsEnd": first(after, lambda status: status.get("healthy")),
         "leadsAfterItsEnd": first(after, lambda status: fewest(status, "leaders") > 0),
         "fleetAfterItsEnd": first(after, lambda status: workers(status) >= 594),
