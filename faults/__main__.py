@@ -40,7 +40,7 @@ def shares_of_cores(size: int) -> list[list[int]]:
 
 
 def why_not_here() -> str | None:
-    for program in ("unshare", "taskset", "ip", "cc"):
+    for program in ("unshare", "taskset", "ip", "nft", "cc"):
         if not shutil.which(program):
             return f"they need {program}"
     if subprocess.run([*ISOLATED, "true"], capture_output=True).returncode != 0:

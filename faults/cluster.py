@@ -6,6 +6,7 @@ import json
 import signal
 import ssl
 import string
+import sys
 import uuid
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -137,6 +138,12 @@ class Cluster:
         yield
         for rule in rules:
             self.host.run("ip", "rule", "del", *rule)
+
+    def balancer(self) -> str:
+        """Starts a load balancer with no health check, and returns its URL."""
+        program = Path(__file__).with_name("balancer.py")
+        self.host.spawn(sys.executable, program, 7000, *map(self.address, self.names))
+        return f"{self.scheme}://127.0.0.1:7000"
 
     def heal(self) -> None:
         while self._cuts:

@@ -30,7 +30,7 @@ from faults.processes import PROJECT, SQUALL, Host, until
 
 HERE = Path(__file__).parent
 WARM_UP_S = 30
-BALANCER = "127.0.0.1:7000"
+MACHINES, USUALLY_RUNNING = 600, 3100
 
 
 @dataclass(frozen=True)
@@ -111,6 +111,8 @@ def watch(cloud: Cloud, since: float, until_s: float, seen: list[tuple[float, Js
     while time.time() - since < until_s:
         status = cloud.call("c", "/v1/cluster", within_s=2)
         if status.status == 200:
+            fleet = cloud.call("c", "/v1/query/fleet", {}, within_s=2).body
+            status.body["busy"] = fleet.get("total", {}).get("busySlots", 0)
             seen.append((time.time() - since, status.body))
         time.sleep(0.4)
 
@@ -142,7 +144,8 @@ def describe_status(fault: Fault, seen: list[tuple[float, Json]]) -> Json:
         "changesOfLeaders": sum(old != new for old, new in itertools.pairwise(leaders)),
         "healthyAfterItsEnd": first(after, lambda status: status.get("healthy")),
         "leadsAfterItsEnd": first(after, lambda status: fewest(status, "leaders") > 0),
-        "fleetAfterItsEnd": first(after, lambda status: workers(status) >= 594),
+        "fleetAfterItsEnd": first(after, lambda status: workers(status) >= 0.99 * MACHINES),
+        "workAfterItsEnd": first(after, lambda status: status["busy"] >= 0.95 * USUALLY_RUNNING),
     }
 
 
@@ -164,14 +167,12 @@ def describe_calls(fault: Fault, report: Json, python: list[tuple[float, float]]
 
 def measure(fault: Fault, folder: Path) -> Json:
     host = Host(folder)
-    cloud = Cloud(host, "abc", "--partitions=12")
+    cloud = Cloud(host, "abc", "--partitions=12", *([] if fault.balanced else ["--tls"]))
     cloud.start("abc")
     cloud.await_health()
     env = cloud.env()
     if fault.balanced:
-        addresses = [cloud.address(server) for server in "abc"]
-        host.spawn(sys.executable, PROJECT / "faults/balancer.py", 7000, *addresses)
-        env["SQUALL_SERVERS"] = f"http://{BALANCER}"
+        env["SQUALL_SERVERS"] = cloud.balancer()
     total_s = WARM_UP_S + fault.for_s + fault.after_s
     scenario = (HERE / "load.toml").read_text().replace("= 900", f"= {total_s}")
     faults = host.write("faults", "")

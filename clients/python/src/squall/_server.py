@@ -140,8 +140,7 @@ class Server:
         return connection
 
     def give_back(self, connection: http.client.HTTPConnection) -> None:
-        # Behind a load balancer, a new connection can reach a better server.
-        if connection.sock and not self.avoid and len(self._idle) < _IDLE_CONNECTIONS:
+        if connection.sock and len(self._idle) < _IDLE_CONNECTIONS:
             self._idle.append(connection)
         else:
             connection.close()

@@ -63,6 +63,9 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
   /** While calls are open, a server that is silent this long is pinged, and then given up. */
   private static final int SILENCE_S = 10;
 
+  /** Three tries by TCP, which would then wait ever longer, and be late to find a server back. */
+  private static final int CONNECT_MS = 3_500;
+
   /** How long an address has to greet, in the first round. */
   private static final long GREETING_MS = 1_000;
 
@@ -241,7 +244,12 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       super(2 * Limits.REPLY_BYTES, 0, Integer.BYTES, Frames.HEADER_BYTES - Integer.BYTES, 0);
       this.earlier = earlier;
       registered =
-          bootstrap.clone(loop).option(ChannelOption.TCP_NODELAY, true).handler(this).register();
+          bootstrap
+              .clone(loop)
+              .option(ChannelOption.TCP_NODELAY, true)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MS)
+              .handler(this)
+              .register();
       socket = registered.channel();
       // A worker has its own, quicker rule for silence.
       silenceChecks =

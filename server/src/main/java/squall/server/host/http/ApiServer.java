@@ -194,10 +194,15 @@ public final class ApiServer implements AutoCloseable {
     guard.expelRevoked();
   }
 
-  /** Turns new calls away, and waits a while for the open ones to end. */
+  /**
+   * Closes the port, so that new callers go elsewhere with nothing in doubt, and serves those that
+   * it has until they have left. Only after a while are calls turned away.
+   */
   public void drain(Duration limit) {
+    listener.join().close().awaitUninterruptibly();
+    await(() -> guard.openCalls() == 0, limit.dividedBy(2));
     guard.shut();
-    await(() -> guard.openCalls() == 0, limit);
+    await(() -> guard.openCalls() == 0, limit.dividedBy(2));
     guard.expelAll();
   }
 

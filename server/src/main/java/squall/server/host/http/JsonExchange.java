@@ -8,6 +8,7 @@ import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.util.AsciiString;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -54,6 +55,7 @@ final class JsonExchange extends HttpExchange {
     context.setAdditionalResponseHeader(SERVERS, ClientConnection.of(channel).serverUrls());
     if (ClientConnection.of(channel).shouldAvoid()) {
       context.setAdditionalResponseHeader(AVOID, "true");
+      var _ = context.initiateConnectionShutdown(Duration.ZERO);
     }
   }
 
