@@ -29,7 +29,7 @@ from faults.cluster import Json
 from faults.processes import PROJECT, SQUALL, Host, until
 
 HERE = Path(__file__).parent
-WARM_UP_S = 30
+WARM_UP_S = 40
 MACHINES, USUALLY_RUNNING = 600, 3100
 
 
@@ -38,8 +38,8 @@ class Fault:
     """It befalls server a. Latencies count from `settled_s` until it ends."""
 
     during: Callable[[Cloud], AbstractContextManager[object]]
-    for_s: int = 35
-    after_s: int = 25
+    for_s: int = 30
+    after_s: int = 22
     settled_s: int = 15
     balanced: bool = False
 

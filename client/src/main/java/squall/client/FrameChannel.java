@@ -52,9 +52,8 @@ import squall.api.Limits;
  * as does the first after it breaks. gRPC's stubs work on it, from any thread, and never retry.
  *
  * <p>If the server's name has several addresses, each is tried until one greets. Calls are sent
- * only then, so that none is lost in a frozen server. A client also dials a single address anew
- * while it has sent no call and had no greeting, since a load balancer may then pick another
- * server.
+ * only then, so that none is lost in a frozen server. A connection that is made with no call also
+ * dials a single address again and again, since a load balancer may then pick another server.
  *
  * <p>One event loop owns its state. Unless a call names an executor, its listener runs there and
  * must not block.
@@ -294,7 +293,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       socket
           .connect(new InetSocketAddress(addresses.get(0), server.port()))
           .addListener(done -> loop.execute(() -> onConnected(done.cause())));
-      if (addresses.size() > 1 || silenceChecks != null) {
+      if (addresses.size() > 1 || lastId == 0) {
         long waitMs = GREETING_MS << Math.min(earlier / addresses.size(), 4);
         var unused = loop.schedule(this::passTurn, waitMs, MILLISECONDS);
       }
@@ -302,7 +301,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
 
     /** A silent address may only be slow, so it gets another turn after the others. */
     private void passTurn() {
-      if (equals(connection) && !greeted && !(ready && lastId > 0)) {
+      if (equals(connection) && !greeted && (addresses.size() > 1 || lastId == 0)) {
         List<InetAddress> next = new ArrayList<>(addresses);
         Collections.rotate(next, -1);
         redial(next);

@@ -32,7 +32,10 @@ final class SlowServers {
   /** Counted for each slow link, since the first to show does not say which end is at fault. */
   private static final long EVIDENCE_MS = 3_000;
 
-  /** A narrow link looks quick while its callers are stuck on another, so it has to stay so. */
+  /**
+   * A narrow link looks quick while its callers are stuck on another, so it has to stay so, or all
+   * to be quick.
+   */
   private static final long REMEMBERED_MS = 60_000;
 
   /** A server may be quick enough to follow but not to lead, so each relapse doubles this. */
@@ -40,11 +43,7 @@ final class SlowServers {
 
   private static final long LONGEST_PROBATION_MS = 320_000;
 
-  private record Link(String one, String other) {
-    boolean touches(String server) {
-      return one.equals(server) || other.equals(server);
-    }
-  }
+  private record Link(String one, String other) {}
 
   private record Worst(int delayMs, long atMs) {}
 
@@ -88,7 +87,8 @@ final class SlowServers {
   }
 
   private void remember(SortedSet<String> servers) {
-    worst.values().removeIf(old -> nowMs - old.atMs() >= REMEMBERED_MS);
+    boolean allQuick = slowestAmong(servers, this::delayMs) < SLOW_MS;
+    worst.values().removeIf(old -> allQuick || nowMs - old.atMs() >= REMEMBERED_MS);
     linksAmong(servers)
         .filter(link -> delayMs(link) > 0 && delayMs(link) >= worstMs(link))
         .forEach(link -> worst.put(link, new Worst(delayMs(link), nowMs)));
@@ -144,9 +144,6 @@ final class SlowServers {
         restartProbation(server, probation.lengthMs());
       } else if (nowMs >= probation.untilMs()) {
         vote.remove(server);
-        if (slowestAmong(servers, this::delayMs) < SLOW_MS) {
-          worst.keySet().removeIf(link -> link.touches(server));
-        }
       }
     }
     probations.values().removeIf(past -> nowMs - past.untilMs() > LONGEST_PROBATION_MS);
