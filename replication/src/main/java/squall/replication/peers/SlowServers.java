@@ -113,7 +113,9 @@ final class SlowServers {
     while (isMajority(rest.size() - 1) && slowestAmong(rest, this::delayMs) >= SLOW_MS) {
       int slowMs = Math.max(SLOW_MS, slowestAmong(rest, this::delayMs) / (2 * TIMES_SLOWER));
       rest.remove(
-          rest.stream().max(Comparator.comparing(it -> linksOf(it, rest, slowMs))).orElseThrow());
+          rest.stream()
+              .max(Comparator.comparingLong(it -> linksOf(it, rest, slowMs)))
+              .orElseThrow());
       Set<String> leftOut = Sets.difference(servers, rest);
       int barMs = TIMES_SLOWER * slowestAmong(rest, this::worstMs);
       if (leftOut.stream().allMatch(server -> linksOf(server, rest, barMs) > 0)) {
