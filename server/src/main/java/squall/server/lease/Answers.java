@@ -13,6 +13,7 @@ import squall.core.model.EncodedLeases;
 import squall.core.proto.Ruling;
 import squall.platform.Loop;
 import squall.server.call.Refusal;
+import squall.server.route.Linger;
 import squall.server.route.ReportListener;
 
 /** Gathers what one worker is to be told into few messages. The front's loop owns it. */
@@ -28,6 +29,7 @@ final class Answers implements ReportListener {
   private static final int BUSY_GATHER_MS = 5;
 
   private final Loop loop;
+  private final Linger beat;
   private final StreamObserver<ServerMessage> worker;
   private final BooleanSupplier awaitsGrants;
 
@@ -42,11 +44,13 @@ final class Answers implements ReportListener {
   private int awaited;
 
   private boolean flushQueued;
-  private boolean gathering;
+  private Loop.@Nullable Timer gathering;
   private boolean closed;
 
-  Answers(Loop loop, StreamObserver<ServerMessage> worker, BooleanSupplier awaitsGrants) {
+  Answers(
+      Loop loop, Linger beat, StreamObserver<ServerMessage> worker, BooleanSupplier awaitsGrants) {
     this.loop = loop;
+    this.beat = beat;
     this.worker = worker;
     this.awaitsGrants = awaitsGrants;
   }
@@ -73,7 +77,7 @@ final class Answers implements ReportListener {
   }
 
   void add(List<ByteString> granted) {
-    var _ = gather(awaited == 0);
+    var _ = gather(awaited == 0 || beat.jobsAreShort());
     for (ByteString lease : granted) {
       leases.add(lease);
       leaseBytes += lease.size();
@@ -97,10 +101,13 @@ final class Answers implements ReportListener {
     return awaited > 0;
   }
 
-  /** The message for an expected answer. Unless it is urgent, it waits a little for the others. */
+  /**
+   * The message for an expected answer. Unless it is urgent, it waits a little for the others, or
+   * for the lease that is likely to follow.
+   */
   ServerMessage.Builder answer(boolean urgent) {
     awaited--;
-    return gather(urgent || (awaited == 0 && !awaitsGrants.getAsBoolean()));
+    return gather(urgent || (awaited == 0 && !awaitsGrants.getAsBoolean() && !beat.jobsAreShort()));
   }
 
   /** The next message, which unless it is ready waits a little for the answers still to come. */
@@ -108,9 +115,8 @@ final class Answers implements ReportListener {
     if (ready || gatherMs == 0) {
       return soon();
     }
-    if (!gathering) {
-      gathering = true;
-      loop.schedule(gatherMs, this::gathered);
+    if (gathering == null) {
+      gathering = loop.schedule(gatherMs, this::flush);
     }
     return next();
   }
@@ -126,12 +132,11 @@ final class Answers implements ReportListener {
     }
   }
 
-  private void gathered() {
-    gathering = false;
-    flush();
-  }
-
   private void flush() {
+    if (gathering != null) {
+      gathering.cancel();
+      gathering = null;
+    }
     if (unsent != null && !closed) {
       if (!leases.isEmpty()) {
         EncodedLeases.attach(leases, unsent);

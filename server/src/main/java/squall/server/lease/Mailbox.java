@@ -5,7 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import squall.platform.Loop;
-import squall.server.route.Partitions;
+import squall.server.route.Linger;
 
 /**
  * Takes what workers say to the front's loop, in order. It is handled a slice at a time, so that a
@@ -15,13 +15,13 @@ final class Mailbox implements Executor {
   private static final int TASKS_IN_SLICE = 128;
 
   private final Loop loop;
-  private final Partitions partitions;
+  private final Linger beat;
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
   private final AtomicBoolean due = new AtomicBoolean();
 
-  Mailbox(Loop loop, Partitions partitions) {
+  Mailbox(Loop loop, Linger beat) {
     this.loop = loop;
-    this.partitions = partitions;
+    this.beat = beat;
   }
 
   /** Any thread may call. */
@@ -33,7 +33,17 @@ final class Mailbox implements Executor {
 
   private void wake() {
     if (!due.get() && due.compareAndSet(false, true)) {
-      loop.execute(() -> partitions.onBeat(this::handleSlice));
+      loop.execute(this::awaitBeat);
+    }
+  }
+
+  private void awaitBeat() {
+    long now = loop.nowMs();
+    long waitMs = beat.nextForWorkers(now) - now;
+    if (waitMs == 0) {
+      handleSlice();
+    } else {
+      loop.schedule(waitMs, this::handleSlice);
     }
   }
 

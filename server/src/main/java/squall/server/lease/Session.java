@@ -70,7 +70,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
     this.hello = hello;
     slots = hello.getSlots();
     pull = Pull.standing(hello, this);
-    answers = new Answers(sessions.loop, worker, pull::awaitsGrants);
+    answers = new Answers(sessions.loop, sessions.partitions.beat(), worker, pull::awaitsGrants);
   }
 
   void hear(WorkerMessage message, Renewer.@Nullable Renewal renewal) {

@@ -93,7 +93,7 @@ public final class Sessions {
   public Sessions(FrontParts parts) {
     loop = parts.loop();
     partitions = parts.partitions();
-    mailbox = new Mailbox(loop, partitions);
+    mailbox = new Mailbox(loop, partitions.beat());
     leaseMs = parts.config().leaseMs();
     board = parts.board();
     absentees = new Absentees(loop, parts.cluster(), leaseMs);
@@ -271,7 +271,7 @@ public final class Sessions {
   }
 
   private void sweep() {
-    partitions.beat().setWorkers(count);
+    partitions.beat().review(count, slots);
     slowSweeps = partitions.wasBehindWithin(SWEEP_MS) ? slowSweeps + 1 : 0;
     if (slowSweeps >= SLOW_SWEEPS_IN_OVERLOAD) {
       overloadedUntilMs = loop.nowMs() + leaseMs;

@@ -1,10 +1,12 @@
 package squall.server.route;
 
+import squall.platform.Loop;
+
 /**
  * When a server sends. A message or an entry costs about the same whatever it holds, and each of
  * many workers gains little from a quicker answer, so the beat slows as workers join. All links
  * keep the same one, so that what they send, and what follows from it, shares packets, wake-ups and
- * syncs. The front's loop owns it.
+ * syncs. It follows the wall clock, so that the servers keep it together. The front's loop owns it.
  */
 public final class Linger {
   private static final int SLOWEST_MS = 10;
@@ -13,18 +15,47 @@ public final class Linger {
   /** Reports wait longer where there are more links, so a server's entries a second stay level. */
   private static final int PARTITIONS_FOR_A_GRANTS_WAIT = 20;
 
+  /** Slots that are filled more often than this would lose over 0.5% to the wait for a grant. */
+  private static final int SHORT_JOB_MS = 10_000;
+
+  /** Two clocks that are read in whole milliseconds seem to drift by this much. */
+  private static final int JITTER_MS = 1;
+
+  private final Loop loop;
   private final int beatsForReports;
   private final int manyWorkers;
   private int periodMs = 1;
+  private long wallAheadMs;
+  private long reviewedMs;
+  private long jobsGranted;
+  private boolean jobsAreShort;
 
-  Linger(int partitions, int manyWorkers) {
+  Linger(Loop loop, int partitions, int manyWorkers) {
+    this.loop = loop;
+    reviewedMs = loop.nowMs();
     this.manyWorkers = Math.max(1, manyWorkers);
     beatsForReports =
         BEATS_FOR_GRANTS * Math.clamp(Math.ceilDiv(partitions, PARTITIONS_FOR_A_GRANTS_WAIT), 1, 5);
   }
 
-  public void setWorkers(int workers) {
+  public void noteGranted(int jobs) {
+    jobsGranted += jobs;
+  }
+
+  /** Called about once a second, with this server's part of the fleet. */
+  public void review(int workers, long slots) {
+    long now = loop.nowMs();
+    jobsAreShort = jobsGranted * SHORT_JOB_MS > slots * (now - reviewedMs);
+    jobsGranted = 0;
+    reviewedMs = now;
+    long aheadMs = loop.wallMs() - now;
+    wallAheadMs = Math.abs(aheadMs - wallAheadMs) > JITTER_MS ? aheadMs : wallAheadMs;
     periodMs = Math.clamp(Math.ceilDiv((long) SLOWEST_MS * workers, manyWorkers), 1, SLOWEST_MS);
+  }
+
+  /** Whether the time that a slot waits for its next job matters more than sharing messages. */
+  public boolean jobsAreShort() {
+    return jobsAreShort;
   }
 
   /** The longest that a report waits for an entry on a busy link. */
@@ -37,6 +68,11 @@ public final class Linger {
     return roundUp(ms, periodMs);
   }
 
+  /** When to hand workers' messages to the front. Grants that follow from them await a beat too. */
+  public long nextForWorkers(long ms) {
+    return roundUp(ms, jobsAreShort ? Math.ceilDiv(periodMs, BEATS_FOR_GRANTS) : periodMs);
+  }
+
   /**
    * When a command leaves, unless an earlier entry takes it along. Each kind has every so many
    * beats, and one that finds its link quiet since the last of those takes the very next.
@@ -45,7 +81,7 @@ public final class Linger {
     int everyMs =
         switch (traffic) {
           case SUBMISSIONS, ACTIONS -> periodMs;
-          case GRANTS -> periodMs * BEATS_FOR_GRANTS;
+          case GRANTS -> jobsAreShort ? periodMs : periodMs * BEATS_FOR_GRANTS;
           case RENEWALS, RESULTS, CHECKPOINTS, LARGE_CHECKPOINTS -> reportsMs();
         };
     return Math.max(next(nowMs), roundUp(lastSentMs + 1, everyMs));
@@ -56,7 +92,7 @@ public final class Linger {
     return 2 + periodMs * 2 / 5;
   }
 
-  private static long roundUp(long ms, int periodMs) {
-    return Math.ceilDiv(ms, periodMs) * periodMs;
+  private long roundUp(long ms, int everyMs) {
+    return ms + Math.floorMod(-(ms + wallAheadMs), everyMs);
   }
 }

@@ -47,7 +47,7 @@ public final class Partitions {
   public Partitions(Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
     this.cluster = cluster;
     this.loop = loop;
-    beat = new Linger(cluster.partitions(), config.thresholds().manyWorkers());
+    beat = new Linger(loop, cluster.partitions(), config.thresholds().manyWorkers());
     links =
         IntStream.range(0, cluster.partitions())
             .mapToObj(
@@ -175,7 +175,7 @@ public final class Partitions {
     return reply;
   }
 
-  public void onBeat(Runnable task) {
+  private void onBeat(Runnable task) {
     long now = loop.nowMs();
     if (beat.next(now) == now) {
       task.run();
