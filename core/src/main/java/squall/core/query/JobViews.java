@@ -3,6 +3,7 @@ package squall.core.query;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Struct;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,10 +41,13 @@ import squall.core.state.Started;
 public final class JobViews {
   private static final int ATTEMPT_BYTES = 1_400;
 
+  private static final int RECENT_BATCHES = 64;
+  private static final int SMALL_LEASE_BYTES = 4 << 10;
+
   private final PartitionView state;
 
-  /** That of the last lease. */
-  private SharedPart shared = new SharedPart(0, 0, ByteString.EMPTY);
+  /** Of recent leases, by their batch. Only the first place takes large ones. */
+  private final @Nullable SharedPart[] recent = new SharedPart[RECENT_BATCHES];
 
   private record SharedPart(long batch, int priority, ByteString bytes) {}
 
@@ -126,12 +130,18 @@ public final class JobViews {
         batch.spec().getTimeoutColumn().isEmpty()
             && batch.spec().getPerJobEnvCount() == 0
             && !batch.hasRowSettings();
-    if (!alike || shared.batch != batch.id || shared.priority != job.priority()) {
+    int place =
+        batch.settings().leaseBytesAtMost() > SMALL_LEASE_BYTES
+            ? 0
+            : Math.floorMod(HashCommon.mix(batch.id), RECENT_BATCHES);
+    SharedPart shared = recent[place];
+    if (!alike || shared == null || shared.batch != batch.id || shared.priority != job.priority()) {
       Lease.Builder lease =
           Lease.newBuilder()
               .setSpec(settings(batch, job.index, job.priority(), params))
               .setSetupKey(batch.settings().shape().getSetupKey());
       shared = new SharedPart(batch.id, job.priority(), lease.build().toByteString());
+      recent[place] = shared;
     }
     return shared.bytes;
   }

@@ -1,6 +1,7 @@
 package squall.core.state;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -206,7 +207,7 @@ public final class JobTransitions {
   }
 
   public boolean hasFailedBefore(Started job) {
-    return job.failures() > 0 || attempts.of(job).stream().anyMatch(Attempt::getFailedInDoubt);
+    return job.failures() > 0 || Iterables.any(attempts.of(job), Attempt::getFailedInDoubt);
   }
 
   /** Whether its present worker, by name, has lost it before. */

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.Codecs;
@@ -128,10 +127,11 @@ public final class StateHashes {
     for (JournalRun run : block.getRunsList()) {
       RoaringBitmap many = run.getBitmap().isEmpty() ? null : Codecs.bitmap(run.getBitmap());
       int size = many == null ? run.getIndexesCount() : many.getCardinality();
-      IntStream.range(Math.clamp(from - position, 0, size), size)
-          .limit(JOBS_IN_SAMPLE - jobs.size())
-          .map(place -> many == null ? run.getIndexes(place) : many.select(place))
-          .forEach(index -> jobs.add(new JobId(run.getBatch(), index)));
+      int first = Math.clamp(from - position, 0, size);
+      for (int place = first; place < size && jobs.size() < JOBS_IN_SAMPLE; place++) {
+        int index = many == null ? run.getIndexes(place) : many.select(place);
+        jobs.add(new JobId(run.getBatch(), index));
+      }
       position += size;
       if (jobs.size() == JOBS_IN_SAMPLE) {
         return false;

@@ -39,11 +39,11 @@ final class Mailbox implements Executor {
 
   private void awaitBeat() {
     long now = loop.nowMs();
-    long waitMs = beat.nextForWorkers(now) - now;
-    if (waitMs == 0) {
+    long dueMs = beat.nextForWorkers(now);
+    if (dueMs == now) {
       handleSlice();
     } else {
-      loop.schedule(waitMs, this::handleSlice);
+      beat.at(dueMs, this::handleSlice);
     }
   }
 

@@ -1,5 +1,9 @@
 package squall.server.route;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import squall.platform.Loop;
 
 /**
@@ -24,6 +28,7 @@ public final class Linger {
   private final Loop loop;
   private final int beatsForReports;
   private final int manyWorkers;
+  private final Long2ObjectMap<List<Runnable>> due = new Long2ObjectOpenHashMap<>();
   private int periodMs = 1;
   private long wallAheadMs;
   private long reviewedMs;
@@ -61,6 +66,17 @@ public final class Linger {
   /** The longest that a report waits for an entry on a busy link. */
   public int reportsMs() {
     return periodMs * beatsForReports;
+  }
+
+  /** Runs a task at a time, in one turn of the loop with all others for that time. */
+  public void at(long ms, Runnable task) {
+    List<Runnable> tasks = due.get(ms);
+    if (tasks == null) {
+      tasks = new ArrayList<>();
+      due.put(ms, tasks);
+      loop.schedule(ms - loop.nowMs(), () -> due.remove(ms).forEach(Runnable::run));
+    }
+    tasks.add(task);
   }
 
   /** The first beat from a time on. */

@@ -2,10 +2,10 @@ package squall.server.route;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import squall.core.model.Codecs;
 import squall.core.proto.Commands;
 import squall.core.proto.Order;
@@ -64,7 +64,6 @@ final class PartitionBatcher {
   private long lastTookMs;
   private long pausedUntilMs;
   private long sendAtMs = Long.MAX_VALUE;
-  private Loop.@Nullable Timer sendTimer;
 
   PartitionBatcher(
       int partition,
@@ -222,22 +221,23 @@ final class PartitionBatcher {
         line.bytes() >= WORTHWHILE_BYTES ? now : beat.nextFor(line.traffic, lastSentMs, now);
     long atMs = Math.max(dueMs, pausedUntilMs);
     if (atMs < sendAtMs) {
-      if (sendTimer != null) {
-        sendTimer.cancel();
-      }
       sendAtMs = atMs;
-      sendTimer = loop.schedule(sendAtMs - now, this::ship);
+      beat.at(atMs, () -> ship(atMs));
     }
   }
 
   private void planAll() {
     long now = loop.nowMs();
-    lines.forEach(line -> plan(line, now));
+    for (Waitlist line : lines) {
+      plan(line, now);
+    }
   }
 
-  private void ship() {
+  private void ship(long plannedMs) {
+    if (plannedMs != sendAtMs) {
+      return;
+    }
     dropOverdue(loop.nowMs());
-    sendTimer = null;
     sendAtMs = Long.MAX_VALUE;
     CommandBatch shipment = new CommandBatch(loop.nowMs(), loop.random().nextLong());
     lines.forEach(line -> line.load(shipment.contents));
@@ -289,8 +289,12 @@ final class PartitionBatcher {
     if (answer instanceof Answer.Unknown && lastTookMs >= ENTRY_TIMEOUT_MS) {
       lines.forEach(Waitlist::narrow);
     } else if (answer instanceof Answer.Value) {
-      Stream<Traffic> answered = shipment.contents.stream().map(sent -> sent.command.traffic());
-      (lastTookMs < CONGESTED_MS ? answered : answered.distinct()).forEach(it -> line(it).widen());
+      Set<Traffic> widened = EnumSet.noneOf(Traffic.class);
+      for (Waiting sent : shipment.contents) {
+        if (widened.add(sent.command.traffic()) || lastTookMs < CONGESTED_MS) {
+          line(sent.command.traffic()).widen();
+        }
+      }
     }
   }
 

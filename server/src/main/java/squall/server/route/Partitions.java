@@ -153,7 +153,7 @@ public final class Partitions {
     if (gathered.isEmpty()) {
       long now = loop.nowMs();
       gatheredForMs = beat.next(Math.max(now, gatheredForMs + 1));
-      loop.schedule(gatheredForMs - now, this::runGathered);
+      beat.at(gatheredForMs, this::runGathered);
     }
     gathered.add(task);
   }
@@ -180,7 +180,7 @@ public final class Partitions {
     if (beat.next(now) == now) {
       task.run();
     } else {
-      loop.schedule(beat.next(now) - now, task);
+      beat.at(beat.next(now), task);
     }
   }
 
