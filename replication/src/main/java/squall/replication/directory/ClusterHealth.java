@@ -1,21 +1,15 @@
 package squall.replication.directory;
 
-import static java.util.stream.Collectors.joining;
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import squall.replication.ClusterView;
 import squall.replication.ClusterView.PartitionView;
 import squall.replication.ClusterView.ServerView;
+import squall.replication.peers.Memberships;
 import squall.replication.peers.Roster;
-import squall.replication.replica.Memberships;
-import squall.replication.routing.Trust;
+import squall.replication.recovery.RecoveryState;
 import squall.replication.wire.Listing;
 import squall.replication.wire.Report;
 
@@ -66,8 +60,7 @@ public final class ClusterHealth {
             && roster.names().stream().noneMatch(roster::lost)
             && roster.names().stream().noneMatch(roster::isSlow)
             && whole()
-            && LostHistories.problems(roster).isEmpty()
-            && reports().noneMatch(Report::getOutvoted)
+            && RecoveryState.allSound(roster)
             && roster.names().stream()
                 .map(roster::pulse)
                 .noneMatch(pulse -> pulse.getDiskFull() || !pulse.getDiskFault().isEmpty());
@@ -150,12 +143,7 @@ public final class ClusterHealth {
       return "unreachable";
     } else if (listing.getLeaving()) {
       return "leaving";
-    } else if (roster.pulse(name).getReportsList().stream()
-        .anyMatch(
-            report ->
-                report.getWaitsForCount() + report.getEmptiedCount() + report.getSetBackCount() > 0
-                    || report.hasMissing()
-                    || report.getNoCopy())) {
+    } else if (!RecoveryState.at(roster, name).allMatch(RecoveryState.Sound.class::isInstance)) {
       return "waiting";
     }
     return roster.pulse(name).getCaughtUp() ? "up" : "catching up";
@@ -182,15 +170,15 @@ public final class ClusterHealth {
       // Nobody sends it pulses, so it knows nothing of the others.
       return List.of(roster.outsider());
     }
-    blamed(Report::getWaitsForList)
-        .forEach((name, groups) -> problems.add(describeWait(name, groups)));
+    RecoveryAdvice advice = new RecoveryAdvice(roster);
+    problems.addAll(advice.problems());
     for (String name : roster.names()) {
       if (roster.isSlow(name) && roster.pulse(name).getDiskFault().isEmpty()) {
         problems.add(
             "Server %s is slow, so the others take its partitions, workers and clients. Check its CPU, and its links for loss, delay and a lack of bandwidth. It is taken back once it is well."
                 .formatted(name));
       } else if (!roster.reachable(name) && !roster.lost(name)) {
-        problems.add("Server %s cannot be reached. %s".formatted(name, ifGone(name)));
+        problems.add("Server %s cannot be reached. %s".formatted(name, advice.ifGone(name)));
       } else if (!roster.pulse(name).getDiskFault().isEmpty()) {
         problems.add(
             "Work at server %s is held up: %s. Check its disk and its load. It carries on once they work."
@@ -216,41 +204,6 @@ public final class ClusterHealth {
           "No server has room above its disk reserve for a new copy of %s. Add a server, free some space, or delete finished work."
               .formatted(describe(crowdedOut)));
     }
-    problems.addAll(LostHistories.problems(roster));
-    BitSet gone = new BitSet();
-    reports().filter(Report::getNoCopy).forEach(report -> gone.set(report.getGroup()));
-    if (!gone.isEmpty()) {
-      problems.add(
-          "All copies of %s are gone. Stop a server that held one and give it its disk back, or restore a backup."
-              .formatted(describe(gone)));
-    }
-    blamed(Report::getEmptiedList)
-        .forEach(
-            (name, groups) ->
-                problems.add(
-                    "Most copies of %s are gone, that of server %s among them. Restore its disk, or to go on from what is left: %s"
-                        .formatted(describe(groups), name, lose(name))));
-    blamed(Report::getSetBackList)
-        .forEach(
-            (name, groups) ->
-                problems.add(
-                    "Most copies of %s lack entries that they once had, that of server %s among them. Give it its latest disk back, or let it reach a server that has them. To go on without them: %s"
-                        .formatted(describe(groups), name, trust(name, " --accept-loss"))));
-    for (String name : roster.names()) {
-      BitSet groups = outvoted(name);
-      if (!groups.isEmpty()) {
-        problems.add(
-            "Most copies of %s differ from that of server %s, which no longer answers from it. %s"
-                .formatted(
-                    describe(groups),
-                    name,
-                    groups.stream().allMatch(group -> ledByAnother(group, name))
-                        ? "Stop that server, move its data folder aside, and start it again."
-                        : "Keep its data folder until another server leads. If none can, restore a"
-                            + " backup, or to go on from a copy that may be wrong: "
-                            + trust(name, " --accept-loss")));
-      }
-    }
     BitSet leaderless = new BitSet();
     groups().filter(group -> roster.leaderReport(group) == null).forEach(leaderless::set);
     if (!leaderless.isEmpty()) {
@@ -267,91 +220,8 @@ public final class ClusterHealth {
             name, describe(groups), Math.ceilDiv(roster.pulse(name).getLackingBytes(), 1 << 20));
   }
 
-  private String describeWait(String absent, BitSet groups) {
-    String trust =
-        roster.names().stream()
-            .filter(name -> roster.reachable(name) && trustWouldHelp(name, absent))
-            .map(name -> trust(name, ""))
-            .collect(joining(", "));
-    return "Restarted replicas of %s wait for server %s, which may hold what they have forgotten. Start it.%s %s"
-        .formatted(
-            describe(groups),
-            absent,
-            trust.isEmpty()
-                ? ""
-                : " Or vouch for each disk that is not an old copy: " + trust + ".",
-            ifGone(absent));
-  }
-
-  private String ifGone(String name) {
-    return roster.running(name)
-        ? "Server %s is running, so check the network between the servers, and that it does not hang."
-            .formatted(name)
-        : "If %s is gone for good: %s".formatted(name, lose(name));
-  }
-
-  private boolean trustWouldHelp(String server, String absent) {
-    List<Report> reports = roster.pulse(server).getReportsList();
-    return !Trust.old(reports)
-        && reports.stream().anyMatch(r -> r.getHoldsData() && r.getWaitsForList().contains(absent));
-  }
-
-  /** For each server that polling replicas name, their groups. */
-  private Map<String, BitSet> blamed(Function<Report, List<String>> names) {
-    Map<String, BitSet> blamed = new TreeMap<>();
-    reports()
-        .forEach(
-            report ->
-                names
-                    .apply(report)
-                    .forEach(
-                        n -> blamed.computeIfAbsent(n, _ -> new BitSet()).set(report.getGroup())));
-    return blamed;
-  }
-
-  private Stream<Report> reports() {
-    return roster.names().stream()
-        .filter(roster::reachable)
-        .flatMap(server -> roster.pulse(server).getReportsList().stream());
-  }
-
   private String describe(BitSet groups) {
-    List<String> parts = new ArrayList<>();
-    int count = groups.get(0, partitions).cardinality();
-    if (count > 0) {
-      parts.add(count == 1 ? "partition " + groups.nextSetBit(0) : count + " partitions");
-    }
-    if (groups.get(partitions)) {
-      parts.add("the directory");
-    }
-    return String.join(" and ", parts);
-  }
-
-  private boolean ledByAnother(int group, String name) {
-    return !leader(group).isEmpty() && !leader(group).equals(name);
-  }
-
-  private BitSet outvoted(String name) {
-    BitSet groups = new BitSet();
-    groups().filter(group -> roster.report(name, group).getOutvoted()).forEach(groups::set);
-    return groups;
-  }
-
-  private String trust(String name, String options) {
-    return (roster.pulse(name).getMoved()
-            ? "`squall cluster trust %s%s --moved` (its disk has moved: first destroy the copy that"
-                + " it left, or reboot that machine)"
-            : "`squall cluster trust %s%s`")
-        .formatted(name, options + proof());
-  }
-
-  private String lose(String name) {
-    return "`squall cluster remove " + name + " --lost" + proof() + "`";
-  }
-
-  /** No token is enough at a server that may have missed its revocation. */
-  private String proof() {
-    return roster.hearsMostOfTheDirectory() ? "" : " --config cluster.toml";
+    return RecoveryAdvice.describe(roster, groups);
   }
 
   private String leader(int group) {

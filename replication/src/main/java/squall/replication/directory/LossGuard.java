@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import squall.replication.peers.Roster;
-import squall.replication.wire.Report;
+import squall.replication.recovery.RecoveryState;
 
 /** Judges from the last pulses whether a server may be declared lost. */
 final class LossGuard {
@@ -16,16 +16,20 @@ final class LossGuard {
 
   /** Why it may not, if so. */
   Optional<String> objection(String name) {
-    List<Report> reports =
-        roster.names().stream().flatMap(s -> roster.pulse(s).getReportsList().stream()).toList();
+    List<RecoveryState> states =
+        roster.names().stream().flatMap(server -> RecoveryState.at(roster, server)).toList();
     if (roster.lost(name)) {
       return Optional.empty();
     } else if (roster.listing(name) == null
         && roster.retired(name) == null
-        && reports.stream().noneMatch(report -> report.getWaitsForList().contains(name))) {
+        && states.stream().noneMatch(state -> state.awaited().contains(name))) {
       return Optional.of("The cluster has no server named " + name + ".");
     } else if (roster.running(name)
-        && reports.stream().noneMatch(report -> report.getEmptiedList().contains(name))) {
+        && states.stream()
+            .noneMatch(
+                state ->
+                    state instanceof RecoveryState.MostForgot most
+                        && most.emptied().contains(name))) {
       return Optional.of(
           "Server " + name + " is running. Remove it without --lost, or stop it first.");
     }

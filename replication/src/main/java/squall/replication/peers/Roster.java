@@ -196,6 +196,11 @@ public final class Roster {
         > voters.size();
   }
 
+  /** A group, as operators know it. */
+  public String nameOf(int group) {
+    return group < directory().getPartitions() ? "partition " + group : "the directory";
+  }
+
   /** What to tell an operator who asks this server while it is not admitted. */
   public String outsider() {
     return "Server %s is not in the cluster, so ask another. %s"

@@ -6,6 +6,7 @@ import squall.platform.Network.Traffic;
 import squall.replication.consensus.Consensus;
 import squall.replication.log.GroupLog;
 import squall.replication.log.StoredEntry;
+import squall.replication.peers.Memberships;
 import squall.replication.wire.Ack;
 import squall.replication.wire.Append;
 import squall.replication.wire.Envelope;
@@ -112,7 +113,7 @@ final class FollowerProgress {
         && seat.site.roster.prompt(server)
         && !lacksRoom()
         && !awaitsRoom()
-        && !seat.dissent.outvoted()) {
+        && !seat.recovery.outvoted()) {
       seat.crowding.begins(server);
       snapshot = SnapshotSender.tryStart(seat, applier, server, transferIds);
     }
@@ -135,7 +136,7 @@ final class FollowerProgress {
     } else if (awaitsRoom()) {
       close();
     } else if (snapshot != null
-        && (!reachable || report.getPolling() || seat.dissent.outvoted() || !snapshot.tick())) {
+        && (!reachable || report.getPolling() || seat.recovery.outvoted() || !snapshot.tick())) {
       endSnapshot(limit());
     }
     boolean behind =

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import squall.replication.peers.Memberships;
 import squall.replication.wire.Membership;
 
 /** A leader's feed for each other member, and what a majority of the voters has reached. */

@@ -93,7 +93,7 @@ final class Handover {
   /** The voter that should lead instead, if there is one. */
   Optional<FollowerProgress> successor() {
     List<String> placed = seat.placement().getServersList();
-    boolean urgent = !seat.site.fit() || seat.dissent.outvoted();
+    boolean urgent = !seat.site.fit() || seat.recovery.outvoted();
     List<FollowerProgress> fit =
         feeds.voters().stream()
             .filter(feed -> feed.keepingUp() && seat.site.roster.fit(feed.server()))

@@ -3,6 +3,7 @@ package squall.replication.replica;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,6 +11,9 @@ import squall.replication.Answer;
 import squall.replication.ReplicatedStateMachine;
 import squall.replication.consensus.Consensus;
 import squall.replication.log.GroupLog;
+import squall.replication.recovery.Continuities;
+import squall.replication.recovery.LossTerms;
+import squall.replication.recovery.TrustTerms;
 import squall.replication.wire.CommitPosition;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Report;
@@ -60,7 +64,7 @@ final class Leader implements Applier.Audience {
     steering = new MembershipReconciler(seat, consensus, feeds);
     handover = new Handover(seat, consensus, feeds);
     quorum = new Quorum(seat, consensus, feeds);
-    continuities = new Continuities(seat);
+    continuities = seat.recovery.newContinuities();
     applier.setAudience(this);
     seat.site.elections.increment();
     seat.site.groupsLed.incrementAndGet();
@@ -87,7 +91,7 @@ final class Leader implements Applier.Audience {
 
   /** Says whether a majority still follows this term. */
   void confirm(Consumer<Boolean> done) {
-    if (closed || seat.dissent.outvoted() || seat.missing.exists()) {
+    if (closed || seat.recovery.outvoted() || seat.recovery.goneBack().isPresent()) {
       done.accept(false);
     } else {
       reads.confirm(done);
@@ -102,11 +106,11 @@ final class Leader implements Applier.Audience {
   /** A leader that lacks a required position is either deposed, or has gone back in time. */
   void submit(Request request, List<CommitPosition> required) {
     for (CommitPosition position : required) {
-      if (!seat.missing.exists() && seat.missing.isShownBy(position, log.lastIndex())) {
+      if (seat.recovery.lacks(position)) {
         confirm(
             leads -> {
               if (leads) {
-                seat.missing.note(position);
+                seat.recovery.noteMissing(position);
               }
             });
         request.redirect().run();
@@ -117,8 +121,9 @@ final class Leader implements Applier.Audience {
   }
 
   private void admit(Request request, Consumer<Request> propose) {
-    if (seat.missing.exists()) {
-      request.answer(seat.missing.refusal());
+    Optional<Answer> goneBack = seat.recovery.goneBack();
+    if (goneBack.isPresent()) {
+      request.answer(goneBack.get());
     } else if (request.query()) {
       reads.add(request);
     } else if (seat.site.diskFull() && handover.successor().isEmpty()) {
@@ -229,7 +234,7 @@ final class Leader implements Applier.Audience {
     if (closed) {
       return;
     }
-    boolean mayAnswer = ready && !steering.hearsAMinority() && !seat.dissent.outvoted();
+    boolean mayAnswer = ready && !steering.hearsAMinority() && !seat.recovery.outvoted();
     if (handover.underWay()) {
       handover.advance(proposals.allAnswered());
     } else if (mayAnswer) {

@@ -8,6 +8,7 @@ import org.slf4j.LoggerFactory;
 import squall.replication.consensus.Consensus;
 import squall.replication.consensus.Consensus.Change;
 import squall.replication.log.GroupLog;
+import squall.replication.peers.Memberships;
 import squall.replication.peers.Roster;
 import squall.replication.wire.Membership;
 

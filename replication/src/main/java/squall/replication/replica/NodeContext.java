@@ -13,6 +13,7 @@ import squall.replication.ReplicatedStateMachine;
 import squall.replication.Tuning;
 import squall.replication.log.SharedLog;
 import squall.replication.peers.Roster;
+import squall.replication.recovery.SyncWatermarks;
 import squall.replication.store.SharedStore;
 import squall.replication.store.Storage;
 

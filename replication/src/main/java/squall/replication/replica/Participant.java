@@ -11,6 +11,8 @@ import squall.platform.Network.Traffic;
 import squall.replication.consensus.Consensus;
 import squall.replication.log.GroupLog;
 import squall.replication.log.Rank;
+import squall.replication.peers.Memberships;
+import squall.replication.recovery.TrustTerms;
 import squall.replication.store.StoreKeys;
 import squall.replication.wire.Ballot;
 import squall.replication.wire.CommitPosition;
@@ -250,7 +252,7 @@ final class Participant implements Consensus.Owner {
   @Override
   public boolean mayCampaign() {
     // An outvoted replica may have the best log, which it must lead to pass on.
-    boolean fit = seat.site.fit() && !seat.dissent.outvoted();
+    boolean fit = seat.site.fit() && !seat.recovery.outvoted();
     long patienceMs = fit ? LEADER_TIMEOUT_MS : 3 * LEADER_TIMEOUT_MS;
     return mayLead() && log.termSynced() && leaderlessMs() >= patienceMs;
   }
@@ -355,7 +357,7 @@ final class Participant implements Consensus.Owner {
   private boolean counts(Vote vote) {
     CommitPosition theirs = vote.getCommitted();
     boolean comparable = vote.getGranted() && vote.hasCommitted() && theirs.getEra() == log.era();
-    return vote.getForStart() == seat.start()
+    return vote.getForStart() == seat.recovery.startId()
         && (!comparable || log.includes(theirs, log.lastIndex()));
   }
 

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import squall.replication.consensus.Consensus;
+import squall.replication.peers.Memberships;
 
 /**
  * Tells the library which voters stand behind this leader, who steps down without a majority. Where

@@ -11,8 +11,9 @@ import squall.platform.Loop;
 import squall.replication.log.GroupLog;
 import squall.replication.log.Rank;
 import squall.replication.log.Remains;
-import squall.replication.log.StoredEntry;
+import squall.replication.peers.Memberships;
 import squall.replication.peers.PeerOutbox;
+import squall.replication.recovery.Recovery;
 import squall.replication.store.StoreKeys;
 import squall.replication.wire.CommitPosition;
 import squall.replication.wire.Envelope;
@@ -39,8 +40,7 @@ public final class Replica {
 
   private final ReplicaContext seat;
   private final GroupLog log;
-  private final Incarnations incarnations;
-  private final PartedPeers parted;
+  private final Recovery recovery;
   private final LongSupplier clockMs;
   private final Runnable onNewLeader;
   private Phase phase = Phase.DORMANT;
@@ -48,13 +48,7 @@ public final class Replica {
   /** The state that the log's lineage began from, or that this start found. */
   private Saved origin;
 
-  private Rank floor = Rank.NONE;
-
-  /** It lasts until the log has reached its floor. */
-  private boolean trusted;
-
   private @Nullable Applier applier;
-  private @Nullable RestartPoll poll;
   private @Nullable Participant participant;
   private volatile @Nullable Report report;
   private volatile long pinnedSegment = Long.MAX_VALUE;
@@ -73,9 +67,9 @@ public final class Replica {
       LongSupplier clockMs,
       Runnable onNewLeader) {
     this.log = new GroupLog(remains, site.log, loop, site.storage::damaged);
-    this.seat = new ReplicaContext(remains.group(), site, loop, turns, outbox, log);
-    this.incarnations = seat.incarnations;
-    this.parted = new PartedPeers(seat);
+    this.seat =
+        new ReplicaContext(remains.group(), site, loop, turns, outbox, log, new Recovering());
+    this.recovery = seat.recovery;
     this.origin = remains.saved();
     this.clockMs = clockMs;
     this.onNewLeader = onNewLeader;
@@ -83,22 +77,12 @@ public final class Replica {
 
   public void start() {
     log.onSynced(this::synced);
-    log.onDurable(this::keepMark);
-    seat.shortfall.measure();
-    seat.dissent.begin(origin.getLineage());
-    boolean behindMark = seat.mark.isAheadOf(log);
-    if (behindMark) {
-      seat.mark.endContinuity();
-    }
-    if (behindMark || !seat.mark.valid()) {
-      seat.mark.drop();
-    }
-    seat.drawStart();
+    boolean polls = recovery.start(origin.getLineage());
     if (!log.blank()) {
       applier = new Applier(seat, origin);
       applier.wake();
     }
-    if (!log.blank() || seat.mark.valid()) {
+    if (polls) {
       beginPolling();
     }
   }
@@ -129,7 +113,7 @@ public final class Replica {
 
   /** Whether that server's history has parted from this replica's, so that it is ignored. */
   public boolean partedFrom(String server) {
-    return parted.contains(server);
+    return recovery.partedFrom(server);
   }
 
   public void tick() {
@@ -138,32 +122,32 @@ public final class Replica {
     }
     if (applier != null) {
       applier.saveIfDue();
-      seat.dissent.tick(applier.machine().fingerprint());
+      recovery.compareState(applier.machine().fingerprint());
     }
     if (participant != null) {
       participant.tick();
-      watchFloor(participant);
+      if (Memberships.stranded(log.membership(), seat.site.roster)
+          && participant.longLeaderless()) {
+        beginPolling();
+      } else {
+        recovery.watchFloor();
+      }
     }
-    if (poll != null) {
-      poll.tick();
-    }
-    seat.missing.tick();
-    parted.tick();
-    incarnations.validateMark();
+    recovery.tick();
     publish();
   }
 
   public void receive(String from, Envelope message) {
-    if (parted.contains(from)) {
+    if (recovery.partedFrom(from)) {
       return;
     }
     if (message.getIncarnationsCount() > 0) {
-      incarnations.learn(message.getIncarnationsMap());
+      recovery.learnIncarnations(message.getIncarnationsMap());
     }
     if (message.hasPoll()) {
       answerPoll(from, message);
-    } else if (message.hasPollAnswer() && poll != null) {
-      poll.hear(from, message);
+    } else if (message.hasPollAnswer()) {
+      recovery.hearAnswer(from, message);
     } else if (participant != null) {
       participant.receive(from, message);
     } else if (phase == Phase.DORMANT && (message.hasAppend() || message.hasBallot())) {
@@ -174,29 +158,21 @@ public final class Replica {
   /** A server's pulse has come, and is in the roster. */
   public void heardPulse(String from) {
     Report theirs = seat.reportOf(from);
-    parted.heardPulse(from, theirs);
-    if (parted.contains(from)) {
+    if (!recovery.heardPulse(from, theirs)) {
       return;
     }
-    if (theirs.hasMissing() && !log.blank()) {
-      seat.missing.note(theirs.getMissing());
-    }
     if (phase != Phase.DORMANT) {
-      incarnations.learn(theirs.getIncarnationsMap());
+      recovery.learnIncarnations(theirs.getIncarnationsMap());
     }
     if ((phase == Phase.POLLING || phase == Phase.TAKING_PART) && unwanted(theirs)) {
       LOG.info("Deleting this server's copy of {}, which has moved to others.", seat);
-      trusted = false;
-      seat.missing.end();
-      seat.shortfall.end();
-      incarnations.end();
-      seat.mark.erase();
+      recovery.forget();
       // What made it leave stays, so that it never answers a poll as if it knew nothing.
       switchTo(Saved.newBuilder().setMembership(theirs.getMembership()), this::fallDormant);
     } else if (participant != null) {
       participant.heardPulse(from, theirs);
-    } else if (poll != null) {
-      poll.noticed(from);
+    } else {
+      recovery.noticed(from);
     }
   }
 
@@ -206,30 +182,9 @@ public final class Replica {
     }
   }
 
-  /** An operator vouches that the disk is no old copy, so it need not wait for absent members. */
-  public void trustDisk(boolean acceptingLoss) {
-    if (acceptingLoss) {
-      seat.dissent.overrule();
-    }
-    if (poll == null || log.blank()) {
-      return;
-    }
-    if (!seat.shortfall.exists()) {
-      LOG.warn("On an operator's word, {} no longer waits for {}.", seat, poll.waitsFor());
-      trusted = true;
-    } else if (acceptingLoss) {
-      poll.allThatIsLeft().ifPresent(seat.shortfall::giveUpBeyond);
-    }
-  }
-
-  /** An operator gives up all that this server has lost by going back in time. */
-  public void giveUpMissingWork() {
-    int term = LossTerms.afterLoss(Math.max(log.term(), seat.missing.term()));
-    if (participant != null) {
-      participant.moveToTerm(term);
-    } else if (phase == Phase.POLLING) {
-      log.raiseTerm(term);
-    }
+  /** For an operator's commands. */
+  public Recovery recovery() {
+    return recovery;
   }
 
   Loop loop() {
@@ -267,91 +222,15 @@ public final class Replica {
 
   private void beginPolling() {
     leave();
-    if (incarnations.joined()) {
-      incarnations.end();
-    }
     phase = Phase.POLLING;
-    poll = new RestartPoll(seat, this::describe, () -> trusted, this::polled);
-    poll.begin();
-  }
-
-  private void polled(RestartPoll.Outcome outcome) {
-    poll = null;
-    switch (outcome) {
-      case RestartPoll.Floor(int term, Rank rank) -> {
-        log.raiseTerm(Math.max(term, incarnations.term()));
-        floor = rank;
-        takePart();
-      }
-      case RestartPoll.Survivor(int term, int era) -> beginEra(term, era);
-    }
-  }
-
-  private void beginEra(int term, int era) {
-    LOG.warn("Too many voters of {} are lost. It carries on from this server's copy.", seat);
-    long index = log.lastIndex() + 1;
-    Membership.Builder alone = Membership.newBuilder().addVoters(seat.site.self);
-    log.raiseTerm(term);
-    log.append(List.of(StoredEntry.of(alone.setIndex(index).setTerm(term).setEra(era).build())));
-    // The whole log commits with this entry, and part of it may be on no disk yet.
-    log.afterSync(
-        () -> {
-          if (phase == Phase.POLLING && poll == null) {
-            log.commitThrough(index);
-            floor = Rank.NONE;
-            takePart();
-          }
-        });
+    recovery.beginPoll();
   }
 
   private void takePart() {
     phase = Phase.TAKING_PART;
-    incarnations.join();
-    keepMark();
+    recovery.join();
     participant = new Participant(seat, applier, new Surroundings());
     participant.start();
-  }
-
-  private void keepMark() {
-    if (incarnations.joined()) {
-      seat.mark.follow(log.syncedTerm(), log.syncedRank(), floor());
-      incarnations.validateMark();
-    }
-  }
-
-  /** The floor may be an unsynced tail that no log holds any more, so polls go on to lower it. */
-  private void watchFloor(Participant current) {
-    if (Memberships.stranded(log.membership(), seat.site.roster) && current.longLeaderless()) {
-      beginPolling();
-    } else if (floor().equals(Rank.NONE)) {
-      poll = null;
-      trusted = false;
-      seat.shortfall.end();
-    } else if (poll == null) {
-      poll = new RestartPoll(seat, this::describe, () -> trusted, this::polledAgain);
-      poll.begin();
-    }
-  }
-
-  private void polledAgain(RestartPoll.Outcome outcome) {
-    poll = null;
-    if (outcome instanceof RestartPoll.Floor(int term, Rank rank) && rank.below(floor)) {
-      boolean afterLoss = LossTerms.firstOfBlock(term) > log.term();
-      if ((trusted || afterLoss) && participant != null && term > log.term()) {
-        // No start may resume with the lower floor, unless its disk has the term.
-        seat.mark.setValid(false);
-        participant.moveToTerm(term);
-      }
-      floor = rank;
-      keepMark();
-    }
-  }
-
-  private Rank floor() {
-    if (!log.syncedRank().below(floor)) {
-      floor = Rank.NONE;
-    }
-    return floor;
   }
 
   private void answerPoll(String from, Envelope message) {
@@ -363,25 +242,8 @@ public final class Replica {
     if (leader != null) {
       leader.ensureEntryAfter(asked.getEntryAfter());
     }
-    PollAnswer.Builder answer = describe().toBuilder().setNonce(asked.getNonce());
+    PollAnswer.Builder answer = recovery.answer().toBuilder().setNonce(asked.getNonce());
     seat.sendNow(from, seat.envelope().setPollAnswer(answer));
-  }
-
-  /** It counts entries that are not yet synced, since a leader sends those too. */
-  private PollAnswer describe() {
-    PollAnswer.Builder answer = PollAnswer.newBuilder().setStill(phase == Phase.POLLING);
-    answer.setJoined(incarnations.joined()).setMarked(incarnations.marked());
-    answer.putAllIncarnations(seat.mark.incarnations());
-    answer.setLeads(leader() != null).setCommit(log.commit());
-    answer.setHad(seat.shortfall.had().position());
-    if (!log.blank()) {
-      answer.setHoldsData(true).setLastIndex(log.lastIndex()).setLastTerm(log.lastTerm());
-      answer.addAllMemberships(log.membershipsFrom(log.commit()));
-    } else if (origin.hasMembership()) {
-      Membership left = origin.getMembership();
-      answer.setLastIndex(left.getIndex()).setLastTerm(left.getTerm()).addMemberships(left);
-    }
-    return answer.build();
   }
 
   /**
@@ -400,7 +262,7 @@ public final class Replica {
 
   private void fallDormant() {
     phase = Phase.DORMANT;
-    seat.drawStart();
+    recovery.drawStart();
   }
 
   /** One flushed write replaces the state, and with its new lineage disowns the old log. */
@@ -428,7 +290,7 @@ public final class Replica {
               () -> {
                 origin = saved;
                 log.reset(saved);
-                seat.dissent.begin(saved.getLineage());
+                recovery.switched(saved.getLineage());
                 applier = opened;
                 then.run();
               });
@@ -446,7 +308,7 @@ public final class Replica {
   private void leave() {
     Participant leaving = participant;
     participant = null;
-    poll = null;
+    recovery.dropPoll();
     if (leaving != null) {
       leaving.close();
     }
@@ -466,29 +328,55 @@ public final class Replica {
     Report.Builder next =
         Report.newBuilder()
             .setGroup(seat.group)
-            .setStart(seat.start())
-            .setContinuity(seat.mark.continuity())
             .setEra(log.era())
             .setTerm(log.term())
             .setCommit(log.commit())
             .setHoldsData(!log.blank())
-            .setStoredBytes(storedBytes)
-            .setDiskIsOld(seat.shortfall.exists())
-            .putAllIncarnations(incarnations.toldInPulses())
-            .setPolling(phase == Phase.POLLING);
-    if (poll != null && (participant == null || participant.longLeaderless())) {
-      poll.describe(next);
-    }
-    seat.dissent.describe(next);
+            .setStoredBytes(storedBytes);
+    recovery.describe(next, participant != null && !participant.longLeaderless());
     log.committed().ifPresent(next::setCommitted);
-    seat.missing.describe(next);
-    parted.describe(next);
     Leader leader = leader();
     if (participant != null) {
       participant.describe(next);
     }
     pinnedSegment = leader == null ? Long.MAX_VALUE : leader.pinnedSegment();
     report = phase == Phase.DORMANT ? null : next.build();
+  }
+
+  private final class Recovering implements Recovery.Owner {
+    @Override
+    public boolean polling() {
+      return phase == Phase.POLLING;
+    }
+
+    @Override
+    public boolean leads() {
+      return leader() != null;
+    }
+
+    @Override
+    public Optional<Membership> leftAt() {
+      return origin.hasMembership() ? Optional.of(origin.getMembership()) : Optional.empty();
+    }
+
+    @Override
+    public void ask(String server, Poll.Builder poll) {
+      seat.sendNow(server, seat.envelope().setPoll(poll));
+    }
+
+    @Override
+    public void takePart() {
+      Replica.this.takePart();
+    }
+
+    @Override
+    public void moveToTerm(int term) {
+      if (participant != null) {
+        participant.moveToTerm(term);
+      } else if (polling()) {
+        log.raiseTerm(term);
+      }
+    }
   }
 
   private final class Surroundings implements Participant.Owner {
@@ -499,7 +387,7 @@ public final class Replica {
 
     @Override
     public Rank floor() {
-      return Replica.this.floor();
+      return recovery.floor();
     }
 
     @Override

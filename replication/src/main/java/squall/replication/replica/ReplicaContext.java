@@ -6,6 +6,7 @@ import squall.platform.Loop;
 import squall.platform.Network.Traffic;
 import squall.replication.log.GroupLog;
 import squall.replication.peers.PeerOutbox;
+import squall.replication.recovery.Recovery;
 import squall.replication.wire.Append;
 import squall.replication.wire.EntryKind;
 import squall.replication.wire.Envelope;
@@ -21,40 +22,27 @@ final class ReplicaContext {
   final Loop loop;
   final ApplyTurns turns;
   final GroupLog log;
-  final SyncWatermark mark;
-  final Incarnations incarnations;
-  final Shortfall shortfall;
-  final MissingWork missing;
-  final DivergenceCheck dissent;
+  final Recovery recovery;
   final Crowding crowding;
   private final PeerOutbox outbox;
   private final List<Runnable> held = new ArrayList<>();
-  private long start;
 
   ReplicaContext(
-      int group, NodeContext site, Loop loop, ApplyTurns turns, PeerOutbox outbox, GroupLog log) {
+      int group,
+      NodeContext site,
+      Loop loop,
+      ApplyTurns turns,
+      PeerOutbox outbox,
+      GroupLog log,
+      Recovery.Owner owner) {
     this.group = group;
     this.site = site;
     this.loop = loop;
     this.turns = turns;
     this.outbox = outbox;
     this.log = log;
-    this.mark = site.marks.of(group);
-    this.incarnations = new Incarnations(this);
-    this.shortfall = new Shortfall(this);
-    this.missing = new MissingWork(this);
-    this.dissent = new DivergenceCheck(this);
+    this.recovery = new Recovery(group, site.roster, site.storage, site.marks, loop, log, owner);
     this.crowding = new Crowding(this);
-  }
-
-  /** The random ID of this start. */
-  long start() {
-    return start;
-  }
-
-  void drawStart() {
-    start = loop.random().nextLong();
-    mark.beginContinuity(loop.random());
   }
 
   Placement placement() {
@@ -94,7 +82,7 @@ final class ReplicaContext {
   /** The group, as operators know it. */
   @Override
   public String toString() {
-    return group < site.roster.directory().getPartitions() ? "partition " + group : "the directory";
+    return site.roster.nameOf(group);
   }
 
   private static boolean carriesIncarnations(Envelope.Builder message) {
@@ -117,13 +105,13 @@ final class ReplicaContext {
 
   private Envelope seal(Envelope.Builder message) {
     if (carriesIncarnations(message)) {
-      message.putAllIncarnations(incarnations.told());
+      message.putAllIncarnations(recovery.incarnations());
     }
     return message
         .setGroup(group)
         .setEra(log.era())
-        .setStart(start)
-        .setContinuity(mark.continuity())
+        .setStart(recovery.startId())
+        .setContinuity(recovery.continuity())
         .build();
   }
 }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import squall.platform.Disk;
+import squall.replication.peers.Memberships;
 import squall.replication.wire.Pulse;
 import squall.replication.wire.Report;
 

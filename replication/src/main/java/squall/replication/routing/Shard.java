@@ -141,11 +141,14 @@ final class Shard {
   }
 
   void trustDisk(boolean acceptingLoss) {
-    loop.execute(() -> groups.values().forEach(group -> group.replica().trustDisk(acceptingLoss)));
+    loop.execute(
+        () ->
+            groups.values().forEach(group -> group.replica().recovery().trustDisk(acceptingLoss)));
   }
 
   void giveUpMissingWork() {
-    loop.execute(() -> groups.values().forEach(group -> group.replica().giveUpMissingWork()));
+    loop.execute(
+        () -> groups.values().forEach(group -> group.replica().recovery().giveUpMissingWork()));
   }
 
   void disconnected(String server) {

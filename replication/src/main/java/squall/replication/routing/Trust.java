@@ -10,7 +10,7 @@ import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Waiver;
 import squall.replication.peers.Roster;
-import squall.replication.replica.SyncWatermarks;
+import squall.replication.recovery.SyncWatermarks;
 import squall.replication.wire.Report;
 import squall.replication.wire.Vouch;
 

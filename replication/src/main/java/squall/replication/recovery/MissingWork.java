@@ -1,4 +1,4 @@
-package squall.replication.replica;
+package squall.replication.recovery;
 
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,14 +17,14 @@ import squall.replication.wire.TermStart;
 final class MissingWork {
   private static final Logger LOG = LoggerFactory.getLogger(MissingWork.class);
 
-  private final ReplicaContext seat;
+  private final RecoveryContext seat;
   private final GroupLog log;
   private @Nullable CommitPosition proof;
 
-  MissingWork(ReplicaContext seat) {
+  MissingWork(RecoveryContext seat) {
     this.seat = seat;
     this.log = seat.log;
-    proof = seat.site.storage.identity().getMissingMap().get(seat.group);
+    proof = seat.storage.identity().getMissingMap().get(seat.group);
   }
 
   boolean exists() {
@@ -53,7 +53,7 @@ final class MissingWork {
           position.getIndex(),
           position.getTerm());
       proof = position;
-      seat.site.storage.amend(identity -> identity.putMissing(seat.group, position));
+      seat.storage.amend(identity -> identity.putMissing(seat.group, position));
     }
   }
 
@@ -66,7 +66,7 @@ final class MissingWork {
   void end() {
     if (proof != null) {
       proof = null;
-      seat.site.storage.amend(identity -> identity.removeMissing(seat.group));
+      seat.storage.amend(identity -> identity.removeMissing(seat.group));
     }
   }
 
@@ -79,7 +79,7 @@ final class MissingWork {
   Answer refusal() {
     return new Answer.Refused(
         "Server %s has gone back in time: %s lacks acknowledged work. See `squall cluster status`."
-            .formatted(seat.site.self, seat));
+            .formatted(seat.self, seat));
   }
 
   /** What came before an operator's last word was given up by it. */

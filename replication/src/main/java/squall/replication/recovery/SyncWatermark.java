@@ -1,4 +1,4 @@
-package squall.replication.replica;
+package squall.replication.recovery;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.lang.invoke.VarHandle;

@@ -1,4 +1,4 @@
-package squall.replication.replica;
+package squall.replication.recovery;
 
 import static com.google.common.base.Preconditions.checkState;
 import static squall.replication.Tuning.PULSE_MS;
@@ -23,7 +23,7 @@ final class PartedPeers {
   /** Time for the others to find that they lack this replica's work, and to say so. */
   private static final long STOP_AFTER_MS = 3000;
 
-  private final ReplicaContext seat;
+  private final RecoveryContext seat;
   private final GroupLog log;
   private final Set<String> parted = new TreeSet<>();
 
@@ -32,7 +32,7 @@ final class PartedPeers {
 
   private long leftBehindMs;
 
-  PartedPeers(ReplicaContext seat) {
+  PartedPeers(RecoveryContext seat) {
     this.seat = seat;
     this.log = seat.log;
   }
@@ -50,7 +50,7 @@ final class PartedPeers {
     }
     if (log.terms().contradicts(position, log.commit())) {
       found.put(from, theirs.getStart());
-    } else if (theirs.getPartedOrDefault(seat.site.self, 0) != seat.start()) {
+    } else if (theirs.getPartedOrDefault(seat.self, 0) != seat.start) {
       return;
     }
     parted.add(from);
@@ -78,6 +78,6 @@ final class PartedPeers {
   }
 
   private boolean goesOn(String server) {
-    return seat.site.roster.prompt(server) && !seat.reportOf(server).hasMissing();
+    return seat.roster.prompt(server) && !seat.reportOf(server).hasMissing();
   }
 }

@@ -1,9 +1,9 @@
-package squall.replication.replica;
+package squall.replication.recovery;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static squall.replication.Tuning.PULSE_MS;
-import static squall.replication.replica.Heard.BY_LOG;
+import static squall.replication.recovery.Heard.BY_LOG;
 
 import com.google.common.collect.Sets;
 import java.util.Collections;
@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.replication.log.Rank;
+import squall.replication.peers.Memberships;
 import squall.replication.peers.Roster;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Membership;
@@ -75,7 +76,7 @@ final class RestartPoll {
   /** No majority is left, and this replica has the best log: it begins a new era, alone. */
   record Survivor(int term, int era) implements Outcome {}
 
-  private final ReplicaContext seat;
+  private final RecoveryContext seat;
   private final Roster roster;
   private final Incarnations incarnations;
   private final Supplier<PollAnswer> own;
@@ -103,12 +104,12 @@ final class RestartPoll {
   private boolean resting;
 
   RestartPoll(
-      ReplicaContext seat,
+      RecoveryContext seat,
       Supplier<PollAnswer> own,
       BooleanSupplier trusted,
       Consumer<Outcome> done) {
     this.seat = seat;
-    this.roster = seat.site.roster;
+    this.roster = seat.roster;
     this.incarnations = seat.incarnations;
     this.own = own;
     this.trusted = trusted;
@@ -195,7 +196,7 @@ final class RestartPoll {
   }
 
   private void judge() {
-    Heard self = new Heard(roster.self(), seat.start(), seat.log.term(), own.get());
+    Heard self = new Heard(roster.self(), seat.start, seat.log.term(), own.get());
     round.put(roster.self(), self);
     Heard best = round.values().stream().max(BY_LOG).orElseThrow();
     boolean stranded = !best.blank() && Memberships.stranded(best.latest(), roster);
@@ -430,7 +431,7 @@ final class RestartPoll {
     boolean heardOthers = round.size() > 1 && round.keySet().containsAll(roster.names());
     return doubtsItIsAlone(best)
         && !heardOthers
-        && !seat.site.marks.firstRun()
+        && !seat.marks.firstRun()
         && seat.loop.nowMs() - begunAtMs < WAIT_ALONE_MS;
   }
 
@@ -490,7 +491,7 @@ final class RestartPoll {
       if (starting && overdue() && leaderAtFirst != null) {
         poll.setEntryAfter(leaderAtFirst.rank().index());
       }
-      seat.sendNow(server, seat.envelope().setPoll(poll));
+      seat.ask(server, poll);
     }
   }
 }

@@ -1,11 +1,11 @@
-package squall.replication.replica;
+package squall.replication.recovery;
 
 /**
  * Terms come in blocks, and a group that may have given up committed entries goes on in a later
  * one. So no term of the lost history is used twice, and every later leader can tell from its own
  * term that there was a loss.
  */
-final class LossTerms {
+public final class LossTerms {
   private static final int BLOCK = 100_000;
 
   private LossTerms() {}
@@ -14,7 +14,7 @@ final class LossTerms {
     return Math.addExact(term, BLOCK);
   }
 
-  static int firstOfBlock(int term) {
+  public static int firstOfBlock(int term) {
     return term - term % BLOCK;
   }
 }

@@ -1,4 +1,4 @@
-package squall.replication.replica;
+package squall.replication.recovery;
 
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,18 +13,18 @@ import squall.replication.wire.Position;
 final class Shortfall {
   private static final Logger LOG = LoggerFactory.getLogger(Shortfall.class);
 
-  private final ReplicaContext seat;
+  private final RecoveryContext seat;
   private boolean exists;
   private boolean noted;
   private Rank had = Rank.NONE;
 
-  Shortfall(ReplicaContext seat) {
+  Shortfall(RecoveryContext seat) {
     this.seat = seat;
   }
 
   /** At the start, before anything is written. */
   void measure() {
-    Position note = seat.site.storage.identity().getShortfallsMap().get(seat.group);
+    Position note = seat.storage.identity().getShortfallsMap().get(seat.group);
     noted = note != null;
     Rank before = note == null ? Rank.NONE : Rank.of(note);
     Rank highest = before.below(seat.mark.highest()) ? seat.mark.highest() : before;
@@ -73,7 +73,7 @@ final class Shortfall {
     seat.mark.setLost(had);
     if (noted) {
       noted = false;
-      seat.site.storage.amend(identity -> identity.removeShortfalls(seat.group));
+      seat.storage.amend(identity -> identity.removeShortfalls(seat.group));
     }
   }
 
@@ -81,6 +81,6 @@ final class Shortfall {
     had = last;
     seat.mark.setLost(had);
     noted = true;
-    seat.site.storage.amend(identity -> identity.putShortfalls(seat.group, last.position()));
+    seat.storage.amend(identity -> identity.putShortfalls(seat.group, last.position()));
   }
 }

@@ -1,4 +1,4 @@
-package squall.replication.replica;
+package squall.replication.recovery;
 
 import java.util.random.RandomGenerator;
 
@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  *
  * <p>It is small beside a block of {@link LossTerms}, as a trust is no loss.
  */
-final class TrustTerms {
+public final class TrustTerms {
   private static final int LEAST_SKIP = 500;
   private static final int SPREAD = 250;
 
@@ -23,7 +23,7 @@ final class TrustTerms {
     return Math.addExact(term, LEAST_SKIP + random.nextInt(SPREAD));
   }
 
-  static boolean skippedBetween(long earlier, int later) {
+  public static boolean skippedBetween(long earlier, int later) {
     return later - earlier >= TELLING_GAP;
   }
 }

@@ -1,4 +1,4 @@
-package squall.replication.replica;
+package squall.replication.recovery;
 
 import java.util.HashMap;
 import java.util.List;
@@ -8,31 +8,31 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The continuity IDs under which servers have followed one leader in its term. */
-final class Continuities {
-  private final ReplicaContext seat;
+public final class Continuities {
+  private final RecoveryContext seat;
   private final Map<String, Long> heard = new HashMap<>();
   private List<String> voters = List.of();
   private @Nullable Consumer<Map<String, Long>> listener;
 
-  Continuities(ReplicaContext seat) {
+  Continuities(RecoveryContext seat) {
     this.seat = seat;
-    heard.put(seat.site.self, seat.mark.continuity());
+    heard.put(seat.self, seat.mark.continuity());
   }
 
   /** See {@link squall.replication.ReplicatedStateMachine.Leadership#watchContinuity}. */
-  void watch(Consumer<Map<String, Long>> listener) {
+  public void watch(Consumer<Map<String, Long>> listener) {
     this.listener = listener;
     tell();
   }
 
-  void heard(String server, long id) {
+  public void heard(String server, long id) {
     if (heard.getOrDefault(server, 0L) != id) {
       heard.put(server, id);
       tell();
     }
   }
 
-  void followMembership() {
+  public void followMembership() {
     if (!voters.equals(seat.log.membership().getVotersList())) {
       tell();
     }

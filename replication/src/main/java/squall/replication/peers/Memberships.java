@@ -1,10 +1,9 @@
-package squall.replication.replica;
+package squall.replication.peers;
 
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import squall.replication.log.Rank;
-import squall.replication.peers.Roster;
 import squall.replication.wire.Membership;
 
 /** Questions about a membership. */
@@ -17,27 +16,27 @@ public final class Memberships {
         .toList();
   }
 
-  static List<String> members(List<Membership> memberships) {
+  public static List<String> members(List<Membership> memberships) {
     return memberships.stream().flatMap(each -> members(each).stream()).distinct().toList();
   }
 
-  static boolean votes(Membership membership, String server) {
+  public static boolean votes(Membership membership, String server) {
     return membership.getVotersList().contains(server);
   }
 
   /** Whether the servers are a majority of the voters of each of the memberships. */
-  static boolean isMajority(Collection<String> servers, List<Membership> memberships) {
+  public static boolean isMajority(Collection<String> servers, List<Membership> memberships) {
     return memberships.stream()
         .map(Membership::getVotersList)
         .allMatch(voters -> 2 * voters.stream().filter(servers::contains).count() > voters.size());
   }
 
-  static Rank rank(Membership membership) {
+  public static Rank rank(Membership membership) {
     return new Rank(membership.getEra(), membership.getTerm(), membership.getIndex());
   }
 
   /** So many voters have been declared lost that the rest can never be a majority. */
-  static boolean stranded(Membership membership, Roster roster) {
+  public static boolean stranded(Membership membership, Roster roster) {
     long lost = membership.getVotersList().stream().filter(roster::lost).count();
     return lost > 0 && 2 * lost >= membership.getVotersCount();
   }

@@ -1,4 +1,4 @@
-package squall.replication.replica;
+package squall.replication.recovery;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -24,12 +24,12 @@ final class DivergenceCheck {
   /** Enough for replicas that lag a little to meet at one entry. */
   private static final int KEPT = 4;
 
-  private final ReplicaContext seat;
+  private final RecoveryContext seat;
   private final Deque<StateHash> recent = new ArrayDeque<>();
   private long lineage;
   private boolean outvoted;
 
-  DivergenceCheck(ReplicaContext seat) {
+  DivergenceCheck(RecoveryContext seat) {
     this.seat = seat;
   }
 
@@ -37,7 +37,7 @@ final class DivergenceCheck {
   void begin(long lineage) {
     this.lineage = lineage;
     recent.clear();
-    Long noted = seat.site.storage.identity().getOutvotedMap().get(seat.group);
+    Long noted = seat.storage.identity().getOutvotedMap().get(seat.group);
     outvoted = noted != null && noted == lineage && !seat.log.blank();
   }
 
@@ -50,7 +50,7 @@ final class DivergenceCheck {
     if (outvoted) {
       LOG.warn("On an operator's word, this server's copy of {} answers again.", seat);
       outvoted = false;
-      seat.site.storage.amend(identity -> identity.removeOutvoted(seat.group));
+      seat.storage.amend(identity -> identity.removeOutvoted(seat.group));
     }
   }
 
@@ -65,7 +65,7 @@ final class DivergenceCheck {
       LOG.error("Most copies of {} differ from this server's, which answers no more for it.", seat);
       outvoted = true;
       long of = lineage;
-      seat.site.storage.amend(identity -> identity.putOutvoted(seat.group, of));
+      seat.storage.amend(identity -> identity.putOutvoted(seat.group, of));
     }
   }
 
@@ -76,7 +76,7 @@ final class DivergenceCheck {
   private boolean contradicted(StateHash own) {
     List<String> voters = seat.log.membership().getVotersList();
     return voters.stream()
-        .filter(voter -> !voter.equals(seat.site.self))
+        .filter(voter -> !voter.equals(seat.self))
         .map(seat::reportOf)
         .filter(report -> report.getEra() == seat.log.era())
         .flatMap(report -> report.getHashesList().stream())

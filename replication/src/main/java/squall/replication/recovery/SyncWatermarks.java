@@ -1,4 +1,4 @@
-package squall.replication.replica;
+package squall.replication.recovery;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;

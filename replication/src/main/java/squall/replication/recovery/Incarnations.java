@@ -1,8 +1,9 @@
-package squall.replication.replica;
+package squall.replication.recovery;
 
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import squall.replication.peers.Memberships;
 import squall.replication.peers.Roster;
 
 /**
@@ -22,7 +23,7 @@ final class Incarnations {
 
   private static final int TAG_BITS = 20;
 
-  private final ReplicaContext seat;
+  private final RecoveryContext seat;
   private final SyncWatermark mark;
   private final String self;
 
@@ -32,10 +33,10 @@ final class Incarnations {
   /** A majority has recorded its own. */
   private boolean recorded;
 
-  Incarnations(ReplicaContext seat) {
+  Incarnations(RecoveryContext seat) {
     this.seat = seat;
     this.mark = seat.mark;
-    this.self = seat.site.self;
+    this.self = seat.self;
   }
 
   static boolean isLater(long one, long other) {
@@ -148,7 +149,7 @@ final class Incarnations {
     next.put(server, incarnation);
     mark.setIncarnations(next);
     if (mark.overflows()) {
-      Roster roster = seat.site.roster;
+      Roster roster = seat.roster;
       List<String> members = members();
       next.keySet().removeIf(name -> roster.listing(name) == null && !members.contains(name));
       mark.setIncarnations(next);

@@ -1,9 +1,10 @@
-package squall.replication.replica;
+package squall.replication.recovery;
 
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import squall.replication.log.Rank;
+import squall.replication.peers.Memberships;
 import squall.replication.wire.Membership;
 import squall.replication.wire.PollAnswer;
 
