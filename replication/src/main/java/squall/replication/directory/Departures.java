@@ -9,6 +9,7 @@ import squall.replication.Tuning;
 import squall.replication.peers.Memberships;
 import squall.replication.peers.Replicas;
 import squall.replication.peers.Roster;
+import squall.replication.recovery.RecoveryState;
 import squall.replication.wire.Directory;
 import squall.replication.wire.DirectoryChange;
 import squall.replication.wire.Listing;
@@ -16,7 +17,9 @@ import squall.replication.wire.Report;
 
 /**
  * Plans who is listed. A server is taken off the list only when it is declared lost, or when every
- * group's leader shows that it is no member. So no vote and no copy goes with it.
+ * group's leader shows that it is no member. So no vote and no copy goes with it. Unless an
+ * operator has ordered it, that also waits while any replica is in doubt, since the silent server
+ * may have what that one lacks.
  */
 final class Departures {
   /** How long a server must have held nothing before it is taken off the list. */
@@ -35,10 +38,13 @@ final class Departures {
 
   void tick(long sinceLastMs) {
     emptyMs.keySet().retainAll(roster.names());
+    boolean sound = RecoveryState.allSound(roster);
     int groups = roster.directory().getPartitions() + 1;
     for (Listing server : roster.directory().getServersList()) {
       String name = server.getName();
-      boolean empty = (server.getLeaving() || server.getReplaced()) && holdsNone(name, groups);
+      boolean ordered = server.getLeaving() && !server.getSuperseded();
+      boolean healing = sound && (server.getLeaving() || server.getReplaced());
+      boolean empty = (ordered || healing) && holdsNone(name, groups);
       emptyMs.put(name, empty ? emptyMs.getOrDefault(name, 0L) + sinceLastMs : 0);
     }
   }

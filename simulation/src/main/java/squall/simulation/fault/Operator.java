@@ -21,6 +21,7 @@ import squall.simulation.cluster.Stage;
 final class Operator {
   private static final int MAX_SERVERS = 6;
   private static final int REPEAT_MS = 400;
+  private static final int LOOK_MS = 15_000;
 
   private final Stage stage;
   private final Servers servers;
@@ -89,6 +90,7 @@ final class Operator {
     List<SimServer> spares = new ArrayList<>();
     AtomicBoolean open = new AtomicBoolean(true);
     stage.repeat(REPEAT_MS, open::get, () -> keepUp(size, spares));
+    stage.repeat(LOOK_MS, open::get, () -> declareLostIfAwaited(dead));
     servers.whenStatus(
         _ -> true,
         view ->
@@ -103,6 +105,24 @@ final class Operator {
           busy = false;
           losses.awaitRepair();
         });
+  }
+
+  /** Servers that have rebooted meanwhile cannot be sure of their disks, and wait for a word. */
+  private void declareLostIfAwaited(SimServer dead) {
+    ServerProcess at = servers.any().process();
+    if (at != null) {
+      at.node()
+          .status(
+              at.loop(),
+              view -> {
+                String wait = "wait for server " + dead.name();
+                if (!view.healthy() && view.problems().stream().anyMatch(it -> it.contains(wait))) {
+                  stage.trace().note("OPERATOR: declares lost %s, which is awaited", dead);
+                  declaredALoss = true;
+                  at.node().removeServer(dead.name(), true, at.loop(), _ -> {});
+                }
+              });
+    }
   }
 
   /** A spare may take the place of a server that was only away. That one is switched off. */
