@@ -135,7 +135,7 @@ final class Check {
   long fingerprint(Model m) {
     long h =
         mix(
-            hash(m.committed),
+            hash(m.committed) + m.retired,
             m.trusts << 30 | m.restarts << 24 | m.losses << 16 | m.backups << 8 | m.changes);
     for (Model.Replica r : m.replicas) {
       h =
@@ -258,7 +258,7 @@ final class Check {
       weight[kind.ordinal()] =
           Math.pow(8, random.nextDouble(-1, 1))
               * switch (kind) {
-                case CAMPAIGN, SEE_TERM, RESTART, REBOOT, BACKUP, REPOLL -> 0.04;
+                case CAMPAIGN, SEE_TERM, RESTART, REBOOT, BACKUP, REPOLL, RETIRE -> 0.04;
                 case FORGET, LATE, TELL, TRUST, SWEEP -> 0.2;
                 case WIPE, ROLLBACK -> 0.1;
                 case WIN, COMMIT, FINISH, RESUME, JOIN, CHANGE -> 3;

@@ -42,6 +42,9 @@ final class Model {
     public boolean honest; // before a moved disk is trusted, the machine that it left reboots
     public boolean holdsCommit = true; // a vote counts only if the log has what the voter committed
     public boolean wrongTrust; // old disks are trusted too, so only elections are checked
+    public boolean heirs = true; // with no joined majority, a poll needs every listed server
+    public boolean moved; // the group has left replicas 0 and 1, whose disks may go at no cost
+    public int retire; // which servers may be taken off the list: 1: no member, 2: any
     public int accepts, reboots;
     public int trusts, together = 1;
     public int hosts = 2;
@@ -131,7 +134,8 @@ final class Model {
     REPOLL,
     FORGET,
     RESUME,
-    JOIN
+    JOIN,
+    RETIRE
   }
 
   /** Replica "who" moves; peer and term name the message; arg is an index, ordinal or replica. */
@@ -195,6 +199,7 @@ final class Model {
   int restarts, losses, backups, changes, trusts, lives, accepts, reboots;
   java.util.TreeSet<Long> used = new java.util.TreeSet<>(); // number * 8 + replica; copied on write
   java.util.TreeMap<Long, Long> succeeded = new java.util.TreeMap<>(); // by number * 8 + replica
+  int retired; // all know of it at once, so that polls wait for as few as they ever could
   String violation;
   boolean excused; // the one case after trust that nothing can tell from a plain restart
 
@@ -215,9 +220,28 @@ final class Model {
         beginPoll(replicas[i]);
       }
     }
+    if (o.moved) move();
     campaigns = new ArrayList<>();
     reigns = new ArrayList<>();
     keepMarks();
+  }
+
+  /** Replica 0 slept through it. The others of the first group have copies from before. */
+  private void move() {
+    int members = bit(replicas.length) - bit(2);
+    committed = new Log(committed, 1, 1, 0, members, members, none());
+    for (int i = 1; i < replicas.length; i++) {
+      Replica r = replicas[i];
+      if (i < o.n) r.backup = disk(r);
+      r.log = r.flushed = r.commit = committed;
+      r.term = r.settled = 1;
+    }
+  }
+
+  private boolean formerMember(int i) {
+    boolean member = has(committed.members, i);
+    for (Reign g : reigns) member |= has(g.log.members, i);
+    return !member;
   }
 
   Model(Model m) {
@@ -235,6 +259,7 @@ final class Model {
     accepts = m.accepts;
     reboots = m.reboots;
     lives = m.lives;
+    retired = m.retired;
     used = m.used;
     succeeded = m.succeeded;
   }
@@ -261,7 +286,8 @@ final class Model {
     List<Move> out = new ArrayList<>();
     if (excused) return out;
     int lost = 0, topTerm = 0;
-    for (Replica r : replicas) if (r.lost) lost++;
+    for (int i = 0; i < replicas.length; i++)
+      if (replicas[i].lost && !(o.moved && formerMember(i))) lost++;
     for (Campaign c : campaigns) topTerm = Math.max(topTerm, c.term);
     for (Replica r : replicas) topTerm = Math.max(topTerm, r.term);
     for (int i = 0; i < replicas.length; i++) {
@@ -273,11 +299,14 @@ final class Model {
       if (accepts < o.accepts && r.polling && r.had > 0 && !r.blank)
         out.add(new Move(Kind.ACCEPT, i));
       if (losses < o.losses
-          && (o.anyOld ? !r.rebooted : r.lost || lost < Math.max(1, (o.n - 1) / 2))) {
+          && (o.anyOld
+              ? !r.rebooted
+              : r.lost || o.moved && formerMember(i) || lost < Math.max(1, (o.n - 1) / 2))) {
         out.add(new Move(Kind.WIPE, i));
         for (int h = 0; h < o.hosts; h++)
           if (r.backup != null) out.add(new Move(Kind.ROLLBACK, i, i, 0, h));
       }
+      if (o.retire == 2 || o.retire == 1 && formerMember(i)) out.add(new Move(Kind.RETIRE, i));
       pollMoves(i, out);
       if (!r.starting) electionMoves(i, out);
       if (r.starting) continue;
@@ -486,8 +515,12 @@ final class Model {
   }
 
   boolean heardAll(int i, boolean trusted) {
+    int awaited = needed(i, trusted);
+    int joined = witnessesOrJoined(i) | (replicas[i].starting ? 0 : bit(i));
+    boolean belowFloor = best(i).log.rank() < replicas[i].floor;
+    if (o.heirs && !trusted && (belowFloor || !majorities(joined, i))) awaited |= ~retired;
     for (int j = 0; j < replicas.length; j++)
-      if (has(needed(i, trusted), j) && heard(i, j) == null) return false;
+      if (has(awaited, j) && heard(i, j) == null) return false;
     return true;
   }
 
@@ -723,7 +756,7 @@ final class Model {
           has(r.log.voters, j)
               ? Integer.bitCount(r.log.voters) > (o.n == 5 ? 5 : 2)
               : has(r.log.members, j) || !wasMember(r.log, j);
-      if (j != i && ok) out.add(new Move(Kind.CHANGE, i, i, 0, j));
+      if (j != i && ok && !has(retired, j)) out.add(new Move(Kind.CHANGE, i, i, 0, j));
     }
   }
 
@@ -865,6 +898,7 @@ final class Model {
       }
       case FINISH -> finish(i, false);
       case REPOLL -> beginPoll(r);
+      case RETIRE -> retired ^= bit(i); // or it returns
     }
     if (!r.starting && r.log.rank() >= r.floor) { // it has caught up
       r.floor = 0;
