@@ -159,7 +159,8 @@ final class Check {
       for (Model.Mark k : r.marks) h = mix(mix(h, k.term() << 20 | k.rank()), k.had());
       if (r.backup != null) h = mix(h, r.backup.had() * 2 + (r.backup.blank() ? 1 : 0));
       for (int j = 0; r.polling && j < m.replicas.length; j++)
-        if (r.round[j] != null) h = mix(h, r.round[j].had() * 2 + (r.round[j].blank() ? 1 : 0));
+        if (r.round[j] != null)
+          h = mix(mix(h, r.round[j].floor()), r.round[j].had() * 2 + (r.round[j].blank() ? 1 : 0));
       h = mix(h, hash(r.commit));
       h = mix(mix(h, hash(r.known)), r.announced ? 0 : r.confirmed);
       for (Model.Mark k : r.marks)

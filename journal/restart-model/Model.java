@@ -43,6 +43,7 @@ final class Model {
     public boolean holdsCommit = true; // a vote counts only if the log has what the voter committed
     public boolean wrongTrust; // old disks are trusted too, so only elections are checked
     public boolean heirs = true; // with no joined majority, a poll needs every listed server
+    public boolean heirFloor = true; // of which none counts whose floor no log heard reaches
     public boolean moved; // the group has left replicas 0 and 1, whose disks may go at no cost
     public int retire; // which servers may be taken off the list: 1: no member, 2: any
     public int accepts, reboots;
@@ -94,7 +95,8 @@ final class Model {
       List<Long> known,
       boolean unaware,
       int had,
-      boolean blank) {}
+      boolean blank,
+      int floor) {}
 
   record Mark(boolean valid, int term, int rank, int floor, List<Long> known, int life, int had) {}
 
@@ -423,7 +425,8 @@ final class Model {
         p.known,
         p.unaware,
         p.had,
-        p.blank);
+        p.blank,
+        p.floor);
   }
 
   private Answer heard(int i, int j) {
@@ -517,6 +520,9 @@ final class Model {
   boolean heardAll(int i, boolean trusted) {
     int awaited = needed(i, trusted);
     int joined = witnessesOrJoined(i) | (replicas[i].starting ? 0 : bit(i));
+    for (int j = 0; j < replicas.length; j++)
+      if (o.heirFloor && has(joined, j) && best(i).log.rank() < heard(i, j).floor)
+        joined &= ~bit(j);
     boolean belowFloor = best(i).log.rank() < replicas[i].floor;
     if (o.heirs && !trusted && (belowFloor || !majorities(joined, i))) awaited |= ~retired;
     for (int j = 0; j < replicas.length; j++)

@@ -67,6 +67,41 @@ class FormerVotersTest {
     assertThat(cluster.audits).noneMatch(Audit::knowsOfLoss);
   }
 
+  /** Of five servers none is retired, as each is a voter of the directory. */
+  @Test
+  void aVoterThatIsBelowItsFloorDoesNotVouchForTheOldGroup() {
+    SimCluster five = SimCluster.of(5, 1, 3);
+    List<Box> old = votersAt(five.box("a")).stream().map(five::box).toList();
+    Box sleeper = old.get(0);
+    Box former = old.get(1);
+    Box member = old.get(2);
+    List<Box> later = five.others(sleeper, former, member);
+    SimNetwork network = five.world.network();
+    five.world.runFor(1000);
+    SimDisk.Backup before = member.host.disk().backup();
+    network.isolate(sleeper.host);
+    five.within(60_000, () -> !votersAt(member).contains(sleeper.name));
+    former.losePower();
+    five.within(60_000, () -> !votersAt(member).contains(former.name));
+    five.write(member, 3);
+
+    Wires wires = new Wires(five.world);
+    wires.block(
+        sent -> sent.to(member) && (sent.message().hasAppend() || sent.message().hasChunk()));
+    member.losePower();
+    member.host.disk().restore(before);
+    member.start();
+    five.world.runFor(5000);
+    later.forEach(Box::losePower);
+    wires.open();
+    network.heal();
+    former.restartEmpty();
+
+    assertThat(five.world.runUntil(() -> !five.leaders(0).isEmpty(), 20_000)).isFalse();
+    later.forEach(Box::start);
+    five.settle();
+  }
+
   @Test
   void processesRestartBesideALostVoterWithoutTheServersThatHoldNoCopy() {
     loseAVoterWhileNoneCanReplaceIt();

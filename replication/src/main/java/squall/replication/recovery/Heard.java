@@ -35,6 +35,13 @@ record Heard(String server, long start, int term, PollAnswer answer) {
     return blank() || other.rank().below(Rank.of(answer.getHad()));
   }
 
+  /**
+   * Whether it has seen a better log than another's, and so cannot vouch for that one's members.
+   */
+  boolean knowsBetterThan(Heard other) {
+    return other.rank().below(Rank.of(answer.getFloor()));
+  }
+
   /** Whether these are a majority of each of its memberships, from the last committed one on. */
   boolean isMajority(Collection<Heard> servers) {
     return Memberships.isMajority(servers(servers), answer.getMembershipsList());

@@ -184,7 +184,7 @@ public final class Recovery {
     answer.setJoined(incarnations.joined()).setMarked(incarnations.marked());
     answer.putAllIncarnations(mark.incarnations());
     answer.setLeads(owner.leads()).setCommit(log.commit());
-    answer.setHad(seat.shortfall.had().position());
+    answer.setHad(seat.shortfall.had().position()).setFloor(mark.floor().position());
     if (!log.blank()) {
       answer.setHoldsData(true).setLastIndex(log.lastIndex()).setLastTerm(log.lastTerm());
       answer.addAllMemberships(log.membershipsFrom(log.commit()));

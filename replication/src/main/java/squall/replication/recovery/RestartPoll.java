@@ -46,7 +46,8 @@ import squall.replication.wire.Report;
  *       that a member which goes back to an earlier mark hears of it from the others. If those that
  *       have joined are no majority, earlier incarnations may have been forgotten. It then draws
  *       its own in a new term, and voids all earlier ones of the members that have not joined.
- *       While those that have joined are no majority, every listed server must answer too.
+ *       While those that have joined are no majority, every listed server must answer too. One
+ *       whose floor no log that was heard reaches does not count for that.
  *   <li><b>A leader has committed an entry that it made after this start,</b> and so without this
  *       replica. What it had acknowledged comes before that entry, which becomes its floor. A
  *       candidate that it had voted for lacks the entry, and can no longer win. A majority that
@@ -241,8 +242,9 @@ final class RestartPoll {
    * have come from any server.
    */
   private List<String> possibleHeirs(Heard best) {
+    List<Heard> sure = joined().stream().filter(one -> !one.knowsBetterThan(best)).toList();
     boolean inDoubt =
-        belowFloor(best) || (roster.directory().getReplicas() != 1 && !best.isMajority(joined()));
+        belowFloor(best) || (roster.directory().getReplicas() != 1 && !best.isMajority(sure));
     return inDoubt ? roster.names() : List.of();
   }
 
