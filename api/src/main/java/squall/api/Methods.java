@@ -26,6 +26,9 @@ public final class Methods {
           "ListQueues",
           "ListPools",
           "GetTimeline",
+          "Download",
+          "ReadObject",
+          "GetStore",
           "GetCluster");
 
   private Methods() {}

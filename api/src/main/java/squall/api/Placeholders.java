@@ -39,6 +39,8 @@ public final class Placeholders {
     refuse("the job's name", job.getName(), columns);
     refuse("the queue's name", job.getQueue(), columns);
     refuse("the working folder", job.getCwd(), columns);
+    refuse("the image", job.getImage(), columns);
+    job.getInputsList().forEach(input -> refuse("an input's name", input.getName(), columns));
     refusePairs("a tag", job.getTagsMap(), columns);
     refusePairs("a required label", job.getRequireMap(), columns);
     Optional<String> inSetup = first(IN_SCRIPT, job.getSetupScript(), columns);

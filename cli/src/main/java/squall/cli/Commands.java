@@ -66,6 +66,7 @@ public final class Commands {
               new Entry("fleet", "fleet.FleetCommand"),
               new Entry("queue", "fleet.QueueCommand"),
               new Entry("pool", "fleet.PoolCommand"),
+              new Entry("store", "fleet.StoreCommand"),
               new Entry("worker", "worker.WorkerCommand"),
               new Entry("server", "host.ServerCommand"),
               new Entry("cluster", "host.ClusterCommand"),

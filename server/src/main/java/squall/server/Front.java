@@ -25,6 +25,8 @@ import squall.server.jobs.JobsService;
 import squall.server.lease.LeasesService;
 import squall.server.lease.Sessions;
 import squall.server.lease.WorkerRedirector;
+import squall.server.objects.ObjectsService;
+import squall.server.objects.StoreAccess;
 import squall.server.partition.Comparisons;
 import squall.server.partition.PartitionMachine;
 import squall.server.route.Partitions;
@@ -41,10 +43,11 @@ public final class Front {
   private final JobsService jobs;
   private final LeasesService leases;
   private final FleetsService fleets;
+  private final ObjectsService objects;
 
-  private Front(Loop loop, Cluster cluster, FrontConfig config) {
+  private Front(Loop loop, Cluster cluster, FrontConfig config, StoreAccess stores) {
     this.loop = loop;
-    FrontParts parts = FrontParts.start(loop, cluster, config);
+    FrontParts parts = FrontParts.start(loop, cluster, config, stores);
     partitions = parts.partitions();
     OutboxRelay courier = new OutboxRelay(parts);
     sessions = new Sessions(parts);
@@ -56,13 +59,15 @@ public final class Front {
     SurveyedMachines machines = new SurveyedMachines(parts, sessions);
     sessions.onInquiry(new Inquiries(parts, sessions, machines)::answer);
     jobs = new JobsService(parts, courier, machines);
+    objects = new ObjectsService(parts);
     leases = new LeasesService(parts, sessions);
     fleets = new FleetsService(parts, sessions, machines, new QueueSettings(parts, courier));
   }
 
   /** Builds a front on its loop, so that none of its tasks runs before it is whole. */
-  public static CompletableFuture<Front> start(Loop loop, Cluster cluster, FrontConfig config) {
-    return CompletableFuture.supplyAsync(() -> new Front(loop, cluster, config), loop);
+  public static CompletableFuture<Front> start(
+      Loop loop, Cluster cluster, FrontConfig config, StoreAccess stores) {
+    return CompletableFuture.supplyAsync(() -> new Front(loop, cluster, config, stores), loop);
   }
 
   /** The state machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
@@ -84,7 +89,7 @@ public final class Front {
   }
 
   public List<BindableService> services() {
-    return List.of(jobs, leases, fleets);
+    return List.of(jobs, leases, fleets, objects);
   }
 
   public JobsService jobs() {
@@ -97,6 +102,10 @@ public final class Front {
 
   public FleetsService fleets() {
     return fleets;
+  }
+
+  public ObjectsService objects() {
+    return objects;
   }
 
   /** Workers with a stream to this server. */

@@ -5,6 +5,8 @@ import squall.replication.Cluster;
 import squall.server.board.Board;
 import squall.server.board.HintPoller;
 import squall.server.board.MemoryBudget;
+import squall.server.objects.ObjectStore;
+import squall.server.objects.StoreAccess;
 import squall.server.route.Partitions;
 
 /** What every service of a front is built on. All that changes in it belongs to {@code loop}. */
@@ -15,9 +17,11 @@ public record FrontParts(
     Partitions partitions,
     Board board,
     HintPoller hints,
-    MemoryBudget memory) {
+    MemoryBudget memory,
+    ObjectStore store) {
 
-  public static FrontParts start(Loop loop, Cluster cluster, FrontConfig config) {
+  public static FrontParts start(
+      Loop loop, Cluster cluster, FrontConfig config, StoreAccess stores) {
     Board board = new Board(cluster.partitions(), loop);
     Partitions partitions = new Partitions(cluster, loop, config, board);
     return new FrontParts(
@@ -27,6 +31,7 @@ public record FrontParts(
         partitions,
         board,
         new HintPoller(board, partitions, loop),
-        new MemoryBudget(board, cluster.partitions(), config.thresholds(), loop.random()));
+        new MemoryBudget(board, cluster.partitions(), config.thresholds(), loop.random()),
+        new ObjectStore(loop, cluster, stores));
   }
 }

@@ -15,11 +15,13 @@ import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import squall.api.Token;
 import squall.core.model.Codecs;
+import squall.platform.sim.SimBucket;
 import squall.platform.sim.World;
 import squall.replication.Receipt;
 import squall.replication.ReplicatedStateMachine;
 import squall.server.call.Caller;
 import squall.server.host.Divergences;
+import squall.server.objects.StoreAccess;
 
 /**
  * Real fronts and real partitions on simulated time, with no replication between them. Server n
@@ -38,6 +40,7 @@ public final class TestCluster {
   final BitSet cramped = new BitSet();
   boolean directoryDown;
 
+  private final Map<String, SimBucket> buckets = new HashMap<>();
   private final World world;
   private final List<Front> fronts;
   private Token token = Token.newBuilder().setName("tester").build();
@@ -72,7 +75,9 @@ public final class TestCluster {
                     Front.start(
                         world.newLoop(server.self()),
                         server,
-                        configs.apply(servers.indexOf(server))))
+                        configs.apply(servers.indexOf(server)),
+                        new StoreAccess(
+                            "test", location -> bucket(location.getUrl()), Runnable::run)))
             .toList()
             .stream()
             .map(this::await)
@@ -91,6 +96,11 @@ public final class TestCluster {
 
   public FakePartition partition(int number) {
     return partitions.get(number);
+  }
+
+  /** What a store with this URL is. */
+  public SimBucket bucket(String url) {
+    return buckets.computeIfAbsent(url, _ -> new SimBucket(world::nowMs));
   }
 
   /** Who makes the calls from now on. */

@@ -16,7 +16,7 @@ import squall.client.SquallClient;
     description = {
       "Save the whole running cluster, as of one instant, in a file.",
       "It needs an admin's token. 'up --restore' and 'cluster init --restore' make a new cluster"
-          + " from the file."
+          + " from the file. It keeps jobs' files in the store until 'store unpin'."
     },
     footer = "  squall cluster backup --out monday.backup")
 final class ClusterBackupCommand extends ClientCommand {

@@ -20,9 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import squall.api.ObjectsGrpc;
+import squall.api.SetStoreRequest;
 import squall.cli.CliException;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
+import squall.client.SquallClient;
 import squall.client.SquallException;
 import squall.replication.Server;
 import squall.server.host.config.Addresses;
@@ -77,6 +80,7 @@ final class LocalStart {
     LocalCluster cluster = save(last, serverParts, earlier);
     Readiness readiness = new Readiness(terminal, this::checkNoneEnded);
     String token = awaitServers(readiness, cluster, own);
+    offerStore(new LocalCluster(token, cluster.workerToken(), serverParts, earlier));
 
     List<LocalCluster.Worker> workerParts = new ArrayList<>();
     for (LocalCluster.Worker it : wanted) {
@@ -91,6 +95,17 @@ final class LocalStart {
       }
     }
     return cluster;
+  }
+
+  /** Jobs without files need none, so the cluster comes up whatever the answer. */
+  private void offerStore(LocalCluster cluster) {
+    String url = "file://" + files.root().resolve("objects").toUri().getRawPath();
+    try (SquallClient client = SquallClient.connect(cluster.connection())) {
+      var request = SetStoreRequest.newBuilder().setUrl(url).setIfUnset(true).build();
+      client.call(ObjectsGrpc.getSetStoreMethod(), request);
+    } catch (SquallException e) {
+      terminal.warn(e.getMessage());
+    }
   }
 
   /** Returns the first token that they accept. The folder's own may have been revoked. */

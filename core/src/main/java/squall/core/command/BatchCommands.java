@@ -171,6 +171,7 @@ final class BatchCommands {
     if (own.hasSweep() && now.isHomeOf(id)) {
       SweepLists.add(state.store, batch);
     }
+    state.objects.created(batch, state.families.original(batch));
     state.ledger.admit(batch, jobs);
     return batch;
   }
@@ -189,6 +190,7 @@ final class BatchCommands {
     state.prerequisites.deleted(batch, gate);
     state.failureLimits.deleted(batch);
     state.losses.deleted(batch);
+    state.objects.deleted(batch);
     state.records.forget(batch);
     state.batches.delete(batch);
     if (batch.header().hasSweep() && now.isHomeOf(batch.id)) {

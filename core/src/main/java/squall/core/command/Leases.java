@@ -100,7 +100,7 @@ public final class Leases {
         && saves.crc32c(place) == job.checkpointCrc()
         && now.entry()
             .substring(dataOffset, dataOffset + saves.size(place))
-            .equals(checkpoints.read(job).getData());
+            .equals(checkpoints.readAsSent(job).getData());
   }
 
   public Ruling finish(Finish finish) {

@@ -130,6 +130,7 @@ public final class Orders {
       case DELIVERED -> delivered(order.getDelivered());
       case RECALL -> leases.recall(order.getRecall());
       case LANE_ROOM -> state.dependants.setRoom(order.getLaneRoom());
+      case OBJECTS -> reply.setRuling(state.objects.obey(order.getObjects(), order.getBy()));
       case LEND -> state.policies.lend(order.getLend());
       case KIND_NOT_SET -> reply.setActions(order.hasAudit() ? state.actionsWithNext() : 0);
     }

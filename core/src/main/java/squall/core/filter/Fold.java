@@ -82,7 +82,8 @@ public final class Fold {
   /** Another setup script or other files may hold another build, whatever the parameters say. */
   public static boolean haveSameInputs(JobSpec one, JobSpec other) {
     return one.getSetupScript().equals(other.getSetupScript())
-        && one.getFilesDigest().equals(other.getFilesDigest());
+        && one.getFilesDigest().equals(other.getFilesDigest())
+        && one.getInputsList().equals(other.getInputsList());
   }
 
   /** Those of some indexes at which two members have the same parameters and inputs. */

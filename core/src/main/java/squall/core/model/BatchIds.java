@@ -48,7 +48,7 @@ public final class BatchIds {
         : OptionalLong.empty();
   }
 
-  static boolean couldExist(long batch, int partitions) {
+  public static boolean couldExist(long batch, int partitions) {
     return batch >> SERIAL_SHIFT > 0
         && home(batch) < partitions
         && (isSweep(batch) || !isSpread(batch));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import squall.api.JobSpec;
+import squall.api.StoreNeeds;
 import squall.core.proto.Shape;
 
 /** What a job needs of a machine, and of the cluster. */
@@ -18,13 +19,20 @@ public final class Shapes {
         .addAllSecrets(spec.getSecretsList())
         .putAllUse(spec.getUseMap())
         .setPool(spec.getPool())
+        .setFiles(StoreNeeds.any(spec))
+        .setImage(!spec.getImage().isEmpty())
         .setSetupKey(setupKey(spec))
         .build();
   }
 
+  /** Whether such a job cannot start without the cluster's store. */
+  public static boolean needsStore(Shape shape) {
+    return shape.getFiles() || shape.getStoredCheckpoint();
+  }
+
   /** Jobs share one run of a setup script only if it would see the same inputs for each. */
   private static String setupKey(JobSpec spec) {
-    if (spec.getSetupScript().isEmpty()) {
+    if (spec.getSetupScript().isEmpty() && spec.getImage().isEmpty()) {
       return "";
     }
     var hasher = Hashing.sha256().newHasher();
@@ -35,6 +43,13 @@ public final class Shapes {
         .map(variable -> variable.getKey() + "=" + variable.getValue())
         .sorted()
         .forEach(variable -> hasher.putString(variable, UTF_8).putByte((byte) 0));
+    if (!spec.getImage().isEmpty()) {
+      hasher.putByte((byte) 0).putString(spec.getImage(), UTF_8);
+      spec.getInputsList().stream()
+          .filter(input -> spec.getImage().equals("oci-archive:" + input.getName()))
+          .map(input -> input.getFiles().getSha256() + input.getJob() + "/" + input.getPath())
+          .forEach(archive -> hasher.putByte((byte) 0).putString(archive, UTF_8));
+    }
     return hasher.hash().toString().substring(0, 32);
   }
 }

@@ -117,6 +117,9 @@ public final class JobViews {
             .setOutputOffset(verdict.getOutputOffset())
             .setCpuMs(verdict.getCpuMs())
             .setPeakMemoryMib(verdict.getPeakMemoryMib());
+    if (verdict.hasStored()) {
+      completion.setStored(verdict.getStored());
+    }
     return verdict.hasData() ? completion.setData(data(verdict)) : completion;
   }
 
@@ -222,7 +225,7 @@ public final class JobViews {
       job.setState(JobState.JOB_STATE_QUEUED).setHeld(started.held());
     }
     if (started.checkpointSequence() != 0) {
-      job.setCheckpoint(started.checkpointInfo());
+      job.setCheckpoint(state.checkpointInfo(started));
     }
   }
 
@@ -235,7 +238,7 @@ public final class JobViews {
       job.setState(succeeded ? JobState.JOB_STATE_SUCCEEDED : JobState.JOB_STATE_FAILED)
           .setFlaky(batch.flaky().contains(index))
           .setResult(
-              result(Objects.requireNonNull(record, "A result is missing"))
+              result(batch, Objects.requireNonNull(record, "A result is missing"))
                   .setSkipped(batch.skipped().contains(index)));
       batch
           .failedAfter()
@@ -275,7 +278,7 @@ public final class JobViews {
         : verdict.getOutput();
   }
 
-  private static Result.Builder result(Ended record) {
+  private Result.Builder result(Batch batch, Ended record) {
     Verdict verdict = record.getVerdict();
     Result.Builder result =
         Result.newBuilder()
@@ -286,6 +289,7 @@ public final class JobViews {
             .setFinallyFailed(verdict.getFinallyFailed())
             .addAllKilledProcesses(verdict.getKilledProcessesList())
             .setOutputBytes(output(verdict));
+    ObjectReads.addFiles(state, batch.id, record, result);
     return verdict.hasData() ? result.setData(data(verdict)) : result;
   }
 

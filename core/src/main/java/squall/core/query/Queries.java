@@ -81,6 +81,7 @@ public final class Queries {
       case PLACE -> place(query.getPlace(), reply);
       case LIKE_WORK -> reply.setGetsOn(LikeWork.getsOn(state, query.getLikeWork()));
       case BROKEN_MACHINES -> reply.putAllBrokenAtMs(state.brokenMachines());
+      case OBJECTS -> reply.setObjects(new ObjectReads(state).answer(query.getObjects()));
       case SET_ASIDE -> reply.addAllBatches(state.setAside(query.getSetAside()));
       default -> {}
     }
@@ -105,6 +106,11 @@ public final class Queries {
         reply.getMissing() || job != null ? null : state.record(ref.getBatch(), ref.getIndex());
     if (job != null && job.checkpointSequence() != 0) {
       reply.setCheckpoint(state.checkpoint(job));
+    } else if (record != null && record.getCheckpoint().hasObject()) {
+      reply
+          .getCheckpointBuilder()
+          .setSequence(record.getCheckpoint().getSequence())
+          .setObject(record.getCheckpoint().getObject());
     } else if (record != null && record.hasCheckpoint()) {
       long sequence = record.getCheckpoint().getSequence();
       reply.setCheckpoint(state.storedCheckpoint(ref.getBatch(), ref.getIndex(), sequence));

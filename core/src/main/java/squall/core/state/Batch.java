@@ -223,6 +223,7 @@ public final class Batch {
               .setHeld(bucket.kind().held())
               .setSuspect(bucket.kind().suspect())
               .setAwaiting(bucket.kind().awaiting())
+              .setStoredCheckpoint(bucket.kind().storedCheckpoint())
               .setSlots(bucket.kind().slots())
               .setMemoryMib(bucket.kind().memoryMib())
               .setJobs(Codecs.encode(bucket.jobs())));
@@ -299,6 +300,9 @@ public final class Batch {
     }
     if (kind.placement() != null) {
       shape = shape.toBuilder().setPlacement(kind.placement()).build();
+    }
+    if (kind.storedCheckpoint()) {
+      shape = shape.toBuilder().setStoredCheckpoint(true).build();
     }
     return LaneKey.newBuilder()
         .setQueue(queue())
@@ -629,7 +633,8 @@ public final class Batch {
             stored.getSlots(),
             stored.getMemoryMib(),
             stored.getAwaiting(),
-            stored.hasPlacement() ? stored.getPlacement() : null);
+            stored.hasPlacement() ? stored.getPlacement() : null,
+            stored.getStoredCheckpoint());
     return new Bucket(kind, Codecs.bitmap(stored.getJobs()));
   }
 

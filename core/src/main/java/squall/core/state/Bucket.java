@@ -15,6 +15,7 @@ public final class Bucket {
    * @param slots 0 unless its sweep has settings by row, and so is {@code memoryMib}
    * @param awaiting each waits for the job with its index in another sweep
    * @param placement only for jobs with a provisional failure
+   * @param storedCheckpoint each has its checkpoint in the cluster's store
    */
   public record Kind(
       int priority,
@@ -23,7 +24,8 @@ public final class Bucket {
       int slots,
       int memoryMib,
       boolean awaiting,
-      @Nullable Placement placement) {
+      @Nullable Placement placement,
+      boolean storedCheckpoint) {
     /** Those of one size are neighbours. */
     static final Comparator<Kind> ORDER =
         Comparator.comparingInt(Kind::slots)
@@ -32,10 +34,11 @@ public final class Bucket {
             .thenComparing(Kind::held)
             .thenComparing(Kind::suspect)
             .thenComparing(Kind::awaiting)
+            .thenComparing(Kind::storedCheckpoint)
             .thenComparing(Kind::placementBytes, ByteString.unsignedLexicographicalComparator());
 
     public Kind(int priority, boolean held, boolean suspect, int slots, int memoryMib) {
-      this(priority, held, suspect, slots, memoryMib, false, null);
+      this(priority, held, suspect, slots, memoryMib, false, null, false);
     }
 
     /** Of a new job that has the settings of its row. */
@@ -44,21 +47,30 @@ public final class Bucket {
     }
 
     public Kind withPriority(int other) {
-      return new Kind(other, held, suspect, slots, memoryMib, awaiting, placement);
+      return new Kind(
+          other, held, suspect, slots, memoryMib, awaiting, placement, storedCheckpoint);
     }
 
     public Kind withHeld(boolean other) {
-      return new Kind(priority, other, suspect, slots, memoryMib, awaiting, placement);
+      return new Kind(
+          priority, other, suspect, slots, memoryMib, awaiting, placement, storedCheckpoint);
     }
 
     Kind withAwaiting(boolean other) {
-      return new Kind(priority, held, suspect, slots, memoryMib, other, placement);
+      return new Kind(
+          priority, held, suspect, slots, memoryMib, other, placement, storedCheckpoint);
     }
 
     Kind withPlacement(@Nullable Placement other) {
       return other == null && placement == null
           ? this
-          : new Kind(priority, held, suspect, slots, memoryMib, awaiting, other);
+          : new Kind(priority, held, suspect, slots, memoryMib, awaiting, other, storedCheckpoint);
+    }
+
+    Kind withStoredCheckpoint(boolean other) {
+      return other == storedCheckpoint
+          ? this
+          : new Kind(priority, held, suspect, slots, memoryMib, awaiting, placement, other);
     }
 
     private ByteString placementBytes() {

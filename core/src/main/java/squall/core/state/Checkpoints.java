@@ -1,5 +1,6 @@
 package squall.core.state;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +8,9 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import squall.api.Checkpoint;
+import squall.api.CheckpointInfo;
+import squall.api.ObjectRef;
+import squall.core.model.Codecs;
 import squall.core.model.Store;
 
 /**
@@ -36,6 +40,28 @@ public final class Checkpoints {
 
   /** The job must have one. */
   public Checkpoint read(Started job) {
+    Checkpoint saved = readAsSent(job);
+    return job.checkpointByReference()
+        ? saved.toBuilder()
+            .clearData()
+            .setObject(Codecs.parse(ObjectRef.parser(), saved.getData()))
+            .build()
+        : saved;
+  }
+
+  CheckpointInfo info(Started job) {
+    if (!job.checkpointByReference()) {
+      return job.checkpointInfo();
+    }
+    ObjectRef object = read(job).getObject();
+    return job.checkpointInfo().toBuilder()
+        .setObject(object)
+        .setSize(Ints.saturatedCast(object.getBytes()))
+        .build();
+  }
+
+  /** The same, with any reference as its data. */
+  public Checkpoint readAsSent(Started job) {
     return job.checkpointEntry() == 0
         ? readStored(job.batch.id, job.index, job.checkpointSequence())
         : checkpoint(job.checkpointSequence(), inLog(job).get());

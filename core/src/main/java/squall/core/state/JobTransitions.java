@@ -50,6 +50,7 @@ public final class JobTransitions {
   private final Prerequisites prerequisites;
   private final StartOrder order;
   private final RowGroupIndex rowGroups;
+  private final ObjectRecords objects;
 
   /** Jobs that are running or backing off. */
   private int timed;
@@ -72,7 +73,9 @@ public final class JobTransitions {
       ReviewTable reviews,
       Prerequisites prerequisites,
       StartOrder order,
-      RowGroupIndex rowGroups) {
+      RowGroupIndex rowGroups,
+      ObjectRecords objects) {
+    this.objects = objects;
     this.order = order;
     this.rowGroups = rowGroups;
     this.now = now;
@@ -413,21 +416,25 @@ public final class JobTransitions {
         Ended.newBuilder().setIndex(job.index).setEpoch(job.epoch()).setPriority(job.priority());
     attempts.of(job).forEach(record::addEarlier);
     attempts.drop(job);
+    if (record.getEarlierCount() > 0 || verdict == null || !verdict.hasStored()) {
+      objects.abandoned(job);
+    }
     provisionalResults.drop(job);
     setReview(job, null);
     if (verdict != null) {
       AttemptClock.Reading end =
           clock.end(job, verdict.getOutcome() == Outcome.OUTCOME_CANCELLED ? null : verdict);
       end.leastRunMs().ifPresent(record::setLeastRunMs);
+      Verdict kept = objects.keepFiles(job, verdict);
       record
-          .setVerdict(verdict.getRanMs() == 0 ? verdict : verdict.toBuilder().clearRanMs().build())
+          .setVerdict(kept.getRanMs() == 0 ? kept : kept.toBuilder().clearRanMs().build())
           .setWorker(job.worker())
           .setStartedMs(job.startedWallMs())
           .setTookMs(end.endedMs() - job.startedWallMs());
     }
     if (keepCheckpoint && job.checkpointSequence() != 0) {
       checkpoints.keep(job);
-      record.setCheckpoint(job.checkpointInfo());
+      record.setCheckpoint(checkpoints.info(job));
     } else {
       checkpoints.drop(job);
     }
@@ -457,6 +464,7 @@ public final class JobTransitions {
     countMissedSave(job, attempt.getCause());
     long heldMs = job.heldBeforeMs() + RunTime.of(attempt).ms();
     attempts.add(job, attempt.build());
+    objects.abandoned(job);
     halt(job);
     if (now.format >= 8 && !attempt.hasLeastRunMs()) {
       job.setHeldBeforeMs(Math.min(heldMs, Durations.LONGEST.toMillis()));

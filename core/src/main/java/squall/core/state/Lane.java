@@ -89,7 +89,8 @@ public final class Lane {
                 shape.getSlots(),
                 shape.getMemoryMib())
             : new Bucket.Kind(key.getPriority(), false, shape.getSuspect(), 0, 0);
-    return kind.withPlacement(shape.hasPlacement() ? shape.getPlacement() : null);
+    return kind.withPlacement(shape.hasPlacement() ? shape.getPlacement() : null)
+        .withStoredCheckpoint(shape.getStoredCheckpoint());
   }
 
   void addFirst(Batch batch) {

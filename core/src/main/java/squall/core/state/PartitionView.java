@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.Checkpoint;
+import squall.api.CheckpointInfo;
 import squall.api.Counts;
 import squall.api.Waiver;
 import squall.core.proto.Ended;
@@ -136,6 +137,14 @@ public final class PartitionView {
 
   public Checkpoint checkpoint(Started job) {
     return state.checkpoints.read(job);
+  }
+
+  public CheckpointInfo checkpointInfo(Started job) {
+    return state.checkpoints.info(job);
+  }
+
+  public ObjectRecords.Reader objects() {
+    return state.objects.reader();
   }
 
   public Checkpoint storedCheckpoint(long batch, int index, long sequence) {

@@ -99,6 +99,7 @@ public final class Started {
     set(Column.CHECKPOINT_SEQUENCE, saves.sequence(place));
     set(Column.CHECKPOINT_SIZE, saves.size(place));
     set(Column.CHECKPOINT_CRC, saves.crc32c(place));
+    set(Column.CHECKPOINT_BY_REFERENCE, saves.byReference(place));
     set(Column.CHECKPOINT_WALL_MS, now.wallMs);
     set(Column.CHECKPOINT_ENTRY, now.index);
     set(Column.CHECKPOINT_OFFSET, offset);
@@ -237,6 +238,11 @@ public final class Started {
     return (int) get(Column.CHECKPOINT_SIZE);
   }
 
+  /** Its checkpoint's bytes are only an ObjectRef. */
+  public boolean checkpointByReference() {
+    return get(Column.CHECKPOINT_BY_REFERENCE) != 0;
+  }
+
   public int checkpointCrc() {
     return (int) get(Column.CHECKPOINT_CRC);
   }
@@ -274,7 +280,8 @@ public final class Started {
   Bucket.Kind bucketKind() {
     return new Bucket.Kind(
             priority(), held(), isSuspect(), (int) get(Column.SLOTS), (int) get(Column.MEMORY_MIB))
-        .withPlacement(placement());
+        .withPlacement(placement())
+        .withStoredCheckpoint(checkpointByReference());
   }
 
   /** What it needs of any machine. */
@@ -348,7 +355,7 @@ public final class Started {
     return Attempt.newBuilder().setEpoch(epoch()).setWorker(worker()).setStartedMs(startedWallMs());
   }
 
-  public CheckpointInfo checkpointInfo() {
+  CheckpointInfo checkpointInfo() {
     return CheckpointInfo.newBuilder()
         .setSequence(checkpointSequence())
         .setSize(checkpointSize())
@@ -387,6 +394,7 @@ public final class Started {
     set(Column.CHECKPOINT_ENTRY, stored.getCheckpointEntry());
     set(Column.CHECKPOINT_OFFSET, stored.getCheckpointOffset());
     set(Column.CHECKPOINT_STORED, stored.getCheckpointStored());
+    set(Column.CHECKPOINT_BY_REFERENCE, stored.getCheckpointByReference());
     set(Column.CHECKPOINT_WALL_MS, stored.getCheckpointWallMs());
   }
 
@@ -425,6 +433,7 @@ public final class Started {
         .setCheckpointCrc32C(checkpointCrc())
         .setCheckpointEntry(checkpointEntry())
         .setCheckpointOffset(checkpointOffset())
+        .setCheckpointByReference(checkpointByReference())
         .setCheckpointStored(checkpointStored());
   }
 

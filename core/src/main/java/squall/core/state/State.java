@@ -40,6 +40,7 @@ public final class State {
   public final Rows rows;
   final LengthIndex lengths;
   public final StoredFiles files;
+  public final ObjectRecords objects;
   public final OrderKeys keys;
   public final Watches watches;
   public final NoticeOutbox outbox;
@@ -98,6 +99,7 @@ public final class State {
     prerequisites = new Prerequisites(store, now, batches, families, outbox, losses);
     lengths = new LengthIndex(store);
     RowGroupIndex rowGroups = new RowGroupIndex(store);
+    objects = new ObjectRecords(store, now);
     ledger =
         new JobTransitions(
             now,
@@ -112,7 +114,8 @@ public final class State {
             reviews,
             prerequisites,
             new StartOrder(lengths),
-            rowGroups);
+            rowGroups,
+            objects);
     Questions questions = new Questions(store, now, outbox);
     dependants = new Dependants(store, now, batches, queues, ledger, questions, image.getDueList());
     failureLimits = new FailureLimits(store, now, batches, ledger, outbox);

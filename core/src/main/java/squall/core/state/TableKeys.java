@@ -19,6 +19,9 @@ final class TableKeys {
   static final byte[] REVIEWS = {'V'};
   static final byte[] BROKEN_MACHINES = {'b'};
 
+  /** The start of the keys of {@link ObjectRecords}. */
+  static final byte[] OBJECTS = {'f'};
+
   private TableKeys() {}
 
   static byte[] startedChunk(int number) {

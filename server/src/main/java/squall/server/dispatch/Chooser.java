@@ -4,7 +4,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import squall.core.proto.Shape;
 import squall.platform.Loop;
 import squall.server.board.Board;
 import squall.server.board.Fit;
@@ -36,11 +38,18 @@ final class Chooser {
 
   private final Board board;
   private final Loop loop;
+  private final Predicate<Shape> heldBack;
   private final IntSupplier machines;
   private final IntSupplier servers;
   private final Map<ShapeGroup, Integer> reservations = new HashMap<>();
 
-  Chooser(Board board, Loop loop, IntSupplier machines, IntSupplier servers) {
+  Chooser(
+      Board board,
+      Loop loop,
+      Predicate<Shape> heldBack,
+      IntSupplier machines,
+      IntSupplier servers) {
+    this.heldBack = heldBack;
     this.board = board;
     this.loop = loop;
     this.machines = machines;
@@ -61,7 +70,8 @@ final class Chooser {
     long contenders = 0;
     Fit ifEmpty = pull.fitIfEmpty();
     for (ShapeGroup group : board.groupsFor(pull.traits, pull.machine.getSlots())) {
-      Rank rank = pull.suits(group.shape()) ? group.best(ifEmpty) : null;
+      Rank rank =
+          pull.suits(group.shape()) && !heldBack.test(group.shape()) ? group.best(ifEmpty) : null;
       contenders += rank == null ? 0 : group.contenders();
       if (rank != null && pull.resourcesFor(group.shape()) == 0) {
         shortOfResources =

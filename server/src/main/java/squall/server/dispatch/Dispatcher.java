@@ -24,6 +24,7 @@ import squall.server.board.Board;
 import squall.server.board.LaneView;
 import squall.server.board.Line;
 import squall.server.call.Refusal;
+import squall.server.objects.StoreHealth;
 import squall.server.route.PartitionCommand;
 import squall.server.route.Partitions;
 import squall.server.route.Reply;
@@ -51,6 +52,7 @@ public final class Dispatcher {
   private final Loop loop;
   private final Board board;
   private final Partitions partitions;
+  private final StoreHealth store;
   private final Chooser chooser;
   private final LanePicker picker;
   private final Function<String, @Nullable Pull> byName;
@@ -90,7 +92,10 @@ public final class Dispatcher {
     partitions = parts.partitions();
     maxJobsInFlight = parts.config().thresholds().jobsInFlight();
     maxBytesInFlight = Math.max(Pull.STANDING_BYTES, parts.config().bufferBytes() / 16);
-    chooser = new Chooser(board, loop, machines, () -> parts.cluster().members().size());
+    store = parts.store().health();
+    chooser =
+        new Chooser(
+            board, loop, store::holdsBack, machines, () -> parts.cluster().members().size());
     picker = new LanePicker(parts.cluster(), loop);
     board.onNewWork(
         line -> {
@@ -180,6 +185,9 @@ public final class Dispatcher {
   private int wake(Line line) {
     int wanted = (int) Math.min(PULLS_IN_ROUND, line.available());
     Shape shape = line.key().getShape();
+    if (store.holdsBack(shape)) {
+      return 0;
+    }
     if (!shape.getPlacement().getOnlyOn().isEmpty()) {
       return wakeNamed(line);
     }

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import squall.api.Ability;
 import squall.api.Hello;
 import squall.api.Limits;
 import squall.api.Preemptible;
 import squall.api.WorkerStatus;
+import squall.core.model.Shapes;
 import squall.core.proto.Shape;
 import squall.server.board.Fit;
 import squall.server.board.Line;
@@ -258,6 +260,12 @@ public final class Pull {
     if (shape.getUseCount() > 0 && !hasResources(machine, shape.getUseMap())) {
       return Lack.RESOURCES;
     }
+    if (Shapes.needsStore(shape) && !machine.getAbilitiesList().contains(Ability.ABILITY_FILES)) {
+      return Lack.FILES;
+    }
+    if (shape.getImage() && !machine.getAbilitiesList().contains(Ability.ABILITY_IMAGES)) {
+      return Lack.IMAGES;
+    }
     return Fit.bars(failedSetups, shape.getSetupKey()) ? Lack.SETUP : null;
   }
 
@@ -277,6 +285,8 @@ public final class Pull {
     LABELS,
     SECRETS,
     RESOURCES,
+    FILES,
+    IMAGES,
     SETUP,
     PLACEMENT
   }

@@ -81,6 +81,7 @@ public final class Preemptions {
     if (round.isEmpty()) {
       parts.board().preempting().stream()
           .filter(Line::hasAvailable)
+          .filter(line -> !parts.store().health().holdsBack(line.key().getShape()))
           .map(Preemptions::need)
           .distinct()
           .sorted(comparingInt(Need::getPriority).reversed())

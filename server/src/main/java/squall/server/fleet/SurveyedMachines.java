@@ -161,6 +161,8 @@ public final class SurveyedMachines implements Machines {
                   .collect(joining(", ", "lack a label of ", ""));
       case SECRETS -> "lack a secret of " + String.join(", ", shape.getSecretsList());
       case RESOURCES -> "lack the resource " + CountedThings.describe(shape.getUseMap());
+      case FILES -> "run a worker that cannot use the store, and need an upgrade";
+      case IMAGES -> "cannot run images";
       case PLACEMENT -> "may not give it a second run";
       case SETUP ->
           session.status().getFailedSetupsList().stream()

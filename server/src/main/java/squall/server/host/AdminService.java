@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.api.AddServerRequest;
@@ -43,6 +44,7 @@ import squall.server.host.config.ClusterConfig;
 import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
 import squall.server.jobs.input.Stamp;
+import squall.server.objects.Pins;
 
 /** Servers, backups and tokens. Every change is logged with the name of the token that made it. */
 final class AdminService extends AdminGrpc.AdminImplBase {
@@ -53,6 +55,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   private final Tokens tokens;
   private final Loop loop;
   private final Admissions admissions;
+  private final Pins pins;
   private final byte[] configProof;
   private final ClusterStatuses statuses;
 
@@ -63,7 +66,9 @@ final class AdminService extends AdminGrpc.AdminImplBase {
       ClusterConfig cluster,
       String trusted,
       IntSupplier workers,
-      Divergences divergences) {
+      Divergences divergences,
+      Pins pins) {
+    this.pins = pins;
     this.node = node;
     this.tokens = tokens;
     this.loop = loop;
@@ -189,12 +194,15 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     String by = callerName();
     ByteString cursor = request.getCursor();
     Set<String> secrets = Set.of(TokenTable.SETTING);
+    Supplier<CompletableFuture<BackupPage>> read =
+        () ->
+            Calls.<BackupAnswer>ask(done -> node.backUp(cursor, secrets, loop, done))
+                .thenApply(AdminService::page);
     Calls.answerOnLoop(
         loop,
         caller,
         () ->
-            Calls.<BackupAnswer>ask(done -> node.backUp(cursor, secrets, loop, done))
-                .thenApply(AdminService::page)
+            (cursor.isEmpty() ? pins.around(read) : read.get())
                 .thenApply(
                     page -> {
                       if (cursor.isEmpty()) {

@@ -28,6 +28,7 @@ import squall.server.host.http.ApiServer;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.Tokens;
 import squall.server.host.transport.Connections;
+import squall.server.objects.StoreAccess;
 
 /** One server process: its replicas and its front, on real threads, disks and sockets. */
 public final class SquallServer {
@@ -72,7 +73,13 @@ public final class SquallServer {
                 config.cluster().partitions(), frontConfig.leaseMs(), () -> diskLow, divergences));
     node.setDiskReserve(config.diskReserveBytes());
     platform.setDiskReserve(config.diskReserveBytes());
-    front = Front.start(platform.newLoop("front"), node, frontConfig).join();
+    front =
+        Front.start(
+                platform.newLoop("front"),
+                node,
+                frontConfig,
+                StoreAccess.real(config.cluster().id()))
+            .join();
     loop = platform.newLoop("host");
     tokens = new Tokens(node, loop);
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -88,7 +95,8 @@ public final class SquallServer {
                 config.cluster(),
                 config.tls() == null ? "" : Files.readString(config.tls().authority()),
                 api::workers,
-                divergences)
+                divergences,
+                front.objects().pins())
             .bindService());
     new Metrics(registry).addAll(platform, node, front.fleets(), divergences, tls);
     api.drive(platform.tick());

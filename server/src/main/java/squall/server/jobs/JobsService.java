@@ -54,6 +54,7 @@ import squall.server.jobs.read.Listing;
 import squall.server.jobs.read.SweepListing;
 import squall.server.jobs.read.SweepReads;
 import squall.server.jobs.submit.SubmitCalls;
+import squall.server.objects.Downloads;
 
 /**
  * Submitting, watching and steering jobs. Each call has two steps: its request is checked on the
@@ -71,6 +72,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   private final Failures failures;
   private final Explainer explainer;
   private final Acts acts;
+  private final Downloads downloads;
   private final ActionLog actionLog;
 
   /** Call it on the front's loop. */
@@ -87,6 +89,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     following = new Following(parts, finder);
     failures = new Failures(parts, finder);
     explainer = new Explainer(parts, finder, obstacles);
+    downloads = new Downloads(parts);
     acts = new Acts(parts, finder, courier);
     actionLog = new ActionLog(finder);
   }
@@ -113,7 +116,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
 
   @Override
   public void getJob(JobRequest request, StreamObserver<Job> caller) {
-    answer(caller, () -> jobs.job(request.getId()));
+    answer(caller, () -> downloads.withListedFiles(jobs.job(request.getId())));
   }
 
   @Override

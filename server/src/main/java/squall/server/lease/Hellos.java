@@ -25,6 +25,7 @@ final class Hellos {
             .setMemoryMib(request.getMemoryMib())
             .putAllLabels(request.getLabelsMap())
             .addAllSecrets(request.getSecretsList())
+            .addAllAbilitiesValue(request.getAbilitiesValueList())
             .putAllResources(request.getResourcesMap())
             .build());
   }

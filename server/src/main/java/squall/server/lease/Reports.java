@@ -21,6 +21,7 @@ import squall.core.proto.Finish;
 import squall.core.proto.Ruling;
 import squall.core.proto.Verdict;
 import squall.server.call.Refusal;
+import squall.server.objects.References;
 import squall.server.route.CheckedReport;
 import squall.server.route.Partitions;
 import squall.server.route.Reply;
@@ -44,7 +45,8 @@ final class Reports {
 
   CheckedReport checkpoint(CheckpointRequest request) {
     JobId job = job(request.getId());
-    return checkpoint(job, request.getEpoch(), request.getSequence(), request.getData(), false);
+    ByteString data = request.hasObject() ? References.checkpoint(job, request) : request.getData();
+    return checkpoint(job, request.getEpoch(), request.getSequence(), data, request.hasObject());
   }
 
   static CheckedReport checkpoint(
@@ -89,6 +91,9 @@ final class Reports {
             .setRanMs(request.getRanMs())
             .setCpuMs(request.getCpuMs())
             .setPeakMemoryMib(request.getPeakMemoryMib());
+    if (request.hasStored()) {
+      verdict.setStored(request.getStored());
+    }
     if (request.hasData()) {
       requireSize("result data", ResultData.size(request.getData()), Limits.RESULT_DATA_BYTES);
       requireSize(
@@ -202,6 +207,8 @@ final class Reports {
   private CheckedReport finish(String id, int epoch, Finish.Builder how) {
     JobId job = job(id);
     Finish finish = how.setBatch(job.batch()).setIndex(job.index()).setEpoch(epoch).build();
+    References.check(job, epoch, finish.getVerdict());
+    References.check(job, epoch, finish.getForReview());
     return new CheckedReport.Finish(
         job, Commands.newBuilder().addFinishes(finish).build().toByteString());
   }

@@ -75,6 +75,7 @@ final class SliceEnds {
         parts.board().linesOf(sweep).stream()
             .filter(line -> line.key().getPriority() >= due.getPriority())
             .filter(line -> session.pull().lack(line.key().getShape()) == null)
+            .filter(line -> !parts.store().health().holdsBack(line.key().getShape()))
             .toList();
     if (lines.isEmpty() || due.getSliceMs() <= 0) {
       return 0;

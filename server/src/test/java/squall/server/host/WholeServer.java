@@ -29,6 +29,7 @@ import squall.api.Token;
 import squall.platform.Loop;
 import squall.platform.Platform;
 import squall.platform.sim.Host;
+import squall.platform.sim.SimBucket;
 import squall.platform.sim.World;
 import squall.replication.Node;
 import squall.replication.NodeConfig;
@@ -40,6 +41,7 @@ import squall.server.host.config.ClusterConfig;
 import squall.server.host.http.AsJson;
 import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
+import squall.server.objects.StoreAccess;
 
 /**
  * A cluster of one server on a simulated machine, with all its services and no port. A halt fails
@@ -108,6 +110,7 @@ final class WholeServer {
 
   private void start() throws IOException {
     Platform platform = host.start();
+    SimBucket bucket = new SimBucket(world::nowMs);
     Server self = new Server("a", "http://a:2", host.address(), "");
     NodeConfig config = new NodeConfig("test", "a", List.of(self), PARTITIONS, 1);
     if (platform.disk().list().isEmpty()) {
@@ -119,7 +122,11 @@ final class WholeServer {
             config,
             Front.machines(PARTITIONS, TestCluster.DEFAULTS.leaseMs(), () -> false, divergences));
     CompletableFuture<Front> front =
-        Front.start(platform.newLoop("front"), node, TestCluster.DEFAULTS);
+        Front.start(
+            platform.newLoop("front"),
+            node,
+            TestCluster.DEFAULTS,
+            new StoreAccess("test", _ -> bucket, platform.newLoop("store")));
     await(() -> front.isDone() && node.caughtUp());
     world.runFor(3_000);
     Loop loop = platform.newLoop("host");
@@ -134,7 +141,8 @@ final class WholeServer {
             ClusterConfig.fresh(List.of(self), PARTITIONS, 1),
             "",
             () -> 0,
-            divergences));
+            divergences,
+            front.join().objects().pins()));
     for (BindableService service : services) {
       for (ServerMethodDefinition<?, ?> method : service.bindService().getMethods()) {
         methods.put(

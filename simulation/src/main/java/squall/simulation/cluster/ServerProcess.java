@@ -13,6 +13,7 @@ import squall.replication.Node;
 import squall.replication.NodeConfig;
 import squall.replication.ReplicatedStateMachine;
 import squall.server.Front;
+import squall.server.objects.StoreAccess;
 import squall.simulation.check.Check;
 
 /** One life of a server: the real node and the real front, with no transport. */
@@ -43,8 +44,10 @@ public final class ServerProcess {
             stage.audit().comparisons(config.self()));
     node = Node.start(platform, config, stage.audit().watch(config.self(), machines));
     node.setDiskReserve(RESERVE_BYTES);
-    front = Front.start(platform.newLoop("front"), node, setup.front());
+    Loop loop = platform.newLoop("front");
     transport = platform.newLoop("transport");
+    StoreAccess stores = new StoreAccess(config.clusterId(), _ -> stage.bucket(), transport);
+    front = Front.start(loop, node, setup.front(), stores);
   }
 
   public Node node() {

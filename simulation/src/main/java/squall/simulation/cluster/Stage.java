@@ -5,20 +5,27 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import squall.platform.sim.SimBucket;
 import squall.platform.sim.World;
 import squall.simulation.check.Audit;
 import squall.simulation.check.History;
 import squall.simulation.check.Trace;
 
 /** What every part of one run shares: its world, its chance, and its checks. */
-public record Stage(Setup setup, World world, Trace trace, Audit audit, History history) {
+public record Stage(
+    Setup setup, World world, Trace trace, Audit audit, History history, SimBucket bucket) {
 
   public static Stage of(long seed, Setup setup, @Nullable PrintStream story) {
     World world = new World(seed);
     Trace trace = new Trace(world, story);
     Audit audit = new Audit(world, trace, setup.partitions(), setup.leaseMs());
     return new Stage(
-        setup, world, trace, audit, new History(world, trace, audit.truth(), setup.leaseMs()));
+        setup,
+        world,
+        trace,
+        audit,
+        new History(world, trace, audit.truth(), setup.leaseMs()),
+        new SimBucket(world::nowMs));
   }
 
   public long nowMs() {

@@ -21,7 +21,10 @@ public record Access(String action, Set<Role> roles) {
           Set.of(Role.ROLE_ADMIN, Role.ROLE_USER, Role.ROLE_READ_ONLY, Role.ROLE_AUTOSCALER));
 
   private static final Set<String> FOR_WORKERS =
-      Set.of("GetJob", "GetJobs", "GetFiles", "GetFleet", "Fit");
+      Set.of("GetJob", "GetJobs", "GetFiles", "GetFleet", "Fit", "Download", "ResolveInput");
+
+  /** The calls themselves keep a worker to its leases, and a user to inputs. */
+  private static final Set<String> UPLOADS = Set.of("Upload", "FinishUpload");
 
   public static Access of(MethodDescriptor<?, ?> method) {
     String name = String.valueOf(method.getBareMethodName());
@@ -43,6 +46,9 @@ public record Access(String action, Set<Role> roles) {
     }
     if (method.getFullMethodName().equals(AdminGrpc.getJoinMethod().getFullMethodName())) {
       roles.add(Role.ROLE_JOIN);
+    }
+    if (UPLOADS.contains(name)) {
+      roles.addAll(Set.of(Role.ROLE_USER, Role.ROLE_WORKER));
     }
     return new Access(name, roles);
   }

@@ -89,7 +89,17 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
     return ExplainReply.newBuilder().setReason(reason).setText(text).build();
   }
 
+  private static Shape shape(Job job) {
+    return Shapes.of(job.getSpec()).toBuilder()
+        .setStoredCheckpoint(job.getCheckpoint().hasObject())
+        .build();
+  }
+
   private ExplainReply running(Job job) {
+    String problem = parts.store().health().problem();
+    if (!problem.isEmpty() && Shapes.needsStore(shape(job))) {
+      return because("store", problem + " The job keeps its lease, and its files wait for that.");
+    }
     Attempt attempt = job.getAttemptsList().getLast();
     long forMs = RunTime.of(attempt).ms();
     return because(
@@ -116,7 +126,7 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
                     new Waiting(
                         job.getId(),
                         job.getSpec(),
-                        List.of(Shapes.of(job.getSpec())),
+                        List.of(shape(job)),
                         held,
                         place.getBlocked(),
                         place.getAwaiting() ? 1 : 0,

@@ -142,6 +142,9 @@ public record Obstacles(FrontParts parts, Machines machines) {
     if (diskShortage != null) {
       found.add(block("server_disk", diskShortage));
     }
+    if (jobs.shapes.stream().anyMatch(parts.store().health()::holdsBack)) {
+      found.add(block("store", parts.store().health().problem() + " Jobs that need it wait."));
+    }
     if (parts.board().braked()) {
       found.add(
           block("braked", "The brake is on, so no job starts. `squall fleet brake off` lifts it."));
@@ -218,7 +221,11 @@ public record Obstacles(FrontParts parts, Machines machines) {
    * Workers that make single calls are never connected, and show only in the jobs that they run.
    */
   private static Obstacle noFit(FitReply fit, Waiting jobs) {
-    boolean forAll = jobs.shapes.equals(List.of(Shapes.of(jobs.spec)));
+    boolean forAll =
+        jobs.shapes.stream()
+            .map(it -> it.toBuilder().clearStoredCheckpoint().build())
+            .toList()
+            .equals(List.of(Shapes.of(jobs.spec)));
     return fit.getMachines() == 0
         ? new Obstacle(
             "no_fit", "No worker is connected. `squall worker` starts one.", !jobs.othersRun)

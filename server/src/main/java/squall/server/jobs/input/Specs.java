@@ -14,6 +14,7 @@ import squall.api.Durations;
 import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.Token;
+import squall.server.objects.FileSettings;
 
 /** Checks what a job asks for, and fills in its defaults. */
 public final class Specs {
@@ -69,6 +70,7 @@ public final class Specs {
     if (!job.getCheckpointSignal().isEmpty()) {
       complete.setCheckpointSignal(signal(job.getCheckpointSignal()));
     }
+    FileSettings.complete(complete);
     Rights.checkQueue(token, complete.getQueue());
     Rights.checkPriority(token, job.getPriority());
     return complete;

@@ -35,7 +35,7 @@ public record SubmittedFiles(ByteString bytes, String digest) {
     Checks.atMost("Files in one submission", paths.size(), MAX_FILES);
     List<File> sorted = files.getFilesList().stream().sorted(comparing(File::getPath)).toList();
     long size = sorted.stream().mapToLong(file -> file.getData().size()).sum();
-    Checks.atMost("Bytes of files (fetch larger ones in a setup script)", size, Limits.FILES_BYTES);
+    Checks.atMost("Bytes of files (give larger ones as inputs)", size, Limits.FILES_BYTES);
     checkPaths(paths);
     List<String> folders = files.getFoldersList().stream().sorted().toList();
     byte[] bytes =
@@ -44,7 +44,7 @@ public record SubmittedFiles(ByteString bytes, String digest) {
         ByteString.copyFrom(bytes), Hashing.sha256().hashBytes(bytes).toString());
   }
 
-  private static void checkPaths(List<String> given) {
+  public static void checkPaths(List<String> given) {
     TreeSet<String> paths = new TreeSet<>();
     for (String path : given) {
       checkPath(path);
@@ -60,7 +60,7 @@ public record SubmittedFiles(ByteString bytes, String digest) {
     }
   }
 
-  private static void checkPath(String path) {
+  public static void checkPath(String path) {
     Checks.noNul("a file's path", path);
     Checks.atMost("Bytes in a file's path", path.getBytes(UTF_8).length, MAX_PATH_BYTES);
     for (String part : Splitter.on('/').split(path)) {

@@ -18,6 +18,7 @@ import squall.server.chores.OutboxRelay;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Repeats;
 import squall.server.jobs.input.IdempotencyKeys;
+import squall.server.objects.OpenUploads;
 
 /** The way into a partition that every kind of submission takes. The front's loop owns it. */
 final class Intake {
@@ -87,6 +88,7 @@ final class Intake {
     return contents
         .get()
         .thenCompose(new Dependencies(finder)::check)
+        .thenCompose(submit -> new OpenUploads(parts).check(submit, order.getBy()))
         .thenCompose(
             submit -> {
               ByteString key = IdempotencyKeys.orDraw(order.getKey(), parts.loop());

@@ -15,6 +15,7 @@ import squall.api.Script;
 import squall.api.SweepOptions;
 import squall.core.model.Templates;
 import squall.core.proto.BatchHeader;
+import squall.server.objects.FileSettings;
 
 /**
  * What a rerun keeps of its original. A gate goes by a job's columns, so a job with a new value
@@ -48,8 +49,15 @@ record KeptInputs(BatchHeader original, JobSpec rerun, Files files) {
     if (!spec.getCwd().isEmpty()) {
       return Optional.of("they run in the original's folder, " + quote(spec.getCwd()) + ".");
     }
-    if (files.getFilesCount() > 0 && !rerun.getFilesDigest().equals(spec.getFilesDigest())) {
+    if ((files.getFilesCount() > 0 && !rerun.getFilesDigest().equals(spec.getFilesDigest()))
+        || !FileSettings.asRepeated(rerun)
+            .getInputsList()
+            .equals(FileSettings.asRepeated(spec).getInputsList())
+        || spec.getInputsList().stream().anyMatch(input -> fills(input.getPath(), column))) {
       return Optional.empty();
+    }
+    if (spec.getInputsCount() > 0) {
+      return Optional.of("they keep the original's inputs. Replace one with --input.");
     }
     if (!hasSetup && !isUsed(column)) {
       return Optional.of(
@@ -67,13 +75,16 @@ record KeptInputs(BatchHeader original, JobSpec rerun, Files files) {
 
   private boolean isUsed(String column) {
     String variable = Columns.variable(column);
-    // No text has a NUL of its own.
     return Templates.of(original).stream()
-            .map(Columns.filler(0, Map.of(column, "\0")))
-            .anyMatch(text -> text.contains("\0") || text.contains(variable))
+            .anyMatch(text -> fills(text, column) || text.contains(variable))
         || files.getFilesList().stream()
             .flatMap(file -> Script.of(file).stream())
             .anyMatch(script -> script.mentions(variable));
+  }
+
+  /** No text has a NUL of its own. */
+  private static boolean fills(String text, String column) {
+    return Columns.filler(0, Map.of(column, "\0")).apply(text).contains("\0");
   }
 
   /** Squall itself obeys such a column. */

@@ -18,6 +18,7 @@ import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.Specs;
 import squall.server.jobs.input.SubmittedFiles;
+import squall.server.objects.FileSettings;
 
 /**
  * Turns a submission into batches: runs of jobs that differ only in their command. Every submitted
@@ -99,7 +100,7 @@ final class PlainJobs {
     BatchHeader.Builder header =
         BatchHeader.newBuilder().setSpec(spec).setLargestRowBytes(commands.largestRowBytes());
     NewBatch.Builder batch = NewBatch.newBuilder().setHeader(header).setCount(commands.rows());
-    digest.add(spec).add(commands.rows());
+    digest.add(FileSettings.asRepeated(spec)).add(commands.rows());
     for (byte[] page : commands.finish()) {
       digest.add(page);
       batch.addPages(RowPages.wrap(page));

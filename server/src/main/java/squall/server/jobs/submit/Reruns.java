@@ -35,6 +35,7 @@ import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.Rights;
 import squall.server.jobs.input.Specs;
 import squall.server.jobs.input.SubmittedFiles;
+import squall.server.objects.FileSettings;
 
 /**
  * Makes a new sweep of some of a sweep's jobs. It has the same home and layout as the original, so
@@ -61,7 +62,7 @@ record Reruns(Finder finder, Intake intake) {
         Order.newBuilder()
             .setKey(IdempotencyKeys.hash("rerun " + target.id(), request.getKey()))
             .setCall(IdempotencyKeys.call(request.getCallId()))
-            .setDigest(new Digest().add(request.toBuilder().clearCallId().build()).finish())
+            .setDigest(new Digest().add(FileSettings.asRepeated(request)).finish())
             .setBy(token.getName())
             .build();
     return () ->
@@ -79,7 +80,7 @@ record Reruns(Finder finder, Intake intake) {
                                 original,
                                 request,
                                 shipped))
-                    .thenCompose(this::withDependencies)
+                    .thenCompose(header -> withDependencies(header, request))
                     .thenCompose(
                         header ->
                             Indexes.select(finder, target)
@@ -112,9 +113,11 @@ record Reruns(Finder finder, Intake intake) {
     return rerun;
   }
 
-  private CompletableFuture<BatchHeader> withDependencies(BatchHeader header) {
+  private CompletableFuture<BatchHeader> withDependencies(
+      BatchHeader header, RerunRequest request) {
     return new Dependencies(finder)
         .forRerun(header.getSpec())
+        .thenApply(spec -> FileSettings.awaitSources(spec.toBuilder(), request.getInputsList()))
         .thenApply(spec -> header.toBuilder().setSpec(spec).build());
   }
 
@@ -129,6 +132,7 @@ record Reruns(Finder finder, Intake intake) {
     if (request.hasFiles()) {
       spec.setFilesDigest(files.digest());
     }
+    FileSettings.replaceInputs(spec, request.getInputsList());
     Rights.checkQueue(token, spec.getQueue());
     Rights.checkPriority(token, spec.getPriority());
     Map<String, String> changes = byExactName(request.getSetMap(), original.getSweep());

@@ -50,6 +50,7 @@ record SubmissionLoad(long jobs, Set<String> queues, long laneBytes, long rowLan
         spec.getSecretsList(),
         spec.getUseMap(),
         spec.getPool(),
+        spec.getImage(),
         spec.getSetupScript(),
         spec.getSetupScript().isEmpty() ? Map.of() : spec.getEnvMap());
   }

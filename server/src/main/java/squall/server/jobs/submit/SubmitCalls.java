@@ -25,6 +25,7 @@ import squall.server.jobs.find.Finder;
 import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.SubmittedFiles;
+import squall.server.objects.FileSettings;
 
 /**
  * The calls that make jobs. Each checks and encodes its request on the caller's thread, and returns
@@ -114,7 +115,7 @@ public final class SubmitCalls {
    */
   private static BatchHeader asRepeated(BatchHeader.Builder header) {
     BatchHeader.Builder copy = header.build().toBuilder();
-    copy.getSpecBuilder().clearPerJobEnv();
+    copy.setSpec(FileSettings.asRepeated(header.getSpec())).getSpecBuilder().clearPerJobEnv();
     copy.getSweepBuilder().getOptionsBuilder().clearDeadlineMs();
     return copy.build();
   }

@@ -1,0 +1,191 @@
+package squall.core.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import squall.api.Result;
+import squall.api.Stored;
+import squall.core.model.JobId;
+import squall.core.model.ObjectName;
+import squall.core.proto.Chores;
+import squall.core.proto.ChoresQuery;
+import squall.core.proto.Ended;
+import squall.core.proto.LeaseKey;
+import squall.core.proto.ObjectsQuery;
+import squall.core.proto.ObjectsReply;
+import squall.core.proto.OutputsQuery;
+import squall.core.proto.ResultFiles;
+import squall.core.state.Batch;
+import squall.core.state.ObjectRecords;
+import squall.core.state.PartitionView;
+import squall.core.state.Started;
+
+/** Answers questions about the objects in the cluster's store. */
+final class ObjectReads {
+  /** Each takes at most some 4 KiB. */
+  private static final int RESULTS_IN_PAGE = 512;
+
+  private static final int CHORES_IN_PAGE = 500;
+
+  private final PartitionView state;
+  private final ObjectRecords.Reader records;
+
+  ObjectReads(PartitionView state) {
+    this.state = state;
+    records = state.objects();
+  }
+
+  ObjectsReply.Builder answer(ObjectsQuery query) {
+    ObjectsReply.Builder reply = ObjectsReply.newBuilder();
+    switch (query.getKindCase()) {
+      case LEASES ->
+          query.getLeases().getKeysList().forEach(it -> reply.addYes(holder(it) != null));
+      case READABLE -> readable(holder(query.getReadable()), reply);
+      case NEEDED -> query.getNeeded().getNamesList().forEach(it -> reply.addYes(isNeeded(it)));
+      case OPEN -> query.getOpen().getNamesList().forEach(it -> reply.addYes(records.isOpen(it)));
+      case USED -> query.getUsed().getNamesList().forEach(it -> reply.addYes(records.isUsed(it)));
+      case ORIGINALS ->
+          records
+              .originalsOf(query.getOriginals())
+              .forEach(original -> reply.addSources(ObjectName.outputsOf(original)));
+      case OUTPUTS -> outputs(query.getOutputs(), reply);
+      case CHORES -> chores(query.getChores(), reply);
+      case CENSUS -> reply.setCensus(records.census());
+      case LAST_PINS ->
+          query.getLastPins().getNamesList().forEach(it -> reply.addPins(records.lastPin(it)));
+      case KIND_NOT_SET -> {}
+    }
+    return reply;
+  }
+
+  /** Adds what its verdict has to do with the store to a job's result. */
+  static void addFiles(PartitionView state, long batch, Ended record, Result.Builder result) {
+    if (!record.getVerdict().hasStored()) {
+      return;
+    }
+    ResultFiles kept = state.objects().files(batch, record.getIndex());
+    Stored stored = kept == null ? record.getVerdict().getStored() : kept.getStored();
+    if (stored.getFiles().hasList()) {
+      result.setFileList(stored.getFiles().getList());
+    }
+    if (stored.hasLog()) {
+      result.setLog(stored.getLog());
+    }
+    result
+        .addAllFiles(stored.getFiles().getFilesList())
+        .setFileCount(stored.getFiles().getCount())
+        .setFileBytes(stored.getFiles().getBytes())
+        .setLacksFiles(stored.getLacksFiles())
+        .putAllInputDigests(stored.getInputDigestsMap());
+  }
+
+  private @Nullable Started holder(LeaseKey lease) {
+    Started job = state.started(lease.getBatch(), lease.getIndex());
+    return job != null && job.isRunning() && job.epoch() == lease.getEpoch() ? job : null;
+  }
+
+  private void readable(@Nullable Started job, ObjectsReply.Builder reply) {
+    reply.addYes(job != null);
+    if (job != null) {
+      reply.addAllSources(ObjectRecords.sources(job.batch.spec())).setCheckpoint(checkpoint(job));
+    }
+  }
+
+  private String checkpoint(Started job) {
+    return state.checkpointInfo(job).getObject().getName();
+  }
+
+  /** Once this says no, it never says yes again, since no later report can name the object. */
+  private boolean isNeeded(String name) {
+    if (!(ObjectName.parse(name).orElse(null) instanceof ObjectName.Leased object)) {
+      return true;
+    }
+    JobId id = object.job();
+    Started job = state.started(id.batch(), id.index());
+    boolean leased = job != null && job.isRunning() && job.epoch() == object.epoch();
+    return switch (object) {
+      case ObjectName.Saved saved when job != null ->
+          (leased && saved.sequence() > job.checkpointSequence()) || checkpoint(job).equals(name);
+      case ObjectName.Saved _ -> {
+        Ended record = state.record(id.batch(), id.index());
+        yield record != null && record.getCheckpoint().getObject().getName().equals(name);
+      }
+      case ObjectName.Output _ when job != null ->
+          leased || job.hasProvisionalResult() || job.review() != null;
+      case ObjectName.Output output -> isOfResult(output);
+    };
+  }
+
+  /** A list may name any of its attempt's objects, so they all stay. */
+  private boolean isOfResult(ObjectName.Output object) {
+    ResultFiles result = records.files(object.job().batch(), object.job().index());
+    if (result == null) {
+      return false;
+    }
+    Stored stored = result.getStored();
+    return Stream.concat(
+            Stream.of(stored.getLog().getName()), ObjectName.in(stored.getFiles()).stream())
+        .flatMap(name -> ObjectName.parse(name).stream())
+        .anyMatch(it -> it instanceof ObjectName.Output own && own.epoch() == object.epoch());
+  }
+
+  /** Of each job's runs that have files, the newest that passed stands, or else the newest. */
+  private void outputs(OutputsQuery query, ObjectsReply.Builder reply) {
+    Batch batch = state.batch(query.getBatch());
+    reply.setMissing(batch == null && !records.isDeleted(query.getBatch()));
+    reply.setUnfinished(batch != null && !hasEnded(batch, query));
+    List<Long> members = new ArrayList<>(List.of(query.getBatch()));
+    members.addAll(records.rerunsOf(query.getBatch()));
+    NavigableMap<Integer, ResultFiles> page = new TreeMap<>();
+    for (long member : members) {
+      records.scanFiles(
+          member,
+          query.getFrom(),
+          query.getTo(),
+          (index, run) -> {
+            if (run.getStored().getFiles().getCount() > 0) {
+              page.merge(index, run, (old, _) -> old.getPassed() && !run.getPassed() ? old : run);
+            }
+            if (page.size() > RESULTS_IN_PAGE + 1) {
+              page.pollLastEntry();
+            }
+            return page.size() <= RESULTS_IN_PAGE || index < page.lastKey();
+          });
+    }
+    if (page.size() > RESULTS_IN_PAGE) {
+      reply.setNext(page.pollLastEntry().getKey());
+    }
+    page.forEach((index, run) -> reply.putFiles(index, run.getStored().getFiles()));
+  }
+
+  private static boolean hasEnded(Batch batch, OutputsQuery query) {
+    int first = (int) query.getFrom();
+    return batch.hasEnded()
+        || (query.getTo() == first + 1L
+            && batch.started(first) == null
+            && batch.bucketOf(first) == null);
+  }
+
+  private void chores(ChoresQuery query, ObjectsReply.Builder reply) {
+    Chores.Builder chores = reply.getChoresBuilder();
+    records.scanUploads(
+        upload ->
+            upload.getEntry() > query.getLapsedThrough()
+                || chores.addLapsed(upload).getLapsedCount() < CHORES_IN_PAGE);
+    records.scanDeleted(
+        query.getFromDeleted(),
+        deleted -> {
+          if (chores.getDeletedCount() == CHORES_IN_PAGE) {
+            reply.setNextDeleted(deleted.getBatch());
+          } else if (deleted.getEntry() <= query.getDeletedThrough()) {
+            chores.addDeleted(deleted);
+          }
+          return reply.getNextDeleted() == 0;
+        });
+    records.scanLitter(litter -> chores.addLitter(litter).getLitterCount() < CHORES_IN_PAGE);
+    reply.setEntry(state.now().index()).setBranch(state.now().branch().getSeed());
+  }
+}

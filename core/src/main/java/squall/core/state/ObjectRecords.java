@@ -1,0 +1,337 @@
+package squall.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import squall.api.JobSpec;
+import squall.api.Outcome;
+import squall.api.StoreNeeds;
+import squall.api.Stored;
+import squall.core.filter.Fold;
+import squall.core.model.Codecs;
+import squall.core.model.JobId;
+import squall.core.model.ObjectName;
+import squall.core.model.Store;
+import squall.core.proto.Census;
+import squall.core.proto.Chores;
+import squall.core.proto.DeletedSource;
+import squall.core.proto.Litter;
+import squall.core.proto.ObjectsOrder;
+import squall.core.proto.OpenUpload;
+import squall.core.proto.ResultFiles;
+import squall.core.proto.Ruling;
+import squall.core.proto.Verdict;
+
+/**
+ * Which objects of the cluster's store a partition's jobs have and use, and where they may have
+ * left some behind. A batch's outputs outlast its delete, until the collector has found that no
+ * input in any partition comes from them. Jobs that do not use the store write nothing here.
+ */
+public final class ObjectRecords {
+  private static final byte[] NOTHING = {};
+  private static final byte[] CENSUS = table('c');
+  private static final byte[] DELETED = table('d');
+  private static final byte[] LAST_PINS = table('h');
+  private static final byte[] UPLOADS = table('i');
+  private static final byte[] LITTER = table('l');
+  private static final byte[] RESULTS = table('o');
+  private static final byte[] ORIGINALS = table('p');
+  private static final byte[] RERUNS = table('r');
+  private static final byte[] USES = table('u');
+
+  /** More keys than this are deleted as a range. */
+  private static final int FEW_KEYS = 64;
+
+  private final Store store;
+  private final ApplyContext now;
+
+  ObjectRecords(Store store, ApplyContext now) {
+    this.store = store;
+    this.now = now;
+  }
+
+  /** {@code original} is the sweep that it reruns, if any. */
+  public void created(Batch batch, @Nullable Batch original) {
+    sources(batch.spec()).forEach(source -> store.put(use(source, batch.id), NOTHING));
+    if (original != null && StoreNeeds.forResult(batch.spec()) && standsFor(batch, original)) {
+      List<Long> originals = new ArrayList<>(originals(original.id));
+      originals.add(original.id);
+      for (long each : originals) {
+        store.put(key(key(ORIGINALS, batch.id), each), NOTHING);
+        store.put(key(key(RERUNS, each), batch.id), NOTHING);
+      }
+    }
+  }
+
+  private static boolean standsFor(Batch rerun, Batch original) {
+    return Fold.haveSameInputs(rerun.spec(), original.spec())
+        && rerun
+            .header()
+            .getSweep()
+            .getOverridesMap()
+            .equals(original.header().getSweep().getOverridesMap());
+  }
+
+  public void deleted(Batch batch) {
+    for (String source : sources(batch.spec())) {
+      store.delete(use(source, batch.id));
+      if (source.startsWith(ObjectName.INPUTS)) {
+        addLitter(source);
+      }
+    }
+    if (StoreNeeds.forResult(batch.spec())) {
+      DeletedSource.Builder deleted =
+          DeletedSource.newBuilder().setBatch(batch.id).setEntry(now.index);
+      deleted.addAllOriginals(originals(batch.id));
+      store.put(key(DELETED, batch.id), deleted.build().toByteArray());
+    }
+  }
+
+  /** An attempt has ended, or a job has, and some attempt gave it no result. */
+  void abandoned(Started job) {
+    if (job.batch.settings().shape().getFiles()) {
+      addLitter(ObjectName.outputsOf(new JobId(job.batch.id, job.index)));
+    }
+  }
+
+  /** Keeps a result's files, and gives the verdict with only a mark in their place. */
+  Verdict keepFiles(Started job, Verdict verdict) {
+    if (!verdict.hasStored()) {
+      return verdict;
+    }
+    if (!job.batch.settings().shape().getFiles()) {
+      return verdict.toBuilder().clearStored().build();
+    }
+    if (!StoreNeeds.forResult(job.batch.spec())) {
+      Stored.Builder digests = verdict.getStored().toBuilder().clearFiles().clearLog();
+      return verdict.toBuilder().setStored(digests).build();
+    }
+    ResultFiles.Builder files =
+        ResultFiles.newBuilder()
+            .setStored(verdict.getStored())
+            .setPassed(verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED);
+    store.put(result(job.batch.id, job.index), files.build().toByteArray());
+    return verdict.toBuilder().setStored(Stored.getDefaultInstance()).build();
+  }
+
+  public Ruling obey(ObjectsOrder order, String by) {
+    switch (order.getKindCase()) {
+      case BEGIN_UPLOAD -> keepUpload(order.getBeginUpload(), by);
+      case KEEP_UPLOAD -> {
+        OpenUpload open = upload(order.getKeepUpload());
+        if (open == null || !open.getBy().equals(by)) {
+          return open == null ? Ruling.RULING_NO_SUCH_JOB : Ruling.RULING_FORBIDDEN;
+        }
+        keepUpload(open.getId(), by);
+      }
+      case DONE -> finish(order.getDone());
+      case CENSUS -> store.put(CENSUS, order.getCensus().toByteArray());
+      case LAST_PINS -> order.getLastPins().getByNameMap().forEach(this::noteLastPin);
+      case KIND_NOT_SET -> {}
+    }
+    return Ruling.RULING_ACCEPTED;
+  }
+
+  private void noteLastPin(String name, long pin) {
+    if (pin == 0) {
+      store.delete(key(LAST_PINS, name));
+    } else {
+      store.put(key(LAST_PINS, name), Longs.toByteArray(pin));
+    }
+  }
+
+  private void keepUpload(String id, String by) {
+    OpenUpload open = OpenUpload.newBuilder().setId(id).setBy(by).setEntry(now.index).build();
+    store.put(key(UPLOADS, id), open.toByteArray());
+  }
+
+  /** Only what is still as the collector saw it. */
+  private void finish(Chores chores) {
+    chores.getLitterList().forEach(litter -> store.delete(key(litter)));
+    for (OpenUpload lapsed : chores.getLapsedList()) {
+      if (Objects.equals(lapsed, upload(lapsed.getId()))) {
+        store.delete(key(UPLOADS, lapsed.getId()));
+        addLitter(ObjectName.inputsOf(lapsed.getId()));
+      }
+    }
+    for (DeletedSource deleted : chores.getDeletedList()) {
+      if (Objects.equals(deleted, read(key(DELETED, deleted.getBatch()), DeletedSource.parser()))) {
+        forget(deleted);
+      }
+    }
+  }
+
+  private void forget(DeletedSource deleted) {
+    long batch = deleted.getBatch();
+    store.delete(key(DELETED, batch));
+    for (long original : deleted.getOriginalsList()) {
+      store.delete(key(key(ORIGINALS, batch), original));
+      store.delete(key(key(RERUNS, original), batch));
+    }
+    byte[] results = key(RESULTS, batch);
+    List<byte[]> keys = new ArrayList<>();
+    scan(results, (key, _) -> keys.add(key) && keys.size() < FEW_KEYS);
+    if (keys.size() < FEW_KEYS) {
+      keys.forEach(store::delete);
+    } else {
+      store.deleteRange(results, TableKeys.after(results));
+    }
+    addLitter(ObjectName.outputsOf(batch));
+  }
+
+  private void addLitter(String prefix) {
+    store.put(key(Litter.newBuilder().setEntry(now.index).setPrefix(prefix).build()), NOTHING);
+  }
+
+  /** The folders that a job's inputs come from. */
+  public static List<String> sources(JobSpec job) {
+    return job.getInputsCount() == 0
+        ? List.of()
+        : job.getInputsList().stream()
+            .flatMap(input -> ObjectName.sourceOf(input).stream())
+            .distinct()
+            .toList();
+  }
+
+  /** All that follows only reads. */
+  public Reader reader() {
+    return new Reader();
+  }
+
+  /** The records, for queries. */
+  public final class Reader {
+    private Reader() {}
+
+    public @Nullable ResultFiles files(long batch, int index) {
+      return read(result(batch, index), ResultFiles.parser());
+    }
+
+    /** Visits the results in [from, to) by index, while the visitor says true. */
+    public void scanFiles(
+        long batch, long from, long to, BiPredicate<Integer, ResultFiles> visitor) {
+      store.scan(
+          result(batch, (int) from),
+          result(batch, (int) to),
+          (key, value) ->
+              visitor.test(
+                  (int) TableKeys.lastNumber(key), Codecs.parse(ResultFiles.parser(), value)));
+    }
+
+    public boolean isOpen(String upload) {
+      return upload(upload) != null;
+    }
+
+    public boolean isUsed(String source) {
+      List<byte[]> first = new ArrayList<>();
+      scan(key(USES, source), (key, _) -> !first.add(key));
+      return !first.isEmpty();
+    }
+
+    /** The sweeps that a rerun stands for. */
+    public List<Long> originalsOf(long rerun) {
+      return originals(rerun);
+    }
+
+    /** The reruns that stand for a sweep, oldest first. */
+    public List<Long> rerunsOf(long sweep) {
+      return numbers(key(RERUNS, sweep));
+    }
+
+    public void scanUploads(Predicate<OpenUpload> visitor) {
+      scan(UPLOADS, (_, value) -> visitor.test(Codecs.parse(OpenUpload.parser(), value)));
+    }
+
+    public void scanDeleted(long from, Predicate<DeletedSource> visitor) {
+      store.scan(
+          key(DELETED, from),
+          TableKeys.after(DELETED),
+          (_, value) -> visitor.test(Codecs.parse(DeletedSource.parser(), value)));
+    }
+
+    /** Oldest first. */
+    public void scanLitter(Predicate<Litter> visitor) {
+      int text = LITTER.length + Long.BYTES;
+      scan(
+          LITTER,
+          (key, _) ->
+              visitor.test(
+                  Litter.newBuilder()
+                      .setEntry(TableKeys.lastNumber(Arrays.copyOf(key, text)))
+                      .setPrefix(new String(key, text, key.length - text, UTF_8))
+                      .build()));
+    }
+
+    public boolean isDeleted(long batch) {
+      return store.get(key(DELETED, batch)) != null;
+    }
+
+    /** 0 if none is noted. */
+    public long lastPin(String name) {
+      byte[] stored = store.get(key(LAST_PINS, name));
+      return stored == null ? 0 : Longs.fromByteArray(stored);
+    }
+
+    public Census census() {
+      Census census = read(CENSUS, Census.parser());
+      return census == null ? Census.getDefaultInstance() : census;
+    }
+  }
+
+  private List<Long> originals(long rerun) {
+    return numbers(key(ORIGINALS, rerun));
+  }
+
+  private @Nullable OpenUpload upload(String id) {
+    return read(key(UPLOADS, id), OpenUpload.parser());
+  }
+
+  private List<Long> numbers(byte[] prefix) {
+    List<Long> numbers = new ArrayList<>();
+    scan(prefix, (key, _) -> numbers.add(TableKeys.lastNumber(key)));
+    return numbers;
+  }
+
+  private <T extends Message> @Nullable T read(byte[] key, Parser<T> parser) {
+    byte[] stored = store.get(key);
+    return stored == null ? null : Codecs.parse(parser, stored);
+  }
+
+  private void scan(byte[] prefix, BiPredicate<byte[], byte[]> visitor) {
+    store.scan(prefix, TableKeys.after(prefix), visitor);
+  }
+
+  private static byte[] result(long batch, int index) {
+    return Bytes.concat(RESULTS, Longs.toByteArray(batch), Ints.toByteArray(index));
+  }
+
+  private static byte[] use(String source, long batch) {
+    return key(key(USES, source), batch);
+  }
+
+  private static byte[] key(Litter litter) {
+    return key(key(LITTER, litter.getEntry()), litter.getPrefix());
+  }
+
+  private static byte[] key(byte[] prefix, long number) {
+    return Bytes.concat(prefix, Longs.toByteArray(number));
+  }
+
+  private static byte[] key(byte[] prefix, String text) {
+    return Bytes.concat(prefix, text.getBytes(UTF_8));
+  }
+
+  private static byte[] table(char letter) {
+    return Bytes.concat(TableKeys.OBJECTS, new byte[] {(byte) letter});
+  }
+}

@@ -1,0 +1,68 @@
+package squall.platform;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A place for named objects, which other machines reach by address. Any thread may call. Only the
+ * methods that throw may block, and they throw {@link NoSuchFileException} for what is not there.
+ */
+public interface Bucket extends Closeable {
+  /** For how long an address is good. */
+  Duration ADDRESS_LIFE = Duration.ofMinutes(5);
+
+  /**
+   * An object, or an upload in parts that has not been finished.
+   *
+   * @param writtenMs by the bucket's own clock
+   * @param multipartId empty for an object
+   */
+  record Item(String name, long bytes, long writtenMs, String multipartId) {}
+
+  /** Items in no order. One that is there all along is listed. */
+  interface Listing extends Closeable {
+    /** Up to 1,000 more, or none at the end. */
+    List<Item> next() throws IOException;
+
+    @Override
+    default void close() throws IOException {}
+  }
+
+  /** Makes the place if need be, and if that is allowed. */
+  void create() throws IOException;
+
+  void write(String name, byte[] data) throws IOException;
+
+  /** Fewer bytes if the object ends first. */
+  byte[] read(String name, long offset, int bytes) throws IOException;
+
+  Item stat(String name) throws IOException;
+
+  Listing list(String prefix);
+
+  Listing listUnfinished(String prefix);
+
+  /** Up to 1,000. One that is gone already is no error. */
+  void delete(List<Item> items) throws IOException;
+
+  /** Where a machine that has it mounted finds a folder of objects. Empty unless it is mounted. */
+  String localPath(String folder);
+
+  /** Whether even an object of one part is begun and finished. */
+  boolean finishesEveryUpload();
+
+  /** Gives the ID of an upload in parts. */
+  String begin(String name, long bytes) throws IOException;
+
+  /** It may be repeated. */
+  void finish(String name, String multipartId, List<String> etags) throws IOException;
+
+  /** Parts count from 1. With no ID, the address is for the whole object. */
+  String uploadAddress(String name, String multipartId, int part, long bytes);
+
+  /** {@code saveAs} may be empty. */
+  String downloadAddress(String name, String saveAs);
+}

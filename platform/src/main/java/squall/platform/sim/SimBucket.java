@@ -1,0 +1,184 @@
+package squall.platform.sim;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterators;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import squall.platform.Bucket;
+
+/** A bucket in memory that behaves as S3 does, and can be taken down. */
+public final class SimBucket implements Bucket {
+  private static final int PAGE = 50;
+
+  private final LongSupplier clockMs;
+  private final NavigableMap<String, Item> objects = new TreeMap<>();
+  private final Map<String, byte[]> contents = new TreeMap<>();
+  private final NavigableMap<String, Item> unfinished = new TreeMap<>();
+  private Consumer<String> beforeDelete = _ -> {};
+  private long uploads;
+  private long listed;
+  private boolean down;
+
+  public SimBucket(LongSupplier clockMs) {
+    this.clockMs = clockMs;
+  }
+
+  public void setDown(boolean down) {
+    this.down = down;
+  }
+
+  public void beforeDelete(Consumer<String> listener) {
+    beforeDelete = listener;
+  }
+
+  /** Of its objects, sorted. */
+  public List<String> names() {
+    return List.copyOf(objects.keySet());
+  }
+
+  public boolean has(String name) {
+    return objects.containsKey(name);
+  }
+
+  public List<Item> unfinished() {
+    return List.copyOf(unfinished.values());
+  }
+
+  /** How many items all listings have given. */
+  public long listed() {
+    return listed;
+  }
+
+  /** What a holder of an upload's address does. Only a whole object's data is kept. */
+  public void put(String address, byte[] data) throws IOException {
+    List<String> parts = Splitter.on(' ').splitToList(address);
+    check();
+    if (clockMs.getAsLong() > Long.parseLong(parts.get(2))) {
+      throw new IOException("The address has expired.");
+    }
+    if (parts.get(1).isEmpty()) {
+      write(parts.get(0), data);
+    } else if (!unfinished.containsKey(parts.get(1))) {
+      throw new NoSuchFileException(address);
+    }
+  }
+
+  @Override
+  public void create() throws IOException {
+    check();
+  }
+
+  @Override
+  public void write(String name, byte[] data) throws IOException {
+    check();
+    objects.put(name, new Item(name, data.length, clockMs.getAsLong(), ""));
+    contents.put(name, data);
+  }
+
+  @Override
+  public byte[] read(String name, long offset, int bytes) throws IOException {
+    byte[] data = contents.getOrDefault(stat(name).name(), new byte[0]);
+    int from = (int) Math.min(offset, data.length);
+    return Arrays.copyOfRange(data, from, Math.min(data.length, from + bytes));
+  }
+
+  @Override
+  public Item stat(String name) throws IOException {
+    check();
+    Item item = objects.get(name);
+    if (item == null) {
+      throw new NoSuchFileException(name);
+    }
+    return item;
+  }
+
+  @Override
+  public Listing list(String prefix) {
+    return listing(objects.tailMap(prefix), prefix);
+  }
+
+  @Override
+  public Listing listUnfinished(String prefix) {
+    return listing(unfinished, prefix);
+  }
+
+  private Listing listing(Map<String, Item> items, String prefix) {
+    Iterator<List<Item>> pages =
+        Iterators.partition(
+            items.values().stream().filter(it -> it.name().startsWith(prefix)).toList().iterator(),
+            PAGE);
+    return () -> {
+      check();
+      List<Item> page = Iterators.getNext(pages, List.of());
+      listed += page.size();
+      return page;
+    };
+  }
+
+  @Override
+  public void delete(List<Item> items) throws IOException {
+    check();
+    for (Item item : items) {
+      if (item.multipartId().isEmpty()) {
+        beforeDelete.accept(item.name());
+        objects.remove(item.name());
+        contents.remove(item.name());
+      } else {
+        unfinished.remove(item.multipartId());
+      }
+    }
+  }
+
+  @Override
+  public String localPath(String folder) {
+    return "";
+  }
+
+  @Override
+  public boolean finishesEveryUpload() {
+    return false;
+  }
+
+  @Override
+  public String begin(String name, long bytes) throws IOException {
+    check();
+    String id = Long.toString(++uploads);
+    unfinished.put(id, new Item(name, bytes, clockMs.getAsLong(), id));
+    return id;
+  }
+
+  @Override
+  public void finish(String name, String multipartId, List<String> etags) throws IOException {
+    check();
+    Item upload = unfinished.remove(multipartId);
+    objects.put(
+        name, upload == null ? stat(name) : new Item(name, upload.bytes(), upload.writtenMs(), ""));
+  }
+
+  @Override
+  public String uploadAddress(String name, String multipartId, int part, long bytes) {
+    return name + " " + multipartId + " " + (clockMs.getAsLong() + ADDRESS_LIFE.toMillis());
+  }
+
+  @Override
+  public String downloadAddress(String name, String saveAs) {
+    return name;
+  }
+
+  @Override
+  public void close() {}
+
+  private void check() throws IOException {
+    if (down) {
+      throw new IOException("Connection refused");
+    }
+  }
+}

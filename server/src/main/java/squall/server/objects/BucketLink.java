@@ -1,0 +1,139 @@
+package squall.server.objects;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static squall.server.call.Refusal.Kind.NOT_FOUND;
+import static squall.server.call.Refusal.Kind.UNAVAILABLE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import squall.platform.Bucket;
+import squall.platform.Loop;
+import squall.server.call.Refusal;
+import squall.server.jobs.input.Checks;
+import squall.server.proto.Location;
+
+/**
+ * One bucket, as the front's loop reaches it. Futures complete on that loop, and fail as not found
+ * or as unavailable.
+ */
+public final class BucketLink {
+  private static final int PATIENCE_MS = 30_000;
+
+  /** Each takes a thread. */
+  private static final int REQUESTS_AT_ONCE = 128;
+
+  /** What is done with a bucket. It may block. */
+  public interface Request<T> {
+    T run(Bucket bucket) throws IOException;
+  }
+
+  private final Loop loop;
+  private final StoreAccess access;
+  private final Location location;
+  private volatile @Nullable Bucket opened;
+  private int requests;
+
+  BucketLink(Loop loop, StoreAccess access, Location location) {
+    this.loop = loop;
+    this.access = access;
+    this.location = location;
+  }
+
+  public <T> CompletableFuture<T> send(Request<T> request) {
+    return send(PATIENCE_MS, request);
+  }
+
+  <T> CompletableFuture<T> send(int patienceMs, Request<T> request) {
+    if (requests >= REQUESTS_AT_ONCE) {
+      return failedFuture(down("too many requests wait for it"));
+    }
+    requests++;
+    CompletableFuture<T> reply = new CompletableFuture<>();
+    Loop.Timer timeout =
+        loop.schedule(
+            patienceMs,
+            () -> reply.completeExceptionally(down("no answer in " + patienceMs / 1000 + " s")));
+    access
+        .io()
+        .execute(
+            () -> {
+              Runnable answer = run(request, reply);
+              loop.execute(
+                  () -> {
+                    requests--;
+                    timeout.cancel();
+                    answer.run();
+                  });
+            });
+    return reply;
+  }
+
+  /** For work of a few microseconds that never blocks, which is not worth another thread. */
+  <T> CompletableFuture<T> atOnce(Request<T> work) {
+    if (opened == null) {
+      return send(work);
+    }
+    CompletableFuture<T> reply = new CompletableFuture<>();
+    run(work, reply).run();
+    return reply;
+  }
+
+  private <T> Runnable run(Request<T> request, CompletableFuture<T> reply) {
+    try {
+      T value = request.run(bucket());
+      return () -> reply.complete(value);
+    } catch (NoSuchFileException e) {
+      Refusal missing =
+          NOT_FOUND.because("The store " + location.getUrl() + " has no such object.");
+      return () -> reply.completeExceptionally(missing);
+    } catch (IOException e) {
+      String kind = e instanceof FileSystemException ? e.getClass().getSimpleName() + ": " : "";
+      return () -> reply.completeExceptionally(down(kind + e.getMessage()));
+    } catch (RuntimeException e) {
+      return () -> reply.completeExceptionally(e instanceof Refusal ? e : down(e.toString()));
+    }
+  }
+
+  private Bucket bucket() throws IOException {
+    Bucket bucket = opened;
+    return bucket == null ? open() : bucket;
+  }
+
+  private synchronized Bucket open() throws IOException {
+    Bucket bucket = opened;
+    if (bucket == null) {
+      bucket = access.opener().open(location);
+      opened = bucket;
+    }
+    return bucket;
+  }
+
+  Refusal down(String why) {
+    return UNAVAILABLE.because(
+        "The store %s cannot be used: %s.".formatted(location.getUrl(), Checks.abridge(why)));
+  }
+
+  void close() {
+    Bucket bucket = opened;
+    if (bucket != null) {
+      close(bucket);
+    }
+  }
+
+  void close(Closeable resource) {
+    access
+        .io()
+        .execute(
+            () -> {
+              try {
+                resource.close();
+              } catch (IOException _) {
+                // It holds nothing that was written.
+              }
+            });
+  }
+}

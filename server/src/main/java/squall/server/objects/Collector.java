@@ -1,0 +1,102 @@
+package squall.server.objects;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.core.model.ObjectName;
+import squall.core.proto.Census;
+import squall.core.proto.ObjectsOrder;
+import squall.server.FrontParts;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+
+/**
+ * Says when and where the store is swept, at the server that leads partition 0. Partitions point to
+ * their litter, and checkpoints are few, so the work follows the garbage and not the size of the
+ * store. A slow sweep of everything finds the rest, such as a zombie's late upload, and counts. See
+ * journal/object-store.md.
+ */
+final class Collector {
+  private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
+
+  static final int EVERY_MS = 20_000;
+
+  /** The rests after sweeps, for each object that was left. */
+  private static final double CHECKPOINT_REST_MS = 0.2;
+
+  private static final double WHOLE_REST_MS = 2;
+
+  private final FrontParts parts;
+  private final ObjectStore store;
+  private final Sweeper sweeper;
+  private final PartitionRecords records;
+  private Census reported = Census.getDefaultInstance();
+
+  Collector(FrontParts parts, Pins pins) {
+    this.parts = parts;
+    store = parts.store();
+    sweeper = new Sweeper(parts, pins);
+    records = new PartitionRecords(parts.partitions());
+  }
+
+  void start() {
+    IntStream.range(0, records.count())
+        .mapToObj(partition -> new PartitionChores(parts, sweeper, partition))
+        .forEach(chores -> repeat(EVERY_MS, () -> chores.run().thenApply(_ -> 0.0)));
+    repeat(EVERY_MS, this::sweepCheckpoints);
+    repeat(EVERY_MS, this::sweepAll);
+  }
+
+  /** A task gives the time for which it is to rest, beyond the usual. */
+  private void repeat(double afterMs, Supplier<CompletableFuture<Double>> task) {
+    parts
+        .loop()
+        .schedule(
+            (long) afterMs,
+            () ->
+                Calls.whenDone(
+                    parts.cluster().leadsHere(0) && !store.ownPlaces().isEmpty()
+                        ? task.get()
+                        : completedFuture(0.0),
+                    restMs -> repeat(EVERY_MS + restMs, task),
+                    failure -> {
+                      if (!(failure instanceof Refusal)) {
+                        LOG.error("The store could not be swept", failure);
+                      }
+                      repeat(EVERY_MS, task);
+                    }));
+  }
+
+  private CompletableFuture<Double> sweepCheckpoints() {
+    return store
+        .inOwnPlaces(
+            place ->
+                sweeper
+                    .sweep(place, ObjectName.CHECKPOINTS)
+                    .thenCompose(left -> sweeper.sweepUnfinished(place).thenApply(_ -> left)))
+        .thenApply(left -> Censuses.sum(left, 0).getObjects() * CHECKPOINT_REST_MS);
+  }
+
+  private CompletableFuture<Double> sweepAll() {
+    return store
+        .inOwnPlaces(place -> sweeper.sweep(place, ""))
+        .thenCompose(this::report)
+        .thenApply(census -> 2 * EVERY_MS + census.getObjects() * WHOLE_REST_MS);
+  }
+
+  /** An idle cluster writes nothing. */
+  private CompletableFuture<Census> report(List<Census> places) {
+    Census census = Censuses.sum(places, parts.loop().wallMs());
+    if (census.getObjects() == 0 && reported.getObjects() == 0) {
+      return completedFuture(census);
+    }
+    return records
+        .order(0, ObjectsOrder.newBuilder().setCensus(census), "")
+        .thenApply(_ -> reported = census);
+  }
+}

@@ -1,0 +1,242 @@
+package squall.server.objects;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.groupingBy;
+import static squall.server.call.Refusal.Kind.CONFLICT;
+import static squall.server.call.Refusal.Kind.FORBIDDEN;
+import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.jobs.input.Checks.quote;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import squall.api.DownloadReply;
+import squall.api.DownloadRequest;
+import squall.api.FileSet;
+import squall.api.Job;
+import squall.api.Limits;
+import squall.api.ObjectRef;
+import squall.api.ReadObjectReply;
+import squall.api.ReadObjectRequest;
+import squall.api.Role;
+import squall.api.Token;
+import squall.core.model.BatchIds;
+import squall.core.model.JobId;
+import squall.core.model.ObjectName;
+import squall.core.proto.ObjectsQuery;
+import squall.core.proto.ObjectsReply;
+import squall.platform.Bucket;
+import squall.server.FrontParts;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+import squall.server.jobs.input.Checks;
+import squall.server.proto.Place;
+
+/**
+ * Gives addresses to download from. Whoever may read jobs may read their files, and a lease only
+ * what its job needs. Each call checks its request on any thread, and returns what the loop is to
+ * do.
+ */
+public record Downloads(FrontParts parts) {
+  /** With the rest of the job, it fits a stock client's limit. */
+  private static final int LIST_BYTES_IN_JOB = 3 << 20;
+
+  private static final int LIST_PATIENCE_MS = 2_000;
+
+  Supplier<CompletableFuture<DownloadReply>> download(DownloadRequest request, Token token) {
+    Checks.atMost("Objects in a call", request.getNamesCount(), Limits.OBJECTS_IN_CALL);
+    Checks.name("`save_as`", request.getSaveAs());
+    List<ObjectName> names = request.getNamesList().stream().map(References::parse).toList();
+    if (token.getRole() == Role.ROLE_WORKER && request.getJobId().isEmpty()) {
+      throw FORBIDDEN.because("A worker's token downloads only under a lease.");
+    }
+    return () ->
+        (request.getJobId().isEmpty() ? completedFuture(true) : check(request, names))
+            .thenCompose(
+                _ -> parts.store().places(names.stream().map(ObjectName::cluster).toList()))
+            .thenCompose(places -> addresses(request, names, places));
+  }
+
+  Supplier<CompletableFuture<ReadObjectReply>> read(ReadObjectRequest request) {
+    ObjectName name = References.parse(request.getName());
+    Checks.inRange("offset", request.getOffset(), Limits.STORED_BYTES);
+    Checks.inRange("bytes", request.getBytes(), Limits.OBJECT_READ_BYTES);
+    if (request.getBytes() == 0) {
+      throw INVALID.because("Say how many `bytes` to read.");
+    }
+    return () ->
+        parts
+            .store()
+            .link(name.cluster())
+            .thenCompose(
+                link ->
+                    link.send(
+                        it -> it.read(request.getName(), request.getOffset(), request.getBytes())))
+            .thenApply(
+                data ->
+                    ReadObjectReply.newBuilder()
+                        .setData(UnsafeByteOperations.unsafeWrap(data))
+                        .build());
+  }
+
+  /** Adds the files of a result's list to a read, if they can be had soon. */
+  public Supplier<CompletableFuture<Job>> withListedFiles(Supplier<CompletableFuture<Job>> read) {
+    return () -> read.get().thenCompose(this::withListedFiles);
+  }
+
+  private CompletableFuture<Job> withListedFiles(Job job) {
+    ObjectRef list = job.getResult().getFileList();
+    if (list.getBytes() == 0 || list.getBytes() > LIST_BYTES_IN_JOB) {
+      return completedFuture(job);
+    }
+    return parts
+        .store()
+        .link(References.parse(list.getName()).cluster())
+        .thenCompose(
+            link ->
+                link.send(
+                    LIST_PATIENCE_MS,
+                    bucket ->
+                        withFiles(job, bucket.read(list.getName(), 0, (int) list.getBytes()))))
+        .exceptionally(_ -> job);
+  }
+
+  private static Job withFiles(Job job, byte[] list) throws InvalidProtocolBufferException {
+    if (!Hashing.sha256()
+        .hashBytes(list)
+        .toString()
+        .equals(job.getResult().getFileList().getSha256())) {
+      return job;
+    }
+    Job.Builder whole = job.toBuilder();
+    whole.getResultBuilder().addAllFiles(FileSet.parseFrom(list).getFilesList());
+    return whole.build();
+  }
+
+  /** What a lease may read. Refuses one that has ended. */
+  static CompletableFuture<ObjectsReply> readable(PartitionRecords records, String id, int epoch) {
+    JobId job = job(id, records.count());
+    return records
+        .ask(
+            job.partition(records.count()),
+            ObjectsQuery.newBuilder().setReadable(LeaseChecks.key(job, epoch)))
+        .thenApply(
+            reply -> {
+              if (!reply.getYes(0)) {
+                throw stale(id, epoch);
+              }
+              return reply;
+            });
+  }
+
+  private CompletableFuture<?> check(DownloadRequest request, List<ObjectName> names) {
+    PartitionRecords records = new PartitionRecords(parts.partitions());
+    return readable(records, request.getJobId(), request.getEpoch())
+        .thenCompose(
+            allowed -> {
+              Map<String, ObjectName> doubtful = new TreeMap<>();
+              names.stream()
+                  .filter(name -> !name.toString().equals(allowed.getCheckpoint()))
+                  .filter(name -> !allowed.getSourcesList().contains(name.folder()))
+                  .forEach(name -> doubtful.put(name.folder(), name));
+              return Calls.all(
+                  doubtful.values().stream()
+                      .map(name -> checkIsOfRerun(records, name, allowed.getSourcesList()))
+                      .toList());
+            });
+  }
+
+  private static CompletableFuture<Boolean> checkIsOfRerun(
+      PartitionRecords records, ObjectName name, List<String> sources) {
+    Refusal refusal =
+        FORBIDDEN.because(quote(name.toString()) + " is no input of this job, nor its checkpoint.");
+    if (!(name instanceof ObjectName.Output output)
+        || !BatchIds.couldExist(output.job().batch(), records.count())) {
+      throw refusal;
+    }
+    return records
+        .ask(
+            output.job().partition(records.count()),
+            ObjectsQuery.newBuilder().setOriginals(output.job().batch()))
+        .thenApply(
+            originals -> {
+              if (Collections.disjoint(originals.getSourcesList(), sources)) {
+                throw refusal;
+              }
+              return true;
+            });
+  }
+
+  private CompletableFuture<DownloadReply> addresses(
+      DownloadRequest request, List<ObjectName> names, Map<String, Place> places) {
+    var _ = parts.store().health().problem(); // Its probes keep the keys fresh.
+    DownloadReply.Builder reply =
+        DownloadReply.newBuilder()
+            .addAllUrls(Collections.nCopies(names.size(), ""))
+            .setTtlMs((int) Bucket.ADDRESS_LIFE.toMillis());
+    Map<String, List<Integer>> byFolder =
+        IntStream.range(0, names.size())
+            .boxed()
+            .collect(groupingBy(i -> names.get(i).cluster(), TreeMap::new, Collectors.toList()));
+    return Calls.all(
+            byFolder.entrySet().stream()
+                .map(
+                    each ->
+                        fill(
+                            reply,
+                            request,
+                            requireNonNull(places.get(each.getKey())),
+                            each.getValue()))
+                .toList())
+        .thenApply(_ -> reply.build());
+  }
+
+  private CompletableFuture<DownloadReply.Builder> fill(
+      DownloadReply.Builder reply, DownloadRequest request, Place place, List<Integer> positions) {
+    return parts
+        .store()
+        .link(place)
+        .send(
+            bucket ->
+                DownloadReply.newBuilder()
+                    .setFolder(bucket.localPath(place.getAnchor()))
+                    .addAllUrls(
+                        positions.stream()
+                            .map(
+                                i ->
+                                    bucket.downloadAddress(
+                                        request.getNames(i), request.getSaveAs()))
+                            .toList())
+                    .build())
+        .thenApply(
+            part -> {
+              for (int i = 0; i < positions.size(); i++) {
+                reply.setUrls(positions.get(i), part.getUrls(i));
+              }
+              return part.getFolder().isEmpty() ? reply : reply.setFolder(part.getFolder());
+            });
+  }
+
+  static JobId job(String id, int partitions) {
+    JobId job = JobId.parse(id, partitions);
+    if (job == null) {
+      throw Refusal.noSuchJob(id);
+    }
+    return job;
+  }
+
+  static Refusal stale(String id, int epoch) {
+    return CONFLICT.because(
+        "Epoch %s of job %s is no current lease. Stop running it."
+            .formatted(Integer.toUnsignedString(epoch), id));
+  }
+}

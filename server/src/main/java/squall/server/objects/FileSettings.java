@@ -1,0 +1,133 @@
+package squall.server.objects;
+
+import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.jobs.input.Checks.quote;
+
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.stream.Stream;
+import squall.api.After;
+import squall.api.FileSet;
+import squall.api.Input;
+import squall.api.JobSpec;
+import squall.api.KeepLog;
+import squall.api.Limits;
+import squall.api.RerunRequest;
+import squall.api.StoreNeeds;
+import squall.core.model.ObjectName;
+import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.SubmittedFiles;
+
+/** Checks a job's inputs and outputs. Any thread may call, and the checks throw refusals. */
+public final class FileSettings {
+  private static final int IMAGE_BYTES = 1_024;
+
+  private FileSettings() {}
+
+  /** Also makes the job wait for those whose outputs it takes. */
+  public static void complete(JobSpec.Builder job) {
+    Checks.noNul("the image", job.getImage());
+    Checks.atMost("Characters in the image's name", job.getImage().length(), IMAGE_BYTES);
+    if (!StoreNeeds.any(job) && job.getKeepLogValue() == 0) {
+      return;
+    }
+    if (job.getKeepLog() == KeepLog.UNRECOGNIZED) {
+      throw INVALID.because("`keep_log` has a value that this server does not know.");
+    }
+    List<String> globs =
+        Stream.concat(job.getOutputsList().stream(), job.getOutputsOnFailureList().stream())
+            .toList();
+    Checks.atMost("Globs of outputs", globs.size(), Limits.INPUTS);
+    globs.forEach(FileSettings::checkGlob);
+    Checks.atMost("Inputs", job.getInputsCount(), Limits.INPUTS);
+    SubmittedFiles.checkPaths(job.getInputsList().stream().map(Input::getName).toList());
+    job.getInputsList().forEach(FileSettings::check);
+    var _ = awaitSources(job, job.getInputsList());
+  }
+
+  /** For a rerun. */
+  public static void replaceInputs(JobSpec.Builder job, List<Input> inputs) {
+    List<String> names = job.getInputsList().stream().map(Input::getName).toList();
+    for (Input input : inputs) {
+      check(input);
+      if (!names.contains(input.getName())) {
+        throw INVALID.because(
+            "The sweep has no input %s to replace. It has %s."
+                .formatted(
+                    quote(input.getName()),
+                    names.isEmpty() ? "none" : Checks.abridge(String.join(", ", names))));
+      }
+      job.setInputs(names.indexOf(input.getName()), input);
+    }
+  }
+
+  /** A source that the job only waits to end stays so, as for a report on a sweep's failures. */
+  public static JobSpec.Builder awaitSources(JobSpec.Builder job, List<Input> inputs) {
+    for (Input input : inputs) {
+      String source = input.getJob();
+      if (!source.isEmpty() && After.of(job).stream().noneMatch(it -> it.id().equals(source))) {
+        job.addAfterAll(source);
+      }
+    }
+    return job;
+  }
+
+  /** A repeat of a submission may have uploaded the same inputs anew. */
+  public static JobSpec asRepeated(JobSpec job) {
+    return job.getInputsCount() == 0
+        ? job
+        : job.toBuilder().clearInputs().addAllInputs(byContent(job.getInputsList())).build();
+  }
+
+  public static RerunRequest asRepeated(RerunRequest request) {
+    return request.toBuilder()
+        .clearCallId()
+        .clearInputs()
+        .addAllInputs(byContent(request.getInputsList()))
+        .build();
+  }
+
+  private static List<Input> byContent(List<Input> inputs) {
+    return inputs.stream()
+        .map(
+            input ->
+                input.toBuilder()
+                    .setFiles(FileSet.newBuilder().setSha256(input.getFiles().getSha256()))
+                    .build())
+        .toList();
+  }
+
+  private static void check(Input input) {
+    String name = input.getName();
+    Checks.name("an input's name", name);
+    if (input.hasFiles() != input.getJob().isEmpty()) {
+      throw INVALID.because("The input " + quote(name) + " needs either `files` or a `job`.");
+    }
+    if (!input.getPath().isEmpty()) {
+      SubmittedFiles.checkPath(input.getPath());
+    }
+    if (!input.hasFiles()) {
+      Checks.name("an input's job", input.getJob());
+      return;
+    }
+    References.checkDigest(input.getFiles().getSha256());
+    List<ObjectName> objects = References.check(input.getFiles());
+    if (!objects.stream().allMatch(ObjectName.Uploaded.class::isInstance)
+        || objects.stream().map(ObjectName::folder).distinct().count() > 1) {
+      throw INVALID.because(
+          "The files of %s must come from one upload. For a job's outputs, give its ID as `job`."
+              .formatted(quote(name)));
+    }
+  }
+
+  private static void checkGlob(String glob) {
+    Checks.name("an output's glob", glob);
+    if (glob.isEmpty()
+        || glob.startsWith("/")
+        || Splitter.on('/').splitToList(glob).contains("..")) {
+      throw INVALID.because(
+          "The output %s must be a path inside the job's folder, with no '..'."
+              .formatted(quote(glob)));
+    }
+  }
+}

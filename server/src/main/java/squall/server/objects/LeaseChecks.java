@@ -1,0 +1,67 @@
+package squall.server.objects;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import squall.core.model.JobId;
+import squall.core.proto.LeaseKey;
+import squall.core.proto.LeaseKeys;
+import squall.core.proto.ObjectsQuery;
+import squall.core.proto.Query;
+import squall.server.call.Calls;
+import squall.server.route.Partitions;
+
+/**
+ * Finds out whether leases are current. Those that are asked of one partition before the same beat
+ * share a query. The front's loop owns it.
+ */
+public final class LeaseChecks {
+  private final Partitions partitions;
+
+  /** By partition: those in the query that has yet to leave. */
+  private final Map<Integer, List<Check>> gathering = new HashMap<>();
+
+  private record Check(LeaseKey lease, CompletableFuture<Boolean> current) {}
+
+  public LeaseChecks(Partitions partitions) {
+    this.partitions = partitions;
+  }
+
+  static LeaseKey key(JobId job, int epoch) {
+    return LeaseKey.newBuilder()
+        .setBatch(job.batch())
+        .setIndex(job.index())
+        .setEpoch(epoch)
+        .build();
+  }
+
+  public CompletableFuture<Boolean> isCurrent(JobId job, int epoch) {
+    Check check = new Check(key(job, epoch), new CompletableFuture<>());
+    int partition = job.partition(partitions.count());
+    List<Check> checks = gathering.computeIfAbsent(partition, _ -> new ArrayList<>());
+    checks.add(check);
+    if (checks.size() == 1) {
+      Calls.whenDone(
+          partitions.query(partition, () -> close(partition, checks)),
+          reply -> {
+            for (int i = 0; i < checks.size(); i++) {
+              checks.get(i).current.complete(reply.getObjects().getYes(i));
+            }
+          },
+          failure -> {
+            gathering.remove(partition, checks);
+            checks.forEach(each -> each.current.completeExceptionally(failure));
+          });
+    }
+    return check.current;
+  }
+
+  private Query close(int partition, List<Check> checks) {
+    gathering.remove(partition);
+    LeaseKeys.Builder leases = LeaseKeys.newBuilder();
+    checks.forEach(check -> leases.addKeys(check.lease));
+    return Query.newBuilder().setObjects(ObjectsQuery.newBuilder().setLeases(leases)).build();
+  }
+}

@@ -1,0 +1,202 @@
+package squall.server.objects;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.call.Refusal.Kind.NOT_FOUND;
+import static squall.server.call.Refusal.Kind.UNAVAILABLE;
+
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import squall.core.model.Codecs;
+import squall.core.proto.Census;
+import squall.platform.Loop;
+import squall.replication.Answer;
+import squall.replication.Cluster;
+import squall.replication.Receipt;
+import squall.server.call.Calls;
+import squall.server.proto.Location;
+import squall.server.proto.Place;
+import squall.server.proto.StoreSetting;
+import squall.server.proto.StoreSettingOrBuilder;
+
+/**
+ * Where the cluster's objects are. It keeps every place that it has had, so a new store needs no
+ * copying. The front's loop owns it.
+ */
+public final class ObjectStore {
+  private static final String SETTING = "store";
+  private static final int REFRESH_TIMEOUT_MS = 4_000;
+  private static final int FOLDER_DIGITS = 12;
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final StoreAccess access;
+  private final Map<Location, BucketLink> links = new HashMap<>();
+  private final StoreHealth health;
+
+  private @Nullable ByteString encoded;
+  private StoreSetting setting = StoreSetting.getDefaultInstance();
+
+  public ObjectStore(Loop loop, Cluster cluster, StoreAccess access) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.access = access;
+    health = new StoreHealth(loop, this);
+  }
+
+  public StoreHealth health() {
+    return health;
+  }
+
+  /** As last heard. */
+  @SuppressWarnings("ReferenceEquality") // To compare the bytes would cost as much as the call.
+  public StoreSetting setting() {
+    ByteString latest = cluster.settings().get(SETTING);
+    if (latest != encoded) {
+      encoded = latest;
+      setting = Codecs.parse(StoreSetting.parser(), latest == null ? ByteString.EMPTY : latest);
+    }
+    return setting;
+  }
+
+  /** With every change that was answered before this call. */
+  public CompletableFuture<StoreSetting> latest() {
+    return Calls.<Answer>ask(done -> cluster.refreshSettings(REFRESH_TIMEOUT_MS, loop, done))
+        .thenApply(this::settingAfter);
+  }
+
+  /** It fails as unavailable if another change came between. */
+  public CompletableFuture<StoreSetting> change(UnaryOperator<StoreSetting.Builder> edit) {
+    return latest()
+        .thenCompose(
+            old -> {
+              StoreSetting next = edit.apply(old.toBuilder()).build();
+              return next.equals(old)
+                  ? completedFuture(old)
+                  : Calls.<Answer>ask(
+                          done ->
+                              cluster.changeSetting(
+                                  SETTING, encoded, next.toByteString(), Receipt.NONE, loop, done))
+                      .thenApply(this::settingAfter)
+                      .thenApply(_ -> next);
+            });
+  }
+
+  private StoreSetting settingAfter(Answer answer) {
+    String why =
+        switch (answer) {
+          case Answer.Value _ -> null;
+          case Answer.Refused(String reason) -> reason;
+          case Answer.Unknown(String reason) -> reason;
+        };
+    if (why != null) {
+      throw UNAVAILABLE.because("The store's setting is out of reach (" + why + "). Try again.");
+    }
+    return setting();
+  }
+
+  /** The newest place, which in a restored cluster is at first the original's. */
+  Optional<Place> last() {
+    List<Place> places = setting().getPlacesList();
+    return places.isEmpty() ? Optional.empty() : Optional.of(places.getLast());
+  }
+
+  /** Where new objects go. Refuses if there is no store. */
+  CompletableFuture<Place> current() {
+    Optional<Place> known = last().filter(this::isOwn);
+    return known.isPresent()
+        ? completedFuture(known.get())
+        : change(this::withOwnPlace).thenApply(changed -> changed.getPlacesList().getLast());
+  }
+
+  private StoreSetting.Builder withOwnPlace(StoreSetting.Builder setting) {
+    if (setting.getPlacesCount() == 0) {
+      throw INVALID.because(
+          "This cluster has no store for inputs, outputs, whole logs or large checkpoints. An admin"
+              + " names one with `squall store set`.");
+    }
+    Place last = setting.getPlacesList().getLast();
+    return isOwn(last)
+        ? setting
+        : setting.clearPins().addPlaces(newPlace(last.getLocation()).setAnchor(last.getAnchor()));
+  }
+
+  Place.Builder newPlace(Location location) {
+    String seed = access.clusterId() + " " + location.getUrl() + " " + location.getEndpoint();
+    String folder = Hashing.sha256().hashString(seed, UTF_8).toString().substring(0, FOLDER_DIGITS);
+    return Place.newBuilder()
+        .setFolder(folder)
+        .setAnchor(folder)
+        .setClusterId(access.clusterId())
+        .setLocation(location);
+  }
+
+  boolean isOwn(Place place) {
+    return place.getClusterId().equals(access.clusterId());
+  }
+
+  /** Those in which this cluster may delete, oldest first. */
+  public List<Place> ownPlaces() {
+    return ownPlaces(setting());
+  }
+
+  List<Place> ownPlaces(StoreSettingOrBuilder of) {
+    return of.getPlacesList().stream().filter(this::isOwn).toList();
+  }
+
+  /** An earlier store may be gone for good, so only a failure of the current one counts. */
+  CompletableFuture<List<Census>> inOwnPlaces(Function<Place, CompletableFuture<Census>> work) {
+    List<Place> places = ownPlaces();
+    return Calls.all(
+        places.stream()
+            .map(
+                place ->
+                    place.equals(places.getLast())
+                        ? work.apply(place)
+                        : work.apply(place).exceptionally(_ -> Census.getDefaultInstance()))
+            .toList());
+  }
+
+  /** The places of some objects, by folder. */
+  CompletableFuture<Map<String, Place>> places(List<String> folders) {
+    Map<String, Place> known = byFolder(setting());
+    return known.keySet().containsAll(folders)
+        ? completedFuture(known)
+        : latest()
+            .thenApply(ObjectStore::byFolder)
+            .thenApply(
+                all -> {
+                  if (!all.keySet().containsAll(folders)) {
+                    throw NOT_FOUND.because("An object with such a name is another cluster's.");
+                  }
+                  return all;
+                });
+  }
+
+  CompletableFuture<BucketLink> link(String folder) {
+    return places(List.of(folder)).thenApply(all -> link(requireNonNull(all.get(folder))));
+  }
+
+  private static Map<String, Place> byFolder(StoreSetting setting) {
+    return Maps.uniqueIndex(setting.getPlacesList(), Place::getFolder);
+  }
+
+  public BucketLink link(Place place) {
+    return links.computeIfAbsent(place.getLocation(), this::newLink);
+  }
+
+  BucketLink newLink(Location location) {
+    return new BucketLink(loop, access, location);
+  }
+}

@@ -1,0 +1,95 @@
+package squall.server.objects;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static squall.server.call.Refusal.Kind.CONFLICT;
+import static squall.server.call.Refusal.Kind.FORBIDDEN;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import squall.api.Input;
+import squall.api.StoreNeeds;
+import squall.core.model.BatchIds;
+import squall.core.model.ObjectName;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.NewBatch;
+import squall.core.proto.ObjectsOrder;
+import squall.core.proto.ObjectsQuery;
+import squall.core.proto.Ruling;
+import squall.core.proto.Submit;
+import squall.server.FrontParts;
+import squall.server.call.Calls;
+
+/**
+ * Keeps uploads of inputs from lapsing, until a submission has named them. It runs on the front's
+ * loop.
+ */
+public record OpenUploads(FrontParts parts) {
+  /**
+   * Refuses a submission that needs a store if there is none, and one whose inputs may have been
+   * collected. Otherwise they stay for minutes, which is far longer than it may wait for the log.
+   */
+  public CompletableFuture<Submit> check(Submit submit, String by) {
+    List<BatchHeader> headers = new ArrayList<>(0);
+    for (NewBatch batch : submit.getBatchesList()) {
+      if (StoreNeeds.any(batch.getHeader().getSpec())) {
+        headers.add(batch.getHeader());
+      }
+    }
+    if (headers.isEmpty()) {
+      return completedFuture(submit);
+    }
+    List<ObjectName.Uploaded> objects =
+        headers.stream()
+            .flatMap(header -> header.getSpec().getInputsList().stream())
+            .map(Input::getFiles)
+            .flatMap(files -> ObjectName.in(files).stream())
+            .map(name -> (ObjectName.Uploaded) References.parse(name))
+            .toList();
+    long rerunOf = headers.getFirst().getSweep().getRerunOf();
+    return parts
+        .store()
+        .current()
+        .thenCompose(_ -> parts.store().places(objects.stream().map(ObjectName::cluster).toList()))
+        .thenCompose(
+            _ ->
+                Calls.all(
+                    objects.stream()
+                        .map(ObjectName.Uploaded::upload)
+                        .distinct()
+                        .map(
+                            upload ->
+                                rerunOf == 0 ? keep(upload, by) : keepForRerun(upload, by, rerunOf))
+                        .toList()))
+        .thenApply(_ -> submit);
+  }
+
+  CompletableFuture<Boolean> keep(String upload, String by) {
+    PartitionRecords records = new PartitionRecords(parts.partitions());
+    return records
+        .order(records.homeOf(upload), ObjectsOrder.newBuilder().setKeepUpload(upload), by)
+        .thenCompose(
+            ruling -> {
+              if (ruling == Ruling.RULING_ACCEPTED) {
+                return completedFuture(true);
+              }
+              return failedFuture(
+                  ruling == Ruling.RULING_FORBIDDEN
+                      ? FORBIDDEN.because("That upload of inputs is another token's.")
+                      : CONFLICT.because(
+                          "That upload of inputs has lapsed, since no call named it for minutes."
+                              + " Upload the files again."));
+            });
+  }
+
+  /** Its original keeps those that it has. The partition refuses a rerun once that has gone. */
+  private CompletableFuture<Boolean> keepForRerun(String upload, String by, long original) {
+    return new PartitionRecords(parts.partitions())
+        .select(
+            List.of(ObjectName.inputsOf(upload)),
+            _ -> BatchIds.home(original),
+            ObjectsQuery.Builder::setUsed)
+        .thenCompose(used -> used.isEmpty() ? keep(upload, by) : completedFuture(true));
+  }
+}

@@ -1,0 +1,152 @@
+package squall.server.objects;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import squall.core.model.ObjectName;
+import squall.core.proto.Chores;
+import squall.core.proto.ChoresQuery;
+import squall.core.proto.DeletedSource;
+import squall.core.proto.Litter;
+import squall.core.proto.ObjectsOrder;
+import squall.core.proto.ObjectsQuery;
+import squall.core.proto.ObjectsReply;
+import squall.server.FrontParts;
+
+/**
+ * Does what one partition has left to the collector. A chore's age is told by where the partition's
+ * log stood at earlier times of this server's steady clock, so no step of a clock makes one early.
+ * The front's loop owns it.
+ */
+final class PartitionChores {
+  /** Twice the time within which an uploader is to keep its upload. */
+  private static final int LAPSE_MS = 240_000;
+
+  /** A submission that saw a source before its delete has long been saved or refused by then. */
+  private static final int DELETED_MS = 120_000;
+
+  private final FrontParts parts;
+  private final Sweeper sweeper;
+  private final PartitionRecords records;
+  private final int partition;
+
+  /** By a time: an entry that had been applied by then. */
+  private final NavigableMap<Long, Long> entries = new TreeMap<>();
+
+  private long branch;
+  private long fromDeleted;
+
+  PartitionChores(FrontParts parts, Sweeper sweeper, int partition) {
+    this.parts = parts;
+    this.sweeper = sweeper;
+    this.partition = partition;
+    records = new PartitionRecords(parts.partitions());
+  }
+
+  CompletableFuture<Boolean> run() {
+    return Repeat.whileTrue(parts.loop(), this::runPage);
+  }
+
+  /** Gives whether there may be more. */
+  private CompletableFuture<Boolean> runPage() {
+    ChoresQuery.Builder query =
+        ChoresQuery.newBuilder()
+            .setLapsedThrough(entryAgo(LAPSE_MS))
+            .setDeletedThrough(entryAgo(DELETED_MS))
+            .setFromDeleted(fromDeleted);
+    return records
+        .ask(partition, ObjectsQuery.newBuilder().setChores(query))
+        .thenCompose(
+            reply -> {
+              boolean wentBack = reply.getBranch() != branch;
+              note(reply);
+              fromDeleted = reply.getNextDeleted();
+              return wentBack
+                  ? completedFuture(true)
+                  : finish(reply.getChores()).thenApply(any -> any || fromDeleted != 0);
+            });
+  }
+
+  private long entryAgo(int ms) {
+    Map.Entry<Long, Long> then = entries.floorEntry(parts.loop().nowMs() - ms);
+    return then == null ? 0 : then.getValue();
+  }
+
+  /** The entries of another branch say nothing of this one's. */
+  private void note(ObjectsReply reply) {
+    long nowMs = parts.loop().nowMs();
+    if (reply.getBranch() != branch) {
+      branch = reply.getBranch();
+      entries.clear();
+    }
+    if (entries.isEmpty() || nowMs - entries.lastKey() >= Collector.EVERY_MS / 2) {
+      entries.put(nowMs, reply.getEntry());
+    }
+    Long oldestWanted = entries.floorKey(nowMs - LAPSE_MS);
+    if (oldestWanted != null) {
+      entries.headMap(oldestWanted).clear();
+    }
+  }
+
+  /** Gives whether it did any. */
+  private CompletableFuture<Boolean> finish(Chores chores) {
+    List<String> sources =
+        chores.getDeletedList().stream().flatMap(PartitionChores::sources).toList();
+    return sweep(chores.getLitterList())
+        .thenCompose(_ -> records.used(sources))
+        .thenCompose(
+            used -> {
+              Chores.Builder done = chores.toBuilder().clearDeleted();
+              chores.getDeletedList().stream()
+                  .filter(deleted -> sources(deleted).noneMatch(used::contains))
+                  .forEach(done::addDeleted);
+              return done.build().equals(Chores.getDefaultInstance())
+                  ? completedFuture(false)
+                  : records
+                      .order(partition, ObjectsOrder.newBuilder().setDone(done), "")
+                      .thenApply(_ -> true);
+            });
+  }
+
+  private static Stream<String> sources(DeletedSource deleted) {
+    return Stream.concat(Stream.of(deleted.getBatch()), deleted.getOriginalsList().stream())
+        .map(ObjectName::outputsOf);
+  }
+
+  private CompletableFuture<Boolean> sweep(List<Litter> litter) {
+    Iterator<String> prefixes = prefixes(litter).iterator();
+    return Repeat.whileTrue(
+        parts.loop(),
+        () -> {
+          if (!prefixes.hasNext()) {
+            return completedFuture(false);
+          }
+          String prefix = prefixes.next();
+          return parts
+              .store()
+              .inOwnPlaces(place -> sweeper.sweep(place, prefix))
+              .thenApply(_ -> true);
+        });
+  }
+
+  private static List<String> prefixes(List<Litter> litter) {
+    Map<String, Set<String>> byFolder = new TreeMap<>();
+    for (Litter each : litter) {
+      String folder = each.getPrefix().substring(0, each.getPrefix().lastIndexOf('/') + 1);
+      byFolder.computeIfAbsent(folder, _ -> new TreeSet<>()).add(each.getPrefix());
+    }
+    List<String> prefixes = new ArrayList<>();
+    byFolder.forEach(
+        (folder, inside) -> prefixes.addAll(inside.contains(folder) ? Set.of(folder) : inside));
+    return prefixes;
+  }
+}

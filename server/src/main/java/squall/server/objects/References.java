@@ -1,0 +1,133 @@
+package squall.server.objects;
+
+import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.jobs.input.Checks.quote;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import squall.api.CheckpointRequest;
+import squall.api.FileSet;
+import squall.api.Limits;
+import squall.api.ObjectRef;
+import squall.api.Outcome;
+import squall.api.Stored;
+import squall.api.StoredFile;
+import squall.core.model.JobId;
+import squall.core.model.ObjectName;
+import squall.core.proto.Verdict;
+import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.SubmittedFiles;
+
+/**
+ * Checks what names objects: each must be its sender's own, or the collector would judge it by
+ * another's needs. Any thread may call, and the checks throw refusals.
+ */
+public final class References {
+  private static final int SHA256_DIGITS = 64;
+
+  private References() {}
+
+  /** The bytes that stand for a checkpoint in the log. */
+  public static ByteString checkpoint(JobId job, CheckpointRequest request) {
+    ObjectRef object = request.getObject();
+    if (!request.getData().isEmpty()) {
+      throw INVALID.because("A checkpoint has either `data` or an `object`.");
+    }
+    check(object);
+    Checks.atMost("Bytes in a checkpoint", object.getBytes(), Limits.STORED_CHECKPOINT_BYTES);
+    ObjectName name = parse(object.getName());
+    if (!name.equals(
+        new ObjectName.Saved(name.cluster(), job, request.getEpoch(), request.getSequence()))) {
+      throw INVALID.because(
+          quote(object.getName()) + " was not uploaded for this job, epoch and sequence.");
+    }
+    return object.toBuilder()
+        .setUnknownFields(UnknownFieldSet.getDefaultInstance())
+        .build()
+        .toByteString();
+  }
+
+  public static void check(JobId job, int epoch, Verdict verdict) {
+    if (!verdict.hasStored()) {
+      return;
+    }
+    Stored stored = verdict.getStored();
+    if (stored.getLacksFiles() && verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED) {
+      throw INVALID.because("A pass cannot lack its files. Release the job instead.");
+    }
+    Checks.atMost("Digests of inputs", stored.getInputDigestsCount(), Limits.INPUTS);
+    stored
+        .getInputDigestsMap()
+        .forEach(
+            (name, digest) -> {
+              Checks.name("an input's name", name);
+              checkDigest(digest);
+            });
+    List<ObjectName> names = new ArrayList<>(check(stored.getFiles()));
+    if (stored.hasLog()) {
+      check(stored.getLog());
+      names.add(parse(stored.getLog().getName()));
+    }
+    for (ObjectName name : names) {
+      if (!(name instanceof ObjectName.Output output
+          && output.job().equals(job)
+          && Integer.compareUnsigned(output.epoch(), epoch) <= 0)) {
+        throw INVALID.because(quote(name.toString()) + " was not uploaded for this job's result.");
+      }
+    }
+  }
+
+  /** Gives the objects that it names. */
+  static List<ObjectName> check(FileSet set) {
+    Checks.atMost("Files in an input or a result", set.getCount(), Limits.STORED_FILES);
+    Checks.atMost("Bytes in an input or a result", set.getBytes(), Limits.STORED_BYTES);
+    Checks.atMost(
+        "Bytes in a set's `files` (store a list instead)",
+        set.getFilesList().stream().mapToLong(StoredFile::getSerializedSize).sum(),
+        Limits.LISTED_FILES_BYTES);
+    if (set.hasList() ? set.getFilesCount() > 0 : set.getFilesCount() != set.getCount()) {
+      throw INVALID.because("A set has either a `list`, or as many `files` as its `count`.");
+    }
+    if (set.hasList()) {
+      check(set.getList());
+    }
+    if (!set.getSha256().isEmpty()) {
+      checkDigest(set.getSha256());
+    }
+    set.getFilesList().forEach(References::check);
+    return ObjectName.in(set).stream().map(References::parse).toList();
+  }
+
+  private static void check(StoredFile file) {
+    String path = file.getPath();
+    SubmittedFiles.checkPath(path.endsWith("/") ? path.substring(0, path.length() - 1) : path);
+    Checks.inRange("bytes", file.getBytes(), Limits.STORED_BYTES);
+    Checks.inRange("offset", file.getOffset(), Limits.STORED_BYTES);
+    if (file.getBytes() > 0) {
+      checkDigest(file.getSha256());
+      if (file.getObject().isEmpty()) {
+        throw INVALID.because("The file " + quote(path) + " has bytes, and needs an `object`.");
+      }
+    }
+  }
+
+  private static void check(ObjectRef object) {
+    Checks.inRange("bytes", object.getBytes(), Limits.STORED_BYTES);
+    checkDigest(object.getSha256());
+    var _ = parse(object.getName());
+  }
+
+  static void checkDigest(String digest) {
+    if (digest.length() != SHA256_DIGITS || !digest.chars().allMatch(HexFormat::isHexDigit)) {
+      throw INVALID.because(quote(digest) + " is no SHA-256. Give its 64 hexadecimal digits.");
+    }
+  }
+
+  static ObjectName parse(String name) {
+    return ObjectName.parse(name)
+        .orElseThrow(() -> INVALID.because(quote(name) + " is no name that Upload has given."));
+  }
+}

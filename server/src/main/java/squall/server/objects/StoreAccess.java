@@ -1,0 +1,26 @@
+package squall.server.objects;
+
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import squall.platform.Bucket;
+import squall.server.objects.buckets.Buckets;
+import squall.server.proto.Location;
+
+/**
+ * How a server reaches stores.
+ *
+ * @param io runs what may block
+ */
+public record StoreAccess(String clusterId, Opener opener, Executor io) {
+  /** It may block. */
+  public interface Opener {
+    Bucket open(Location location) throws IOException;
+  }
+
+  /** A shared folder that hangs holds its callers' threads, so those are not virtual. */
+  public static StoreAccess real(String clusterId) {
+    var threads = Thread.ofPlatform().daemon().name("store-", 0).factory();
+    return new StoreAccess(clusterId, Buckets::open, Executors.newCachedThreadPool(threads));
+  }
+}

@@ -1,0 +1,151 @@
+package squall.server.objects;
+
+import static squall.server.call.Refusal.Kind.INVALID;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import squall.core.model.Codecs;
+import squall.platform.Bucket;
+import squall.replication.Answer;
+import squall.replication.Cluster;
+import squall.server.FrontParts;
+import squall.server.call.Calls;
+import squall.server.proto.Location;
+import squall.server.proto.Place;
+import squall.server.proto.StoreSetting;
+
+/** Tries a store from every server, and then sets it. It runs on the front's loop. */
+final class StoreChanges {
+  private static final String SERVICE = "try-store";
+  private static final int PATIENCE_MS = 15_000;
+  private static final int MOST_PLACES = 100;
+
+  private final FrontParts parts;
+  private final ObjectStore store;
+
+  StoreChanges(FrontParts parts) {
+    this.parts = parts;
+    store = parts.store();
+    parts.cluster().serve(SERVICE, parts.loop(), this::tryForPeer);
+  }
+
+  CompletableFuture<StoreSetting> set(Location location, boolean ifUnset) {
+    return store.latest().thenCompose(old -> set(location, ifUnset, old));
+  }
+
+  private static boolean isDefault(StoreSetting.Builder setting, Place fresh, List<String> found) {
+    if (setting.getPlacesCount() == 0) {
+      return true;
+    }
+    Place last = setting.getPlacesList().getLast();
+    boolean inherited =
+        !last.getClusterId().equals(fresh.getClusterId())
+            || !last.getAnchor().equals(last.getFolder());
+    return found.contains(last.getAnchor())
+        || (inherited && last.getLocation().getUrl().startsWith("file:"));
+  }
+
+  private CompletableFuture<StoreSetting> set(
+      Location location, boolean ifUnset, StoreSetting old) {
+    BucketLink link = store.newLink(location);
+    Place fresh = store.newPlace(location).build();
+    String trial =
+        fresh.getFolder() + "/trial-" + Long.toHexString(parts.loop().random().nextLong());
+    return link.send(PATIENCE_MS, bucket -> tryOut(bucket, fresh, trial, old))
+        .whenComplete((_, _) -> link.close())
+        .exceptionally(
+            failure -> {
+              throw INVALID.because(Calls.cause(failure).getMessage() + " Nothing was changed.");
+            })
+        .thenCompose(
+            found ->
+                Calls.all(
+                        parts.cluster().members().stream()
+                            .filter(Cluster.Member::reachable)
+                            .map(member -> tryAt(member.name(), fresh))
+                            .toList())
+                    .thenCompose(
+                        _ ->
+                            store.change(
+                                setting ->
+                                    ifUnset && !isDefault(setting, fresh, found)
+                                        ? setting
+                                        : with(setting, fresh, found))));
+  }
+
+  /**
+   * Uses every right that will be needed. Gives the anchors of the places that were copied here.
+   */
+  private static List<String> tryOut(Bucket bucket, Place fresh, String trial, StoreSetting old)
+      throws IOException {
+    bucket.create();
+    bucket.write(trial, new byte[1]);
+    var _ = bucket.read(trial, 0, 1);
+    List<Bucket.Item> made = new ArrayList<>(List.of(bucket.stat(trial)));
+    made.add(new Bucket.Item(trial, 0, 0, bucket.begin(trial, 1)));
+    try (Bucket.Listing objects = bucket.list(trial);
+        Bucket.Listing uploads = bucket.listUnfinished(trial)) {
+      var _ = List.of(objects.next(), uploads.next());
+    } finally {
+      bucket.delete(made);
+    }
+    StoreHealth.mark(bucket, fresh.getFolder());
+    List<String> found = new ArrayList<>();
+    for (Place place : old.getPlacesList()) {
+      if (StoreHealth.hasMarker(bucket, place.getAnchor())) {
+        found.add(place.getAnchor());
+      }
+    }
+    return found;
+  }
+
+  private static StoreSetting.Builder with(
+      StoreSetting.Builder setting, Place fresh, List<String> found) {
+    List<Place> places = new ArrayList<>(setting.getPlacesList());
+    if (!places.isEmpty() && !places.getLast().getClusterId().equals(fresh.getClusterId())) {
+      setting.clearPins();
+    }
+    places.removeIf(place -> place.getFolder().equals(fresh.getFolder()));
+    places.replaceAll(
+        place ->
+            found.contains(place.getAnchor())
+                ? place.toBuilder().setLocation(fresh.getLocation()).build()
+                : place);
+    if (places.size() >= MOST_PLACES) {
+      throw INVALID.because(
+          "A cluster can have had at most %d stores. Set an earlier one.".formatted(MOST_PLACES));
+    }
+    return setting.clearPlaces().addAllPlaces(places).addPlaces(fresh);
+  }
+
+  /** A server that does not answer finds out by itself, and then holds back only its own grants. */
+  private CompletableFuture<Answer> tryAt(String server, Place place) {
+    return Calls.<Answer>ask(
+            done ->
+                parts
+                    .cluster()
+                    .call(server, SERVICE, place.toByteString(), PATIENCE_MS, parts.loop(), done))
+        .thenApply(
+            answer -> {
+              if (answer instanceof Answer.Value(var problem) && !problem.isEmpty()) {
+                throw INVALID.because(
+                    "At server %s: %s Every server must reach it. Nothing was changed."
+                        .formatted(server, problem.toStringUtf8()));
+              }
+              return answer;
+            });
+  }
+
+  private void tryForPeer(ByteString request, Consumer<ByteString> answer) {
+    Place place = Codecs.parse(Place.parser(), request);
+    BucketLink link = store.newLink(place.getLocation());
+    Calls.whenDone(
+        StoreHealth.probe(link, place).whenComplete((_, _) -> link.close()),
+        _ -> answer.accept(ByteString.EMPTY),
+        failure -> answer.accept(ByteString.copyFromUtf8(String.valueOf(failure.getMessage()))));
+  }
+}

@@ -1,0 +1,231 @@
+package squall.server.objects;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static squall.server.call.Refusal.Kind.FORBIDDEN;
+import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.jobs.input.Checks.quote;
+
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.api.Destination;
+import squall.api.Done;
+import squall.api.FinishUploadRequest;
+import squall.api.Limits;
+import squall.api.NewObject;
+import squall.api.Role;
+import squall.api.Token;
+import squall.api.UploadReply;
+import squall.api.UploadRequest;
+import squall.api.Uploader;
+import squall.core.model.JobId;
+import squall.core.model.ObjectName;
+import squall.core.proto.ObjectsOrder;
+import squall.platform.Bucket;
+import squall.server.FrontParts;
+import squall.server.call.Refusal;
+import squall.server.jobs.input.Checks;
+import squall.server.proto.Place;
+
+/**
+ * Gives addresses to upload to: to a lease for its own names, and to a user for those of an upload
+ * of inputs. Each call checks its request on any thread, and returns what the front's loop is to
+ * do.
+ */
+final class Uploads {
+  /** Enough parts to go in parallel, each long enough to hide its round trip. */
+  private static final long PART_BYTES = 16 << 20;
+
+  /** Their addresses fit in one page. */
+  private static final int PARTS_IN_CALL = 2_048;
+
+  private static final int SIGNED_ON_THE_LOOP = 4;
+  private static final int MULTIPART_ID_CHARACTERS = 1_024;
+
+  /** Each is a request to the store. */
+  private static final int BEGUN_IN_CALL = 16;
+
+  private final FrontParts parts;
+  private final ObjectStore store;
+  private final PartitionRecords records;
+  private final LeaseChecks leases;
+  private final OpenUploads open;
+
+  Uploads(FrontParts parts) {
+    this.parts = parts;
+    store = parts.store();
+    records = new PartitionRecords(parts.partitions());
+    leases = new LeaseChecks(parts.partitions());
+    open = new OpenUploads(parts);
+  }
+
+  Supplier<CompletableFuture<UploadReply>> upload(UploadRequest request, Token token) {
+    Uploader uploader = request.getUploader();
+    check(uploader, token);
+    Checks.atMost("Objects in a call", request.getObjectsCount(), Limits.OBJECTS_IN_CALL);
+    request.getObjectsList().forEach(object -> check(object, uploader));
+    return () ->
+        store
+            .current()
+            .thenCompose(
+                place -> {
+                  String problem = store.health().problem();
+                  // To keep an upload needs no store.
+                  if (!problem.isEmpty() && request.getObjectsCount() > 0) {
+                    throw Refusal.busy(problem, 2_000, parts.loop().random());
+                  }
+                  return admit(uploader, token)
+                      .thenCompose(
+                          admitted -> addresses(place, admitted, request.getObjectsList()));
+                });
+  }
+
+  Supplier<CompletableFuture<Done>> finish(FinishUploadRequest request, Token token) {
+    Uploader uploader = request.getUploader();
+    check(uploader, token);
+    Checks.atMost("Parts", request.getEtagsCount(), PARTS_IN_CALL);
+    ObjectName name = References.parse(request.getName());
+    boolean own =
+        switch (name) {
+          case ObjectName.Leased it ->
+              it.job().toString().equals(uploader.getJobId()) && it.epoch() == uploader.getEpoch();
+          case ObjectName.Uploaded it -> it.upload().equals(uploader.getUpload());
+        };
+    if (!own) {
+      throw FORBIDDEN.because(quote(request.getName()) + " is not this uploader's.");
+    }
+    return () ->
+        admit(uploader, token)
+            .thenCompose(_ -> store.link(name.cluster()))
+            .thenCompose(
+                link ->
+                    link.send(
+                        bucket -> {
+                          bucket.finish(
+                              request.getName(), request.getMultipartId(), request.getEtagsList());
+                          return Done.getDefaultInstance();
+                        }));
+  }
+
+  private void check(Uploader uploader, Token token) {
+    boolean leased = !uploader.getJobId().isEmpty();
+    if (token.getRole() == (leased ? Role.ROLE_USER : Role.ROLE_WORKER)) {
+      throw FORBIDDEN.because("A worker's token uploads under a lease, and a user's for inputs.");
+    }
+    if (leased && !uploader.getUpload().isEmpty()) {
+      throw INVALID.because("An uploader has either a lease or an `upload`.");
+    }
+    if (!uploader.getUpload().isEmpty()
+        && !ObjectName.UPLOAD.matcher(uploader.getUpload()).matches()) {
+      throw INVALID.because(
+          quote(uploader.getUpload()) + " is no upload that this call has given.");
+    }
+  }
+
+  private static void check(NewObject object, Uploader uploader) {
+    Checks.atMost(
+        "Characters in a `multipart_id`",
+        object.getMultipartId().length(),
+        MULTIPART_ID_CHARACTERS);
+    if (object.getCheckpoint() == 0) {
+      Checks.atMost("Bytes in an object", object.getBytes(), Limits.STORED_BYTES);
+      if (!ObjectName.LABEL.matcher(object.getLabel()).matches()) {
+        throw INVALID.because(
+            "A label is up to 32 of a-z, 0-9 and -, unlike " + quote(object.getLabel()) + ".");
+      }
+    } else if (object.getCheckpoint() < 0 || uploader.getJobId().isEmpty()) {
+      throw INVALID.because("A checkpoint needs a lease, and a sequence below 2^63.");
+    } else {
+      Checks.atMost("Bytes in a checkpoint", object.getBytes(), Limits.STORED_CHECKPOINT_BYTES);
+    }
+  }
+
+  /** Gives the uploader, with its new upload if it has begun one. */
+  private CompletableFuture<Uploader> admit(Uploader uploader, Token token) {
+    if (!uploader.getJobId().isEmpty()) {
+      return leases
+          .isCurrent(job(uploader), uploader.getEpoch())
+          .thenApply(
+              current -> {
+                if (!current) {
+                  throw Downloads.stale(uploader.getJobId(), uploader.getEpoch());
+                }
+                return uploader;
+              });
+    }
+    if (!uploader.getUpload().isEmpty()) {
+      return open.keep(uploader.getUpload(), token.getName()).thenApply(_ -> uploader);
+    }
+    byte[] drawn = new byte[16];
+    parts.loop().random().nextBytes(drawn);
+    String upload = HexFormat.of().formatHex(drawn);
+    return records
+        .order(
+            records.homeOf(upload),
+            ObjectsOrder.newBuilder().setBeginUpload(upload),
+            token.getName())
+        .thenApply(_ -> uploader.toBuilder().setUpload(upload).build());
+  }
+
+  private CompletableFuture<UploadReply> addresses(
+      Place place, Uploader uploader, List<NewObject> objects) {
+    BucketLink link = store.link(place);
+    if (objects.isEmpty()) {
+      return completedFuture(UploadReply.newBuilder().setUpload(uploader.getUpload()).build());
+    }
+    BucketLink.Request<UploadReply> request = bucket -> reply(bucket, place, uploader, objects);
+    boolean quick =
+        objects.size() <= SIGNED_ON_THE_LOOP
+            && objects.stream().allMatch(object -> object.getBytes() <= PART_BYTES);
+    return quick ? link.atOnce(request) : link.send(request);
+  }
+
+  private UploadReply reply(Bucket bucket, Place place, Uploader uploader, List<NewObject> objects)
+      throws IOException {
+    UploadReply.Builder reply =
+        UploadReply.newBuilder()
+            .setUpload(uploader.getUpload())
+            .setTtlMs((int) Bucket.ADDRESS_LIFE.toMillis())
+            .setFolder(bucket.localPath(place.getAnchor()));
+    int addresses = 0;
+    int begun = 0;
+    for (NewObject object : objects) {
+      long partBytes = Math.max(PART_BYTES, Math.ceilDiv(object.getBytes(), PARTS_IN_CALL));
+      int count = (int) Math.max(1, Math.ceilDiv(object.getBytes(), partBytes));
+      addresses += count;
+      begun += count > 1 ? 1 : 0;
+      if (addresses > PARTS_IN_CALL || begun > BEGUN_IN_CALL) {
+        break;
+      }
+      String name = name(place, uploader, object).toString();
+      String id = object.getMultipartId();
+      if (id.isEmpty() && (count > 1 || bucket.finishesEveryUpload())) {
+        id = bucket.begin(name, object.getBytes());
+      }
+      Destination.Builder destination =
+          reply.addDestinationsBuilder().setName(name).setPartBytes(partBytes).setMultipartId(id);
+      for (int part = 0; part < count; part++) {
+        long bytes = Math.min(partBytes, object.getBytes() - part * partBytes);
+        destination.addUrls(bucket.uploadAddress(name, id, part + 1, bytes));
+      }
+    }
+    return reply.build();
+  }
+
+  private ObjectName name(Place place, Uploader uploader, NewObject object) {
+    if (uploader.getJobId().isEmpty()) {
+      return new ObjectName.Uploaded(place.getFolder(), uploader.getUpload(), object.getLabel());
+    }
+    return object.getCheckpoint() == 0
+        ? new ObjectName.Output(
+            place.getFolder(), job(uploader), uploader.getEpoch(), object.getLabel())
+        : new ObjectName.Saved(
+            place.getFolder(), job(uploader), uploader.getEpoch(), object.getCheckpoint());
+  }
+
+  private JobId job(Uploader uploader) {
+    return Downloads.job(uploader.getJobId(), records.count());
+  }
+}
