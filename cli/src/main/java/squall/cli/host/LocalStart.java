@@ -104,7 +104,7 @@ final class LocalStart {
       var request = SetStoreRequest.newBuilder().setUrl(url).setIfUnset(true).build();
       client.call(ObjectsGrpc.getSetStoreMethod(), request);
     } catch (SquallException e) {
-      terminal.warn(e.getMessage());
+      terminal.warn(String.valueOf(e.getMessage()));
     }
   }
 

@@ -60,8 +60,9 @@ final class Censuses {
   private static Census count(Bucket bucket, Place place) throws IOException {
     Census.Builder census = Census.newBuilder();
     try (Bucket.Listing listing = bucket.list(place.getFolder() + "/")) {
-      List<Bucket.Item> page;
-      while (census.getObjects() <= SMALL && !(page = listing.next()).isEmpty()) {
+      for (var page = listing.next();
+          !page.isEmpty() && census.getObjects() <= SMALL;
+          page = listing.next()) {
         page.stream()
             .filter(item -> ObjectName.parse(item.name()).isPresent())
             .forEach(item -> add(census, item));

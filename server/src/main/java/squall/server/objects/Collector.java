@@ -97,6 +97,10 @@ final class Collector {
     }
     return records
         .order(0, ObjectsOrder.newBuilder().setCensus(census), "")
-        .thenApply(_ -> reported = census);
+        .thenApply(
+            _ -> {
+              reported = census;
+              return census;
+            });
   }
 }

@@ -20,7 +20,7 @@ final class Repeat {
   private static void next(
       Loop loop, Supplier<CompletableFuture<Boolean>> step, CompletableFuture<Boolean> done) {
     Calls.whenDone(
-        CompletableFuture.supplyAsync(step, loop).thenCompose(taken -> taken),
+        CompletableFuture.completedFuture(true).thenComposeAsync(_ -> step.get(), loop),
         more -> {
           if (more) {
             next(loop, step, done);

@@ -36,16 +36,16 @@ import squall.server.call.Calls;
 import squall.server.call.Refusal;
 
 /** A user at a test cluster, with a worker at hand. Each call goes to the next server in turn. */
-final class Desk {
-  final TestCluster cluster;
+public final class Desk {
+  public final TestCluster cluster;
   private int calls;
 
   /** One method of the Jobs service. */
-  interface Method<Q, R> {
+  public interface Method<Q, R> {
     void call(JobsService service, Q request, StreamObserver<R> caller);
   }
 
-  Desk() {
+  public Desk() {
     this(new TestCluster());
   }
 
@@ -53,7 +53,7 @@ final class Desk {
     this.cluster = cluster;
   }
 
-  static JobSpec.Builder job(String... command) {
+  public static JobSpec.Builder job(String... command) {
     return JobSpec.newBuilder().addAllCommand(Arrays.asList(command));
   }
 
@@ -65,7 +65,7 @@ final class Desk {
                 .toList());
   }
 
-  static SubmitSweepRequest.Builder array(String indexes) {
+  public static SubmitSweepRequest.Builder array(String indexes) {
     return SubmitSweepRequest.newBuilder().setJob(job("test", "{index}")).setIndexes(indexes);
   }
 
@@ -83,7 +83,7 @@ final class Desk {
         .addAllValues(IntStream.range(0, count).mapToObj(i -> prefix + i).toList());
   }
 
-  static Selector.Builder id(String id) {
+  public static Selector.Builder id(String id) {
     return Selector.newBuilder().setId(id);
   }
 
@@ -91,12 +91,12 @@ final class Desk {
     return Selector.newBuilder().setQueue(name);
   }
 
-  static JobRequest request(String id) {
+  public static JobRequest request(String id) {
     return JobRequest.newBuilder().setId(id).build();
   }
 
   /** Asserts that a call is refused with an HTTP status, and goes on with its message. */
-  static AbstractStringAssert<?> assertRefused(int status, Runnable call) {
+  public static AbstractStringAssert<?> assertRefused(int status, Runnable call) {
     StatusRuntimeException refusal = catchThrowableOfType(StatusRuntimeException.class, call::run);
     assertThat(refusal).as("a refusal").isNotNull();
     assertThat(Objects.requireNonNull(refusal.getTrailers()).get(Refusal.HTTP_STATUS))
@@ -110,23 +110,23 @@ final class Desk {
     return cluster.<Q, R>start((sent, caller) -> method.call(service, sent, caller), request);
   }
 
-  <Q, R> R call(Method<Q, R> method, Q request) {
+  public <Q, R> R call(Method<Q, R> method, Q request) {
     return cluster.await(start(method, request));
   }
 
-  List<String> submit(SubmitRequest.Builder request) {
+  public List<String> submit(SubmitRequest.Builder request) {
     return call(JobsService::submit, request.build()).getIdsList();
   }
 
-  String submit(JobSpec.Builder job) {
+  public String submit(JobSpec.Builder job) {
     return submit(SubmitRequest.newBuilder().addJobs(job)).getFirst();
   }
 
-  String submit(SubmitSweepRequest.Builder request) {
+  public String submit(SubmitSweepRequest.Builder request) {
     return call(JobsService::submitSweep, request.build()).getId();
   }
 
-  Job get(String id) {
+  public Job get(String id) {
     return call(JobsService::getJob, request(id));
   }
 
@@ -139,7 +139,7 @@ final class Desk {
     return Math.toIntExact(call(JobsService::count, selector.build()).getTotal());
   }
 
-  long act(Verb verb, Selector.Builder selector) {
+  public long act(Verb verb, Selector.Builder selector) {
     return act(ActRequest.newBuilder().setVerb(verb).setSelector(selector));
   }
 
@@ -152,7 +152,7 @@ final class Desk {
             .setOlderThanMs(0));
   }
 
-  long act(ActRequest.Builder request) {
+  public long act(ActRequest.Builder request) {
     return call(JobsService::act, request.build()).getChanged();
   }
 
@@ -166,12 +166,12 @@ final class Desk {
     return pages;
   }
 
-  List<Job> list(Selector.Builder selector, int pageSize) {
+  public List<Job> list(Selector.Builder selector, int pageSize) {
     return pages(selector, pageSize).stream().flatMap(page -> page.getJobsList().stream()).toList();
   }
 
   /** Leases this many jobs, or as many as can start. */
-  List<Lease> lease(int count) {
+  public List<Lease> lease(int count) {
     List<Lease> leases = new ArrayList<>();
     for (int before = -1; leases.size() > before && leases.size() < count; ) {
       before = leases.size();
@@ -204,7 +204,7 @@ final class Desk {
                 .toList()));
   }
 
-  String rerun(Selector.Builder selector) {
+  public String rerun(Selector.Builder selector) {
     return call(JobsService::rerun, RerunRequest.newBuilder().setSelector(selector).build())
         .getId();
   }

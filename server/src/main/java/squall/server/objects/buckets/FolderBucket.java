@@ -179,6 +179,7 @@ record FolderBucket(Path root) implements Bucket {
       return page;
     }
 
+    @SuppressWarnings("StreamResourceLeak") // Each is closed at its end, or with the listing.
     private void visit(Path path, List<Item> page) throws IOException {
       try {
         BasicFileAttributes found = attributes(path);

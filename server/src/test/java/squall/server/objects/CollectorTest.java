@@ -1,0 +1,308 @@
+package squall.server.objects;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.Verb.VERB_DELETE;
+import static squall.server.jobs.Desk.array;
+import static squall.server.jobs.Desk.assertRefused;
+import static squall.server.jobs.Desk.id;
+import static squall.server.jobs.Desk.job;
+import static squall.server.objects.Depot.TEN_MINUTES_MS;
+import static squall.server.objects.Depot.by;
+import static squall.server.objects.Depot.object;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import squall.api.GetStoreRequest;
+import squall.api.Input;
+import squall.api.Lease;
+import squall.api.NewObject;
+import squall.api.ObjectRef;
+import squall.api.Pin;
+import squall.api.Stored;
+import squall.api.UnpinRequest;
+import squall.api.UploadRequest;
+import squall.api.Uploader;
+import squall.server.call.Refusal;
+import squall.server.jobs.Desk;
+
+class CollectorTest {
+  private final Depot depot = new Depot();
+  private final Desk desk = depot.desk;
+
+  @Test
+  void onlyTheAcceptedAttemptsOutputsStayUntilTheJobIsDeleted() {
+    String id = desk.submit(job("build").addOutputs("out"));
+    Lease first = depot.lease();
+    String stale = object(depot.files(by(first), "stale"));
+    depot.pass(TEN_MINUTES_MS, first);
+    assertThat(depot.objects()).containsExactly(stale);
+
+    depot.release(first);
+    String kept = depot.finish(depot.lease(), 0);
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).containsExactly(kept);
+
+    desk.act(VERB_DELETE, id(id));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void aZombiesLateUploadGoesToo() {
+    desk.submit(job("build").addOutputs("out"));
+    Lease zombie = depot.lease();
+    var late = depot.ask(by(zombie), NewObject.newBuilder().setLabel("late")).getDestinations(0);
+    depot.pass(200_000);
+    depot.put(late.getUrls(0), new byte[0]);
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void aCheckpointGoesOnlyOnceItsSuccessorIsAccepted() {
+    desk.submit(job("simulate"));
+    Lease lease = depot.lease();
+    ObjectRef first = depot.save(lease, 1);
+    ObjectRef second = depot.uploadCheckpoint(lease, 5);
+    depot.pass(TEN_MINUTES_MS, lease);
+    assertThat(depot.objects()).containsExactly(first.getName(), second.getName());
+
+    depot.save(lease, 5, second);
+    depot.uploadCheckpoint(lease, 6);
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).containsExactly(second.getName());
+
+    depot.complete(depot.lease(), 1, Stored.newBuilder());
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void aKeptCheckpointStaysWithItsFailedJob() {
+    String id = desk.submit(job("simulate").setKeepCheckpoint(true));
+    Lease lease = depot.lease();
+    ObjectRef saved = depot.save(lease, 1);
+    depot.complete(lease, 1, Stored.newBuilder());
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).containsExactly(saved.getName());
+    assertThat(desk.get(id).getCheckpoint().getObject()).isEqualTo(saved);
+
+    desk.act(VERB_DELETE, id(id));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void anUnfinishedUploadLastsAsLongAsItsLease() {
+    desk.submit(job("build").addOutputs("out"));
+    Lease lease = depot.lease();
+    depot.ask(by(lease), NewObject.newBuilder().setLabel("large").setBytes(1 << 30));
+    depot.pass(TEN_MINUTES_MS, lease);
+    assertThat(depot.bucket.unfinished()).hasSize(1);
+
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.bucket.unfinished()).isEmpty();
+  }
+
+  @Test
+  void anUploadThatIsKeptAliveStaysAndOneThatLapsesCannotBeSubmitted() {
+    Input input = depot.input("vectors");
+    String upload = object(input.getFiles()).split("/", -1)[2];
+    var keep = UploadRequest.newBuilder().setUploader(Uploader.newBuilder().setUpload(upload));
+    for (int minutes = 0; minutes < 20; minutes += 2) {
+      depot.pass(120_000);
+      depot.call(ObjectsService::upload, keep.build());
+    }
+    assertThat(depot.objects()).hasSize(1);
+
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+    assertRefused(409, () -> desk.submit(job("test").addInputs(input))).contains("lapsed");
+  }
+
+  @Test
+  void anInputStaysForARerunAfterItsOriginalIsDeleted() {
+    var sweep = array("1-2");
+    sweep.getJobBuilder().addInputs(depot.input("vectors"));
+    String original = desk.submit(sweep);
+    depot.leaseAll().forEach(lease -> depot.complete(lease, 1, Stored.newBuilder()));
+    depot.pass(TEN_MINUTES_MS);
+    String rerun = desk.rerun(id(original));
+    depot.leaseAll().forEach(lease -> depot.complete(lease, 1, Stored.newBuilder()));
+    desk.act(VERB_DELETE, id(original));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).hasSize(1);
+
+    desk.act(VERB_DELETE, id(rerun));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void aDeletedSweepsOutputsAndItsRerunsStayForTheirDependant() {
+    var sweep = array("1-2");
+    sweep.getJobBuilder().addOutputs("out");
+    String tests = desk.submit(sweep);
+    List<Lease> leases = depot.leaseAll();
+    String first = depot.finish(leases.get(0), 0);
+    depot.finish(leases.get(1), 1);
+    String rerun = desk.rerun(id(tests));
+    String second = depot.finish(depot.lease(), 0);
+    String merge = desk.submit(job("merge").addInputs(Depot.from(tests)));
+    desk.act(VERB_DELETE, id(tests));
+    desk.act(VERB_DELETE, id(rerun));
+    depot.pass(TEN_MINUTES_MS);
+
+    Lease lease = depot.lease();
+    assertThat(depot.resolve(lease, tests).values()).containsExactly(first, second);
+    assertThat(depot.objects()).contains(first, second);
+
+    depot.complete(lease, 0, Stored.newBuilder());
+    desk.act(VERB_DELETE, id(merge));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void anInputStaysWhileAnyPartitionHasItsSweep() {
+    List<Runnable> copies =
+        List.of(0, 1, 2, 3).stream().map(p -> depot.cluster.partition(p).copy()).toList();
+    var sweep = array("1-2000");
+    sweep.getJobBuilder().addInputs(depot.input("vectors"));
+    desk.submit(sweep);
+    depot.pass(TEN_MINUTES_MS);
+    copies.subList(0, 3).forEach(Runnable::run);
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).hasSize(1);
+  }
+
+  @Test
+  void nothingGoesWhileItsPartitionCannotBeAsked() {
+    Input input = depot.input("vectors");
+    depot.cluster.partition(1).setDown(true);
+    depot.cluster.advance(2 * TEN_MINUTES_MS);
+    assertThat(depot.objects()).containsExactly(object(input.getFiles()));
+  }
+
+  @Test
+  void whatSquallDidNotWriteInThisClustersFolderStays() throws IOException {
+    desk.submit(job("build").addOutputs("out"));
+    String own = object(depot.files(by(depot.lease()), "stale"));
+    String folder = own.substring(0, own.indexOf('/'));
+    List<String> others =
+        List.of(own.replace(folder, "0123456789ab"), own + ".bak", folder + "/outputs/notes.txt");
+    for (String name : others) {
+      depot.bucket.write(name, new byte[1]);
+    }
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.bucket.names()).containsAll(others).doesNotContain(own);
+  }
+
+  @Test
+  void garbageGoesWithoutASweepOfEverything() {
+    Input input = depot.input("vectors");
+    desk.submit(job("test").addInputs(input).putRequire("never", "runs"));
+    String folder = object(input.getFiles()).replace("files", "");
+    for (int i = 0; i < 200_000; i++) {
+      depot.put(folder + i + "  " + Long.MAX_VALUE, new byte[0]);
+    }
+    depot.pass(TEN_MINUTES_MS);
+    for (long before = depot.bucket.listed(); depot.bucket.listed() == before; ) {
+      depot.pass(10_000);
+    }
+    depot.pass(60_000);
+    long listed = depot.bucket.listed();
+
+    String id = desk.submit(job("build").addOutputs("out"));
+    Lease lost = depot.lease();
+    String stale = object(depot.files(by(lost), "stale"));
+    depot.release(lost);
+    String output = depot.finish(depot.lease(), 0);
+    depot.pass(40_000);
+    assertThat(depot.bucket.has(stale)).isFalse();
+    desk.act(VERB_DELETE, id(id));
+    depot.pass(200_000);
+    assertThat(depot.bucket.has(output)).isFalse();
+    assertThat(depot.bucket.listed() - listed).isLessThan(10);
+  }
+
+  @Test
+  void aBackupPinsWhatItNeedsAndNoLaterBackupPinsThatAgain() {
+    String old = desk.submit(job("build").addOutputs("out"));
+    String pinned = depot.finish(depot.lease(), 0);
+    backUp();
+    desk.act(VERB_DELETE, id(old));
+    depot.pass(1_000);
+    String later = desk.submit(job("build").addOutputs("out"));
+    depot.finish(depot.lease(), 0);
+    desk.act(VERB_DELETE, id(later));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).containsExactly(pinned);
+
+    backUp();
+    unpin(pins().getFirst());
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+    unpin(pins().getFirst());
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.bucket.names()).singleElement().asString().endsWith("README");
+  }
+
+  @Test
+  void aBackupThatIsTakenWhileTheStoreIsDownPinsToo() {
+    String id = desk.submit(job("build").addOutputs("out"));
+    String pinned = depot.finish(depot.lease(), 0);
+    depot.bucket.setDown(true);
+    backUp();
+    desk.act(VERB_DELETE, id(id));
+    depot.pass(TEN_MINUTES_MS);
+    depot.bucket.setDown(false);
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).containsExactly(pinned);
+  }
+
+  @Test
+  void theOldestOfTooManyPinsIsTakenOver() {
+    String id = desk.submit(job("build").addOutputs("out"));
+    String pinned = depot.finish(depot.lease(), 0);
+    backUp();
+    desk.act(VERB_DELETE, id(id));
+    depot.pass(TEN_MINUTES_MS);
+    for (int i = 0; i < 105; i++) {
+      backUp();
+    }
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(pins()).hasSize(100);
+    assertThat(depot.objects()).containsExactly(pinned);
+  }
+
+  @Test
+  void aBackupThatCannotBeginLeavesNoPin() {
+    var failed =
+        depot
+            .cluster
+            .front(0)
+            .objects()
+            .pins()
+            .around(() -> CompletableFuture.failedFuture(Refusal.Kind.UNAVAILABLE.because("No.")));
+    depot.pass(1_000);
+    assertThat(failed).isCompletedExceptionally();
+    assertThat(pins()).isEmpty();
+  }
+
+  private void backUp() {
+    depot.cluster.await(
+        depot.cluster.front(1).objects().pins().around(() -> completedFuture(true)));
+  }
+
+  private List<Pin> pins() {
+    return depot.call(ObjectsService::getStore, GetStoreRequest.getDefaultInstance()).getPinsList();
+  }
+
+  private void unpin(Pin pin) {
+    depot.call(ObjectsService::unpin, UnpinRequest.newBuilder().setId(pin.getId()).build());
+  }
+}
