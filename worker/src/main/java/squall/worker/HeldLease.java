@@ -62,6 +62,9 @@ final class HeldLease {
   /** Kept only until the job starts, since its command and checkpoint may be large. */
   @Nullable Lease unstarted;
 
+  /** It is one of the {@link WaitingLeases}. */
+  boolean lacksRoom;
+
   Runner.@Nullable Run run;
 
   /** The ID of a renewal that must be confirmed before the job starts, or 0. */
@@ -88,7 +91,7 @@ final class HeldLease {
   /** When its job's processes came to that end, if it has any. */
   long decidedAtMs = Long.MIN_VALUE;
 
-  /** When its lease arrived. */
+  /** When its lease arrived, or if it waited for room, when it got that. */
   long admittedAtMs;
 
   /** When its slots were freed, if its job ran. */

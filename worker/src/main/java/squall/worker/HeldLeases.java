@@ -23,6 +23,7 @@ final class HeldLeases {
   final Evictions evictions;
   final Blame blame;
   final SlotThrottle throttle;
+  final Lookahead lookahead;
   final FailedSetups failedSetups;
   final Troubles troubles;
   final FinallyScripts finallyScripts;
@@ -30,6 +31,8 @@ final class HeldLeases {
   final Runnable onChange;
   final SetupProgress setups = new SetupProgress();
 
+  private final int slots;
+  private final WaitingLeases waiting;
   private final CrashLimit losses;
   private final Renewals renewals;
   private final Devices devices;
@@ -41,8 +44,6 @@ final class HeldLeases {
   private final Map<String, HeldLease> byJob = new LinkedHashMap<>();
 
   private int running;
-
-  private boolean hasHadPreemptor;
 
   HeldLeases(
       WorkerConfig settings,
@@ -76,6 +77,9 @@ final class HeldLeases {
             new FailureReports(reports, outbox),
             onChange);
     throttle = new SlotThrottle(settings.slots(), scheduler, observer, onChange);
+    slots = settings.slots();
+    lookahead = new Lookahead(slots, scheduler, onChange);
+    waiting = new WaitingLeases(scheduler, room, lookahead, reports::refuse);
     troubles = new Troubles(scheduler, throttle, room::busySlots, reports::report, this::inquire);
     failedSetups = new FailedSetups(scheduler, onChange);
   }
@@ -90,7 +94,30 @@ final class HeldLeases {
 
   /** The leases that run or wait for the servers. */
   int backlog() {
-    return byJob.size() - reports.held() - blame.held();
+    return byJob.size() - reports.held() - blame.held() - waiting.size();
+  }
+
+  /** How many slots its leases may take together, with at most so many leased ahead. */
+  int slotsToOffer(int mostAhead) {
+    return isHeldBack()
+        ? blame.allowed(throttle.slots())
+        : slots + Math.min(mostAhead, lookahead.slots());
+  }
+
+  private boolean isHeldBack() {
+    return blame.allowed(throttle.slots()) < slots;
+  }
+
+  /** Starts the waiting jobs for which there is room. */
+  void startWaiting() {
+    while (waiting.size() > 0 && !isHeldBack()) {
+      HeldLease claim = waiting.next();
+      if (claim == null) {
+        return;
+      }
+      claim.admittedAtMs = scheduler.nowMs();
+      startIfReady(claim);
+    }
   }
 
   /** Why this machine has taken itself out, or "". */
@@ -138,7 +165,6 @@ final class HeldLeases {
     boolean doubtful = mayHaveExpired || losses.needsRenewal(lease);
     boolean fits = room.spare().covers(claim);
     boolean preempts = !fits && !lease.hasProvisional() && lease.getSpec().getPreempt();
-    hasHadPreemptor |= lease.getSpec().getPreempt();
     if (preempts) {
       evictions.admit(claim);
     }
@@ -162,11 +188,10 @@ final class HeldLeases {
       String why = "squall: not run again. " + accusation + "\n";
       reports.finish(
           claim, claim.completion(AttemptResult.of(Outcome.OUTCOME_KILLS_MACHINES, -1, why)));
-    } else if (fits || preempts || !hasHadPreemptor) {
+    } else if (preempts || (fits && waiting.size() == 0)) {
       startIfReady(claim);
     } else {
-      // A job that preempts was granted later than this one, but arrived first.
-      reports.refuse(claim);
+      waiting.add(claim);
     }
   }
 
@@ -227,6 +252,7 @@ final class HeldLeases {
 
   private void startIfReady(HeldLease claim) {
     if (claim.unstarted == null
+        || claim.lacksRoom
         || claim.awaitedRenewal != 0
         || claim.predecessor != null
         || evictions.delays(claim)) {

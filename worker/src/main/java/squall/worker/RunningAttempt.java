@@ -138,6 +138,7 @@ final class RunningAttempt implements Runner.Events {
       leases.reports.report(claim, claim.completion(ending));
       leases.troubles.onSuccess();
       leases.blame.onPass(claim);
+      leases.lookahead.onPass(claim.slots, scheduler.nowMs() - claim.admittedAtMs);
     } else {
       leases.blame.onFailure(claim, ending);
     }

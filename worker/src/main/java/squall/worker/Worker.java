@@ -155,6 +155,7 @@ public final class Worker {
       leavesWhenMovable = false;
       obey(Order.ORDER_LEAVE);
     }
+    claims.startWaiting();
     claims.blame.setPlans(draining, departure.isAnnounced());
     if (!claims.isEmpty() || (claims.blame.pending() > 0 && !departure.isAnnounced())) {
       idle.clear();
@@ -174,8 +175,7 @@ public final class Worker {
   }
 
   private void sendNews() {
-    Offer offer =
-        claims.room.offer(takesJobs() ? claims.blame.allowed(claims.throttle.slots()) : 0);
+    Offer offer = claims.room.offer(takesJobs() ? claims.slotsToOffer(roomInBacklog()) : 0);
     boolean newOffer = sentOffer == null || !offer.equals(sentOffer);
     quiet &= !newOffer;
     WorkerStatus status = status();
@@ -255,7 +255,11 @@ public final class Worker {
         && !draining
         && !departure.isAnnounced()
         && !connection.isMoving()
-        && claims.backlog() < BACKLOG + BACKLOG_FOR_SLOT * settings.slots();
+        && roomInBacklog() > 0;
+  }
+
+  private int roomInBacklog() {
+    return BACKLOG + BACKLOG_FOR_SLOT * settings.slots() - claims.backlog();
   }
 
   private Hello hello() {

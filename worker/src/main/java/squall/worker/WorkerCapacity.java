@@ -10,6 +10,7 @@ final class WorkerCapacity {
 
   private final WorkerConfig settings;
   private final ResourceSum used = new ResourceSum();
+  private final ResourceSum waiting = new ResourceSum();
   private ResourceSum granted = new ResourceSum();
 
   WorkerCapacity(WorkerConfig settings) {
@@ -26,8 +27,22 @@ final class WorkerCapacity {
     used.add(claim, 1);
   }
 
-  void free(HeldLease claim) {
+  /** For a job that was granted with no room for it. It counts against offers, but uses nothing. */
+  void setAside(HeldLease claim) {
     used.add(claim, -1);
+    waiting.add(claim, 1);
+    claim.lacksRoom = true;
+  }
+
+  /** Gives such a job its room. */
+  void seat(HeldLease claim) {
+    free(claim);
+    used.add(claim, 1);
+  }
+
+  void free(HeldLease claim) {
+    (claim.lacksRoom ? waiting : used).add(claim, -1);
+    claim.lacksRoom = false;
   }
 
   /** Sees to it that a job which has not started never does. */
@@ -68,18 +83,20 @@ final class WorkerCapacity {
     if (slots == 0) {
       return CLOSED;
     }
-    long memoryMib = settings.memoryMib() - used.memoryMib + granted.memoryMib;
+    long memoryMib = settings.memoryMib() - used.memoryMib - waiting.memoryMib + granted.memoryMib;
     Offer.Builder offer = Offer.newBuilder();
     settings
         .resources()
         .forEach(
             (name, devices) ->
                 offer.putResources(
-                    name, Math.max(0, devices.size() - used.of(name) + granted.of(name))));
+                    name,
+                    Math.max(
+                        0, devices.size() - used.of(name) - waiting.of(name) + granted.of(name))));
     return offer
-        .setSlots(Math.max(0, slots - used.slots + granted.slots))
+        .setSlots(Math.max(0, slots - used.slots - waiting.slots + granted.slots))
         .setMemoryMib(settings.memoryMib() == 0 ? 0 : Math.max(0, memoryMib))
-        .setSuspects(Math.max(0, 1 - used.suspects + granted.suspects))
+        .setSuspects(Math.max(0, 1 - used.suspects - waiting.suspects + granted.suspects))
         .build();
   }
 }

@@ -1,0 +1,72 @@
+package squall.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leases that came with no room for them. Each starts as soon as there is, the most urgent first.
+ * If one has waited too long, all are handed back, since another machine may have room.
+ */
+final class WaitingLeases {
+  private final Scheduler scheduler;
+  private final WorkerCapacity room;
+  private final Lookahead lookahead;
+  private final Consumer<HeldLease> onNoRoom;
+  private final Alarm overdue;
+  private final List<HeldLease> line = new ArrayList<>();
+
+  WaitingLeases(
+      Scheduler scheduler, WorkerCapacity room, Lookahead lookahead, Consumer<HeldLease> onNoRoom) {
+    this.scheduler = scheduler;
+    this.room = room;
+    this.lookahead = lookahead;
+    this.onNoRoom = onNoRoom;
+    overdue = new Alarm(scheduler, this::handBackIfOverdue);
+  }
+
+  int size() {
+    return line.size();
+  }
+
+  void add(HeldLease claim) {
+    room.setAside(claim);
+    int at = line.size();
+    while (at > 0 && line.get(at - 1).priority < claim.priority) {
+      at--;
+    }
+    line.add(at, claim);
+    overdue.setUnlessSet(lookahead.patienceMs());
+  }
+
+  /** Takes room for the first in the line, if there is enough. */
+  @Nullable HeldLease next() {
+    while (!line.isEmpty() && !line.getFirst().lacksRoom) {
+      line.removeFirst();
+    }
+    if (line.isEmpty() || !room.spare().covers(line.getFirst())) {
+      return null;
+    }
+    HeldLease claim = line.removeFirst();
+    room.seat(claim);
+    return claim;
+  }
+
+  private void handBackIfOverdue() {
+    line.removeIf(claim -> !claim.lacksRoom);
+    if (line.isEmpty()) {
+      return;
+    }
+    long sinceMs = line.stream().mapToLong(claim -> claim.admittedAtMs).min().orElseThrow();
+    long leftMs = sinceMs + lookahead.patienceMs() - scheduler.nowMs();
+    if (leftMs > 0) {
+      overdue.setIn(leftMs);
+      return;
+    }
+    lookahead.stop();
+    List<HeldLease> all = List.copyOf(line);
+    line.clear();
+    all.forEach(onNoRoom);
+  }
+}
