@@ -29,6 +29,9 @@ public final class Worker {
   /** A change in load rides on another message if one goes within this time. */
   private static final long STATUS_DELAY_MS = 200;
 
+  /** While it leases ahead no slot waits for a message, so many jobs can share each. */
+  private static final long SHORT_JOBS_BEAT_MS = 40;
+
   /** Unreported jobs, for each slot and overall, beyond which it takes no more. */
   private static final int BACKLOG_FOR_SLOT = 4;
 
@@ -47,11 +50,13 @@ public final class Worker {
   private final Departure departure;
   private final Alarm idle;
   private final Alarm statusDue;
+  private final Alarm beat;
 
   private @Nullable Offer sentOffer;
   private WorkerStatus sentStatus = WorkerStatus.getDefaultInstance();
   private long instance;
   private long gatherMs;
+  private long lastNewsMs;
   private boolean greeted;
   private boolean quiet;
   private boolean draining;
@@ -77,6 +82,7 @@ public final class Worker {
     claims = new HeldLeases(settings, scheduler, runner, observer, renewals, this::flushSoon);
     departure = new Departure(scheduler, claims, () -> exit(new Exit.Left()));
     idle = new Alarm(scheduler, this::onIdle);
+    beat = new Alarm(scheduler, this::flushSoon);
     statusDue = new Alarm(scheduler, this::onStatusDue);
   }
 
@@ -168,6 +174,10 @@ public final class Worker {
     } else if (settings.idleExit().isPositive() && !departure.isAnnounced()) {
       idle.setUnlessSet(settings.idleExit().toMillis());
     }
+    if (claims.lookahead.slots() > 0 && scheduler.nowMs() < lastNewsMs + SHORT_JOBS_BEAT_MS) {
+      beat.setBy(lastNewsMs + SHORT_JOBS_BEAT_MS);
+      return;
+    }
     if (connection.isOpen()) {
       sendNews();
     }
@@ -188,6 +198,7 @@ public final class Worker {
       timeStatus(status);
       return;
     }
+    lastNewsMs = scheduler.nowMs();
     WorkerMessage.Builder message = WorkerMessage.newBuilder();
     claims.blame.inquiries().forEach(message::addInquiries);
     if (!greeted) {
