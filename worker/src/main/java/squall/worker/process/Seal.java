@@ -7,14 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.FileTime;
-import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 
 /**
  * An empty file and a link to it, which show by their absence that a cleaner has been at a folder.
  * Both are dated 1970, so one that goes by age takes them if it takes anything.
  */
 final class Seal {
-  private static final FileTime LONG_AGO = FileTime.from(Instant.parse("1970-01-02T00:00:00Z"));
+  private static final FileTime LONG_AGO = FileTime.from(1, TimeUnit.DAYS);
 
   private final Path file;
   private final Path link;
