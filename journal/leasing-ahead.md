@@ -1,0 +1,40 @@
+# Leasing short jobs ahead
+
+## The problem
+
+A worker offered a slot only once it was free, so the slot idled for a grant's round trip: 7% of its time with jobs of 1 s. Each job also had its own
+message, grant and log entry, so a small cluster spent 5 to 8 ms of CPU on a job that takes 1.
+
+## Options
+
+| | |
+|---|---|
+| Always keep one lease for each slot in reserve | Not built. A job would wait hours behind a long one |
+| Predict each job's end, and offer its slot just before | Not built. It suits equal jobs only, and no-ops need many leases for each slot |
+| **Offer as many slots more as were freed in the busiest 100 ms of the last two seconds** | Chosen. Only after eight passes in a row of under 2 s each |
+
+A lease with no room waits for the longest of those recent runs and 250 ms. Then all that wait go back, with no retry used, and the count starts anew.
+That rule also replaced the special case for a lease that a preempting job had overtaken. Memory, devices and the place for a suspect are never offered ahead.
+
+## What each change gained
+
+Servers, worker and jobs shared four cores, beside a busy machine. One run of each, so the last digit means nothing.
+
+| | First 5,000 no-ops, a second | Later ones | Servers' ms for each | Slots busy with jobs of 1 s |
+|---|---|---|---|---|
+| Before | 279 | 362 | 8.2, then 5.2 | 92.7% |
+| Leasing ahead | 281 | 403 | 7.6, then 4.6 | 95.6% |
+| And at most one message in 40 ms meanwhile | 490 | 755 | 3.3, then 1.2 | 98.1% |
+| Parsl; `xargs` | 1,259; 1,990 | | 0.6; none | 99.7% for `xargs` |
+
+The last Squall row is from `bench/short_jobs.py`, whose later sweep has 20,000 jobs and whose window is seconds 2 to 10. The others had 5,000, and seconds 2 to 7.
+
+The wrong guess was that the idle slot limited no-ops. The cores were full already, and leasing ahead gained nothing there until it let messages wait.
+
+## What is left
+
+A job now takes 1.35 ms itself, with its namespaces, 1.6 in the worker and 1.2 in the servers, of which a third is compiling. To pass Parsl by a fifth, all three must fit in 2.6.
+The worker's profile is flat: four `mkdir`s are a third of its event loop, and copying the mount table a fifth of a start. Only reusing folders and namespaces
+would change that, which [confinement](confinement.md) rules out. That was not tried.
+
+The rig counts a job's work from its grant. A job that waits is credited early, but only once, so goodput over a run is unchanged by that.
