@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times real short jobs on a new local cluster: no-ops a second, and how busy jobs of 1 s keep slots.
+"""Times real jobs on a new local cluster: no-ops a second, and how busy jobs of 1 s keep slots.
 
 Pin it to the cores that servers, worker and jobs are to share: taskset -c 0-3 bench/short_jobs.py
 """

@@ -22,12 +22,15 @@ Servers, worker and jobs shared four cores, beside a busy machine. One run of ea
 
 | | First 5,000 no-ops, a second | Later ones | Servers' ms for each | Slots busy with jobs of 1 s |
 |---|---|---|---|---|
+| *A Python client follows each result* | | | | |
 | Before | 279 | 362 | 8.2, then 5.2 | 92.7% |
 | Leasing ahead | 281 | 403 | 7.6, then 4.6 | 95.6% |
-| And at most one message in 40 ms meanwhile | 490 | 755 | 3.3, then 1.2 | 98.1% |
 | Parsl; `xargs` | 1,259; 1,990 | | 0.6; none | 99.7% for `xargs` |
+| *`bench/short_jobs.py`, which waits for the sweep* | | | | |
+| Before | 418 | 655 | 4.6, then 2.1 | 97.5% |
+| Leasing ahead, with at most one message in 40 ms meanwhile | 490 | 755 | 3.3, then 1.2 | 98.1% |
 
-The last Squall row is from `bench/short_jobs.py`, whose later sweep has 20,000 jobs and whose window is seconds 2 to 10. The others had 5,000, and seconds 2 to 7.
+We first read the last row against the first, as a doubling. Most of that was the method.
 
 The wrong guess was that the idle slot limited no-ops. The cores were full already, and leasing ahead gained nothing there until it let messages wait.
 
