@@ -201,6 +201,35 @@ class CounterexamplesTest {
   }
 
   @Test
+  void norDoesOneOfThemByPassingItOn() {
+    useVoters(4);
+    wires.block(sent -> !sent.to(b) && sent.message().hasAppend());
+
+    assertThat(cluster.query(b, 0)).isInstanceOf(Answer.Unknown.class);
+  }
+
+  @Test
+  void aReadThatOneOfThreeVotersPassesOnNeedsNoCheck() {
+    wires.block(sent -> sent.message().hasAppend());
+
+    assertThat(cluster.query(b, 0)).isInstanceOf(Answer.Value.class);
+  }
+
+  @Test
+  void aVoterThatHasMovedOnIsNoWitnessForItsFormerLeader() {
+    wires.block(sent -> sent.message().hasForward() || sent.message().hasAppend());
+    List<Answer> answers = new ArrayList<>();
+    cluster.query(b, 0, answers::add);
+    Wires.Sent asked = wires.await(sent -> sent.message().hasForward());
+
+    var later = asked.message().toBuilder().setTerm(asked.message().getTerm() + 1);
+    wires.deliver(new Wires.Sent(asked.from(), asked.to(), later.build()));
+    cluster.world.runFor(300);
+
+    assertThat(answers).isEmpty();
+  }
+
+  @Test
   void anOldDiskDoesNotVoteForALogBelowItsFloor() {
     SimDisk.Backup old = b.host.disk().backup();
     wires.block(sent -> sent.to(c) && sent.message().hasAppend());

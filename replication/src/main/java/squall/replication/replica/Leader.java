@@ -306,7 +306,7 @@ final class Leader implements Applier.Audience {
       if (closed) {
         over.run();
       } else {
-        admit(new Request(false, command, Long.MAX_VALUE, soonest, over), proposals::addOwn);
+        admit(new Request(false, command, Long.MAX_VALUE, null, soonest, over), proposals::addOwn);
       }
     }
   }

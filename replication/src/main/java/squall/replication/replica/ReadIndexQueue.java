@@ -3,6 +3,7 @@ package squall.replication.replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import squall.replication.Answer;
 import squall.replication.ReplicatedStateMachine;
 
@@ -10,6 +11,9 @@ import squall.replication.ReplicatedStateMachine;
  * A leader's queries. Those that arrive together share one check, begun after they arrived, that a
  * majority still follows this term. The machine then holds every command ever answered, since a
  * leader answers only what it has applied. The check waits for no disk and no entries.
+ *
+ * <p>A query that a voter passed on in this term has that voter's word already. Where those two are
+ * a majority, it needs no check.
  */
 final class ReadIndexQueue {
   private static final int MAX_WAITING = 100_000;
@@ -21,6 +25,7 @@ final class ReadIndexQueue {
   private final ReplicatedStateMachine machine;
   private List<Read> waiting = new ArrayList<>();
   private List<Read> checking = List.of();
+  private List<Read> witnessed = new ArrayList<>();
   private long round;
 
   ReadIndexQueue(ReplicaContext seat, FollowerProgressTable feeds, ReplicatedStateMachine machine) {
@@ -30,8 +35,9 @@ final class ReadIndexQueue {
   }
 
   void add(Request query) {
-    if (waiting.size() < MAX_WAITING) {
-      waiting.add(new Read(() -> run(query), query.redirect()));
+    if (waiting.size() + witnessed.size() < MAX_WAITING) {
+      (makesAMajority(query.witness()) ? witnessed : waiting)
+          .add(new Read(() -> run(query), query.redirect()));
     } else {
       query.answer(
           new Answer.Refused("Partition " + seat.group + " has too many queries waiting."));
@@ -44,6 +50,11 @@ final class ReadIndexQueue {
   }
 
   void advance() {
+    if (!witnessed.isEmpty()) {
+      List<Read> confirmed = witnessed;
+      witnessed = new ArrayList<>();
+      confirmed.forEach(read -> read.confirmed().run());
+    }
     runIfConfirmed();
     if (checking.isEmpty() && !waiting.isEmpty()) {
       checking = waiting;
@@ -63,6 +74,14 @@ final class ReadIndexQueue {
   void close() {
     checking.forEach(read -> read.deposed().run());
     waiting.forEach(read -> read.deposed().run());
+    witnessed.forEach(read -> read.deposed().run());
+  }
+
+  private boolean makesAMajority(Request.@Nullable Witness witness) {
+    return witness != null
+        && witness.era() == seat.log.era()
+        && witness.term() == seat.log.term()
+        && feeds.majority(1, feed -> feed.server().equals(witness.server()) ? 1 : 0) == 1;
   }
 
   private void askForConfirmation() {

@@ -97,6 +97,11 @@ public final class Replica {
     return leader() != null ? log.term() : 0;
   }
 
+  /** Null unless it would confirm a leader's check before reads. */
+  public Request.@Nullable Witness witness() {
+    return participant == null ? null : new Request.Witness(seat.site.self, log.era(), log.term());
+  }
+
   /** It is answered only from a history that has the required positions. */
   public void submit(Request request, List<CommitPosition> required) {
     Leader leader = leader();

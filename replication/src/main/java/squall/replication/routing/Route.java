@@ -132,7 +132,7 @@ final class Route {
 
   void receive(String from, Envelope message) {
     if (message.hasForward()) {
-      serve(from, message.getForward());
+      serve(from, message);
       return;
     }
     Reply reply = message.getReply();
@@ -143,13 +143,16 @@ final class Route {
     }
   }
 
-  private void serve(String from, Forward forward) {
+  private void serve(String from, Envelope message) {
+    Forward forward = message.getForward();
     long id = forward.getId();
+    boolean witnessed = message.getTerm() > 0 && !replica.partedFrom(from);
     replica.submit(
         new Request(
             forward.getQuery(),
             forward.getBody(),
             loop.nowMs() + forward.getTimeoutMs(),
+            witnessed ? new Request.Witness(from, message.getEra(), message.getTerm()) : null,
             answer ->
                 outbox.send(from, Traffic.DATA, Replies.of(group, id, answer, replica.committed())),
             () -> outbox.send(from, Traffic.DATA, Replies.redirect(group, id))),
@@ -175,6 +178,7 @@ final class Route {
               call.query,
               call.body,
               call.deadlineMs,
+              null,
               a -> answeredHere(id, a),
               () -> redirected(id)),
           call.required);
@@ -182,8 +186,12 @@ final class Route {
       Forward.Builder forward = Forward.newBuilder().setId(id).setQuery(call.query);
       forward.addAllRequired(call.required);
       forward.setBody(call.body).setTimeoutMs(Math.max(0, call.deadlineMs - loop.nowMs()));
-      outbox.send(
-          leader, Traffic.DATA, Envelope.newBuilder().setGroup(group).setForward(forward).build());
+      Envelope.Builder message = Envelope.newBuilder().setGroup(group).setForward(forward);
+      Request.Witness witness = replica.witness();
+      if (witness != null) {
+        message.setEra(witness.era()).setTerm(witness.term());
+      }
+      outbox.send(leader, Traffic.DATA, message.build());
     }
   }
 
