@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.replication.Answer;
-import squall.replication.ReplicatedStateMachine;
 
 /**
  * A leader's queries. Those that arrive together share one check, begun after they arrived, that a
@@ -22,16 +21,16 @@ final class ReadIndexQueue {
 
   private final ReplicaContext seat;
   private final FollowerProgressTable feeds;
-  private final ReplicatedStateMachine machine;
+  private final Applier applier;
   private List<Read> waiting = new ArrayList<>();
   private List<Read> checking = List.of();
   private List<Read> witnessed = new ArrayList<>();
   private long round;
 
-  ReadIndexQueue(ReplicaContext seat, FollowerProgressTable feeds, ReplicatedStateMachine machine) {
+  ReadIndexQueue(ReplicaContext seat, FollowerProgressTable feeds, Applier applier) {
     this.seat = seat;
     this.feeds = feeds;
-    this.machine = machine;
+    this.applier = applier;
   }
 
   void add(Request query) {
@@ -98,7 +97,17 @@ final class ReadIndexQueue {
 
   private void run(Request query) {
     if (query.deadlineMs() > seat.loop.nowMs()) {
-      machine.query(query.body(), bytes -> query.answer(new Answer.Value(bytes)));
+      if (query.body().equals(Request.READ_INDEX)) {
+        query.answer(new Answer.Value(query.body()));
+      } else {
+        // A follower may have shown all that is committed.
+        applier.whenApplied(
+            seat.log.commit(),
+            () ->
+                applier
+                    .machine()
+                    .query(query.body(), bytes -> query.answer(new Answer.Value(bytes))));
+      }
     }
   }
 }
