@@ -34,11 +34,6 @@ public interface ReplicatedStateMachine {
    */
   void query(ByteString query, Consumer<ByteString> answer);
 
-  /** Whether a follower may answer this query. */
-  default boolean answersAnywhere(ByteString query) {
-    return false;
-  }
-
   /** Whether enough has changed in memory that a {@link #save} is due. */
   boolean wantsSave();
 

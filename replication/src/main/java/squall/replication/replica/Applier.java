@@ -2,7 +2,6 @@ package squall.replication.replica;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,6 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   private final SharedStore store;
   private final BufferedKeyspace keyspace;
   private final ReplicatedStateMachine machine;
-  private final TreeMap<Long, Runnable> awaited = new TreeMap<>();
   private @Nullable Audience audience;
 
   /** The last save begun. */
@@ -70,22 +68,6 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
 
   long applied() {
     return applied;
-  }
-
-  /** Runs a task once that entry has been applied, which may be never. */
-  void whenApplied(long index, Runnable task) {
-    if (index <= applied) {
-      task.run();
-    } else {
-      awaited.merge(
-          index,
-          task,
-          (first, second) ->
-              () -> {
-                first.run();
-                second.run();
-              });
-    }
   }
 
   long backlogBytes() {
@@ -190,9 +172,6 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
       apply(entry);
       spentMs += seat.loop.nowMs() - beganMs;
       saveIfDue();
-    }
-    while (!awaited.isEmpty() && awaited.firstKey() <= applied) {
-      awaited.pollFirstEntry().getValue().run();
     }
     log.evictBodies(applied);
     return usedBytes;

@@ -60,7 +60,7 @@ final class Leader implements Applier.Audience {
     firstIndex = log.lastIndex();
     feeds = new FollowerProgressTable(seat, applier);
     proposals = new Proposals(seat, consensus, applier);
-    reads = new ReadIndexQueue(seat, feeds, applier);
+    reads = new ReadIndexQueue(seat, feeds, applier.machine());
     steering = new MembershipReconciler(seat, consensus, feeds);
     handover = new Handover(seat, consensus, feeds);
     quorum = new Quorum(seat, consensus, feeds);

@@ -110,30 +110,6 @@ final class Participant implements Consensus.Owner {
     return leader;
   }
 
-  boolean keepsUp() {
-    return follower.keepingUp();
-  }
-
-  /** Takes the leader's word for what is committed, and says whether this log has that. */
-  boolean learnCommit(CommitPosition position) {
-    if (consensus.leader().isEmpty()
-        || position.getTerm() != log.term()
-        || position.getEra() != log.era()
-        || (position.getIndex() > log.commit() && !log.holds(position.getIndex(), log.term()))) {
-      return false;
-    }
-    if (position.getIndex() > log.commit()) {
-      var commit =
-          squall.replication.wire.Append.newBuilder()
-              .setPreviousIndex(position.getIndex())
-              .setPreviousTerm(log.term())
-              .setCommit(position.getIndex());
-      consensus.append(consensus.leader(), log.term(), commit.build());
-      changed();
-    }
-    return true;
-  }
-
   void moveToTerm(int term) {
     consensus.observeTerm(term);
     changed();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.replication.Answer;
+import squall.replication.ReplicatedStateMachine;
 
 /**
  * A leader's queries. Those that arrive together share one check, begun after they arrived, that a
@@ -21,16 +22,16 @@ final class ReadIndexQueue {
 
   private final ReplicaContext seat;
   private final FollowerProgressTable feeds;
-  private final Applier applier;
+  private final ReplicatedStateMachine machine;
   private List<Read> waiting = new ArrayList<>();
   private List<Read> checking = List.of();
   private List<Read> witnessed = new ArrayList<>();
   private long round;
 
-  ReadIndexQueue(ReplicaContext seat, FollowerProgressTable feeds, Applier applier) {
+  ReadIndexQueue(ReplicaContext seat, FollowerProgressTable feeds, ReplicatedStateMachine machine) {
     this.seat = seat;
     this.feeds = feeds;
-    this.applier = applier;
+    this.machine = machine;
   }
 
   void add(Request query) {
@@ -97,17 +98,7 @@ final class ReadIndexQueue {
 
   private void run(Request query) {
     if (query.deadlineMs() > seat.loop.nowMs()) {
-      if (query.body().equals(Request.READ_INDEX)) {
-        query.answer(new Answer.Value(query.body()));
-      } else {
-        // A follower may have shown all that is committed.
-        applier.whenApplied(
-            seat.log.commit(),
-            () ->
-                applier
-                    .machine()
-                    .query(query.body(), bytes -> query.answer(new Answer.Value(bytes))));
-      }
+      machine.query(query.body(), bytes -> query.answer(new Answer.Value(bytes)));
     }
   }
 }

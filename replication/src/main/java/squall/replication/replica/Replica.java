@@ -102,29 +102,6 @@ public final class Replica {
     return participant == null ? null : new Request.Witness(seat.site.self, log.era(), log.term());
   }
 
-  public boolean mayAnswer(com.google.protobuf.ByteString query) {
-    return participant != null
-        && applier != null
-        && leader() == null
-        && participant.keepsUp()
-        && !seat.dissent.outvoted()
-        && applier.machine().answersAnywhere(query);
-  }
-
-  /** Gives its machine once that has come so far, or returns false. */
-  public boolean readAt(
-      CommitPosition position, Consumer<squall.replication.ReplicatedStateMachine> reads) {
-    Applier current = applier;
-    if (participant == null
-        || current == null
-        || leader() != null
-        || !participant.learnCommit(position)) {
-      return false;
-    }
-    current.whenApplied(position.getIndex(), () -> reads.accept(current.machine()));
-    return true;
-  }
-
   /** It is answered only from a history that has the required positions. */
   public void submit(Request request, List<CommitPosition> required) {
     Leader leader = leader();

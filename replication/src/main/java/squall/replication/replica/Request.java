@@ -25,9 +25,6 @@ public record Request(
   /** With the entries that may be uncommitted before it, one still fits in a network message. */
   public static final int MAX_BYTES = 24 << 20;
 
-  /** The query that asks only how far the leader has committed. */
-  public static final ByteString READ_INDEX = ByteString.copyFrom(new byte[1]);
-
   public static Answer tooLarge(ByteString body) {
     return new Answer.Refused(
         "A call of %d bytes is over the limit of %d.".formatted(body.size(), MAX_BYTES));

@@ -65,8 +65,6 @@ final class Route {
   private final SeenPositions seen;
   private final Set<Call> waiting = new LinkedHashSet<>();
   private final Map<Long, Call> sent = new LinkedHashMap<>();
-  private final List<Call> local = new java.util.ArrayList<>();
-  private CommitPosition lastCommitted = CommitPosition.getDefaultInstance();
   private long waitingBytes;
   private String leader = "";
   private int term;
@@ -91,36 +89,8 @@ final class Route {
     } else {
       Call call = new Call(query, body, deadlineMs, callback);
       call.timer = loop.schedule(deadlineMs - loop.nowMs(), () -> expire(call));
-      if (query && replica.mayAnswer(body)) {
-        if (local.isEmpty()) {
-          loop.execute(this::askForIndex);
-        }
-        local.add(call);
-      } else {
-        dispatch(call);
-      }
+      dispatch(call);
     }
-  }
-
-  private void askForIndex() {
-    List<Call> reads = List.copyOf(local);
-    local.clear();
-    call(
-        true,
-        Request.READ_INDEX,
-        reads.getFirst().deadlineMs,
-        index -> {
-          if (!(index instanceof Answer.Value
-              && replica.readAt(
-                  lastCommitted,
-                  machine ->
-                      reads.forEach(
-                          read ->
-                              machine.query(
-                                  read.body, bytes -> finish(read, new Answer.Value(bytes))))))) {
-            reads.forEach(this::dispatch);
-          }
-        });
   }
 
   /** A server says that it leads. A lower term is believed only once the higher has gone quiet. */
@@ -242,7 +212,6 @@ final class Route {
     Call call = sent.remove(id);
     if (call != null) {
       if (answer instanceof Answer.Value) {
-        lastCommitted = committed;
         seen.answered(group, committed, call.required, loop.nowMs());
       }
       finish(call, answer);

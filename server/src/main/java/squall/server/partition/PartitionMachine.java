@@ -137,12 +137,6 @@ public final class PartitionMachine implements ReplicatedStateMachine {
     }
   }
 
-  @Override
-  public boolean answersAnywhere(ByteString query) {
-    int kind = query.isEmpty() ? 0 : query.byteAt(0) >> 3;
-    return kind == Query.JOBS_FIELD_NUMBER || kind == Query.FOLLOW_FIELD_NUMBER;
-  }
-
   /** A disk that fills or is freed is news for held questions, though no entry brings it. */
   private void watchDisk() {
     if (watchingDisk || held.isEmpty()) {
