@@ -2,6 +2,7 @@ package squall.core.command;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Verb;
 import squall.api.Waiver;
@@ -28,6 +29,9 @@ import squall.core.state.State;
 final class Actions {
   private static final int BATCHES_IN_SLICE = 1_000;
 
+  /** A filter or a delete reads the record of each. */
+  private static final int SINGLE_JOBS_IN_SLICE = 2_000;
+
   private static final Act DELETE = Act.newBuilder().setVerb(Verb.VERB_DELETE).build();
 
   private final State state;
@@ -49,6 +53,10 @@ final class Actions {
     }
     if (!batch.queue().startsWith(order.getQueuePrefix())) {
       return reply.setRuling(Ruling.RULING_FORBIDDEN);
+    }
+    if (act.getVerb() == Verb.VERB_DELETE && batch.holdsSingles()) {
+      int deleted = submissions.deleteSingles(batch, RoaringBitmap.bitmapOf(order.getIndex()), 0);
+      return deleted == 0 ? reply.setRuling(Ruling.RULING_UNFINISHED) : reply.setChanged(deleted);
     }
     if (act.getVerb() == Verb.VERB_DELETE && (!batch.hasEnded() || awaitsVerdict(batch))) {
       return reply.setRuling(Ruling.RULING_UNFINISHED);
@@ -106,19 +114,29 @@ final class Actions {
         !deleting && act.getVerb() != Verb.VERB_WAIVE && act.getVerb() != Verb.VERB_WAIVE_LOSS;
     Batches.Slice slice =
         state.batches.slice(order.getQueue(), order.getFromBatch(), BATCHES_IN_SLICE, openOnly);
-    OrderReply.Builder reply = OrderReply.newBuilder().setNextBatch(slice.next());
-    return reply.setChanged(
-        state.batches.sum(
+    OrderReply.Builder reply = OrderReply.newBuilder();
+    AtomicInteger singles = new AtomicInteger();
+    long next =
+        state.batches.visit(
             slice,
-            batch ->
-                deleting
-                    ? deleteIfOld(batch, act.getOlderThanMs(), reply)
-                    : apply(act, batch, batch.all(), selection)));
+            batch -> {
+              int seen = singles.addAndGet(batch.holdsSingles() ? batch.total() : 0);
+              long changed =
+                  deleting
+                      ? deleteIfOld(batch, act.getOlderThanMs(), reply)
+                      : apply(act, batch, batch.all(), selection);
+              reply.setChanged(reply.getChanged() + changed);
+              return seen < SINGLE_JOBS_IN_SLICE;
+            });
+    return reply.setNextBatch(next);
   }
 
   private long deleteIfOld(Batch batch, long olderThanMs, OrderReply.Builder reply) {
-    long ageMs = Math.max(0, state.now.wallMs() - batch.header().getSubmittedMs());
-    if (state.now.format() >= 8 && ageMs < olderThanMs) {
+    if (batch.holdsSingles()) {
+      return submissions.deleteSingles(batch, batch.all(), olderThanMs);
+    }
+    if (state.now.format() >= 8
+        && !submissions.isOld(batch.header().getSubmittedMs(), olderThanMs)) {
       return 0;
     }
     return BatchIds.isSweep(batch.id)
@@ -204,7 +222,7 @@ final class Actions {
     }
     state.wholeQueues.list(batch);
     submissions.delete(batch);
-    state.pruner.deleted(batch.total);
-    return batch.total;
+    state.pruner.deleted(batch.total());
+    return batch.total();
   }
 }

@@ -1,7 +1,9 @@
 package squall.core.command;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.After;
@@ -22,11 +24,17 @@ import squall.core.state.ApplyContext;
 import squall.core.state.Batch;
 import squall.core.state.Branches;
 import squall.core.state.Prerequisites;
+import squall.core.state.SingleJob;
 import squall.core.state.State;
 import squall.core.state.SweepLists;
 
 /** How batches come into a partition, and how they are forgotten. */
 final class BatchCommands {
+  /** A batch's leases are reckoned by its largest job, so its jobs are alike in size. */
+  private static final int SMALL_JOB_BYTES = 512;
+
+  private static final int MOST_TIMES_SMALLER = 16;
+
   private final State state;
   private final ApplyContext now;
   private final Prerequisites.Gate gate;
@@ -39,7 +47,14 @@ final class BatchCommands {
 
   OrderReply.Builder submit(Order order) {
     OrderReply.Builder reply = OrderReply.newBuilder();
+    if (!hasAllSettings(order.getSubmit())) {
+      return reply.setRuling(Ruling.RULING_SETTINGS_UNKNOWN);
+    }
     for (NewBatch submitted : order.getSubmit().getBatchesList()) {
+      if (!submitted.getSettingsId().isEmpty()) {
+        submitSingle(submitted, order, reply);
+        continue;
+      }
       BatchHeader header = stamp(submitted.getHeader(), order);
       SweepDefinition sweep = header.getSweep();
       if (sweep.getRerunOf() != 0 && !canBeRerun(sweep.getRerunOf())) {
@@ -60,6 +75,54 @@ final class BatchCommands {
       reply.addBatches(id);
     }
     return reply;
+  }
+
+  private boolean hasAllSettings(Submit submit) {
+    Set<ByteString> given = new HashSet<>(0);
+    for (NewBatch submitted : submit.getBatchesList()) {
+      ByteString id = submitted.getSettingsId();
+      if (submitted.hasHeader()) {
+        given.add(id);
+      } else if (!given.contains(id) && state.openBatches.latest(id) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void submitSingle(NewBatch submitted, Order order, OrderReply.Builder reply) {
+    Batch batch = batchFor(submitted, order);
+    SingleJob job =
+        state.singles.add(
+            batch, now.wallMs(), state.journal.end(), order.getKey(), submitted.getJob());
+    state.ledger.admit(batch, job);
+    while (reply.getFirstIndexesCount() < reply.getBatchesCount()) {
+      reply.addFirstIndexes(0);
+    }
+    reply.addBatches(batch.id).addFirstIndexes(job.index);
+  }
+
+  /** A new batch takes over the settings of the last. */
+  private Batch batchFor(NewBatch single, Order order) {
+    Batch latest = state.openBatches.latest(single.getSettingsId());
+    BatchHeader settings = latest == null ? single.getHeader() : latest.header();
+    int bytes = Math.max(SMALL_JOB_BYTES, single.getJob().size());
+    int most = settings.getLargestRowBytes();
+    if (latest != null
+        && state.openBatches.isOpen(latest)
+        && bytes <= most
+        && bytes >= most / MOST_TIMES_SMALLER) {
+      return latest;
+    }
+    BatchHeader header =
+        stamp(settings, order).toBuilder()
+            .clearKey()
+            .setSettingsId(single.getSettingsId())
+            .setLargestRowBytes(Math.max(SMALL_JOB_BYTES, 2 * single.getJob().size()))
+            .build();
+    Batch batch = create(state.nextSinglesId(), header, new RoaringBitmap());
+    state.openBatches.opened(batch);
+    return batch;
   }
 
   private boolean canBeRerun(long sweep) {
@@ -176,6 +239,34 @@ final class BatchCommands {
     return batch;
   }
 
+  /** Deletes those of some single jobs that have ended and are old enough, and returns how many. */
+  int deleteSingles(Batch batch, RoaringBitmap among, long olderThanMs) {
+    RoaringBitmap jobs = new RoaringBitmap();
+    for (SingleJob job : state.singles.getAll(batch, batch.endedAmong(among))) {
+      if (isOld(job.submittedMs(), olderThanMs)) {
+        jobs.add(job.index);
+        state.keys.partDeleted(job.key(), job.submittedMs());
+      }
+    }
+    if (jobs.isEmpty()) {
+      return 0;
+    }
+    state.wholeQueues.list(batch);
+    state.prerequisites.deleted(batch, jobs, gate);
+    if (jobs.getCardinality() < batch.total()) {
+      state.batches.deleteSome(batch, jobs);
+    } else {
+      state.openBatches.deleted(batch);
+      state.pruner.deleted(batch.nextIndex());
+      state.batches.delete(batch);
+    }
+    return jobs.getCardinality();
+  }
+
+  boolean isOld(long submittedMs, long olderThanMs) {
+    return Math.max(0, now.wallMs() - submittedMs) >= olderThanMs;
+  }
+
   /** Its jobs must all have ended. */
   void delete(Batch batch) {
     ByteString rowsId = batch.header().getSweep().getRowsId();
@@ -183,7 +274,7 @@ final class BatchCommands {
       state.rows.release(rowsId);
     }
     if (now.isHomeOf(batch.id)) {
-      state.keys.batchDeleted(batch.header());
+      state.keys.partDeleted(batch.header().getKey(), batch.header().getSubmittedMs());
       state.files.release(batch);
       state.watches.change(batch.id, watch -> watch.clearAfter().clearMaxFailures());
     }

@@ -77,8 +77,7 @@ public final class Grants {
       if (lane.length() < grant.getMinLength() && keepsInStep(lane, batch)) {
         break;
       }
-      Bucket bucket =
-          batch == null || isSetAside(lane, batch) ? null : batch.bucket(lane.bucketKind(batch));
+      Bucket bucket = batch == null || isSetAside(lane, batch) ? null : lane.firstBucket(batch);
       if (batch == null || bucket == null) {
         lane.removeFirst();
         skipsLeft--;

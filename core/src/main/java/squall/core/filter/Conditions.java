@@ -15,6 +15,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Columns;
+import squall.api.JobSpec;
 import squall.core.model.IndexRanges;
 import squall.core.proto.Filter;
 
@@ -86,7 +87,7 @@ public final class Conditions {
   private static RoaringBitmap equal(
       JobSet set, RoaringBitmap among, RoaringBitmap flaky, Clause clause) {
     if (!clause.key.equalsIgnoreCase(STATE)) {
-      return clause.value.equals(label(set, clause.key)) ? among : new RoaringBitmap();
+      return set.withLabels(job -> clause.value.equals(label(job, clause.key)), among);
     }
     RoaringBitmap found = new RoaringBitmap();
     String states = clause.value.toLowerCase(Locale.ROOT);
@@ -105,8 +106,8 @@ public final class Conditions {
     return key.startsWith(PARAM) && set.hasColumn(rest) ? rest : null;
   }
 
-  private static @Nullable String label(JobSet set, String key) {
-    String tag = Columns.lookUp(set.spec().getTagsMap(), key);
-    return tag == null && key.equalsIgnoreCase(Scopes.NAME) ? set.spec().getName() : tag;
+  private static @Nullable String label(JobSpec job, String key) {
+    String tag = Columns.lookUp(job.getTagsMap(), key);
+    return tag == null && key.equalsIgnoreCase(Scopes.NAME) ? job.getName() : tag;
   }
 }

@@ -2,6 +2,7 @@ package squall.core.filter;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpec;
 
@@ -10,8 +11,13 @@ public interface JobSet {
   /** Callers must not change the result. */
   RoaringBitmap all();
 
-  /** It gives their name and tags. */
+  /** What they share. */
   JobSpec spec();
+
+  /** Those whose name and tags pass a test. Callers must not change the result. */
+  default RoaringBitmap withLabels(Predicate<JobSpec> test, RoaringBitmap among) {
+    return test.test(spec()) ? among : new RoaringBitmap();
+  }
 
   /** In any letter case. */
   boolean hasColumn(String name);

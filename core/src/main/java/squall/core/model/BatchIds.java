@@ -4,8 +4,8 @@ import java.util.OptionalLong;
 
 /**
  * A batch's ID is a number that says where its jobs live: from the top, a serial number in its home
- * partition, whether it is a sweep, whether it is spread, and that home. It is never 0. Serial
- * numbers rise, and {@code Branches} says where they start.
+ * partition, two bits for its kind, and that home. It is never 0. Serial numbers rise, and {@code
+ * Branches} says where they start.
  */
 public final class BatchIds {
   public static final int MAX_PARTITIONS = 1 << 10;
@@ -15,6 +15,11 @@ public final class BatchIds {
 
   private static final long SPREAD = 1 << 10;
   private static final long SWEEP = 1 << 11;
+
+  /** Only a sweep can be spread, so that bit alone marks a batch of single jobs. */
+  private static final long SINGLES = SPREAD;
+
+  private static final long KIND = SWEEP | SPREAD;
   private static final int SERIAL_SHIFT = 12;
 
   private BatchIds() {}
@@ -32,7 +37,16 @@ public final class BatchIds {
   }
 
   public static boolean isSpread(long batch) {
-    return (batch & SPREAD) != 0;
+    return (batch & KIND) == (SWEEP | SPREAD);
+  }
+
+  public static long ofSingles(long serial, int home) {
+    return serial << SERIAL_SHIFT | SINGLES | home;
+  }
+
+  /** Whether its jobs were submitted one by one, and are deleted so. */
+  public static boolean holdsSingles(long batch) {
+    return (batch & KIND) == SINGLES;
   }
 
   /** The ID of a sweep as users see it. */
@@ -49,9 +63,7 @@ public final class BatchIds {
   }
 
   public static boolean couldExist(long batch, int partitions) {
-    return batch >> SERIAL_SHIFT > 0
-        && home(batch) < partitions
-        && (isSweep(batch) || !isSpread(batch));
+    return batch >> SERIAL_SHIFT > 0 && home(batch) < partitions;
   }
 
   /** Reads the one way that we write a number, so that no job has two IDs. Otherwise -1. */

@@ -52,6 +52,20 @@ public final class Codecs {
     into.position(into.position() + size);
   }
 
+  /** A serialized message, with one more field whose value is serialized already. */
+  public static ByteString withField(MessageLite message, int field, ByteString value) {
+    byte[] bytes =
+        new byte[message.getSerializedSize() + CodedOutputStream.computeBytesSize(field, value)];
+    try {
+      CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+      message.writeTo(out);
+      out.writeBytes(field, value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
   /** An empty set takes no bytes. */
   public static ByteString encode(RoaringBitmap bitmap) {
     if (bitmap.isEmpty()) {

@@ -5,7 +5,10 @@ import squall.api.Ids;
 import squall.api.Limits;
 import squall.core.proto.JobRef;
 
-/** One job: its batch, and its index there. Written as j4ab-0, or in a sweep as s4ab:17. */
+/**
+ * One job: its batch, and its index there. Written as j4ab-0, or in a sweep as s4ab:17. A single
+ * job is j4ab_17, since clients take IDs that are alike up to a dash for one submission.
+ */
 public record JobId(long batch, int index) {
 
   /** Null if no job of a cluster with this many partitions could have that ID. */
@@ -14,12 +17,14 @@ public record JobId(long batch, int index) {
     if (!sweep && !text.startsWith("j")) {
       return null;
     }
-    int separator = text.indexOf(sweep ? ':' : '-');
+    boolean single = text.indexOf('_') >= 0;
+    int separator = text.indexOf(sweep ? ':' : single ? '_' : '-');
     long batch = BatchIds.parseNumber(text, 1, separator, Character.MAX_RADIX);
     long index = BatchIds.parseNumber(text, separator + 1, text.length(), 10);
     boolean valid =
         BatchIds.couldExist(batch, partitions)
             && BatchIds.isSweep(batch) == sweep
+            && BatchIds.holdsSingles(batch) == single
             && index >= 0
             && index <= Integer.MAX_VALUE;
     return valid ? new JobId(batch, (int) index) : null;
@@ -51,8 +56,10 @@ public record JobId(long batch, int index) {
 
   @Override
   public String toString() {
-    return BatchIds.isSweep(batch)
-        ? Ids.ofSweepJob(BatchIds.sweepText(batch), index)
-        : "j" + Long.toString(batch, Character.MAX_RADIX) + "-" + index;
+    if (BatchIds.isSweep(batch)) {
+      return Ids.ofSweepJob(BatchIds.sweepText(batch), index);
+    }
+    char separator = BatchIds.holdsSingles(batch) ? '_' : '-';
+    return "j" + Long.toString(batch, Character.MAX_RADIX) + separator + index;
   }
 }

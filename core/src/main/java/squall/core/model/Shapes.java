@@ -30,9 +30,14 @@ public final class Shapes {
     return shape.getFiles() || shape.getStoredCheckpoint();
   }
 
+  /** Whether a machine must prepare something before it can run such a job. */
+  public static boolean hasSetup(JobSpec spec) {
+    return !spec.getSetupScript().isEmpty() || !spec.getImage().isEmpty();
+  }
+
   /** Jobs share one run of a setup script only if it would see the same inputs for each. */
   private static String setupKey(JobSpec spec) {
-    if (spec.getSetupScript().isEmpty() && spec.getImage().isEmpty()) {
+    if (!hasSetup(spec)) {
       return "";
     }
     var hasher = Hashing.sha256().newHasher();

@@ -77,7 +77,7 @@ final class CompletionLogRead extends Read {
       reply.setMissing(batch == null);
       unlisted =
           !given && batch != null && batch.unlisted() != null && wants(batch.unlistedSince());
-      position = Math.clamp(batch == null ? end : batch.journalStart, position, end);
+      position = Math.clamp(batch == null ? end : firstPosition(batch), position, end);
     } else {
       unlisted = !given && state.pendingCancels(queue).anyMatch(entry -> entry > endedAfter);
       position = position == 0 && !given && !queue.isEmpty() ? firstPosition(queue) : position;
@@ -97,6 +97,14 @@ final class CompletionLogRead extends Read {
         .setEndedAfter(Math.min(query.getEndedAfter(), parting.getEndIndex()))
         .clearRunsEnd()
         .build();
+  }
+
+  /** A scope names just one of a batch's single jobs, which may have come long after the first. */
+  private long firstPosition(Batch batch) {
+    int index = (int) selection.nextIndex(0);
+    return batch.holdsSingles() && batch.all().contains(index)
+        ? state.single(batch, index).journalStart()
+        : batch.journalStart;
   }
 
   /** No job of a queue is in the journal before this. Only spread sweeps arrive out of order. */

@@ -98,7 +98,16 @@ public final class JobViews {
     } else if (job.review() != null) {
       own.setSecondRun(true);
     }
+    if (batch.holdsSingles()) {
+      own.setSetupKey(batch.settings().shape().getSetupKey());
+      ByteString spec = singleSpec(batch, job.index, job.priority(), /* withCommand= */ false);
+      return Codecs.withField(own.build(), Lease.SPEC_FIELD_NUMBER, spec);
+    }
     return own.build().toByteString().concat(sharedPart(job, params));
+  }
+
+  private ByteString singleSpec(Batch batch, int index, int priority, boolean withCommand) {
+    return state.single(batch, index).spec(batch.settings().sharedSpec(priority), withCommand);
   }
 
   /** As its writer had sent it. */
@@ -149,14 +158,53 @@ public final class JobViews {
     return shared.bytes;
   }
 
-  /** The same as {@link #job}, serialized. All that callers read in bulk comes this way. */
+  /** The same as {@link #job}, serialized. A single job's spec is copied as it is stored. */
   ByteString encoded(Batch batch, int index, boolean brief) {
-    return job(batch, index, brief).toByteString();
+    if (brief || !batch.holdsSingles()) {
+      return job(batch, index, brief).toByteString();
+    }
+    Job.Builder job = Job.newBuilder();
+    int priority = describeState(job, batch, index);
+    describeOrigin(job, batch, index);
+    ByteString spec = singleSpec(batch, index, priority, /* withCommand= */ true);
+    return Codecs.withField(job.build(), Job.SPEC_FIELD_NUMBER, spec);
   }
 
   /** The batch must have that job. */
   Job job(Batch batch, int index, boolean brief) {
-    Job.Builder job = Job.newBuilder().setId(new JobId(batch.id, index).toString());
+    Job.Builder job = Job.newBuilder();
+    int priority = describeState(job, batch, index);
+    if (brief) {
+      return job.clearAttempts().clearCheckpoint().build();
+    }
+    describeOrigin(job, batch, index);
+    if (batch.holdsSingles()) {
+      ByteString spec = singleSpec(batch, index, priority, /* withCommand= */ true);
+      return job.setSpec(Codecs.parse(JobSpec.parser(), spec)).build();
+    }
+    Map<String, String> params = params(batch, index);
+    return job.setSpec(
+            settings(batch, index, priority, params).toBuilder()
+                .addAllCommand(command(batch, index, params)))
+        .putAllParams(params)
+        .build();
+  }
+
+  /** Adds what a brief job lacks, but for its spec and parameters. */
+  private void describeOrigin(Job.Builder job, Batch batch, int index) {
+    if (job.getState() == JobState.JOB_STATE_QUEUED && state.isHeld(batch.queue())) {
+      job.setHeld(true);
+    }
+    job.setSubmittedBy(batch.header().getSubmittedBy())
+        .setSubmittedMs(
+            batch.holdsSingles()
+                ? state.single(batch, index).submittedMs()
+                : batch.header().getSubmittedMs());
+  }
+
+  /** Returns its priority. */
+  private int describeState(Job.Builder job, Batch batch, int index) {
+    job.setId(new JobId(batch.id, index).toString());
     if (BatchIds.isSweep(batch.id)) {
       job.setIndex(index);
     }
@@ -185,20 +233,7 @@ public final class JobViews {
               ? record.getPriority()
               : ofRow != null ? ofRow.priority() : batch.spec().getPriority();
     }
-    if (brief) {
-      return job.clearAttempts().clearCheckpoint().build();
-    }
-    if (job.getState() == JobState.JOB_STATE_QUEUED && state.isHeld(batch.queue())) {
-      job.setHeld(true);
-    }
-    Map<String, String> params = params(batch, index);
-    return job.setSpec(
-            settings(batch, index, priority, params).toBuilder()
-                .addAllCommand(command(batch, index, params)))
-        .putAllParams(params)
-        .setSubmittedMs(batch.header().getSubmittedMs())
-        .setSubmittedBy(batch.header().getSubmittedBy())
-        .build();
+    return priority;
   }
 
   Map<String, String> params(Batch batch, int index) {

@@ -13,29 +13,44 @@ final class LikeWork {
 
   private static final int MOST_COMMANDS = 16;
 
-  private LikeWork() {}
+  private final PartitionView state;
+  private final LikeWorkQuery query;
+  private int commands;
+  private boolean found;
+
+  private LikeWork(PartitionView state, LikeWorkQuery query) {
+    this.state = state;
+    this.query = query;
+  }
 
   static boolean getsOn(PartitionView state, LikeWorkQuery query) {
     if (query.getSweep() != 0) {
       Batch sweep = state.runsAny(query.getSweep()) ? state.batch(query.getSweep()) : null;
-      return sweep != null && state.runningFor(sweep, query.getForMs()) != null;
+      return sweep != null && state.runningFor(sweep, query.getForMs(), _ -> true) != null;
     }
-    int commands = 0;
+    return new LikeWork(state, query).search();
+  }
+
+  private boolean search() {
     var batches = state.activeBatches().iterator();
-    for (int i = 0; i < MOST_BATCHES && commands < MOST_COMMANDS && batches.hasNext(); i++) {
+    for (int i = 0; i < MOST_BATCHES && !isDone() && batches.hasNext(); i++) {
       long id = batches.nextLong();
       Batch batch = BatchIds.isSweep(id) || !state.runsAny(id) ? null : state.batch(id);
-      Started job =
-          batch != null && batch.queue().equals(query.getQueue())
-              ? state.runningFor(batch, query.getForMs())
-              : null;
-      if (job != null) {
-        commands++;
-        if (state.command(job.batch, job.index).getFirst().equals(query.getProgramBytes())) {
-          return true;
-        }
+      if (batch != null && batch.queue().equals(query.getQueue())) {
+        var _ = state.runningFor(batch, query.getForMs(), this::sample);
       }
     }
-    return false;
+    return found;
+  }
+
+  /** Returns whether that will do for its batch. One job stands for all of its submission. */
+  private boolean sample(Started job) {
+    commands++;
+    found = state.command(job.batch, job.index).getFirst().equals(query.getProgramBytes());
+    return isDone() || !job.batch.holdsSingles();
+  }
+
+  private boolean isDone() {
+    return found || commands >= MOST_COMMANDS;
   }
 }

@@ -24,8 +24,10 @@ public final class Selection {
     return pick(batch, batch.all());
   }
 
+  /** Among the indexes may be those of single jobs that have been deleted. */
   public RoaringBitmap pick(Batch batch, RoaringBitmap among) {
-    return pick(new Family.Share(batch, among));
+    RoaringBitmap kept = batch.holdsSingles() ? RoaringBitmap.and(among, batch.all()) : among;
+    return pick(new Family.Share(batch, kept));
   }
 
   RoaringBitmap pick(Family.Share share) {

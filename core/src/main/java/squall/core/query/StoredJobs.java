@@ -26,14 +26,24 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
 
   @Override
   public RoaringBitmap all() {
-    return endedOnly && !batch.hasEnded()
-        ? RoaringBitmap.or(batch.succeeded(), batch.failed(), batch.cancelledAmong(batch.all()))
-        : batch.all();
+    return endedOnly && !batch.hasEnded() ? batch.endedAmong(batch.all()) : batch.all();
   }
 
   @Override
   public JobSpec spec() {
     return batch.spec();
+  }
+
+  @Override
+  public RoaringBitmap withLabels(Predicate<JobSpec> test, RoaringBitmap among) {
+    if (!batch.holdsSingles()) {
+      return JobSet.super.withLabels(test, among);
+    }
+    RoaringBitmap found = new RoaringBitmap();
+    partition.singles(batch, among).stream()
+        .filter(job -> test.test(job.labels()))
+        .forEach(job -> found.add(job.index));
+    return found;
   }
 
   @Override

@@ -33,10 +33,10 @@ import squall.core.proto.StoredPool;
 import squall.core.proto.UsageHistograms;
 
 /**
- * Jobs that were submitted together with the same settings, or one partition's part of a sweep.
- * Their states are sets of indexes, so a job costs a few bits until it is first granted, and three
- * million of them are held or cancelled in one step. Its public methods only read, and callers must
- * not change the sets that they return.
+ * Jobs that were submitted together with the same settings, single jobs that share theirs, or one
+ * partition's part of a sweep. Their states are sets of indexes, so a job costs a few bits until it
+ * is first granted, and three million of them are held or cancelled in one step. Its public methods
+ * only read, and callers must not change the sets that they return.
  */
 public final class Batch {
   /** A sweep larger than this has lanes of its own, so that nothing waits behind it. */
@@ -68,10 +68,11 @@ public final class Batch {
   /** Its header is stored with its progress, not under a key of its own. */
   final boolean holdsHeader;
 
-  public final int total;
   public final long journalStart;
 
   // Only this class changes these.
+  int total;
+  private RoaringBitmap deleted;
   List<Bucket> buckets;
   RoaringBitmap succeeded;
   RoaringBitmap failed;
@@ -161,6 +162,7 @@ public final class Batch {
                 spec.getPool().isEmpty() ? "" : PoolKeys.of(spec.getPool())));
     holdsHeader = progress.hasHeader();
     total = progress.getTotal();
+    deleted = indexes(progress.getDeleted());
     boolean small = holdsHeader && header.getSerializedSize() / HEADER_BYTES_FOR_A_JOB < total;
     headerBytes = small ? header.toByteArray() : null;
     journalStart = progress.getJournalStart();
@@ -179,7 +181,7 @@ public final class Batch {
     finallyFailed = indexes(progress.getFinallyFailed());
     waivers = progress.getWaivedCount() == 0 ? null : new Waivers(progress.getWaivedList());
     reruns = header.hasSweep() ? new ArrayList<>(progress.getRerunsList()) : List.of();
-    all = total == 1 && !header.hasSweep() ? ONLY_JOB : null;
+    all = total == 1 && !header.hasSweep() && !holdsSingles() ? ONLY_JOB : null;
     usage = header.hasSweep() ? new Usage(progress.getUsage()) : null;
     buckets = progress.getBucketsList().stream().map(Batch::decode).toList();
     for (Cancelled group : progress.getCancelledList()) {
@@ -199,6 +201,7 @@ public final class Batch {
             .setFlaky(Codecs.encode(flaky))
             .setSkipped(Codecs.encode(skipped))
             .setFinallyFailed(Codecs.encode(finallyFailed))
+            .setDeleted(Codecs.encode(deleted))
             .setAsOf(asOf)
             .addAllReruns(reruns);
     if (waivers != null) {
@@ -246,6 +249,55 @@ public final class Batch {
 
   public JobSpec spec() {
     return header().getSpec();
+  }
+
+  /** Its jobs join and leave one by one, and each has a {@link SingleJob} for what is its own. */
+  public boolean holdsSingles() {
+    return BatchIds.holdsSingles(id);
+  }
+
+  public int total() {
+    return total;
+  }
+
+  /** Of a batch of single jobs: how many it has ever had. */
+  public int nextIndex() {
+    return total + deleted.getCardinality();
+  }
+
+  boolean hasDeleted(int index) {
+    return deleted.contains(index);
+  }
+
+  /** Counts its next single job, which the caller must put in a bucket. */
+  void grow() {
+    total++;
+    all = null;
+  }
+
+  /** Drops some single jobs, which must have ended. */
+  void forget(RoaringBitmap jobs) {
+    total -= jobs.getCardinality();
+    ended -= jobs.getCardinality();
+    all = null;
+    deleted = RoaringBitmap.or(deleted, jobs);
+    succeeded = RoaringBitmap.andNot(succeeded, jobs);
+    failed = RoaringBitmap.andNot(failed, jobs);
+    flaky = RoaringBitmap.andNot(flaky, jobs);
+    skipped = RoaringBitmap.andNot(skipped, jobs);
+    finallyFailed = RoaringBitmap.andNot(finallyFailed, jobs);
+    if (!cancelledByReason.isEmpty()) {
+      cancelledByReason.values().forEach(cancelled -> cancelled.andNot(jobs));
+      cancelledByReason.values().removeIf(RoaringBitmap::isEmpty);
+    }
+  }
+
+  /** A new set of those of some jobs that have ended. */
+  public RoaringBitmap endedAmong(RoaringBitmap indexes) {
+    RoaringBitmap found = cancelledAmong(indexes);
+    found.or(RoaringBitmap.and(indexes, succeeded));
+    found.or(RoaringBitmap.and(indexes, failed));
+    return found;
   }
 
   public String queue() {
@@ -490,7 +542,7 @@ public final class Batch {
   /** About the heap that it takes, without its settings and its started jobs. */
   int footprint() {
     long sets = footprint(succeeded) + footprint(failed) + footprint(flaky) + footprint(skipped);
-    sets += footprint(finallyFailed);
+    sets += footprint(finallyFailed) + footprint(deleted);
     sets += waivers == null ? 0 : waivers.footprint();
     for (Bucket bucket : buckets) {
       sets += footprint(bucket.jobs());
@@ -536,7 +588,10 @@ public final class Batch {
 
   /** The indexes of all its jobs. Callers must not change it. */
   public RoaringBitmap all() {
-    if (all == null) {
+    if (all == null && holdsSingles()) {
+      all = RoaringBitmap.bitmapOfRange(0, nextIndex());
+      all.andNot(deleted);
+    } else if (all == null) {
       RoaringBitmap union = queuedInBuckets();
       union.or(cancelled());
       union.or(succeeded);
@@ -682,7 +737,7 @@ public final class Batch {
   /** Whether there may be such older results, which only their records show. */
   public boolean mayHaveOlderFinallyFailed() {
     return usage == null
-        ? !spec().getFinallyScript().isEmpty()
+        ? !holdsSingles() && !spec().getFinallyScript().isEmpty()
         : usage.finallyFailed() > finallyFailed.getCardinality();
   }
 

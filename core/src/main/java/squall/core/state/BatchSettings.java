@@ -1,5 +1,6 @@
 package squall.core.state;
 
+import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import squall.api.JobSpec;
 import squall.core.model.Parameters;
@@ -17,6 +18,7 @@ public final class BatchSettings {
   final BatchHeader header;
 
   private @Nullable Shape shape;
+  private @Nullable ByteString sharedSpec;
   private long leaseBytesAtMost;
   private long columnBytes;
 
@@ -31,13 +33,30 @@ public final class BatchSettings {
     return shape;
   }
 
+  /** For single jobs: all of their spec that they share, serialized, with the variables last. */
+  public ByteString sharedSpec(int priority) {
+    JobSpec spec = header.getSpec();
+    if (priority != spec.getPriority()) {
+      return withEnv(spec.toBuilder().setPriority(priority).build());
+    }
+    if (sharedSpec == null) {
+      sharedSpec = withEnv(spec);
+    }
+    return sharedSpec;
+  }
+
+  private ByteString withEnv(JobSpec spec) {
+    return spec.toByteString().concat(header.getSharedEnv());
+  }
+
   /** Of one job's lease, without a checkpoint, earlier attempts or the names of its columns. */
   public long leaseBytesAtMost() {
     if (leaseBytesAtMost == 0) {
       JobSpec spec = header.getSpec();
       long values = header.getLargestRowBytes() + Parameters.largestInline(header.getSweep());
       long copies = 1 + Parameters.countBraces(Templates.of(header));
-      leaseBytesAtMost = 128 + spec.getSerializedSize() + copies * values;
+      leaseBytesAtMost =
+          128 + spec.getSerializedSize() + header.getSharedEnv().size() + copies * values;
     }
     return leaseBytesAtMost;
   }

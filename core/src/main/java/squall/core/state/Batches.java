@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
-import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -103,20 +103,26 @@ public final class Batches {
     return batch != null && batch.all().contains(job.getIndex()) ? batch : null;
   }
 
-  /** Finds each of a slice's batches in turn, and adds up what the visitor gives. */
-  public long sum(Slice slice, ToLongFunction<Batch> visitor) {
+  /**
+   * Finds each of a slice's batches in turn, until the visitor says false. Returns the ID to go on
+   * from, or 0 at the end.
+   */
+  public long visit(Slice slice, Predicate<Batch> visitor) {
     if (slice.ids().isEmpty()) {
-      return 0;
+      return slice.next();
     }
     ReadAhead headers = new ReadAhead(store, TableKeys::header, slice.ids());
     ReadAhead progress = new ReadAhead(store, TableKeys::progress, slice.ids());
-    long sum = 0;
+    boolean goesOn = true;
     for (long id : slice.ids().toLongArray()) {
+      if (!goesOn) {
+        return id;
+      }
       Batch batch = inMemory(id);
       batch = batch != null ? batch : load(id, progress.get(id), headers::get);
-      sum += batch == null ? 0 : visitor.applyAsLong(batch);
+      goesOn = batch == null || visitor.test(batch);
     }
-    return sum;
+    return slice.next();
   }
 
   /** Keeps a batch in memory until it is written with no started jobs. */
@@ -187,6 +193,32 @@ public final class Batches {
     SweepLists.ended(store, batch);
   }
 
+  /** Counts the next job into a batch of single jobs. */
+  void grow(Batch batch) {
+    if (batch.hasEnded()) {
+      store.put(inQueue(batch), OPEN);
+    }
+    batch.grow();
+    changed(batch);
+  }
+
+  /** Deletes some of a batch's single jobs, which must have ended. Others stay. */
+  public void deleteSome(Batch batch, RoaringBitmap jobs) {
+    changed(batch);
+    for (int index : jobs) {
+      store.delete(TableKeys.commands(batch.id, index));
+      store.delete(TableKeys.ended(batch.id, index));
+      if (batch.cancelReason(index) != null) {
+        store.delete(TableKeys.lastWords(batch.id, index));
+      }
+    }
+    if (batch.waivers != null) {
+      batch.waivers.forget(store, batch.id, jobs);
+    }
+    batch.forget(jobs);
+    deletedSinceSaveBytes += (long) DELETED_JOB_BYTES * jobs.getCardinality();
+  }
+
   public void delete(Batch batch) {
     tallies.update(batch, Counts.getDefaultInstance());
     var _ = batch.settings(); // Its callers may still ask for them.
@@ -201,11 +233,7 @@ public final class Batches {
     if (BatchIds.isSpread(batch.id)) {
       dropIndexes(batch.id);
     }
-    // A scan costs more than all the rest, and a queue may have a million batches to delete.
-    int pages = batch.header().hasSweep() ? 0 : Math.ceilDiv(batch.total, Limits.ROWS_IN_PAGE);
-    for (int page = 0; page < pages; page++) {
-      store.delete(TableKeys.commands(batch.id, page));
-    }
+    deleteCommands(batch);
     deletedSinceSaveBytes += (long) DELETED_JOB_BYTES * batch.total;
     deleteAll(TableKeys.allEnded(batch.id));
     if (batch.waivers != null) {
@@ -213,6 +241,20 @@ public final class Batches {
     }
     if (batch.spec().getKeepCheckpoint()) {
       deleteAll(TableKeys.allCheckpoints(batch.id));
+    }
+  }
+
+  /** A scan costs more than all the rest, and a queue may have a million batches to delete. */
+  private void deleteCommands(Batch batch) {
+    if (batch.holdsSingles() && batch.total > KEYS_DELETED_ONE_BY_ONE) {
+      byte[] prefix = TableKeys.allCommands(batch.id);
+      store.deleteRange(prefix, TableKeys.after(prefix));
+    } else if (batch.holdsSingles()) {
+      batch.all().forEach((int index) -> store.delete(TableKeys.commands(batch.id, index)));
+    } else if (!batch.header().hasSweep()) {
+      for (int page = 0; page < Math.ceilDiv(batch.total, Limits.ROWS_IN_PAGE); page++) {
+        store.delete(TableKeys.commands(batch.id, page));
+      }
     }
   }
 

@@ -174,6 +174,7 @@ public final class Branches {
     int number = first ? 0 : now.branch.getNumber() + 1;
     long most = (BatchIds.SERIALS - state.lastBatch) / (first ? 2 : SKIP_DIVISOR + number);
     state.lastBatch += Math.floorMod(Long.rotateLeft(seed, Integer.SIZE), most);
+    state.openBatches.closeThrough(state.lastBatch);
     state.outbox.skipAhead();
     Branch before = now.branch;
     now.branch =

@@ -17,6 +17,7 @@ import squall.api.Outcome;
 import squall.api.RunTime;
 import squall.core.model.FlatCheckpoints;
 import squall.core.proto.Ended;
+import squall.core.proto.LaneEntry;
 import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
 import squall.core.proto.Review;
@@ -39,6 +40,7 @@ public final class JobTransitions {
   private final ApplyContext now;
   private final AttemptClock clock;
   private final Batches batches;
+  private final SingleJobs singles;
   private final Queues queues;
   private final Timers timers;
   private final Records records;
@@ -63,6 +65,7 @@ public final class JobTransitions {
   JobTransitions(
       ApplyContext now,
       Batches batches,
+      SingleJobs singles,
       Queues queues,
       Timers timers,
       Records records,
@@ -81,6 +84,7 @@ public final class JobTransitions {
     this.now = now;
     clock = new AttemptClock(now);
     this.batches = batches;
+    this.singles = singles;
     this.queues = queues;
     this.timers = timers;
     this.records = records;
@@ -122,10 +126,10 @@ public final class JobTransitions {
 
   /** New jobs join the back of their lane. */
   public void admit(Batch batch, RoaringBitmap jobs) {
-    if (batch.total > 0) {
-      queues.change(batch.queue()).unfinished += batch.total;
+    if (!jobs.isEmpty()) {
+      queues.change(batch.queue()).unfinished += jobs.getCardinality();
       Totals.Builder totals = queues.changeTotals();
-      totals.setSubmitted(totals.getSubmitted() + batch.total);
+      totals.setSubmitted(totals.getSubmitted() + jobs.getCardinality());
       boolean awaiting = !batch.spec().getAfterEach().isEmpty();
       Map<Bucket.Kind, RoaringBitmap> byKind =
           batch.hasRowSettings()
@@ -137,12 +141,18 @@ public final class JobTransitions {
     }
   }
 
+  /** The same for the next job of a batch of single jobs, whose record must be stored. */
+  public void admit(Batch batch, SingleJob job) {
+    batches.grow(batch);
+    admit(batch, RoaringBitmap.bitmapOf(job.index));
+  }
+
   public void unblock(Batch batch) {
     if (batch.blocked) {
       batch.blocked = false;
       batches.changed(batch);
       for (Bucket bucket : batch.buckets) {
-        joinLane(batch, bucket.kind(), bucket.jobs().getCardinality(), true, false);
+        joinLane(batch, bucket.kind(), bucket.jobs().getCardinality(), Lane.entry(batch), false);
         updateLength(batch, bucket);
       }
       queues.noteSetAside(batch, batch.hasSetAside());
@@ -158,6 +168,8 @@ public final class JobTransitions {
     }
     if (bucket.jobs().isEmpty()) {
       batch.removeBucket(bucket);
+    }
+    if (!lane.firstStandsForAny(bucket)) {
       lane.removeFirst();
     }
     lane.waiting--;
@@ -508,7 +520,8 @@ public final class JobTransitions {
     for (Bucket bucket : batch.buckets) {
       if (bucket.kind().placement() == null) {
         int jobs = bucket.jobs().getCardinality();
-        joinLane(batch, bucket.kind(), stops ? -jobs : jobs, !stops, true);
+        joinLane(
+            batch, bucket.kind(), stops ? -jobs : jobs, stops ? null : Lane.entry(batch), true);
         if (!stops) {
           updateLength(batch, bucket);
         }
@@ -520,7 +533,7 @@ public final class JobTransitions {
 
   private void updateRoom(Batch batch) {
     if (batch.cap() != 0) {
-      batch.buckets.forEach(bucket -> joinLane(batch, bucket.kind(), 0, false, false));
+      batch.buckets.forEach(bucket -> joinLane(batch, bucket.kind(), 0, null, false));
     }
   }
 
@@ -547,7 +560,7 @@ public final class JobTransitions {
       return;
     }
     Bucket bucket = batch.bucket(kind);
-    joinLane(batch, kind, jobs.getCardinality(), bucket == null, atHead);
+    joinLane(batch, kind, jobs.getCardinality(), entryFor(batch, jobs, bucket == null), atHead);
     if (bucket == null) {
       bucket = new Bucket(kind, jobs);
       batch.addBucket(bucket);
@@ -569,15 +582,24 @@ public final class JobTransitions {
       if (bucket.jobs().isEmpty()) {
         batch.removeBucket(bucket);
       }
-      joinLane(batch, bucket.kind(), -taken.getCardinality(), false, false);
+      joinLane(batch, bucket.kind(), -taken.getCardinality(), null, false);
       updateLength(batch, bucket);
       batches.changed(batch);
     }
     return taken;
   }
 
-  /** Counts jobs into their lane, or out of it. A bucket that is new there gets an entry. */
-  private void joinLane(Batch batch, Bucket.Kind kind, int jobs, boolean isNew, boolean atHead) {
+  /** Null for jobs that join a bucket whose entry stands for them too. */
+  private @Nullable LaneEntry entryFor(Batch batch, RoaringBitmap jobs, boolean inNewBucket) {
+    if (batch.holdsSingles()) {
+      return Lane.entry(batch.id, singles.get(batch, jobs.first()).submittedMs(), jobs.last() + 1);
+    }
+    return inNewBucket ? Lane.entry(batch) : null;
+  }
+
+  /** Counts jobs into their lane, or out of it. */
+  private void joinLane(
+      Batch batch, Bucket.Kind kind, int jobs, @Nullable LaneEntry entry, boolean atHead) {
     if (!batch.isStartable(kind)) {
       queues.noteSetAside(batch, jobs > 0 || batch.hasSetAside());
       return;
@@ -585,10 +607,8 @@ public final class JobTransitions {
     Lane lane = queues.change(batch.laneKey(kind));
     lane.waiting += jobs;
     lane.room = batch.cap() == 0 ? Integer.MAX_VALUE : Math.max(0, batch.cap() - batch.running);
-    if (isNew && atHead) {
-      lane.addFirst(batch);
-    } else if (isNew) {
-      lane.addLast(batch);
+    if (entry != null) {
+      lane.add(entry, atHead);
     }
     queues.dropIfEmpty(lane);
   }

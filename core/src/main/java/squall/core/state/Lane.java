@@ -15,7 +15,8 @@ import squall.core.proto.StoredLane;
 /**
  * A line of batches whose startable jobs are alike. Its two ends are in memory and the rest in the
  * store, in blocks under consecutive numbers, so it is never scanned. An entry whose jobs have gone
- * elsewhere stays until it reaches the head, and is dropped there.
+ * elsewhere stays until it reaches the head, and is dropped there. Single jobs join with an entry
+ * each, so that those of several batches keep their order.
  */
 public final class Lane {
   private static final int ENTRIES_IN_BLOCK = 16;
@@ -93,12 +94,12 @@ public final class Lane {
         .withStoredCheckpoint(shape.getStoredCheckpoint());
   }
 
-  void addFirst(Batch batch) {
-    near.addFirst(entry(batch));
-  }
-
-  void addLast(Batch batch) {
-    addLast(entry(batch));
+  void add(LaneEntry entry, boolean atHead) {
+    if (atHead) {
+      near.addFirst(entry);
+    } else {
+      addLast(entry);
+    }
   }
 
   /** Moves all of another lane's jobs to the back of this one, without reading its tail. */
@@ -119,6 +120,17 @@ public final class Lane {
   /** A lane with jobs waiting always has one. */
   public long firstBatch() {
     return near.getFirst().getBatch();
+  }
+
+  /** The bucket of the first entry's batch, unless it has none of that entry's jobs left. */
+  public @Nullable Bucket firstBucket(Batch batch) {
+    Bucket bucket = batch.bucket(bucketKind(batch));
+    return bucket != null && firstStandsForAny(bucket) ? bucket : null;
+  }
+
+  boolean firstStandsForAny(Bucket bucket) {
+    int before = near.getFirst().getBefore();
+    return !bucket.jobs().isEmpty() && (before == 0 || bucket.jobs().first() < before);
   }
 
   public void removeFirst() {
@@ -151,6 +163,9 @@ public final class Lane {
   }
 
   private void addLast(LaneEntry entry) {
+    while (entry.getBefore() != 0 && last.getBeforeCount() <= last.getBatchesCount()) {
+      last.addBefore(last.getBeforeCount() == last.getBatchesCount() ? entry.getBefore() : 0);
+    }
     last.addBatches(entry.getBatch()).addSubmittedMs(entry.getSubmittedMs());
     if (near.isEmpty()) {
       refill();
@@ -168,8 +183,8 @@ public final class Lane {
     for (int i = 0; i < block.getBatchesCount(); i++) {
       // A stored LaneEntry leaves out a time of 0.
       long submittedMs = i < block.getSubmittedMsCount() ? block.getSubmittedMs(i) : 0;
-      near.add(
-          LaneEntry.newBuilder().setBatch(block.getBatches(i)).setSubmittedMs(submittedMs).build());
+      int before = i < block.getBeforeCount() ? block.getBefore(i) : 0;
+      near.add(entry(block.getBatches(i), submittedMs, before));
     }
   }
 
@@ -217,10 +232,16 @@ public final class Lane {
     }
   }
 
-  private static LaneEntry entry(Batch batch) {
+  /** It stands for all of a batch's jobs. */
+  static LaneEntry entry(Batch batch) {
+    return entry(batch.id, batch.header().getSubmittedMs(), 0);
+  }
+
+  static LaneEntry entry(long batch, long submittedMs, int before) {
     return LaneEntry.newBuilder()
-        .setBatch(batch.id)
-        .setSubmittedMs(batch.header().getSubmittedMs())
+        .setBatch(batch)
+        .setSubmittedMs(submittedMs)
+        .setBefore(before)
         .build();
   }
 

@@ -10,7 +10,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
-import squall.core.proto.BatchHeader;
 import squall.core.proto.KeyRecord;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
@@ -98,18 +97,17 @@ public final class OrderKeys {
   }
 
   /**
-   * A submission's key is free again once all its batches are deleted. The record of a recent one
-   * stays a while, for the copies of the calls that made or repeated it.
+   * A submission's key is free again once all its batches and single jobs are deleted. The record
+   * of a recent one stays a while, for the copies of the calls that made or repeated it.
    */
-  public void batchDeleted(BatchHeader header) {
-    ByteString key = header.getKey();
+  public void partDeleted(ByteString key, long submittedMs) {
     KeyRecord earlier = find(key);
     if (earlier == null) {
       return;
     }
     KeyRecord record = earlier.toBuilder().setDeleted(earlier.getDeleted() + 1).build();
     boolean isGone = record.getDeleted() >= record.getReply().getBatchesCount();
-    long lastCalledMs = Math.max(header.getSubmittedMs(), record.getRepeatedMs());
+    long lastCalledMs = Math.max(submittedMs, record.getRepeatedMs());
     if (isGone && record.getCall() != 0) {
       forgetSomeFreed();
     }

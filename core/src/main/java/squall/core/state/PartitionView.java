@@ -12,6 +12,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import squall.api.Attempt;
 import squall.api.Checkpoint;
 import squall.api.CheckpointInfo;
@@ -95,8 +96,11 @@ public final class PartitionView {
     return job.attempt().setLeastRunMs(new AttemptClock(state.now).leastSoFarMs(job));
   }
 
-  /** A job of the batch that has held its lease for so long, and has no provisional result. */
-  public @Nullable Started runningFor(Batch batch, long ms) {
+  /**
+   * A job of the batch that has held its lease for so long, has no provisional result, and then
+   * passes a test.
+   */
+  public @Nullable Started runningFor(Batch batch, long ms, Predicate<Started> test) {
     long sinceMs = state.now.clockMs - ms;
     return state
         .batches
@@ -104,7 +108,10 @@ public final class PartitionView {
         .anyOf(
             batch,
             job ->
-                job.isRunning() && job.startedClockMs() <= sinceMs && !job.hasProvisionalResult());
+                job.isRunning()
+                    && job.startedClockMs() <= sinceMs
+                    && !job.hasProvisionalResult()
+                    && test.test(job));
   }
 
   public List<Attempt> attempts(Started job) {
@@ -153,6 +160,16 @@ public final class PartitionView {
 
   public List<ByteString> command(Batch batch, int index) {
     return state.rows.command(batch, index);
+  }
+
+  /** The batch must hold single jobs, and have that one. */
+  public SingleJob single(Batch batch, int index) {
+    return state.singles.get(batch, index);
+  }
+
+  /** Likewise, in order. */
+  public List<SingleJob> singles(Batch batch, RoaringBitmap indexes) {
+    return state.singles.getAll(batch, indexes);
   }
 
   public List<String> row(Batch sweep, int index) {
@@ -249,6 +266,6 @@ public final class PartitionView {
 
   /** Brings a slice's batches into the cache, with one scan of the store. */
   public void readAhead(Batches.Slice slice) {
-    var _ = state.batches.sum(slice, _ -> 0);
+    var _ = state.batches.visit(slice, _ -> true);
   }
 }

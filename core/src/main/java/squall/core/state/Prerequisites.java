@@ -57,6 +57,17 @@ public final class Prerequisites {
   public void await(long id, RoaringBitmap events, int partition, Gate gate) {
     families.placeFailures();
     Batch batch = batches.find(id);
+    if (BatchIds.holdsSingles(id)) {
+      RoaringBitmap gone =
+          batch == null ? events.clone() : RoaringBitmap.andNot(events, batch.all());
+      events.andNot(gone);
+      if (!gone.isEmpty()) {
+        tell(partition, id, gone, RoaringBitmap.andNot(gone, passed(id)), Endings.newBuilder());
+      }
+      if (events.isEmpty()) {
+        return;
+      }
+    }
     if (batch == null) {
       byte[] record = store.get(TableKeys.deleted(id));
       RoaringBitmap bad = record == null ? events : Codecs.bitmap(ByteString.copyFrom(record));
@@ -129,6 +140,24 @@ public final class Prerequisites {
     store.put(TableKeys.deleted(batch.id), Codecs.encode(bad).toByteArray());
     batch.awaited.forEach(
         (to, events) -> tell(to, batch.id, events, bad, Endings.newBuilder().setWaited(true)));
+  }
+
+  /**
+   * The same for single jobs, which must have ended. Their batch's record lists those that passed,
+   * since a lost history may have given it more.
+   */
+  public void deleted(Batch batch, RoaringBitmap jobs, Gate gate) {
+    batches.changed(batch);
+    announce(gate);
+    RoaringBitmap passed = RoaringBitmap.andNot(jobs, unsuccessful(List.of(batch), jobs, gate));
+    passed.or(passed(batch.id));
+    store.put(TableKeys.deleted(batch.id), Codecs.encode(passed).toByteArray());
+  }
+
+  /** Among a batch's single jobs that have been deleted. */
+  private RoaringBitmap passed(long batch) {
+    byte[] record = store.get(TableKeys.deleted(batch));
+    return Codecs.bitmap(record == null ? ByteString.EMPTY : ByteString.copyFrom(record));
   }
 
   /** Posts what has happened in this entry. A rerun's jobs concern all that it descends from. */

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
 import squall.core.proto.Ended;
@@ -21,7 +22,7 @@ import squall.core.proto.EndedPiece;
 /**
  * The records of jobs that were started and have ended. Those that end close together in time are
  * stored as one piece for each 64 indexes, so each is written once and neighbours are read
- * together.
+ * together. A single job's is a piece by itself, as it may be deleted by itself.
  */
 public final class Records {
   private static final int GROUP_SHIFT = 6;
@@ -51,6 +52,12 @@ public final class Records {
   }
 
   void add(long batch, Ended record) {
+    if (BatchIds.holdsSingles(batch)) {
+      OpenPiece piece = new OpenPiece();
+      piece.add(record);
+      store.put(TableKeys.ended(batch, record.getIndex()), piece.toByteArray());
+      return;
+    }
     unsaved
         .computeIfAbsent(new Group(batch, record.getIndex() >> GROUP_SHIFT), _ -> new OpenPiece())
         .add(record);
@@ -59,6 +66,9 @@ public final class Records {
 
   /** Null for a job that has not ended, or was cancelled before it ever started. */
   public @Nullable Ended find(long batch, int index) {
+    if (BatchIds.holdsSingles(batch)) {
+      return inOwnName(batch, index);
+    }
     OpenPiece piece = unsaved.get(new Group(batch, index >> GROUP_SHIFT));
     Ended fresh = piece == null ? null : piece.find(index);
     if (fresh != null) {
@@ -69,14 +79,21 @@ public final class Records {
       boolean alone = !group.equals(lastAsked);
       lastAsked = group;
       // Most jobs end apart from their neighbours, and so have a piece in their own name.
-      byte[] own = alone ? store.get(TableKeys.ended(batch, index)) : null;
+      Ended own = alone ? inOwnName(batch, index) : null;
       if (own != null) {
-        return Codecs.parse(Ended.parser(), Codecs.parse(EndedPiece.parser(), own).getRecords(0));
+        return own;
       }
       readGroup(batch, group.number);
     }
     ByteString stored = cached.get(index);
     return stored == null ? null : Codecs.parse(Ended.parser(), stored);
+  }
+
+  private @Nullable Ended inOwnName(long batch, int index) {
+    byte[] piece = store.get(TableKeys.ended(batch, index));
+    return piece == null
+        ? null
+        : Codecs.parse(Ended.parser(), Codecs.parse(EndedPiece.parser(), piece).getRecords(0));
   }
 
   /**

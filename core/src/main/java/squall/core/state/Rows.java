@@ -34,11 +34,18 @@ public final class Rows {
 
   private final Store store;
   private final ApplyContext now;
+  private final SingleJobs singles;
   private final PageCache cache;
   private final LengthIndex lengths;
   private final RowGroupIndex groups;
 
-  Rows(Store store, ApplyContext now, LengthIndex lengths, RowGroupIndex groups) {
+  Rows(
+      Store store,
+      ApplyContext now,
+      SingleJobs singles,
+      LengthIndex lengths,
+      RowGroupIndex groups) {
+    this.singles = singles;
     this.groups = groups;
     this.lengths = lengths;
     this.store = store;
@@ -54,6 +61,9 @@ public final class Rows {
 
   /** Empty for a sweep that has no rows. */
   List<String> of(Batch batch, int index) {
+    if (batch.holdsSingles()) {
+      return Lists.transform(command(batch, index), ByteString::toStringUtf8);
+    }
     if (!batch.header().hasSweep()) {
       return text(cache.peek(commandsKey(batch, index), place(index)));
     }
@@ -71,6 +81,9 @@ public final class Rows {
 
   /** A plain job's command, in UTF-8. */
   List<ByteString> command(Batch batch, int index) {
+    if (batch.holdsSingles()) {
+      return singles.get(batch, index).command();
+    }
     return Codecs.parse(RawRow.parser(), cache.row(commandsKey(batch, index), place(index)))
         .getValuesList();
   }

@@ -28,6 +28,8 @@ public final class State {
   final Tallies tallies;
   public final PendingQueueActions decrees;
   public final Batches batches;
+  public final OpenBatches openBatches;
+  public final SingleJobs singles;
   public final Families families;
   public final Queues queues;
   public final Timers timers;
@@ -84,6 +86,8 @@ public final class State {
     tallies = new Tallies(store, Tallies.areCompleteIn(image));
     decrees = new PendingQueueActions(now, image.getDecreesList());
     batches = new Batches(store, tallies, decrees, Footprints.cacheBytes(partitions));
+    openBatches = new OpenBatches(store, batches);
+    singles = new SingleJobs(store);
     families = new Families(batches);
     queues = new Queues(store, now, image);
     timers = new Timers(batches.started(), now);
@@ -104,6 +108,7 @@ public final class State {
         new JobTransitions(
             now,
             batches,
+            singles,
             queues,
             timers,
             records,
@@ -120,7 +125,7 @@ public final class State {
     dependants = new Dependants(store, now, batches, queues, ledger, questions, image.getDueList());
     failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
     wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
-    rows = new Rows(store, now, lengths, rowGroups);
+    rows = new Rows(store, now, singles, lengths, rowGroups);
     files = new StoredFiles(store);
     keys = new OrderKeys(store, now);
     watches = new Watches(store, now, queues);
@@ -150,6 +155,10 @@ public final class State {
     return BatchIds.of(++lastBatch, now.partition, sweep, spread);
   }
 
+  public long nextSinglesId() {
+    return BatchIds.ofSingles(++lastBatch, now.partition);
+  }
+
   public void record(Action action) {
     store.put(TableKeys.action(actions++), action.toByteArray());
     oldActions = now.format < 4 ? actions : oldActions;
@@ -167,6 +176,7 @@ public final class State {
    * @param count the length of partition 0's record with it, or 0 if it is in none
    */
   public void noteAction(long count, boolean whole) {
+    openBatches.closeThrough(lastBatch);
     if (count > actionsReached) {
       actionsReached = whole ? count : actionsReached;
     } else if (count > 0 && now.format >= 5) {

@@ -114,7 +114,7 @@ public final class StateHashes {
     for (int i = 0; i < jobs.size() && bytes < BYTES_IN_SAMPLE; i++) {
       JobId job = jobs.get(i);
       Batch batch = state.batches.find(job.batch());
-      if (batch != null) {
+      if (batch != null && !batch.hasDeleted(job.index())) {
         hasher.putLong(job.batch()).putInt(job.index());
         bytes += addEnded(hasher, batch, job.index());
       }

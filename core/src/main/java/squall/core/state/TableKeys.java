@@ -18,6 +18,7 @@ final class TableKeys {
   static final byte[] UNCLAIMED_ROWS = {'T'};
   static final byte[] REVIEWS = {'V'};
   static final byte[] BROKEN_MACHINES = {'b'};
+  static final byte[] CLOSED_BATCHES = {'s'};
 
   /** The start of the keys of {@link ObjectRecords}. */
   static final byte[] OBJECTS = {'f'};
@@ -42,6 +43,16 @@ final class TableKeys {
     return numbered('i', sweep);
   }
 
+  /** The last batch of single jobs with some settings. */
+  static byte[] latestBatch(ByteString settingsId) {
+    return named('s', settingsId);
+  }
+
+  static byte[] allCommands(long batch) {
+    return numbered('C', batch);
+  }
+
+  /** A page of commands, or the record of the single job with that index. */
   static byte[] commands(long batch, int page) {
     return table('C', 12).putLong(batch).putInt(page).array();
   }
@@ -266,6 +277,11 @@ final class TableKeys {
   /** The number that a key ends with. */
   static long lastNumber(byte[] key) {
     return Longs.fromByteArray(Arrays.copyOfRange(key, key.length - Long.BYTES, key.length));
+  }
+
+  /** The index that a key ends with. */
+  static int lastIndex(byte[] key) {
+    return ByteBuffer.wrap(key).getInt(key.length - Integer.BYTES);
   }
 
   private static byte[] numbered(char table, long number) {

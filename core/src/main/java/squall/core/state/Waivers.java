@@ -42,6 +42,18 @@ final class Waivers {
     return Codecs.parse(Waiver.parser(), Objects.requireNonNull(stored, "A waiver is missing"));
   }
 
+  /** For jobs that are deleted. A text goes with the last of its jobs. */
+  void forget(Store store, long batch, RoaringBitmap deleted) {
+    jobs.andNot(deleted);
+    for (int number = 0; number < byNumber.size(); number++) {
+      RoaringBitmap waived = byNumber.get(number);
+      if (!waived.isEmpty() && deleted.contains(waived)) {
+        store.delete(TableKeys.waiver(batch, number));
+      }
+      waived.andNot(deleted);
+    }
+  }
+
   void delete(Store store, long batch) {
     for (int number = 0; number < byNumber.size(); number++) {
       store.delete(TableKeys.waiver(batch, number));

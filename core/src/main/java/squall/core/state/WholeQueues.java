@@ -94,14 +94,13 @@ public final class WholeQueues {
   private long rewrite(Decree decree) {
     Batches.Slice slice =
         batches.slice(decree.getQueue(), decree.getNextBatch(), BATCHES_IN_TICK, true);
-    batches.sum(
+    return batches.visit(
         slice,
         batch -> {
           list(batch);
           batches.changed(batch);
-          return 0;
+          return true;
         });
-    return slice.next();
   }
 
   private static boolean isForAll(Act act) {

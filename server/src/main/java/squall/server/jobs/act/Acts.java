@@ -134,10 +134,15 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
                         }));
   }
 
-  /** A batch is deleted whole. Its size never changes, which makes a read enough. */
+  /**
+   * A batch is deleted whole, unless it holds single jobs. Its size never changes, which makes a
+   * read enough.
+   */
   private CompletableFuture<?> checkNamed(ValidatedAction deed) {
     Target target = deed.target();
-    if (deed.act().getVerb() != Verb.VERB_DELETE || target.isSweep()) {
+    if (deed.act().getVerb() != Verb.VERB_DELETE
+        || target.isSweep()
+        || BatchIds.holdsSingles(target.batch())) {
       return completedFuture(true);
     }
     return Standings.COUNTS
@@ -195,6 +200,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
           RULING_OLD_SEQUENCE,
           RULING_ROWS_CHANGED,
           RULING_SETTINGS_BEHIND,
+          RULING_SETTINGS_UNKNOWN,
           UNRECOGNIZED ->
           throw new IllegalStateException("An action was answered with " + reply.getRuling());
     };

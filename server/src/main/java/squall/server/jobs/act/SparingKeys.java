@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import squall.api.Job;
 import squall.core.filter.Scopes;
+import squall.core.model.BatchIds;
 import squall.core.proto.JobRef;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -68,11 +69,14 @@ final class SparingKeys {
             });
   }
 
-  /** The jobs of a batch have the same keys, so the rest of one that was seen is passed over. */
+  /**
+   * The jobs of one submission have the same keys, so the rest of one that was seen is passed over.
+   */
   private JobRef next(QueryReply reply) {
     long batch = reply.getNext().getBatch();
     boolean seen =
         reply.getJobsCount() > 0
+            && !BatchIds.holdsSingles(batch)
             && finder.jobId(reply.getJobsList().getLast().getId()).batch() == batch;
     return seen ? JobRef.newBuilder().setBatch(batch + 1).build() : reply.getNext();
   }

@@ -10,6 +10,8 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
+import squall.core.model.FieldCursor;
 
 /**
  * Sums up what a call asks for, to tell a repeat from a different call under the same key. Digests
@@ -38,12 +40,41 @@ public final class Digest {
     return add(canonical(message));
   }
 
+  /**
+   * Adds what {@link #add(MessageLite)} would for the merger of two {@linkplain #canonical
+   * canonical} messages. They may have only one field in common, a map with other keys in ASCII.
+   */
+  public Digest addMerged(byte[] one, byte[] other, int otherFrom) {
+    byte[] merged = new byte[one.length + other.length - otherFrom];
+    FieldCursor first = new FieldCursor(one, 0);
+    FieldCursor second = new FieldCursor(other, otherFrom);
+    for (int size = 0; size < merged.length; ) {
+      boolean fromFirst =
+          first.number() == second.number()
+              ? compareKeys(one, first, other, second) < 0
+              : first.number() < second.number();
+      FieldCursor field = fromFirst ? first : second;
+      int length = field.end() - field.start();
+      System.arraycopy(fromFirst ? one : other, field.start(), merged, size, length);
+      size += length;
+      field.next();
+    }
+    return add(merged);
+  }
+
+  /** The key is the first field of a map's entry. */
+  private static int compareKeys(byte[] one, FieldCursor entry, byte[] other, FieldCursor others) {
+    FieldCursor key = new FieldCursor(one, entry.body());
+    FieldCursor otherKey = new FieldCursor(other, others.body());
+    return Arrays.compare(one, key.body(), key.end(), other, otherKey.body(), otherKey.end());
+  }
+
   public ByteString finish() {
     return UnsafeByteOperations.unsafeWrap(hasher.hash().asBytes());
   }
 
   /** The message's bytes, with its maps sorted. */
-  static byte[] canonical(MessageLite message) {
+  public static byte[] canonical(MessageLite message) {
     byte[] bytes = new byte[message.getSerializedSize()];
     CodedOutputStream output = CodedOutputStream.newInstance(bytes);
     output.useDeterministicSerialization();

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import squall.api.CountedThings;
 import squall.api.Durations;
 import squall.api.JobSpec;
+import squall.api.JobSpecOrBuilder;
 import squall.api.Limits;
 import squall.api.Token;
 import squall.server.objects.FileSettings;
@@ -35,6 +36,11 @@ public final class Specs {
 
   /** Checks the part that differs from job to job. */
   public static void checkCommand(JobSpec job) {
+    checkWords(job);
+    checkSize(job);
+  }
+
+  public static void checkWords(JobSpec job) {
     if (job.getCommandCount() == 0 || job.getCommand(0).isEmpty()) {
       throw INVALID.because(
           "The `command` is empty. Give the program and its arguments, such as [\"echo\","
@@ -45,6 +51,9 @@ public final class Specs {
       // The message keeps the form last asked for, and bytes are far quicker to measure and write.
       var _ = job.getCommandBytes(i);
     }
+  }
+
+  public static void checkSize(JobSpec job) {
     Checks.atMost(
         "Bytes in a job's command and settings", job.getSerializedSize(), Limits.JOB_BYTES);
   }
@@ -56,7 +65,8 @@ public final class Specs {
     }
     checkTexts(job);
     checkNumbers(job);
-    checkEnvironment(job);
+    checkSecrets(job);
+    checkOwn(job, job.getSecretsList());
     checkCountedThings(job);
     JobSpec.Builder complete =
         job.toBuilder()
@@ -71,9 +81,30 @@ public final class Specs {
       complete.setCheckpointSignal(signal(job.getCheckpointSignal()));
     }
     FileSettings.complete(complete);
-    Rights.checkQueue(token, complete.getQueue());
-    Rights.checkPriority(token, job.getPriority());
+    checkRights(complete, token);
     return complete;
+  }
+
+  public static void checkRights(JobSpecOrBuilder complete, Token token) {
+    Rights.checkQueue(token, complete.getQueue());
+    Rights.checkPriority(token, complete.getPriority());
+  }
+
+  /** Checks what else jobs with the same settings may differ in: name, tags and variables. */
+  public static void checkOwn(JobSpec job, List<String> secrets) {
+    Checks.name("the job's name", job.getName());
+    job.getTagsMap().forEach((tag, value) -> checkPair("a tag", tag, value));
+    job.getEnvMap()
+        .forEach(
+            (name, value) -> {
+              checkVariable("variable", name);
+              Checks.noNul("a variable's value", value);
+            });
+    for (String secret : secrets) {
+      if (job.containsEnv(secret)) {
+        throw INVALID.because(quote(secret) + " is both a secret and in `env`. Keep one of them.");
+      }
+    }
   }
 
   public static void checkCountedThings(JobSpec job) {
@@ -87,13 +118,11 @@ public final class Specs {
 
   private static void checkTexts(JobSpec job) {
     Checks.name("the queue's name", job.getQueue());
-    Checks.name("the job's name", job.getName());
     Checks.name("`after`", job.getAfter());
     Checks.noNul("`cwd`", job.getCwd());
     Checks.noNul("the setup script", job.getSetupScript());
     Checks.noNul("the finally script", job.getFinallyScript());
     job.getRequireMap().forEach((label, value) -> checkPair("a required label", label, value));
-    job.getTagsMap().forEach((tag, value) -> checkPair("a tag", tag, value));
     if (!job.getCwd().isEmpty() && !job.getCwd().startsWith("/")) {
       throw INVALID.because("`cwd` must be an absolute path, not " + quote(job.getCwd()) + ".");
     }
@@ -140,21 +169,12 @@ public final class Specs {
     }
   }
 
-  private static void checkEnvironment(JobSpec job) {
-    job.getEnvMap()
-        .forEach(
-            (name, value) -> {
-              checkVariable("variable", name);
-              Checks.noNul("a variable's value", value);
-            });
+  private static void checkSecrets(JobSpec job) {
     for (String secret : job.getSecretsList()) {
       if (secret.contains("=")) { // It must not be echoed.
         throw INVALID.because("Give only a secret's name. Its value belongs on the worker.");
       }
       checkVariable("secret", secret);
-      if (job.containsEnv(secret)) {
-        throw INVALID.because(quote(secret) + " is both a secret and in `env`. Keep one of them.");
-      }
     }
   }
 

@@ -43,6 +43,7 @@ final class Admission {
 
   private final FrontParts parts;
   private final QueueRates rates;
+  private final SettingsSender sender;
   private final Backlog backlog;
   private final BatchQueue batches;
 
@@ -55,7 +56,8 @@ final class Admission {
   Admission(FrontParts parts) {
     this.parts = parts;
     rates = new QueueRates(parts.loop());
-    backlog = new Backlog(parts);
+    sender = new SettingsSender(parts.partitions());
+    backlog = new Backlog(parts, sender);
     batches = new BatchQueue(parts.loop());
     pressedSinceMs = new long[parts.partitions().count()];
     Arrays.fill(pressedSinceMs, CALM);
@@ -74,7 +76,7 @@ final class Admission {
             order.getSubmit().getBatchesCount(),
             () ->
                 parts.config().backlogLimit() == 0
-                    ? parts.partitions().order(partition, order)
+                    ? sender.send(partition, order)
                     : backlog.submit(partition, order, load));
     comingBytes += load.laneBytes();
     return reply.whenComplete((_, _) -> comingBytes -= load.laneBytes());

@@ -36,15 +36,17 @@ final class Backlog {
 
   private final FrontParts parts;
   private final BacklogLimit limit;
+  private final SettingsSender sender;
   private final Turnstile turnstile;
 
   /** Jobs that this server took on its own word, and that others may not have seen. */
   private long unseen;
 
-  Backlog(FrontParts parts) {
+  Backlog(FrontParts parts, SettingsSender sender) {
+    this.sender = sender;
     this.parts = parts;
     limit = new BacklogLimit(parts);
-    turnstile = new Turnstile(parts, limit);
+    turnstile = new Turnstile(parts, limit, sender);
     parts.cluster().serve(SERVICE, parts.loop(), this::takeOver);
   }
 
@@ -54,9 +56,8 @@ final class Backlog {
         && limit.fits(load, ifAllDidLikewise)
         && parts.board().hasHeardAll()) {
       unseen += load.jobs();
-      return parts
-          .partitions()
-          .order(partition, order)
+      return sender
+          .send(partition, order)
           .whenComplete((_, _) -> parts.loop().schedule(SEEN_MS, () -> unseen -= load.jobs()));
     }
     HandOver submission = HandOver.newBuilder().setPartition(partition).setOrder(order).build();

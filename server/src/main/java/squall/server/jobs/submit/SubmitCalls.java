@@ -36,6 +36,7 @@ public final class SubmitCalls {
   private final Intake intake;
   private final Staging staging;
   private final Reruns reruns;
+  private final SharedSettings shared = new SharedSettings();
 
   public SubmitCalls(FrontParts parts, Finder finder, OutboxRelay courier) {
     this.finder = finder;
@@ -47,7 +48,7 @@ public final class SubmitCalls {
 
   public Supplier<CompletableFuture<SubmitReply>> submit(SubmitRequest request, Token token) {
     Order order =
-        PlainJobs.order(request, token)
+        PlainJobs.order(request, token, shared)
             .setKey(hashKey(request.getKey()))
             .setCall(IdempotencyKeys.call(request.getCallId()))
             .setBy(token.getName())
@@ -129,8 +130,9 @@ public final class SubmitCalls {
   private static SubmitReply ids(Submit submit, OrderReply reply) {
     SubmitReply.Builder ids = SubmitReply.newBuilder();
     for (int batch = 0; batch < submit.getBatchesCount(); batch++) {
-      for (int index = 0; index < submit.getBatches(batch).getCount(); index++) {
-        ids.addIds(new JobId(reply.getBatches(batch), index).toString());
+      int first = batch < reply.getFirstIndexesCount() ? reply.getFirstIndexes(batch) : 0;
+      for (int job = 0; job < submit.getBatches(batch).getCount(); job++) {
+        ids.addIds(new JobId(reply.getBatches(batch), first + job).toString());
       }
     }
     return ids.build();

@@ -33,6 +33,7 @@ final class Turnstile {
 
   private final FrontParts parts;
   private final BacklogLimit limit;
+  private final SettingsSender sender;
   private List<Waiter> waiting = new ArrayList<>();
   private long waitingBytes;
   private boolean busy;
@@ -45,7 +46,8 @@ final class Turnstile {
   private record Waiter(
       HandOver submission, SubmissionLoad load, long sinceMs, CompletableFuture<Boolean> turn) {}
 
-  Turnstile(FrontParts parts, BacklogLimit limit) {
+  Turnstile(FrontParts parts, BacklogLimit limit, SettingsSender sender) {
+    this.sender = sender;
     this.parts = parts;
     this.limit = limit;
   }
@@ -66,9 +68,8 @@ final class Turnstile {
   }
 
   private CompletableFuture<OrderReply> send(HandOver submission, SubmissionLoad load) {
-    return parts
-        .partitions()
-        .order(submission.getPartition(), submission.getOrder())
+    return sender
+        .send(submission.getPartition(), submission.getOrder())
         .whenComplete((_, _) -> answered += load.jobs());
   }
 
