@@ -18,6 +18,7 @@ import squall.api.SetQueueRequest;
 import squall.api.SweepOptions;
 import squall.api.Verb;
 import squall.core.model.BatchIds;
+import squall.core.model.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnQueue;
 import squall.core.proto.Filter;
@@ -41,6 +42,7 @@ class RandomHistoryTest {
           .mapToObj(number -> new TestPartition(number, PARTITIONS))
           .toList();
   private final List<Long> batches = new ArrayList<>();
+  private final List<JobId> singles = new ArrayList<>();
   private final List<Lease> leases = new ArrayList<>();
   private final List<Runnable> oldDeliveries = new ArrayList<>();
   private Random random = new Random(0);
@@ -85,7 +87,9 @@ class RandomHistoryTest {
   }
 
   private void step(TestPartition shard) {
-    switch (random.nextInt(17)) {
+    switch (random.nextInt(20)) {
+      case 17, 18 -> submitSingles(shard);
+      case 19 -> deleteSingle(shard);
       case 13 -> actAtOnce(shard);
       case 0, 14, 15 -> submit(shard);
       case 1, 2, 3 -> lease(shard);
@@ -139,6 +143,26 @@ class RandomHistoryTest {
                       ofSweep, sweep.setOptions(SweepOptions.newBuilder().setMaxRunning(2)));
             }));
     submitted += count;
+  }
+
+  private void submitSingles(TestPartition shard) {
+    for (int left = random.nextInt(8); left > 0; left--) {
+      String queue = random.nextBoolean() ? "capped" : "free";
+      JobId job = shard.submitSingle(TestPartition.spec().setQueue(queue).setRetries(left % 2));
+      batches.add(job.batch());
+      singles.add(job);
+      submitted++;
+    }
+  }
+
+  private void deleteSingle(TestPartition shard) {
+    for (JobId job : singles) {
+      if (BatchIds.home(job.batch()) == shards.indexOf(shard) && random.nextInt(3) == 0) {
+        boolean ended = JobCounts.hasEnded(shard.job(job));
+        assertThat(shard.act(job, Verb.VERB_DELETE).getChanged()).isEqualTo(ended ? 1 : 0);
+        submitted -= ended ? 1 : 0;
+      }
+    }
   }
 
   private void lease(TestPartition shard) {

@@ -20,6 +20,7 @@ import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.Row;
+import squall.api.Verb;
 import squall.core.filter.Scopes;
 import squall.core.model.EarlierEntries;
 import squall.core.model.EncodedLeases;
@@ -262,6 +263,27 @@ public final class TestPartition {
             .setCount(count)
             .addAllPages(pages(commands));
     return Order.newBuilder().setSubmit(Submit.newBuilder().addBatches(batch));
+  }
+
+  /** A single job with these settings, which come with it. */
+  public static Order.Builder single(JobSpec.Builder spec) {
+    NewBatch.Builder batch =
+        NewBatch.newBuilder()
+            .setHeader(BatchHeader.newBuilder().setSpec(spec))
+            .setSettingsId(spec.build().toByteString())
+            .setCount(1)
+            .setJob(JobSpec.newBuilder().addCommand("run").build().toByteString());
+    return Order.newBuilder().setSubmit(Submit.newBuilder().addBatches(batch));
+  }
+
+  public JobId submitSingle(JobSpec.Builder spec) {
+    OrderReply reply = order(single(spec));
+    return new JobId(reply.getBatches(0), reply.getFirstIndexes(0));
+  }
+
+  public OrderReply act(JobId job, Verb verb) {
+    ActOnBatch.Builder act = ActOnBatch.newBuilder().setBatch(job.batch()).setIndex(job.index());
+    return order(Order.newBuilder().setActOnBatch(act.setAct(Act.newBuilder().setVerb(verb))));
   }
 
   public static Order.Builder sweep(JobSpec.Builder spec, SweepDefinition.Builder sweep) {

@@ -2,6 +2,7 @@ package squall.core.state;
 
 import java.util.ArrayDeque;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
 import squall.core.proto.LaneBlock;

@@ -110,9 +110,13 @@ public final class Campaign {
     int number = submitter.nextNumber();
     JobSpec settings = anySettings(count);
     Script script = anyScript();
+    // Jobs that differ in a variable are single jobs, and share a batch if they meet in a
+    // partition.
+    boolean seeded = stage.oneIn(2);
     List<JobSpec> jobs =
         IntStream.range(0, count)
             .mapToObj(index -> script.job(number, "" + index).mergeFrom(settings))
+            .map(job -> seeded ? job.putEnv("SEED", job.getCommand(2)) : job)
             .map(job -> job.setPriority(stage.oneIn(6) ? 1 : 0).build())
             .toList();
     submitter.offer(Submission.plain(number, jobs));

@@ -1,0 +1,127 @@
+package squall.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.JobState.JOB_STATE_CANCELLED;
+import static squall.api.Verb.VERB_CANCEL;
+import static squall.api.Verb.VERB_DELETE;
+import static squall.core.TestPartition.spec;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import squall.api.Lease;
+import squall.core.TestPartition;
+import squall.core.model.JobId;
+import squall.core.proto.Act;
+import squall.core.proto.ActOnQueue;
+import squall.core.proto.Commands;
+import squall.core.proto.Order;
+import squall.core.proto.RollCall;
+import squall.core.proto.Ruling;
+
+/** Single jobs that share batches. */
+final class OpenBatchesTest {
+  private final TestPartition shard = new TestPartition();
+
+  @Test
+  void jobsOfSeveralBatchesStartInTheOrderInWhichTheyCame() {
+    List<JobId> jobs =
+        IntStream.range(0, 100)
+            .mapToObj(i -> shard.submitSingle(spec().setTimeoutMs(1 + i % 5 / 3)))
+            .toList();
+    assertThat(jobs.stream().map(JobId::batch).distinct()).hasSize(2);
+
+    List<Lease> first = shard.lease(10);
+    assertThat(first).map(shard::id).isEqualTo(jobs.subList(0, 10));
+    shard.release(first.get(3));
+    assertThat(shard.id(shard.lease())).isEqualTo(jobs.get(3));
+    assertThat(shard.lease(100)).map(shard::id).isEqualTo(jobs.subList(10, 100));
+  }
+
+  @Test
+  void aJobWithoutItsSettingsIsSavedOnlyIfABatchHasThem() {
+    Order.Builder brief = TestPartition.single(spec().setRetries(2));
+    brief.getSubmitBuilder().getBatchesBuilder(0).clearHeader();
+    assertThat(shard.order(brief).getRuling()).isEqualTo(Ruling.RULING_SETTINGS_UNKNOWN);
+    assertThat(shard.jobs()).isEmpty();
+
+    JobId first = shard.submitSingle(spec().setRetries(2));
+    actOnQueue(Act.newBuilder().setVerb(VERB_CANCEL));
+    long next = shard.submit(brief);
+
+    assertThat(next).isGreaterThan(first.batch());
+    assertThat(shard.lease().getSpec().getRetries()).isEqualTo(2);
+  }
+
+  @Test
+  void aCopyThatWentBackGivesOutNoIdAgain() {
+    elect(1);
+    shard.submitSingle(spec());
+    Runnable goBack = shard.copy();
+    JobId lost = shard.submitSingle(spec());
+    goBack.run();
+    elect(2);
+
+    assertThat(shard.submitSingle(spec()).batch()).isNotEqualTo(lost.batch());
+  }
+
+  @Test
+  void aLateDependantGoesByHowADeletedJobEndedAndNeverPassesOneThatIsNotKnown() {
+    List<JobId> jobs = IntStream.range(0, 3).mapToObj(_ -> shard.submitSingle(spec())).toList();
+    shard.complete(shard.lease(), 0, "");
+    shard.complete(shard.lease(), 1, "");
+    shard.act(jobs.get(0), VERB_DELETE);
+    shard.act(jobs.get(1), VERB_DELETE);
+    JobId unknown = new JobId(jobs.get(0).batch(), 3);
+    List<JobId> asked = List.of(jobs.get(0), jobs.get(1), unknown);
+    assertThat(asked).map(this::cancelsDependant).containsExactly(false, true, true);
+
+    shard.act(jobs.get(2), VERB_CANCEL);
+    shard.act(jobs.get(2), VERB_DELETE);
+
+    assertThat(asked).map(this::cancelsDependant).containsExactly(false, true, true);
+  }
+
+  @Test
+  void deletedJobsLeaveNothingOfTheirOwnInTheStore() {
+    Commands.Builder submit = Commands.newBuilder();
+    IntStream.range(0, 2_500).forEach(_ -> submit.addOrders(TestPartition.single(spec())));
+    shard.apply(submit);
+    shard.lease(20).forEach(lease -> shard.complete(lease, 0, "output"));
+    Lease running = shard.lease();
+    actOnQueue(Act.newBuilder().setVerb(VERB_DELETE));
+    assertThat(keysIn("CE")).isEqualTo(2_480);
+
+    shard.complete(running, 0, "output");
+    actOnQueue(Act.newBuilder().setVerb(VERB_CANCEL));
+    actOnQueue(Act.newBuilder().setVerb(VERB_DELETE));
+
+    assertThat(shard.jobs()).isEmpty();
+    assertThat(keysIn("CEHPQs")).isOne();
+  }
+
+  private boolean cancelsDependant(JobId job) {
+    JobId dependant = shard.submitOne(spec().setAfter(job.toString()));
+    while (shard.deliverParcel(shard) != null) {
+      shard.advance(200);
+    }
+    return shard.job(dependant).getState() == JOB_STATE_CANCELLED;
+  }
+
+  private void actOnQueue(Act.Builder act) {
+    ActOnQueue.Builder slice = ActOnQueue.newBuilder().setQueue("default").setAct(act);
+    do {
+      slice.setFromBatch(shard.order(Order.newBuilder().setActOnQueue(slice)).getNextBatch());
+    } while (slice.getFromBatch() != 0);
+  }
+
+  private void elect(long continuity) {
+    RollCall.Builder call = RollCall.newBuilder().putVoters("a", continuity).setSeed(continuity);
+    shard.apply(Commands.newBuilder().setRollCall(call));
+  }
+
+  private long keysIn(String tables) {
+    shard.steady.restart(0);
+    return shard.steady.store.keys.keySet().stream().filter(k -> tables.indexOf(k[0]) >= 0).count();
+  }
+}

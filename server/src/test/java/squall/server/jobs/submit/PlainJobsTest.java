@@ -1,0 +1,96 @@
+package squall.server.jobs.submit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import squall.api.JobSpec;
+import squall.api.Row;
+import squall.api.SubmitRequest;
+import squall.api.Token;
+import squall.core.model.Codecs;
+import squall.core.proto.NewBatch;
+import squall.core.proto.Order;
+import squall.core.proto.Page;
+import squall.server.jobs.input.Digest;
+import squall.server.jobs.input.Specs;
+
+class PlainJobsTest {
+  private static final Token TOKEN = Token.newBuilder().setName("team").build();
+
+  private final SharedSettings shared = new SharedSettings();
+  private final Random random = new Random(1);
+
+  @Test
+  void anySplitGivesTheSameJobAndTheDigestOfEarlierReleases() {
+    for (int i = 0; i < 2_000; i++) {
+      JobSpec job = anyJob();
+      Order.Builder order = order(job);
+      NewBatch single = order.getSubmit().getBatches(0);
+      JobSpec complete = Specs.complete(job, "", TOKEN).build();
+
+      ByteString shared = single.getHeader().getSpec().toByteString();
+      ByteString whole = shared.concat(single.getHeader().getSharedEnv()).concat(single.getJob());
+      assertThat(Codecs.parse(JobSpec.parser(), whole)).isEqualTo(complete);
+      Row command = Row.newBuilder().addAllValues(job.getCommandList()).build();
+      Digest ofBatch =
+          new Digest()
+              .add(complete.toBuilder().clearCommand().build())
+              .add(1)
+              .add(Page.newBuilder().addRows(command.toByteString()).build().toByteArray());
+      assertThat(order.getDigest()).isEqualTo(ofBatch.finish());
+    }
+  }
+
+  @Test
+  void harnessesThatTakeTurnsSoonSendOnlyWhatIsEachJobsOwn() {
+    Set<ByteString> settings = new HashSet<>();
+    for (int i = 0; i < 300; i++) {
+      JobSpec.Builder job = JobSpec.newBuilder().addCommand("test").putEnv("SEED", "" + i);
+      job.putEnv("BUILD", "build " + i / 9);
+      for (int variable = 0; variable < 40; variable++) {
+        job.putEnv("SETTING_" + variable, "as harness %d likes it".formatted(i % 3));
+      }
+      NewBatch single = order(job.build()).getSubmit().getBatches(0);
+      if (i >= 30) {
+        settings.add(single.getSettingsId());
+        assertThat(single.getJob().size()).isLessThan(50);
+      }
+    }
+    assertThat(settings).hasSize(3);
+  }
+
+  private Order.Builder order(JobSpec job) {
+    return PlainJobs.order(SubmitRequest.newBuilder().addJobs(job).build(), TOKEN, shared);
+  }
+
+  private JobSpec anyJob() {
+    JobSpec.Builder job =
+        JobSpec.newBuilder()
+            .addCommand("run")
+            .addCommand("é".repeat(random.nextInt(100)))
+            .setPriority(random.nextInt(3) - 1)
+            .setName(random.nextBoolean() ? "" : "case " + random.nextInt());
+    if (random.nextInt(4) == 0) {
+      job.addSecrets("S").addRetryOn(75).putRequire("rack", "a").setTimeoutMs(1L << 33);
+    }
+    if (random.nextInt(8) == 0) {
+      job.setSetupScript("true");
+    }
+    random.ints(random.nextInt(3), 0, 9).forEach(tag -> job.putTags("ü" + tag, "" + tag));
+    List<Integer> variables = IntStream.range(0, 30).boxed().collect(Collectors.toList());
+    Collections.shuffle(variables, random);
+    for (int variable : variables.subList(0, random.nextBoolean() ? 30 : random.nextInt(30))) {
+      String value = variable % 7 == 0 ? "x".repeat(random.nextInt(200)) : "shared value";
+      job.putEnv("V" + variable, value);
+    }
+    return job.build();
+  }
+}
