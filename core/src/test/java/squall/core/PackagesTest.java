@@ -21,6 +21,7 @@ import squall.core.state.Batches;
 import squall.core.state.Bucket;
 import squall.core.state.LengthIndex;
 import squall.core.state.PartitionView;
+import squall.core.state.SingleJob;
 import squall.core.state.Started;
 
 /** Who may write what. */
@@ -79,6 +80,7 @@ final class PackagesTest {
             Batches.Slice.class,
             Bucket.class,
             BatchSettings.class,
+            SingleJob.class,
             Started.class,
             LengthIndex.Block.class);
     noClasses()

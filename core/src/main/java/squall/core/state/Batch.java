@@ -737,7 +737,7 @@ public final class Batch {
   /** Whether there may be such older results, which only their records show. */
   public boolean mayHaveOlderFinallyFailed() {
     return usage == null
-        ? !holdsSingles() && !spec().getFinallyScript().isEmpty()
+        ? !spec().getFinallyScript().isEmpty()
         : usage.finallyFailed() > finallyFailed.getCardinality();
   }
 
