@@ -195,7 +195,7 @@ final class LeaseRules {
       int exitCode = granted.getProvisional().getExitCode();
       provisional.put(lease.job, Verdict.newBuilder().setExitCode(exitCode).build());
     }
-    if (restored && before == 0 && granted.getSecondRun()) {
+    if (restored && granted.getSecondRun() && !underReview.containsKey(lease.job)) {
       secondRunsOfOriginal.add(lease.job);
     }
     Verdict earned = provisional.get(lease.job);
