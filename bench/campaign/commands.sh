@@ -88,11 +88,12 @@ ended() {
   timed export export "$sweep" --out "$scratch/record.jsonl.gz"
 }
 
-# Queues of plain jobs, submitted 100 at a time, or as many as BATCH says.
+# Queues of plain jobs, submitted 100 at a time, or as many as BATCH says. With OWN=queues or
+# OWN=seeds each job has a queue of its own, or a seed of its own beside one setup script.
 batches() {
   local run
   for run in $(seq "${RUNS:-3}"); do
-    (program Batches "q$run" "$count" "${BATCH:-100}")
+    (program Batches "q$run" "$count" "${BATCH:-100}" "${OWN:-}")
   done
   timed 'status --queue' status --queue qRUN
   steer 'a queue of batches' --queue qRUN
