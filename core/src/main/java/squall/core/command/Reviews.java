@@ -155,7 +155,7 @@ final class Reviews {
         BatchIds.isSweep(job.batch.id) && job.batch.counts(true).getSucceeded() > 0;
     return status
         .setLikeWorkPassed(sweepPasses || of(job).getPassedEpoch() != 0)
-        .setShape(job.shape())
+        .setShape(ledger.shape(job))
         .setQueue(job.batch.queue());
   }
 

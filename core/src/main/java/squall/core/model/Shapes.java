@@ -36,7 +36,7 @@ public final class Shapes {
   }
 
   /** Jobs share one run of a setup script only if it would see the same inputs for each. */
-  private static String setupKey(JobSpec spec) {
+  public static String setupKey(JobSpec spec) {
     if (!hasSetup(spec)) {
       return "";
     }

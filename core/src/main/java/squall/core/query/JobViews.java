@@ -99,7 +99,7 @@ public final class JobViews {
       own.setSecondRun(true);
     }
     if (batch.holdsSingles()) {
-      own.setSetupKey(batch.settings().shape().getSetupKey());
+      own.setSetupKey(state.setupKey(batch, job.index));
       ByteString spec = singleSpec(batch, job.index, job.priority(), /* withCommand= */ false);
       return Codecs.withField(own.build(), Lease.SPEC_FIELD_NUMBER, spec);
     }

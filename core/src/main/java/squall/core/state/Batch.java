@@ -227,6 +227,7 @@ public final class Batch {
               .setSuspect(bucket.kind().suspect())
               .setAwaiting(bucket.kind().awaiting())
               .setStoredCheckpoint(bucket.kind().storedCheckpoint())
+              .setSetupKey(bucket.kind().setupKey())
               .setSlots(bucket.kind().slots())
               .setMemoryMib(bucket.kind().memoryMib())
               .setJobs(Codecs.encode(bucket.jobs())));
@@ -352,6 +353,9 @@ public final class Batch {
     }
     if (kind.placement() != null) {
       shape = shape.toBuilder().setPlacement(kind.placement()).build();
+    }
+    if (!kind.setupKey().isEmpty()) {
+      shape = shape.toBuilder().setSetupKey(kind.setupKey()).build();
     }
     if (kind.storedCheckpoint()) {
       shape = shape.toBuilder().setStoredCheckpoint(true).build();
@@ -689,7 +693,8 @@ public final class Batch {
             stored.getMemoryMib(),
             stored.getAwaiting(),
             stored.hasPlacement() ? stored.getPlacement() : null,
-            stored.getStoredCheckpoint());
+            stored.getStoredCheckpoint(),
+            stored.getSetupKey());
     return new Bucket(kind, Codecs.bitmap(stored.getJobs()));
   }
 

@@ -16,6 +16,7 @@ public final class Bucket {
    * @param awaiting each waits for the job with its index in another sweep
    * @param placement only for jobs with a provisional failure
    * @param storedCheckpoint each has its checkpoint in the cluster's store
+   * @param setupKey only for single jobs with a setup: see {@link SetupLanes}
    */
   public record Kind(
       int priority,
@@ -25,7 +26,8 @@ public final class Bucket {
       int memoryMib,
       boolean awaiting,
       @Nullable Placement placement,
-      boolean storedCheckpoint) {
+      boolean storedCheckpoint,
+      String setupKey) {
     /** Those of one size are neighbours. */
     static final Comparator<Kind> ORDER =
         Comparator.comparingInt(Kind::slots)
@@ -38,7 +40,7 @@ public final class Bucket {
             .thenComparing(Kind::placementBytes, ByteString.unsignedLexicographicalComparator());
 
     public Kind(int priority, boolean held, boolean suspect, int slots, int memoryMib) {
-      this(priority, held, suspect, slots, memoryMib, false, null, false);
+      this(priority, held, suspect, slots, memoryMib, false, null, false, "");
     }
 
     /** Of a new job that has the settings of its row. */
@@ -48,29 +50,62 @@ public final class Bucket {
 
     public Kind withPriority(int other) {
       return new Kind(
-          other, held, suspect, slots, memoryMib, awaiting, placement, storedCheckpoint);
+          other, held, suspect, slots, memoryMib, awaiting, placement, storedCheckpoint, setupKey);
     }
 
     public Kind withHeld(boolean other) {
       return new Kind(
-          priority, other, suspect, slots, memoryMib, awaiting, placement, storedCheckpoint);
+          priority,
+          other,
+          suspect,
+          slots,
+          memoryMib,
+          awaiting,
+          placement,
+          storedCheckpoint,
+          setupKey);
     }
 
     Kind withAwaiting(boolean other) {
       return new Kind(
-          priority, held, suspect, slots, memoryMib, other, placement, storedCheckpoint);
+          priority, held, suspect, slots, memoryMib, other, placement, storedCheckpoint, setupKey);
     }
 
     Kind withPlacement(@Nullable Placement other) {
       return other == null && placement == null
           ? this
-          : new Kind(priority, held, suspect, slots, memoryMib, awaiting, other, storedCheckpoint);
+          : new Kind(
+              priority,
+              held,
+              suspect,
+              slots,
+              memoryMib,
+              awaiting,
+              other,
+              storedCheckpoint,
+              setupKey);
     }
 
     Kind withStoredCheckpoint(boolean other) {
       return other == storedCheckpoint
           ? this
-          : new Kind(priority, held, suspect, slots, memoryMib, awaiting, placement, other);
+          : new Kind(
+              priority, held, suspect, slots, memoryMib, awaiting, placement, other, setupKey);
+    }
+
+    Kind withSetupKey(String other) {
+      return other.equals(setupKey)
+          ? this
+          : new Kind(
+              priority,
+              held,
+              suspect,
+              slots,
+              memoryMib,
+              awaiting,
+              placement,
+              storedCheckpoint,
+              other);
     }
 
     private ByteString placementBytes() {

@@ -13,14 +13,17 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.Attempt;
 import squall.api.Cause;
 import squall.api.Durations;
+import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.RunTime;
 import squall.core.model.FlatCheckpoints;
+import squall.core.model.Shapes;
 import squall.core.proto.Ended;
 import squall.core.proto.LaneEntry;
 import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
 import squall.core.proto.Review;
+import squall.core.proto.Shape;
 import squall.core.proto.StoredStarted;
 import squall.core.proto.Totals;
 import squall.core.proto.Verdict;
@@ -41,6 +44,7 @@ public final class JobTransitions {
   private final AttemptClock clock;
   private final Batches batches;
   private final SingleJobs singles;
+  private final SetupLanes setupLanes;
   private final Queues queues;
   private final Timers timers;
   private final Records records;
@@ -85,6 +89,7 @@ public final class JobTransitions {
     clock = new AttemptClock(now);
     this.batches = batches;
     this.singles = singles;
+    setupLanes = new SetupLanes(singles, queues);
     this.queues = queues;
     this.timers = timers;
     this.records = records;
@@ -126,10 +131,8 @@ public final class JobTransitions {
 
   /** New jobs join the back of their lane. */
   public void admit(Batch batch, RoaringBitmap jobs) {
-    if (!jobs.isEmpty()) {
-      queues.change(batch.queue()).unfinished += jobs.getCardinality();
-      Totals.Builder totals = queues.changeTotals();
-      totals.setSubmitted(totals.getSubmitted() + jobs.getCardinality());
+    if (batch.total > 0) {
+      countSubmitted(batch, batch.total);
       boolean awaiting = !batch.spec().getAfterEach().isEmpty();
       Map<Bucket.Kind, RoaringBitmap> byKind =
           batch.hasRowSettings()
@@ -144,7 +147,22 @@ public final class JobTransitions {
   /** The same for the next job of a batch of single jobs, whose record must be stored. */
   public void admit(Batch batch, SingleJob job) {
     batches.grow(batch);
-    admit(batch, RoaringBitmap.bitmapOf(job.index));
+    countSubmitted(batch, 1);
+    Bucket.Kind kind = new Bucket.Kind(batch.spec().getPriority(), false, false, 0, 0);
+    kind = setupLanes.place(batch, job.index, kind, /* hasFailed= */ false);
+    addToBucket(batch, kind, RoaringBitmap.bitmapOf(job.index), false);
+  }
+
+  private void countSubmitted(Batch batch, int jobs) {
+    queues.change(batch.queue()).unfinished += jobs;
+    Totals.Builder totals = queues.changeTotals();
+    totals.setSubmitted(totals.getSubmitted() + jobs);
+  }
+
+  /** What a job needs of any machine. */
+  public Shape shape(Started job) {
+    Bucket.Kind kind = job.bucketKind().withPlacement(null);
+    return job.batch.laneKey(setupLanes.withOwnKey(job.batch, job.index, kind)).getShape();
   }
 
   public void unblock(Batch batch) {
@@ -331,11 +349,21 @@ public final class JobTransitions {
       job.setPhase(Phase.PHASE_BACKING_OFF);
       timed++;
     } else {
-      addToBucket(job.batch, job.bucketKind(), RoaringBitmap.bitmapOf(job.index), true);
+      boolean setupFailed = job.batch.holdsSingles() && hasFailedSetup(job);
+      Bucket.Kind kind = setupLanes.place(job.batch, job.index, job.bucketKind(), setupFailed);
+      // At the head of a lane that bars no machine, it would keep all others from starting.
+      boolean atHead = !setupFailed || !kind.setupKey().equals(Limits.ANY_SETUP);
+      addToBucket(job.batch, kind, RoaringBitmap.bitmapOf(job.index), atHead);
     }
     if (job.review() != null) {
       timeReview(job);
     }
+  }
+
+  private boolean hasFailedSetup(Started job) {
+    return Shapes.hasSetup(job.batch.spec())
+        && attempts.of(job).stream()
+            .anyMatch(it -> it.getOutcome() == Outcome.OUTCOME_SETUP_FAILED);
   }
 
   /** Records a running job's one result. A success with an exit code is a skip. */

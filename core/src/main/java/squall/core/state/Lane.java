@@ -90,7 +90,8 @@ public final class Lane {
                 shape.getSuspect(),
                 shape.getSlots(),
                 shape.getMemoryMib())
-            : new Bucket.Kind(key.getPriority(), false, shape.getSuspect(), 0, 0);
+            : new Bucket.Kind(key.getPriority(), false, shape.getSuspect(), 0, 0)
+                .withSetupKey(batch.holdsSingles() ? shape.getSetupKey() : "");
     return kind.withPlacement(shape.hasPlacement() ? shape.getPlacement() : null)
         .withStoredCheckpoint(shape.getStoredCheckpoint());
   }

@@ -167,6 +167,11 @@ public final class PartitionView {
     return state.singles.get(batch, index);
   }
 
+  /** Likewise. */
+  public String setupKey(Batch batch, int index) {
+    return state.singles.setupKey(batch, index);
+  }
+
   /** Likewise, in order. */
   public List<SingleJob> singles(Batch batch, RoaringBitmap indexes) {
     return state.singles.getAll(batch, indexes);

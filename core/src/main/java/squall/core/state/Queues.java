@@ -93,7 +93,7 @@ public final class Queues {
             .allMatch(bucket -> lanesByKey.containsKey(batch.laneKey(bucket.kind())))) {
       return LaneRoom.LANE_ROOM_NONE;
     }
-    return lanesByQueue.getOrDefault(batch.queue(), Set.of()).size() < FEW_LANES
+    return countLanes(batch.queue()) < FEW_LANES
         ? LaneRoom.LANE_ROOM_FOR_QUEUES_WITH_FEW
         : LaneRoom.LANE_ROOM_FOR_ALL;
   }
@@ -157,6 +157,14 @@ public final class Queues {
     if (queue != null) {
       queue.noteSetAside(batch.id, hasAny);
     }
+  }
+
+  int countLanes(String queue) {
+    return lanesByQueue.getOrDefault(queue, Set.of()).size();
+  }
+
+  boolean hasLane(LaneKey key) {
+    return lanesByKey.containsKey(key);
   }
 
   List<Lane> lanesOf(String queue) {

@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.JobSpec;
+import squall.core.model.Codecs;
+import squall.core.model.Shapes;
 import squall.core.model.Store;
 
 /** The records of single jobs, each under its batch and index. */
@@ -55,6 +58,17 @@ public final class SingleJobs {
           return !indexes.contains(index) || jobs.add(new SingleJob(index, value));
         });
     return jobs;
+  }
+
+  /** Empty for a job with no setup, which is not read. */
+  String setupKey(Batch batch, int index) {
+    JobSpec shared = batch.spec();
+    if (!Shapes.hasSetup(shared)) {
+      return "";
+    }
+    ByteString whole = batch.settings().sharedSpec(shared.getPriority());
+    ByteString spec = get(batch, index).spec(whole, /* withCommand= */ false);
+    return Shapes.setupKey(Codecs.parse(JobSpec.parser(), spec));
   }
 
   private SingleJob use(Batch batch, SingleJob job) {

@@ -13,7 +13,6 @@ import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
 import squall.core.proto.Placement;
 import squall.core.proto.Review;
-import squall.core.proto.Shape;
 import squall.core.proto.StoredStarted;
 
 /**
@@ -282,11 +281,6 @@ public final class Started {
             priority(), held(), isSuspect(), (int) get(Column.SLOTS), (int) get(Column.MEMORY_MIB))
         .withPlacement(placement())
         .withStoredCheckpoint(checkpointByReference());
-  }
-
-  /** What it needs of any machine. */
-  public Shape shape() {
-    return batch.laneKey(bucketKind().withPlacement(null)).getShape();
   }
 
   /** Null unless it has a provisional failure. */

@@ -9,15 +9,20 @@ import static squall.core.TestPartition.spec;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import squall.api.JobSpec;
 import squall.api.Lease;
+import squall.api.Limits;
+import squall.api.Outcome;
 import squall.core.TestPartition;
 import squall.core.model.JobId;
+import squall.core.model.Shapes;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnQueue;
 import squall.core.proto.Commands;
 import squall.core.proto.Order;
 import squall.core.proto.RollCall;
 import squall.core.proto.Ruling;
+import squall.core.proto.Verdict;
 
 /** Single jobs that share batches. */
 final class OpenBatchesTest {
@@ -98,6 +103,34 @@ final class OpenBatchesTest {
 
     assertThat(shard.jobs()).isEmpty();
     assertThat(keysIn("CEHPQs")).isOne();
+  }
+
+  @Test
+  void jobsWithSetupsOfTheirOwnShareALaneUntilOneFails() {
+    Commands.Builder submit = Commands.newBuilder();
+    for (int seed = 0; seed < 100; seed++) {
+      Order.Builder order = TestPartition.single(spec().setSetupScript("fetch"));
+      JobSpec own = JobSpec.newBuilder().addCommand("run").putEnv("SEED", "" + seed).build();
+      order.getSubmitBuilder().getBatchesBuilder(0).setJob(own.toByteString());
+      submit.addOrders(order);
+    }
+    shard.apply(submit);
+    assertThat(setupsOfLanes()).hasSize(17).containsOnlyOnce(Limits.ANY_SETUP);
+
+    List<Lease> leases = shard.lease(50);
+    assertThat(leases).allMatch(it -> it.getSetupKey().equals(Shapes.setupKey(it.getSpec())));
+    leases.subList(0, 30).forEach(shard::release);
+    Verdict.Builder failed = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SETUP_FAILED);
+    shard.apply(Commands.newBuilder().addFinishes(shard.finish(leases.getLast(), failed)));
+
+    assertThat(setupsOfLanes()).hasSize(17).contains(leases.getLast().getSetupKey());
+    assertThat(shard.lease(100)).hasSize(81);
+  }
+
+  private List<String> setupsOfLanes() {
+    return shard.hints().getLanesList().stream()
+        .map(lane -> lane.getKey().getShape().getSetupKey())
+        .toList();
   }
 
   private boolean cancelsDependant(JobId job) {

@@ -24,6 +24,9 @@ public final class MemoryBudget {
    */
   public static final double FOR_MANY_LANES = 0.8;
 
+  /** New queues leave those that have jobs some room. */
+  public static final double FOR_NEW_QUEUES = 0.95;
+
   /** Less, so that what queues with settings always take cannot keep such a sweep out for ever. */
   private static final double FOR_ONE_SWEEP = 0.6;
 

@@ -39,7 +39,7 @@ final class MemoryShortageTest {
 
   /** Only the last server is small. It leads no partition, so it stands for a follower. */
   private final Desk desk =
-      new Desk(new TestCluster(1, 3, 2, server -> server < 2 ? TestCluster.DEFAULTS : small()));
+      new Desk(new TestCluster(1, 3, 2, server -> server < 2 ? withHeap(Long.MAX_VALUE) : small()));
 
   @Test
   void grantsAndSubmissionsWaitUntilJobsEnd() {
@@ -88,6 +88,15 @@ final class MemoryShortageTest {
     desk.act(Verb.VERB_CANCEL, queue("flood"));
     desk.cluster.advance(100);
     assertThat(desk.submit(priorities(220, 1))).hasSize(1);
+  }
+
+  @Test
+  void aQueueThatHasJobsTakesMoreWhenNewQueuesAreRefused() {
+    assertRefused(
+        429, () -> IntStream.range(0, FLOOD).forEach(i -> desk.submit(job("x").setQueue("q" + i))));
+    desk.cluster.advance(100);
+
+    assertThat(desk.submit(job("more").setQueue("q0"))).isNotEmpty();
   }
 
   @Test
@@ -256,13 +265,18 @@ final class MemoryShortageTest {
   }
 
   static FrontConfig small() {
+    return withHeap(HEAP_BYTES);
+  }
+
+  /** Each server judges all heaps by its own shares. */
+  private static FrontConfig withHeap(long bytes) {
     return new FrontConfig(
         30_000,
         0,
         256 << 20,
-        HEAP_BYTES,
+        bytes,
         FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND,
-        Thresholds.DEFAULT);
+        new Thresholds(500, 2_000, 20_000, 1, 0.4, 0.15));
   }
 
   private static SubmitRequest.Builder priorities(int first, int count) {

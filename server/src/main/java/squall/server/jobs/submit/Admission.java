@@ -146,10 +146,10 @@ final class Admission {
     boolean isAlone =
         comingBytes == 0 && parts.board().hasHeardAll() && parts.board().unfinished() == 0;
     if (shortage == null && !isAlone) {
-      double part =
-          load.rowLaneBytes() > 0 || load.queues().stream().anyMatch(this::hasManyLines)
-              ? MemoryBudget.FOR_MANY_LANES
-              : 1;
+      double part = load.rowLaneBytes() > 0 ? MemoryBudget.FOR_MANY_LANES : 1;
+      for (String queue : load.queues()) {
+        part = Math.min(part, partOfRoom(queue));
+      }
       shortage = memory.lanesShortage(comingBytes + load.rowLaneBytes(), part);
     }
     if (shortage != null) {
@@ -157,9 +157,12 @@ final class Admission {
     }
   }
 
-  private boolean hasManyLines(String name) {
+  private double partOfRoom(String name) {
     QueueView queue = parts.board().queue(name);
-    return queue != null && queue.lines().size() >= MANY_LINES;
+    if (queue == null) {
+      return MemoryBudget.FOR_NEW_QUEUES;
+    }
+    return queue.lines().size() >= MANY_LINES ? MemoryBudget.FOR_MANY_LANES : 1;
   }
 
   private void checkPressure(int partition, double lightness) {

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.stream.Stream;
 import squall.api.JobSpec;
 import squall.api.Token;
-import squall.core.model.Shapes;
 import squall.server.jobs.input.Specs;
 
 /**
@@ -73,11 +72,8 @@ final class SharedSettings {
 
   /** Refuses a job that is not valid, or that the token may not submit. */
   Split split(JobSpec job, Token token) {
-    // A setup gets every variable, so jobs wait in one lane only if they have all in common.
-    boolean allShared = Shapes.hasSetup(job);
-    Map<String, String> env = allShared ? Map.of() : job.getEnvMap();
-    JobSpec.Builder others = job.toBuilder().clearCommand().clearName().clearTags();
-    JobSpec rest = (allShared ? others : others.clearEnv()).build();
+    Map<String, String> env = job.getEnvMap();
+    JobSpec rest = job.toBuilder().clearCommand().clearName().clearTags().clearEnv().build();
     Key key = new Key(token.getName(), rest.toByteString());
     Known known = cache.getIfPresent(key);
     if (known == null) {
