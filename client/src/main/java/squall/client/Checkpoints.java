@@ -29,7 +29,7 @@ public final class Checkpoints {
     return file.isPresent() ? Optional.of(Files.readAllBytes(file.get())) : Optional.empty();
   }
 
-  /** Saves up to 1 MiB, whole or not at all. Threads that save at once take turns. */
+  /** Saves it, whole or not at all. Threads that save at once take turns. */
   public static void save(byte[] state) throws IOException {
     nameSaver();
     Optional<Path> file = file();

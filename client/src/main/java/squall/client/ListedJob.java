@@ -9,15 +9,22 @@ import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
 import squall.api.JobState;
+import squall.api.Result;
 
 /**
  * A job as a server sent it, with the little that a download must know of each. Parsing is most of
  * a download's work, so this lets other threads do that, or none.
  *
  * @param bytes a serialized {@link Job}
+ * @param hasFileList its result names a list of files in the store
  */
 public record ListedJob(
-    ByteString bytes, String id, JobState state, int index, String filesDigest) {
+    ByteString bytes,
+    String id,
+    JobState state,
+    int index,
+    String filesDigest,
+    boolean hasFileList) {
 
   public static ListedJob of(Job job) {
     return of(job.toByteString());
@@ -26,6 +33,7 @@ public record ListedJob(
   static ListedJob of(ByteString bytes) {
     Job.Builder job = Job.newBuilder();
     String filesDigest = "";
+    boolean hasFileList = false;
     try {
       CodedInputStream in = bytes.newCodedInput();
       for (int tag; (tag = in.readTag()) != 0; ) {
@@ -34,6 +42,7 @@ public record ListedJob(
           case Job.STATE_FIELD_NUMBER -> job.setStateValue(in.readEnum());
           case Job.INDEX_FIELD_NUMBER -> job.setIndex(in.readUInt32());
           case Job.SPEC_FIELD_NUMBER -> filesDigest = filesDigest(in, filesDigest);
+          case Job.RESULT_FIELD_NUMBER -> hasFileList |= hasFileList(in);
           default -> in.skipField(tag);
         }
       }
@@ -41,7 +50,12 @@ public record ListedJob(
       throw damaged(e);
     }
     return new ListedJob(
-        bytes, job.getId(), job.getState(), job.hasIndex() ? job.getIndex() : -1, filesDigest);
+        bytes,
+        job.getId(),
+        job.getState(),
+        job.hasIndex() ? job.getIndex() : -1,
+        filesDigest,
+        hasFileList);
   }
 
   /** If not, its index is -1. */
@@ -73,6 +87,16 @@ public record ListedJob(
     }
     spec.popLimit(outer);
     return digest;
+  }
+
+  private static boolean hasFileList(CodedInputStream result) throws IOException {
+    boolean found = false;
+    int outer = result.pushLimit(result.readRawVarint32());
+    for (int tag; (tag = result.readTag()) != 0; result.skipField(tag)) {
+      found |= WireFormat.getTagFieldNumber(tag) == Result.FILE_LIST_FIELD_NUMBER;
+    }
+    result.popLimit(outer);
+    return found;
   }
 
   private static SquallException damaged(IOException cause) {

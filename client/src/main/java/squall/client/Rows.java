@@ -4,11 +4,13 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Axis;
 import squall.api.Limits;
@@ -152,6 +155,19 @@ public final class Rows implements Closeable {
   /** Up to {@code limit} of the first rows, for showing. */
   public List<Row> head(int limit) throws IOException {
     return read(0).getRowsList().stream().limit(limit).toList();
+  }
+
+  /** All the rows, read back a chunk at a time. */
+  public Iterable<Row> all() {
+    return FluentIterable.from(() -> IntStream.range(0, chunks()).iterator())
+        .transformAndConcat(
+            number -> {
+              try {
+                return read(number).getRowsList();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
   }
 
   RowSet seal() {

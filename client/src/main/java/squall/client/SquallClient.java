@@ -28,6 +28,8 @@ import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
 import squall.api.Verb;
+import squall.client.files.JobFiles;
+import squall.client.files.Transfer;
 
 /**
  * A connection to a cluster, which any number of threads may share.
@@ -191,6 +193,16 @@ public final class SquallClient implements AutoCloseable {
 
   public Iterable<Job> list(ListJobsRequest request) {
     return () -> Iterators.transform(JobPages.jobs(this, request), ListedJob::parse);
+  }
+
+  /** Jobs' files in the store. It waits for the store as long as a call would for a server. */
+  public JobFiles files() {
+    return files(new Transfer(caller.giveUpAfter(), transfer -> {}));
+  }
+
+  /** The same, with a transfer that tells of progress and can be cancelled. */
+  public JobFiles files(Transfer transfer) {
+    return new JobFiles(this, transfer);
   }
 
   /** Follows the selected jobs, from the first that ever ended. */

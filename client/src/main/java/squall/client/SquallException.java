@@ -17,7 +17,7 @@ public final class SquallException extends RuntimeException {
     this.retryAfter = retryAfter;
   }
 
-  SquallException(Status.Code code, String message) {
+  public SquallException(Status.Code code, String message) {
     this(code, message, null, null);
   }
 

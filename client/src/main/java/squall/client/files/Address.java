@@ -1,0 +1,38 @@
+package squall.client.files;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Path;
+
+/**
+ * Where an object, or a part of one, can be read or written for a while. Trouble at that end is a
+ * {@link StoreUnavailableException}, and never shows the address, which is a credential.
+ */
+interface Address {
+  /** The object has gone, or has fewer bytes than were asked for. */
+  final class Absent extends IOException {
+    Absent(String how) {
+      super(how);
+    }
+  }
+
+  /**
+   * Makes one from what a server gave.
+   *
+   * @param folder as in DownloadReply
+   */
+  static Address of(String url, String folder) {
+    URI uri = URI.create(url);
+    return "file".equals(uri.getScheme())
+        ? new FolderAddress(Path.of(uri), Path.of(folder))
+        : new HttpAddress(uri);
+  }
+
+  /** Opens a stretch, which is not empty. Reading it throws {@link Absent} if it ends early. */
+  InputStream get(long offset, long bytes) throws IOException;
+
+  /** Stores the part that begins at this offset of its object, and returns its ETag. */
+  String put(long offset, long bytes, InputStream content, Streams.Stream stream)
+      throws IOException;
+}

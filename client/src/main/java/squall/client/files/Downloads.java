@@ -1,0 +1,215 @@
+package squall.client.files;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import squall.api.DownloadReply;
+import squall.api.DownloadRequest;
+import squall.api.FileSet;
+import squall.api.Limits;
+import squall.api.ObjectRef;
+import squall.api.ObjectsGrpc;
+import squall.api.StoredFile;
+
+/** Takes files from the store, and checks each against its digest. */
+public final class Downloads {
+  /** One request reads on through so much that is not wanted. */
+  private static final long LARGEST_GAP = 64 << 10;
+
+  /** Writing many small files takes longer than reading them, so more streams share it. */
+  private static final int FILES_IN_REQUEST = 250;
+
+  private static final long LARGEST_LIST = 256 << 20;
+  private static final int NAMED_DAMAGES = 5;
+
+  private final Calls calls;
+  private final DownloadRequest asker;
+
+  /** For a user. */
+  public Downloads(Calls calls) {
+    this(calls, "", 0);
+  }
+
+  /** For the holder of a lease. */
+  public Downloads(Calls calls, String jobId, int epoch) {
+    this.calls = calls;
+    asker = DownloadRequest.newBuilder().setJobId(jobId).setEpoch(epoch).build();
+  }
+
+  /** A set's files, from the store if they are many. */
+  public List<StoredFile> list(FileSet set, Transfer transfer) throws IOException {
+    if (!set.hasList()) {
+      return FileSets.sorted(set.getFilesList());
+    }
+    ObjectRef list = set.getList();
+    if (list.getBytes() == 0 || list.getBytes() > LARGEST_LIST) {
+      throw damaged(List.of("the list of files " + list.getName() + " has no sound size"));
+    }
+    AtomicReference<byte[]> data = new AtomicReference<>(new byte[0]);
+    try {
+      transfer.persist(
+          () -> {
+            DownloadReply reply = addresses(List.of(list.getName()));
+            try (InputStream in = address(reply, 0).get(0, list.getBytes())) {
+              data.set(in.readAllBytes());
+            }
+          });
+    } catch (Address.Absent e) {
+      throw damaged(List.of(describe("the list of files", list.getName(), e.getMessage())));
+    }
+    if (!Sha256.of(data.get()).equals(list.getSha256())) {
+      throw damaged(
+          List.of(describe("the list of files", list.getName(), "does not match its digest")));
+    }
+    return FileSets.sorted(FileSet.parseFrom(data.get()).getFilesList());
+  }
+
+  /**
+   * Writes each file at its path in a folder, unless it is there already.
+   *
+   * @throws DamagedObjectException once all the sound ones are written
+   */
+  public void into(Path folder, List<StoredFile> files, Transfer transfer) throws IOException {
+    TargetFolder target = new TargetFolder(folder);
+    List<IncomingFile> all = new ArrayList<>();
+    for (StoredFile file : files) {
+      Path place = target.prepare(file.getPath());
+      if (!file.getPath().endsWith("/")) {
+        all.add(new IncomingFile(file, place, transfer));
+      }
+    }
+    List<Streams.Step> local = new ArrayList<>();
+    Map<String, List<IncomingFile>> byObject = new TreeMap<>();
+    for (IncomingFile file : all) {
+      if (file.stored.getBytes() == 0) {
+        local.add(stream -> file.receive(InputStream.nullInputStream(), stream));
+        continue;
+      }
+      byObject.computeIfAbsent(file.stored.getObject(), name -> new ArrayList<>()).add(file);
+      if (file.mayBeHere()) {
+        local.add(file::resume);
+      }
+    }
+    Streams.run(local, transfer);
+    for (var objects : Lists.partition(List.copyOf(byObject.values()), Limits.OBJECTS_IN_CALL)) {
+      while (!pending(objects).isEmpty()) {
+        transfer.persist(() -> receive(pending(objects), transfer));
+      }
+    }
+    List<String> damages = new ArrayList<>();
+    for (IncomingFile file : all) {
+      if (!file.damage().isEmpty()) {
+        file.removeDraft();
+        damages.add(describe(file.stored.getPath(), file.stored.getObject(), file.damage()));
+      }
+    }
+    if (!damages.isEmpty()) {
+      throw damaged(damages);
+    }
+  }
+
+  /** For each object that is still wanted, its files in the order in which they lie. */
+  private static List<List<IncomingFile>> pending(List<List<IncomingFile>> objects) {
+    Comparator<IncomingFile> byOffset = Comparator.comparingLong(it -> it.stored.getOffset());
+    return objects.stream()
+        .map(files -> files.stream().filter(IncomingFile::isPending).sorted(byOffset).toList())
+        .filter(files -> !files.isEmpty())
+        .toList();
+  }
+
+  private void receive(List<List<IncomingFile>> objects, Transfer transfer) throws IOException {
+    DownloadReply reply = addresses(Lists.transform(objects, it -> it.get(0).stored.getObject()));
+    List<Streams.Step> steps = new ArrayList<>();
+    for (int i = 0; i < objects.size(); i++) {
+      Address address = address(reply, i);
+      for (List<IncomingFile> stretch : stretches(objects.get(i))) {
+        IncomingFile first = stretch.get(0);
+        if (first.isLarge()) {
+          first.missingParts().forEach(part -> steps.add(partStep(first, part, address)));
+        } else {
+          steps.add(stream -> receive(stretch, address, stream));
+        }
+      }
+    }
+    Streams.run(steps, transfer);
+  }
+
+  private static Streams.Step partStep(IncomingFile file, int part, Address address) {
+    return stream -> {
+      try {
+        if (file.isPending()) {
+          file.receivePart(part, address, stream);
+          stream.onSuccess();
+        }
+      } catch (Address.Absent e) {
+        file.markDamaged(String.valueOf(e.getMessage()));
+      }
+    };
+  }
+
+  private static void receive(List<IncomingFile> stretch, Address address, Streams.Stream stream)
+      throws IOException {
+    long position = stretch.get(0).stored.getOffset();
+    try (InputStream in = address.get(position, end(stretch.get(stretch.size() - 1)) - position)) {
+      for (IncomingFile file : stretch) {
+        in.skipNBytes(file.stored.getOffset() - position);
+        file.receive(in, stream);
+        stream.onSuccess();
+        position = end(file);
+      }
+    } catch (Address.Absent e) {
+      stretch.stream()
+          .filter(IncomingFile::isPending)
+          .forEach(file -> file.markDamaged(String.valueOf(e.getMessage())));
+    }
+  }
+
+  /** Groups an object's files into what one request can bring. A large file is alone. */
+  private static List<List<IncomingFile>> stretches(List<IncomingFile> files) {
+    List<List<IncomingFile>> stretches = new ArrayList<>();
+    List<IncomingFile> last = new ArrayList<>();
+    for (IncomingFile file : files) {
+      long gap = last.isEmpty() ? -1 : file.stored.getOffset() - end(last.get(last.size() - 1));
+      if (gap < 0
+          || gap > LARGEST_GAP
+          || last.size() == FILES_IN_REQUEST
+          || end(file) - last.get(0).stored.getOffset() > IncomingFile.PART_BYTES) {
+        last = new ArrayList<>();
+        stretches.add(last);
+      }
+      last.add(file);
+    }
+    return stretches;
+  }
+
+  private static long end(IncomingFile file) {
+    return file.stored.getOffset() + file.stored.getBytes();
+  }
+
+  private DownloadReply addresses(List<String> names) {
+    return calls.call(
+        ObjectsGrpc.getDownloadMethod(), asker.toBuilder().addAllNames(names).build());
+  }
+
+  private static Address address(DownloadReply reply, int place) {
+    return Address.of(reply.getUrls(place), reply.getFolder());
+  }
+
+  private static String describe(String what, String object, @Nullable String how) {
+    return "%s: the stored object %s %s".formatted(what, object, how);
+  }
+
+  private static DamagedObjectException damaged(List<String> damages) {
+    int more = damages.size() - NAMED_DAMAGES;
+    String named = String.join("; ", damages.subList(0, Math.min(damages.size(), NAMED_DAMAGES)));
+    return new DamagedObjectException(more > 0 ? named + "; and " + more + " more" : named);
+  }
+}

@@ -1,0 +1,126 @@
+package squall.client.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Strings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A presigned address of S3. journal/moving-bytes.md says why it uses HttpURLConnection. */
+record HttpAddress(URI uri) implements Address {
+  private static final int SILENCE_MS = 30_000;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w{1,64})</Code>");
+
+  @Override
+  public InputStream get(long offset, long bytes) throws IOException {
+    HttpURLConnection connection = open();
+    connection.setRequestProperty("Range", "bytes=" + offset + "-" + (offset + bytes - 1));
+    int status = StoreInput.atStore(connection::getResponseCode);
+    if (status == HttpURLConnection.HTTP_PARTIAL
+        || (status == HttpURLConnection.HTTP_OK && offset == 0)) {
+      long length = connection.getContentLengthLong();
+      if (length < 0 || length >= bytes) {
+        return new StoreInput(StoreInput.atStore(connection::getInputStream), bytes, false);
+      }
+      connection.disconnect();
+      throw new Absent("is cut short");
+    }
+    String code = errorCode(connection);
+    if (status == RANGE_NOT_SATISFIABLE) {
+      throw new Absent("is cut short");
+    }
+    // A proxy answers 404 too while the store behind it is away, but it does not give this code.
+    throw code.equals("NoSuchKey") ? new Absent("is missing") : refusal(status, code);
+  }
+
+  /** A socket's writes have no time limit, so another thread makes them while this one watches. */
+  @Override
+  public String put(long offset, long bytes, InputStream content, Streams.Stream stream)
+      throws IOException {
+    HttpURLConnection connection = open();
+    connection.setRequestMethod("PUT");
+    connection.setDoOutput(true);
+    connection.setFixedLengthStreamingMode(bytes);
+    AtomicLong chunks = new AtomicLong();
+    Future<String> answer = Streams.THREADS.submit(() -> send(connection, content, stream, chunks));
+    try {
+      for (long seen = -1; seen != chunks.get(); ) {
+        seen = chunks.get();
+        try {
+          return answer.get(SILENCE_MS, MILLISECONDS);
+        } catch (TimeoutException e) {
+          // It may only be slow.
+        }
+      }
+      Streams.THREADS.execute(connection::disconnect);
+      throw new StoreUnavailableException(uri.getHost() + " has stopped taking bytes");
+    } catch (ExecutionException e) {
+      connection.disconnect();
+      if (e.getCause() instanceof IOException failure) {
+        throw failure;
+      }
+      throw new IllegalStateException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private String send(
+      HttpURLConnection connection, InputStream content, Streams.Stream stream, AtomicLong chunks)
+      throws IOException {
+    OutputStream body = StoreInput.atStore(connection::getOutputStream);
+    byte[] buffer = stream.buffer();
+    for (int count; (count = content.read(buffer)) > 0; stream.onMoved(count)) {
+      try {
+        body.write(buffer, 0, count);
+      } catch (IOException e) {
+        throw StoreInput.unavailable(e);
+      }
+      chunks.incrementAndGet();
+    }
+    int status = StoreInput.atStore(connection::getResponseCode);
+    if (status / 100 != 2) {
+      String code = errorCode(connection);
+      throw code.equals("NoSuchUpload") ? new Absent("has lost its parts") : refusal(status, code);
+    }
+    new StoreInput(StoreInput.atStore(connection::getInputStream), 0, false).close();
+    return Strings.nullToEmpty(connection.getHeaderField("ETag"));
+  }
+
+  private HttpURLConnection open() throws IOException {
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
+    connection.setConnectTimeout(SILENCE_MS);
+    connection.setReadTimeout(SILENCE_MS);
+    connection.setInstanceFollowRedirects(false);
+    connection.setUseCaches(false);
+    return connection;
+  }
+
+  private static String errorCode(HttpURLConnection connection) {
+    try (InputStream body = connection.getErrorStream()) {
+      String text = body == null ? "" : new String(body.readNBytes(4_096), UTF_8);
+      Matcher code = ERROR_CODE.matcher(text);
+      return code.find() ? code.group(1) : "";
+    } catch (IOException e) {
+      return "";
+    }
+  }
+
+  private StoreUnavailableException refusal(int status, String code) {
+    return new StoreUnavailableException(
+        (uri.getHost() + " answered " + status + " " + code).strip());
+  }
+}

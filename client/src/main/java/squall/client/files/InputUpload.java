@@ -1,0 +1,67 @@
+package squall.client.files;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import squall.api.Input;
+import squall.api.ObjectsGrpc;
+import squall.api.UploadRequest;
+import squall.api.Uploader;
+import squall.client.SquallException;
+
+/**
+ * Uploads inputs, and keeps them in the store while it is open. Close it once the jobs that name
+ * them are submitted. For one thread at a time.
+ */
+public final class InputUpload implements AutoCloseable {
+  private static final int KEEP_ALIVE_S = 30;
+
+  private final Uploads uploads;
+  private final Transfer transfer;
+  private final CountDownLatch closed = new CountDownLatch(1);
+
+  InputUpload(Calls calls, Transfer transfer) throws IOException {
+    this.transfer = transfer;
+    AtomicReference<Uploader> uploader = new AtomicReference<>(Uploader.getDefaultInstance());
+    transfer.persist(() -> uploader.set(keep(calls, uploader.get())));
+    uploads = new Uploads(calls, uploader.get());
+    Streams.THREADS.execute(() -> keepAlive(calls, uploader.get()));
+  }
+
+  /** Uploads a file or a folder, which a job is to find under this name. */
+  public Input add(String name, Path source) throws IOException {
+    return add(LocalInput.of(name, source));
+  }
+
+  public Input add(LocalInput local) throws IOException {
+    return local.input().toBuilder().setFiles(uploads.files(local.files(), transfer)).build();
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+  }
+
+  private void keepAlive(Calls calls, Uploader uploader) {
+    try {
+      while (!closed.await(KEEP_ALIVE_S, SECONDS)) {
+        try {
+          keep(calls, uploader);
+        } catch (SquallException e) {
+          // If it lapses, the next upload or the submission says so.
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static Uploader keep(Calls calls, Uploader uploader) {
+    UploadRequest request = UploadRequest.newBuilder().setUploader(uploader).build();
+    String id = calls.call(ObjectsGrpc.getUploadMethod(), request).getUpload();
+    return Uploader.newBuilder().setUpload(id).build();
+  }
+}

@@ -1,0 +1,119 @@
+package squall.client.files;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemLoopException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import squall.api.Columns;
+import squall.api.Input;
+import squall.api.Limits;
+
+/**
+ * The files of this machine that one input stands for. Links are followed. Whatever keeps them from
+ * being uploaded is found here, and thrown as an IllegalArgumentException or an IOException.
+ */
+public final class LocalInput {
+  private final Input input;
+  private final String template;
+  private final NavigableMap<String, LocalFile> byPath = new TreeMap<>();
+  private final Set<String> places = new HashSet<>();
+  private long bytes;
+
+  private LocalInput(String name, String place, String template) {
+    input = Input.newBuilder().setName(name).setPath(place).build();
+    this.template = template;
+  }
+
+  /** A file or a folder that is the same for every job. */
+  public static LocalInput of(String name, Path source) throws IOException {
+    String fileName = String.valueOf(source.getFileName());
+    String place = Files.isDirectory(source) ? "" : fileName.replace('{', '(').replace('}', ')');
+    LocalInput local = new LocalInput(name, place, "");
+    local.addTree(place, source);
+    return local;
+  }
+
+  /** One whose path holds "{index}" or a "{column}". Give it every row with {@link #addRow}. */
+  public static LocalInput byRow(String name, String template) {
+    String varying = template.substring(template.lastIndexOf('/', template.indexOf('{')) + 1);
+    return new LocalInput(name, FileSets.placeOf(varying), template);
+  }
+
+  /** Adds what one job wants. */
+  public void addRow(int index, Map<String, String> row) throws IOException {
+    String place = InputFiles.path(input, true, index, row);
+    if (place.isEmpty()) {
+      throw new IllegalArgumentException(
+          "Job %d has no path for the input %s.".formatted(index, input.getName()));
+    }
+    if (places.add(place)) {
+      addTree(place, Path.of(Columns.fill(template, index, row)));
+    }
+  }
+
+  /** It has no files yet. */
+  Input input() {
+    return input;
+  }
+
+  /** A folder is listed only if nothing is in it. */
+  List<LocalFile> files() {
+    return List.copyOf(byPath.values());
+  }
+
+  private void addTree(String place, Path root) throws IOException {
+    try (Stream<Path> tree = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path file : (Iterable<Path>) tree::iterator) {
+        check(file);
+        String path =
+            FileSets.placeOf((place + "/" + root.relativize(file)).replaceFirst("^/", ""));
+        if (!path.isEmpty()) {
+          add(LocalFile.of(path, file));
+        }
+      }
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof FileSystemLoopException loop) {
+        throw new IllegalArgumentException(
+            loop.getFile() + " is a link to a folder above it. Remove it, or pack the input.", e);
+      }
+      throw e.getCause();
+    }
+  }
+
+  private static void check(Path file) {
+    if (!Files.isRegularFile(file) && !Files.isDirectory(file)) {
+      throw new IllegalArgumentException(
+          "%s is %s, so the job would lack it. Remove it, or pack the input."
+              .formatted(file, Files.exists(file) ? "not an ordinary file" : "a broken link"));
+    }
+    if (!Path.of(file.toString()).equals(file)) {
+      throw new IllegalArgumentException("The name of " + file + " is not UTF-8. Rename it.");
+    }
+  }
+
+  private void add(LocalFile file) {
+    String path = file.path();
+    String next = byPath.higherKey(path);
+    if (path.endsWith("/") && next != null && next.startsWith(path)) {
+      return;
+    }
+    byPath.remove(path.substring(0, path.lastIndexOf('/', path.length() - 2) + 1));
+    if (byPath.put(path, file) == null) {
+      bytes += file.bytes();
+    }
+    if (byPath.size() > Limits.STORED_FILES || bytes > Limits.STORED_BYTES) {
+      throw new IllegalArgumentException(
+          "The input %s passes the limit of %,d files or %d TiB. Pack it, or split the sweep."
+              .formatted(input.getName(), Limits.STORED_FILES, Limits.STORED_BYTES >> 40));
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package squall.client.files;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import squall.client.SquallException;
+
+/**
+ * Follows some uploads or downloads: how far they are, what they wait for, and for how long they
+ * may. Any thread may read it or cancel it.
+ */
+public final class Transfer {
+  public static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
+
+  static final long TICK_MS = 100;
+
+  private static final long FIRST_PAUSE_MS = 50;
+  private static final long LONGEST_PAUSE_MS = 4_000;
+
+  /** A try at all that is left to do. */
+  public interface Round {
+    void run() throws IOException;
+  }
+
+  private final Duration patience;
+  private final Consumer<Transfer> listener;
+  private final AtomicLong total = new AtomicLong();
+  private final AtomicLong done = new AtomicLong();
+  private final AtomicLong successes = new AtomicLong();
+  private volatile String waitsFor = "";
+  private volatile boolean cancelled;
+
+  /**
+   * Makes one that has moved nothing yet.
+   *
+   * @param patience it gives up once the store has been unavailable for this long
+   * @param listener told of progress several times a second, on the thread that asked for it
+   */
+  public Transfer(Duration patience, Consumer<Transfer> listener) {
+    this.patience = patience;
+    this.listener = listener;
+  }
+
+  /** Of the files that it has been given so far. */
+  public long totalBytes() {
+    return total.get();
+  }
+
+  public long doneBytes() {
+    return done.get();
+  }
+
+  /** Why the store is unavailable, or "" while bytes move. */
+  public String waitsFor() {
+    return waitsFor;
+  }
+
+  /** Soon makes it throw {@link InterruptedIOException}. */
+  public void cancel() {
+    cancelled = true;
+  }
+
+  void expect(long bytes) {
+    total.addAndGet(bytes);
+  }
+
+  /** A part that has failed takes its bytes back. */
+  void advance(long bytes) {
+    done.addAndGet(bytes);
+  }
+
+  void onSuccess() {
+    successes.incrementAndGet();
+    waitsFor = "";
+  }
+
+  public boolean isCancelled() {
+    return cancelled;
+  }
+
+  /** Throws if it has been cancelled. */
+  public void requireWanted() throws InterruptedIOException {
+    if (cancelled) {
+      throw new InterruptedIOException("The transfer was cancelled.");
+    }
+  }
+
+  void report() {
+    listener.accept(this);
+  }
+
+  private void tick() throws InterruptedIOException {
+    requireWanted();
+    report();
+  }
+
+  /** Repeats a round while the store is unavailable. Each must keep what earlier ones did. */
+  public void persist(Round round) throws IOException {
+    long pauseMs = FIRST_PAUSE_MS;
+    long sinceNanos = System.nanoTime();
+    while (true) {
+      tick();
+      long before = successes.get();
+      try {
+        round.run();
+        waitsFor = "";
+        return;
+      } catch (StoreUnavailableException e) {
+        waitsFor = String.valueOf(e.getMessage());
+      } catch (SquallException e) {
+        if (!e.isTemporary()) {
+          throw e;
+        }
+        waitsFor = String.valueOf(e.getMessage()).strip();
+      }
+      if (successes.get() > before) {
+        pauseMs = FIRST_PAUSE_MS;
+        sinceNanos = System.nanoTime();
+      } else if (Duration.ofNanos(System.nanoTime() - sinceNanos).compareTo(patience) >= 0) {
+        throw new StoreUnavailableException("The store is unavailable: " + waitsFor);
+      }
+      pause(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs));
+      pauseMs = Math.min(LONGEST_PAUSE_MS, 2 * pauseMs);
+    }
+  }
+
+  private void pause(long ms) throws InterruptedIOException {
+    try {
+      for (long left = ms; left > 0; left -= TICK_MS) {
+        Thread.sleep(Math.min(left, TICK_MS));
+        tick();
+      }
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
+
+  InterruptedIOException interrupted() {
+    cancel();
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("The transfer was interrupted.");
+  }
+}

@@ -1,0 +1,209 @@
+package squall.client.files;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.InputStream;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import squall.api.FileSet;
+import squall.api.Limits;
+import squall.api.NewObject;
+import squall.api.ObjectRef;
+import squall.api.ObjectsGrpc;
+import squall.api.StoredFile;
+import squall.api.UploadReply;
+import squall.api.UploadRequest;
+import squall.api.Uploader;
+
+/**
+ * Puts files in the store, for one lease or for one submission's inputs. What a method returns is
+ * wholly stored. For one thread at a time.
+ */
+public final class Uploads {
+  /** A larger file has an object of its own, which a browser can download. */
+  private static final long LARGEST_PACKED = 1 << 20;
+
+  private static final long PACK_BYTES = 8 << 20;
+  private static final int PACK_FILES = 1_000;
+  private static final int OBJECTS_IN_ROUND = 100;
+
+  private final Calls calls;
+  private final Uploader uploader;
+  private int labels;
+
+  public Uploads(Calls calls, Uploader uploader) {
+    this.calls = calls;
+    this.uploader = uploader;
+  }
+
+  /** Stores files, the small ones packed together, and a list of them if that is long. */
+  public FileSet files(List<LocalFile> files, Transfer transfer) throws IOException {
+    List<StoredFile> stored = new ArrayList<>();
+    List<Pack> packs = new ArrayList<>();
+    for (List<LocalFile> members : packed(files)) {
+      packs.add(new Pack(members, nextLabel(), transfer));
+    }
+    store(packs, transfer);
+    packs.forEach(pack -> stored.addAll(pack.stored()));
+    files.stream().filter(it -> it.bytes() == 0).forEach(it -> stored.add(empty(it)));
+    stored.sort(Comparator.comparing(StoredFile::getPath));
+
+    FileSet listed = FileSet.newBuilder().addAllFiles(stored).build();
+    FileSet.Builder set =
+        listed.getSerializedSize() <= Limits.LISTED_FILES_BYTES
+            ? listed.toBuilder()
+            : FileSet.newBuilder().setList(store(listed.toByteArray(), transfer));
+    return set.setCount(stored.size())
+        .setBytes(stored.stream().mapToLong(StoredFile::getBytes).sum())
+        .setSha256(FileSets.digest(stored))
+        .build();
+  }
+
+  /** Stores a file, which is not empty, as an object of its own. */
+  public ObjectRef object(LocalFile file, Transfer transfer) throws IOException {
+    return alone(file, nextLabel(), transfer);
+  }
+
+  /** The same for the checkpoint with this sequence. */
+  public ObjectRef checkpoint(long sequence, LocalFile file, Transfer transfer) throws IOException {
+    return alone(file, NewObject.newBuilder().setCheckpoint(sequence), transfer);
+  }
+
+  private ObjectRef alone(LocalFile file, NewObject.Builder request, Transfer transfer)
+      throws IOException {
+    Pack pack = new Pack(List.of(file), request, transfer);
+    store(List.of(pack), transfer);
+    StoredFile stored = pack.stored().get(0);
+    return ref(stored.getObject(), stored.getBytes(), stored.getSha256());
+  }
+
+  private ObjectRef store(byte[] data, Transfer transfer) throws IOException {
+    OutgoingObject object = new OutgoingObject(nextLabel(), Content.of(data), transfer);
+    transfer.persist(() -> send(List.of(object), List.of(), transfer));
+    return ref(object.name(), data.length, Sha256.of(data));
+  }
+
+  private void store(List<Pack> packs, Transfer transfer) throws IOException {
+    for (List<Pack> some : Lists.partition(packs, OBJECTS_IN_ROUND)) {
+      while (some.stream().anyMatch(pack -> !pack.object.isStored())) {
+        transfer.persist(
+            () ->
+                send(
+                    some.stream().map(pack -> pack.object).filter(it -> !it.isStored()).toList(),
+                    some.stream().filter(pack -> !pack.isHashed()).toList(),
+                    transfer));
+      }
+    }
+    for (Pack pack : packs) {
+      for (LocalFile file : pack.files) {
+        file.requireUnchanged();
+      }
+    }
+  }
+
+  /** Sends as many of the objects as one call has addresses for, and meanwhile hashes those. */
+  private void send(List<OutgoingObject> objects, List<Pack> unhashed, Transfer transfer)
+      throws IOException {
+    UploadRequest.Builder request = UploadRequest.newBuilder().setUploader(uploader);
+    objects.forEach(object -> request.addObjects(object.request()));
+    UploadReply reply = calls.call(ObjectsGrpc.getUploadMethod(), request.build());
+    List<OutgoingObject> sent = objects.subList(0, reply.getDestinationsCount());
+    List<Streams.Step> steps = new ArrayList<>();
+    for (int i = 0; i < sent.size(); i++) {
+      OutgoingObject object = sent.get(i);
+      unhashed.stream().filter(it -> it.object.equals(object)).forEach(it -> steps.add(it::hash));
+      steps.addAll(object.parts(reply.getDestinations(i), reply.getFolder()));
+    }
+    Streams.run(steps, transfer);
+    Streams.run(
+        sent.stream()
+            .filter(object -> !object.isStored())
+            .<Streams.Step>map(object -> stream -> object.finish(calls, uploader))
+            .toList(),
+        transfer);
+  }
+
+  private NewObject.Builder nextLabel() {
+    return NewObject.newBuilder().setLabel("f" + ++labels);
+  }
+
+  /** In the order of their paths, so that a folder's files can be read in one stretch. */
+  private static List<List<LocalFile>> packed(List<LocalFile> files) {
+    List<List<LocalFile>> packs = new ArrayList<>();
+    List<LocalFile> open = new ArrayList<>();
+    long openBytes = 0;
+    for (LocalFile file : files.stream().sorted(Comparator.comparing(LocalFile::path)).toList()) {
+      if (file.bytes() > LARGEST_PACKED) {
+        packs.add(List.of(file));
+      } else if (file.bytes() > 0) {
+        if (open.isEmpty() || openBytes + file.bytes() > PACK_BYTES || open.size() == PACK_FILES) {
+          open = new ArrayList<>();
+          openBytes = 0;
+          packs.add(open);
+        }
+        open.add(file);
+        openBytes += file.bytes();
+      }
+    }
+    return packs;
+  }
+
+  private static StoredFile empty(LocalFile file) {
+    return describe(file, Sha256.of(new byte[0])).build();
+  }
+
+  private static StoredFile.Builder describe(LocalFile file, String sha256) {
+    return StoredFile.newBuilder()
+        .setPath(file.path())
+        .setBytes(file.bytes())
+        .setSha256(sha256)
+        .setExecutable(file.executable());
+  }
+
+  private static ObjectRef ref(String name, long bytes, String sha256) {
+    return ObjectRef.newBuilder().setName(name).setBytes(bytes).setSha256(sha256).build();
+  }
+
+  /** The files that share an object. */
+  private static final class Pack {
+    final List<LocalFile> files;
+    final OutgoingObject object;
+    private final Map<String, String> digests = new ConcurrentHashMap<>();
+
+    Pack(List<LocalFile> files, NewObject.Builder request, Transfer transfer) {
+      this.files = files;
+      object = new OutgoingObject(request, Content.of(files), transfer);
+    }
+
+    boolean isHashed() {
+      return digests.size() == files.size();
+    }
+
+    void hash(Streams.Stream stream) throws IOException {
+      for (LocalFile file : files) {
+        MessageDigest digest = Sha256.create();
+        try (InputStream in = Content.of(List.of(file)).open(0, file.bytes())) {
+          for (int count; (count = in.read(stream.buffer())) > 0; stream.onMoved(0)) {
+            digest.update(stream.buffer(), 0, count);
+          }
+        }
+        digests.put(file.path(), Sha256.hex(digest));
+      }
+    }
+
+    List<StoredFile> stored() {
+      List<StoredFile> stored = new ArrayList<>();
+      long offset = 0;
+      for (LocalFile file : files) {
+        StoredFile.Builder described = describe(file, digests.getOrDefault(file.path(), ""));
+        stored.add(described.setObject(object.name()).setOffset(offset).build());
+        offset += file.bytes();
+      }
+      return stored;
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package squall.client.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import squall.api.Destination;
+import squall.api.Done;
+import squall.api.DownloadReply;
+import squall.api.DownloadRequest;
+import squall.api.FinishUploadRequest;
+import squall.api.NewObject;
+import squall.api.UploadReply;
+import squall.api.UploadRequest;
+import squall.client.SquallException;
+
+/** A store on loopback that fails on request, and the servers' calls for it. */
+final class FakeS3 implements Calls, AutoCloseable {
+  static final int PART_BYTES = 5 << 20;
+
+  /** What becomes of one request. */
+  enum Fault {
+    NONE,
+    THROTTLED,
+    EXPIRED,
+    PROXY_404,
+    CUT_OFF
+  }
+
+  final Map<String, byte[]> objects = new ConcurrentHashMap<>();
+  final Map<String, byte[]> parts = new ConcurrentHashMap<>();
+  final AtomicInteger requests = new AtomicInteger();
+  final AtomicLong movedBytes = new AtomicLong();
+
+  /** By the request's number. */
+  volatile IntFunction<Fault> faults = _ -> Fault.NONE;
+
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final HttpServer http;
+
+  FakeS3() throws IOException {
+    http = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 64);
+    http.setExecutor(threads);
+    http.createContext("/", this::serve);
+    http.start();
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
+    return (R)
+        switch (request) {
+          case UploadRequest upload -> destinations(upload);
+          case FinishUploadRequest finish -> join(finish);
+          case DownloadRequest download ->
+              DownloadReply.newBuilder()
+                  .addAllUrls(download.getNamesList().stream().map(this::url).toList())
+                  .build();
+          default -> throw new IllegalArgumentException(method.getFullMethodName());
+        };
+  }
+
+  /** Only the first few, as a server may. */
+  private UploadReply destinations(UploadRequest request) {
+    UploadReply.Builder reply = UploadReply.newBuilder();
+    for (NewObject object : request.getObjectsList().stream().limit(2).toList()) {
+      Destination.Builder to =
+          Destination.newBuilder().setName(object.getLabel()).setPartBytes(PART_BYTES);
+      if (object.getBytes() <= PART_BYTES) {
+        to.addUrls(url(to.getName()));
+      } else {
+        for (long part = 0; part * PART_BYTES < object.getBytes(); part++) {
+          to.setMultipartId("m").addUrls(url(to.getName() + "." + part));
+        }
+      }
+      reply.addDestinations(to);
+    }
+    return reply.build();
+  }
+
+  private Done join(FinishUploadRequest request) {
+    if (!parts.keySet().containsAll(request.getEtagsList())) {
+      throw new SquallException(Status.Code.NOT_FOUND, "The parts are gone.");
+    }
+    byte[][] all = request.getEtagsList().stream().map(parts::get).toArray(byte[][]::new);
+    objects.put(request.getName(), Bytes.concat(all));
+    return Done.getDefaultInstance();
+  }
+
+  private String url(String name) {
+    return "http://127.0.0.1:" + http.getAddress().getPort() + "/" + name + "?signature=secret";
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String name = exchange.getRequestURI().getPath().substring(1);
+      byte[] body = exchange.getRequestBody().readAllBytes();
+      Fault fault = faults.apply(requests.incrementAndGet());
+      switch (fault) {
+        case THROTTLED -> refuse(exchange, 503, "<Code>SlowDown</Code>");
+        case EXPIRED -> refuse(exchange, 403, "<Code>AccessDenied</Code>");
+        case PROXY_404 -> refuse(exchange, 404, "no backend");
+        case NONE, CUT_OFF -> {
+          if (exchange.getRequestMethod().equals("GET")) {
+            get(exchange, name, fault == Fault.CUT_OFF);
+          } else if (fault == Fault.NONE) {
+            movedBytes.addAndGet(body.length);
+            (name.contains(".") ? parts : objects).put(name, body);
+            exchange.getResponseHeaders().set("ETag", name);
+            exchange.sendResponseHeaders(200, -1);
+          }
+        }
+      }
+    }
+  }
+
+  private void get(HttpExchange exchange, String name, boolean cutOff) throws IOException {
+    byte[] object = objects.get(name);
+    int[] range =
+        Arrays.stream(exchange.getRequestHeaders().getFirst("Range").substring(6).split("-", 2))
+            .mapToInt(Integer::parseInt)
+            .toArray();
+    if (object == null) {
+      refuse(exchange, 404, "<Code>NoSuchKey</Code>");
+    } else if (range[0] >= object.length) {
+      refuse(exchange, 416, "<Code>InvalidRange</Code>");
+    } else {
+      int length = Math.min(range[1] + 1, object.length) - range[0];
+      movedBytes.addAndGet(cutOff ? 0 : length);
+      exchange.sendResponseHeaders(206, length);
+      exchange.getResponseBody().write(object, range[0], cutOff ? length / 2 : length);
+      if (cutOff) {
+        throw new IOException("The server closes the connection for this.");
+      }
+    }
+  }
+
+  private static void refuse(HttpExchange exchange, int status, String text) throws IOException {
+    exchange.sendResponseHeaders(status, text.length());
+    exchange.getResponseBody().write(text.getBytes(UTF_8));
+  }
+
+  @Override
+  public void close() {
+    http.stop(0);
+    threads.shutdownNow();
+  }
+}
