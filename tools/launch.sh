@@ -85,7 +85,8 @@ choose_flags() {
       return
       ;;
     worker)
-      flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms12m -Xmn4m -XX:MaxTenuringThreshold=1 -Xmx1g -Xss512k
+      # Without the optimising compiler, SHA-256 and TLS are 15 and 150 times slower.
+      flags+=(-XX:CICompilerCount=2 -Xms12m -Xmn4m -XX:MaxTenuringThreshold=1 -Xmx1g -Xss512k
         -XX:MinHeapFreeRatio=20 -XX:MaxHeapFreeRatio=40 -XX:-ShrinkHeapInSteps
         -XX:TrimNativeHeapInterval=6000 -Dio.netty.allocator.maxOrder=4
         # At its usual address the cache needs no patching, so a host's workers share its pages.
@@ -101,15 +102,15 @@ choose_flags() {
         cache=$1/worker.aot
       fi
       ;;
-    # These may pass millions of jobs, which repays the optimising compiler.
-    submit | results | export)
+    # These may pass millions of jobs, or gigabytes, which repays the optimising compiler.
+    submit | results | export | fetch | rerun | reproduce)
       flags+=(-XX:CICompilerCount=3 -Xms128m -Xmn96m -XX:SurvivorRatio=2 -XX:TargetSurvivorRatio=90 -Xmx512m)
       ;;
     *) flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms48m -Xmn32m -Xmx1g) ;;
   esac
   flags+=(-XX:+UseSerialGC -XX:-UsePerfData -Dio.netty.transport.noNative=true
     -Dio.netty.jfr.enabled=false -Dpicocli.disable.closures=true
-    '-Dpicocli.converters.excludes=java.sql.*')
+    '-Dpicocli.converters.excludes=java.sql.*' -Dhttp.maxConnections=16)
   use_cache "$cache"
 }
 
@@ -184,6 +185,7 @@ launch() {
   shift 2
   # Any command that reads an export passes all its jobs.
   [[ $like =~ ^(status|failures)$ && $* == *' --from'* ]] && like=results
+  [[ $like == logs && $* == *' --full'* ]] && like=fetch
   choose_flags "$build" "$like"
   # Each of a worker's jobs may have one checkpoint of 1 MiB waiting, and another being sent or read.
   if [[ $like == worker && " $*" =~ \ --slots[=\ ]\+?0*([0-9]{3,5})(\ |$) ]]; then

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
 import squall.api.Outcome;
+import squall.api.Stored;
 
 /**
  * How an attempt ended. Of one that was told to stop, only the usage counts.
@@ -15,6 +16,7 @@ import squall.api.Outcome;
  * @param data what it wrote to SQUALL_RESULT
  * @param finallyFailed its finally script failed, or has not run to its end
  * @param killedProcesses the programs that outlived its command
+ * @param stored its files in the store, and the digests of its inputs
  * @param cause what the job's history is to say, if it is handed back
  * @param trouble set if the machine may be to blame for how it ended
  */
@@ -28,6 +30,7 @@ public record AttemptResult(
     int peakMemoryMib,
     boolean finallyFailed,
     List<String> killedProcesses,
+    Stored stored,
     Cause cause,
     @Nullable Trouble trouble) {
 
@@ -48,6 +51,7 @@ public record AttemptResult(
         0,
         false,
         List.of(),
+        Stored.getDefaultInstance(),
         Cause.CAUSE_UNSPECIFIED,
         null);
   }
@@ -63,6 +67,7 @@ public record AttemptResult(
         peakMemoryMib,
         finallyFailed,
         killedProcesses,
+        stored,
         met.cause(),
         met);
   }
@@ -78,6 +83,7 @@ public record AttemptResult(
         peakMemoryMib,
         finallyFailed,
         killedProcesses,
+        stored,
         cause,
         trouble);
   }
@@ -85,6 +91,11 @@ public record AttemptResult(
   /** Whether it succeeded, or counts as skipped. */
   boolean passed(List<Integer> skipOn) {
     return succeeded() || (outcome == Outcome.OUTCOME_UNSPECIFIED && skipOn.contains(exitCode));
+  }
+
+  /** A pass always has its outputs, so such an attempt gives no verdict. */
+  boolean passedWithoutFiles(List<Integer> skipOn) {
+    return stored.getLacksFiles() && passed(skipOn);
   }
 
   public boolean succeeded() {

@@ -1,10 +1,12 @@
 package squall.worker;
 
+import java.util.stream.Stream;
 import squall.api.Limits;
 
 /**
- * The timetable of leaving. Each job runs on until only its own save time and a margin are left.
- * Near the end all leases are released, and then the worker goes whatever is left undone.
+ * The timetable of leaving. Each job runs on until only its own save time, the time for the
+ * machine's uploads and a margin are left. Near the end all leases are released, and then the
+ * worker goes whatever is left undone.
  */
 final class Departure {
   private static final long NEVER = Long.MAX_VALUE;
@@ -32,6 +34,11 @@ final class Departure {
   /** A cloud repeats its notice, and the time left in each is rounded. */
   private static final long SAME_WARNING_MS = 3_000;
 
+  /** Uploads are given so many times what they should take: a whole zone may make them at once. */
+  private static final int UPLOAD_SLACK = 2;
+
+  private static final long LOOK_AGAIN_MS = 1_000;
+
   private final Scheduler scheduler;
   private final HeldLeases claims;
   private final Alarm nextHandBack;
@@ -50,7 +57,7 @@ final class Departure {
     this.scheduler = scheduler;
     this.claims = claims;
     nextHandBack = new Alarm(scheduler, this::handBackDueJobs);
-    release = new Alarm(scheduler, claims.shutdown::releaseAll);
+    release = new Alarm(scheduler, this::releaseUnlessUploading);
     exit = new Alarm(scheduler, onTimeUp);
   }
 
@@ -88,10 +95,27 @@ final class Departure {
     handBackDueJobs();
   }
 
+  /** A worker that was told no time stays for as long as its uploads move, or its warning lasts. */
+  private void releaseUnlessUploading() {
+    long endMs = scheduler.nowMs() + LOOK_AGAIN_MS + RELEASE_BEFORE_END_MS;
+    if (endMs <= deadlineMs && runs().anyMatch(Runner.Run::isUploading)) {
+      exit.clear();
+      endBy(endMs);
+    } else {
+      claims.shutdown.releaseAll();
+    }
+  }
+
+  private Stream<Runner.Run> runs() {
+    return claims.all().stream().flatMap(claim -> Stream.ofNullable(claim.run));
+  }
+
   private void handBackDueJobs() {
+    long uploadsMs = UPLOAD_SLACK * runs().mapToLong(Runner.Run::uploadMs).sum();
     for (HeldLease claim : claims.all()) {
       long needsMs = claim.saveTimeMs + MARGIN_MS + (claim.hasFinally ? FINALLY_MS : 0);
-      long dueMs = deadlineMs - headStartMs - needsMs;
+      boolean uploads = claim.run != null && claim.run.uploadMs() > 0;
+      long dueMs = deadlineMs - headStartMs - needsMs - (uploads ? uploadsMs : 0);
       if (atOnce || dueMs <= scheduler.nowMs()) {
         claims.handBacks.require(claim, HeldLease.LEAVING);
       } else {

@@ -1,10 +1,10 @@
 package squall.worker;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import squall.api.Checkpoint;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.Lease;
@@ -15,6 +15,7 @@ import squall.api.Outputs;
 import squall.api.ReleaseRequest;
 import squall.api.Report;
 import squall.api.Retries;
+import squall.api.Stored;
 
 /** One lease, from its grant until the servers have its last report and its job is gone. */
 final class HeldLease {
@@ -122,7 +123,7 @@ final class HeldLease {
   @Nullable CheckpointRequest checkpoint;
 
   /** A newer one, which is dropped if this attempt is handed back in doubt. */
-  @Nullable ByteString withheldSave;
+  @Nullable Checkpoint withheldSave;
 
   /** When it made the oldest save that has not been sent, if there is one. */
   long unsentSinceMs = Long.MAX_VALUE;
@@ -243,13 +244,18 @@ final class HeldLease {
     return last != null || provisional != null || stopping || askedToSave;
   }
 
-  void save(ByteString data) {
-    checkpoint =
+  /** Only one in the store comes with a sequence. */
+  void save(Checkpoint saved) {
+    sequence = Math.max(sequence + 1, saved.getSequence());
+    CheckpointRequest.Builder request =
         CheckpointRequest.newBuilder()
             .setId(jobId())
             .setEpoch(ref.getEpoch())
-            .setSequence(++sequence)
-            .setData(data)
+            .setSequence(sequence);
+    checkpoint =
+        (saved.hasObject()
+                ? request.setObject(saved.getObject())
+                : request.setData(saved.getData()))
             .build();
   }
 
@@ -266,6 +272,9 @@ final class HeldLease {
             .setCpuMs(ending.cpuMs())
             .setPeakMemoryMib(ending.peakMemoryMib());
     Outputs.put(complete, ending.output());
+    if (!ending.stored().equals(Stored.getDefaultInstance())) {
+      complete.setStored(ending.stored());
+    }
     if (ending.data().getFieldsCount() > 0) {
       complete.setData(ending.data());
     }

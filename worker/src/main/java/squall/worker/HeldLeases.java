@@ -26,7 +26,7 @@ final class HeldLeases {
   final Lookahead lookahead;
   final FailedSetups failedSetups;
   final Troubles troubles;
-  final FinallyScripts finallyScripts;
+  final InterimVerdicts interimVerdicts;
   final String worker;
   final Runnable onChange;
   final SetupProgress setups = new SetupProgress();
@@ -63,7 +63,7 @@ final class HeldLeases {
     outbox = new ReportSender(scheduler, observer, onChange, this::close);
     reports = new LastReports(scheduler, room, outbox);
     shutdown = new Shutdown(worker, scheduler, byJob.values(), reports);
-    finallyScripts = new FinallyScripts(scheduler, outbox);
+    interimVerdicts = new InterimVerdicts(scheduler, outbox);
     handBacks = new HandBacks(scheduler);
     slices = new Slices(scheduler, handBacks, renewals::renewNow);
     evictions = new Evictions(room, handBacks, byJob.values(), this::startIfReady, reports::refuse);

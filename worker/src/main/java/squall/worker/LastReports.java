@@ -42,6 +42,12 @@ final class LastReports {
     finish(claim, report.build());
   }
 
+  /** Has a pass run again, at no cost to its job. */
+  void releaseUnstored(HeldLease claim, AttemptResult pass) {
+    claim.releaseMark = release -> release.setDetail("it passed, but its files were not stored");
+    release(claim, pass);
+  }
+
   private static String warning(Cause cause) {
     return switch (cause) {
       case CAUSE_SIGNAL_UNANSWERED -> "no save on its checkpoint signal; ";

@@ -217,8 +217,11 @@ final class ReportSender {
   private void moveOn(Sent sent) {
     HeldLease claim = sent.claim();
     if (sent.report().hasProvisional()) {
-      requireNonNull(claim.provisional).onAnswer().run();
-      claim.provisional = null;
+      HeldLease.Provisional newest = requireNonNull(claim.provisional);
+      if (newest.report().getProvisional().equals(sent.report().getProvisional())) {
+        claim.provisional = null;
+        newest.onAnswer().run();
+      }
       repost(claim);
       return;
     }

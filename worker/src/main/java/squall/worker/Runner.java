@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import squall.api.Ability;
 import squall.api.Lease;
+import squall.api.ObjectRef;
 import squall.api.Outcome;
 
 /** Turns leases into running jobs. No method blocks, or reports an event before it returns. */
@@ -65,6 +66,16 @@ public interface Runner {
       return OptionalLong.empty();
     }
 
+    /** How long its last save may take to reach the store. */
+    default long uploadMs() {
+      return 0;
+    }
+
+    /** Whether it has bytes on their way to the store, and they move. */
+    default boolean isUploading() {
+      return false;
+    }
+
     /** Whether the worker got its signal to stop from this job, or from one of its scripts. */
     default boolean hasToldWorkerToStop() {
       return false;
@@ -98,6 +109,9 @@ public interface Runner {
       saved(checkpoint);
     }
 
+    /** The same for one that is in the store, under a sequence above that of any earlier save. */
+    default void savedInStore(long sequence, ObjectRef checkpoint) {}
+
     /**
      * The job has come to its end by itself, and only tidying up is left. It is told again when
      * more is known. A runner whose jobs no shutdown can reach need not tell it.
@@ -105,6 +119,13 @@ public interface Runner {
      * @param soFar how it ended; its output may be missing
      */
     default void decided(AttemptResult soFar) {}
+
+    /**
+     * A job that was decided has files to store first.
+     *
+     * @param ifLost what to record if the machine goes meanwhile, should that be a failure
+     */
+    default void storing(AttemptResult ifLost) {}
 
     /**
      * A job that was decided has a finally script to run.

@@ -2,7 +2,9 @@ package squall.worker;
 
 import com.google.protobuf.ByteString;
 import java.util.OptionalLong;
+import squall.api.Checkpoint;
 import squall.api.Lease;
+import squall.api.ObjectRef;
 import squall.api.Outcome;
 
 /** Follows one attempt from its setup to its end, and says what its lease reports. */
@@ -65,6 +67,15 @@ final class RunningAttempt implements Runner.Events {
 
   @Override
   public void savedUnasked(ByteString checkpoint) {
+    onSave(Checkpoint.newBuilder().setData(checkpoint).build());
+  }
+
+  @Override
+  public void savedInStore(long sequence, ObjectRef checkpoint) {
+    onSave(Checkpoint.newBuilder().setSequence(sequence).setObject(checkpoint).build());
+  }
+
+  private void onSave(Checkpoint checkpoint) {
     if (!claim.closed && claim.last == null) {
       boolean awaited = claim.withheldSave != null;
       claim.withheldSave = checkpoint;
@@ -100,8 +111,13 @@ final class RunningAttempt implements Runner.Events {
   }
 
   @Override
+  public void storing(AttemptResult ifLost) {
+    leases.interimVerdicts.onStoring(claim, ifLost);
+  }
+
+  @Override
   public void beforeFinally(AttemptResult ifLost, Runnable begin) {
-    leases.finallyScripts.onDue(claim, ifLost, begin);
+    leases.interimVerdicts.onFinally(claim, ifLost, begin);
   }
 
   @Override
@@ -121,6 +137,8 @@ final class RunningAttempt implements Runner.Events {
             || leases.shutdown.isShuttingDown())) {
       // Even exit code 0 may mean only "I have saved", so the next holder must find out.
       leases.reports.release(claim, ending);
+    } else if (ending.passedWithoutFiles(claim.skipOn) && ending.trouble() == null) {
+      leases.reports.releaseUnstored(claim, ending);
     } else if (ending.outcome() == Outcome.OUTCOME_SETUP_FAILED) {
       leases.failedSetups.add(setupKey, ending.output());
       leases.setups.fail(setupKey);

@@ -109,7 +109,11 @@ final class Shutdown {
       } else {
         AttemptResult ending =
             claim.run == null ? verdict : verdict.withOutput(claim.run.abandon());
-        reports.finish(claim, claim.completion(ending));
+        if (ending.passedWithoutFiles(claim.skipOn)) {
+          reports.releaseUnstored(claim, ending);
+        } else {
+          reports.finish(claim, claim.completion(ending));
+        }
       }
     }
   }

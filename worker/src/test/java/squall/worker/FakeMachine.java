@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.Report;
+import squall.api.Stored;
 import squall.api.WorkerMessage;
 
 /** The real worker on a fake cluster, with jobs that only pretend to run. */
@@ -31,6 +32,14 @@ final class FakeMachine implements Runner {
   int disk = 100;
   long stopMs = 10;
   long saveMs = 500;
+
+  /** How long a job's outputs take to store. */
+  long storeMs;
+
+  /** What each job expects its last save's upload to take. */
+  long uploadMs;
+
+  boolean uploadsMove;
 
   private final FakeServers cluster;
 
@@ -116,18 +125,55 @@ final class FakeMachine implements Runner {
           () -> {
             if (!ended) {
               ended = true;
-              if (realProcesses && !interrupted) {
-                events.decided(ending);
-              }
-              if (tidyMs == 0) {
-                events.ended(ending);
-              } else if (interrupted || lease.getSpec().getFinallyScript().isEmpty()) {
-                tidy(ending);
+              if (interrupted || lease.getSpec().getOutputsCount() == 0) {
+                conclude(ending);
               } else {
-                events.beforeFinally(ending, () -> tidy(ending));
+                events.decided(lackingFiles(ending));
+                events.storing(lackingFiles(ending));
+                process.schedule(storeMs, () -> conclude(ending));
               }
             }
           });
+    }
+
+    private void conclude(AttemptResult ending) {
+      if (realProcesses && !interrupted) {
+        events.decided(ending);
+      }
+      if (tidyMs == 0) {
+        events.ended(ending);
+      } else if (interrupted || lease.getSpec().getFinallyScript().isEmpty()) {
+        tidy(ending);
+      } else {
+        events.beforeFinally(ending, () -> tidy(ending));
+      }
+    }
+
+    private static AttemptResult lackingFiles(AttemptResult end) {
+      Stored lacking = Stored.newBuilder().setLacksFiles(true).build();
+      return new AttemptResult(
+          end.outcome(),
+          end.exitCode(),
+          "",
+          0,
+          end.data(),
+          0,
+          0,
+          false,
+          List.of(),
+          lacking,
+          end.cause(),
+          null);
+    }
+
+    @Override
+    public long uploadMs() {
+      return uploadMs;
+    }
+
+    @Override
+    public boolean isUploading() {
+      return uploadsMove;
     }
 
     private void tidy(AttemptResult ending) {

@@ -174,7 +174,7 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--cache-size",
       paramLabel = "SIZE",
-      description = "Disk space for --setup folders and images. Default: 20G.")
+      description = "Disk space for inputs, images and --setup folders. Default: 20G.")
   private String cacheSize = "20G";
 
   @Option(names = "--rehearse", hidden = true, description = "Set by the rig for its workers.")

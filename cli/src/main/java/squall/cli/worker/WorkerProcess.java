@@ -71,7 +71,8 @@ final class WorkerProcess implements Observer {
       Libraries.prepareTls();
     }
     NetworkLink link = new NetworkLink(new Channels(cluster, 1), scheduler);
-    ProcessRunner runner = new ProcessRunner(running, link::files, scheduler, this::onCrash);
+    ProcessRunner runner =
+        new ProcessRunner(running, link::files, link::call, scheduler, this::onCrash);
     try {
       if (tokenFile.isPresent()) {
         runner.requireHidden(tokenFile.get());

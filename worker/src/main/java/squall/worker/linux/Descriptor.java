@@ -73,9 +73,23 @@ public final class Descriptor implements AutoCloseable {
 
   /** Opens a file or folder to read. It follows no link, and does not wait if that is a pipe. */
   public static Descriptor open(Path path) throws IOException {
+    return open(path, O_NOFOLLOW);
+  }
+
+  /** Opens its file once more, whatever has become of its name. Leases and locks are not shared. */
+  public Descriptor again() throws IOException {
+    return open(path(), O_RDONLY);
+  }
+
+  /** A link to its file, for as long as it is open. */
+  public Path path() {
+    return Path.of("/proc/self/fd/" + number);
+  }
+
+  private static Descriptor open(Path path, int flags) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       long name = arena.allocateFrom(path.toString()).address();
-      int number = Libc.OPEN.call(name, O_NOFOLLOW | Libc.O_NONBLOCK | Libc.O_CLOEXEC);
+      int number = Libc.OPEN.call(name, flags | Libc.O_NONBLOCK | Libc.O_CLOEXEC);
       if (number < 0) {
         int errno = Libc.errno();
         String why = "open: " + Libc.describe(errno);
@@ -143,7 +157,7 @@ public final class Descriptor implements AutoCloseable {
   public boolean excludeWriters() {
     // A writer that is kept waiting signals us, by default with SIGIO, which would kill us.
     Libc.FCNTL.call(number, F_SETSIG, Signal.URG.number());
-    String link = "/proc/self/fd/" + number;
+    String link = path().toString();
     int errno = lease();
     if (errno == EACCES) {
       errno = Self.asOwnerOf(link, this::lease);

@@ -144,11 +144,11 @@ public final class ImageRoot {
     }
   }
 
-  private static void bind(ChildSteps steps, Path source, Path point) throws IOException {
+  static void bind(ChildSteps steps, Path source, Path point) throws IOException {
     steps.add(SystemCall.MOUNT, text(steps, source), text(steps, point), 0, MS_BIND | MS_REC);
   }
 
-  private static void makeReadOnly(ChildSteps steps, Path point) throws IOException {
+  static void makeReadOnly(ChildSteps steps, Path point) throws IOException {
     int flags = MS_REMOUNT | MS_BIND | MS_RDONLY | MS_NOSUID_NODEV;
     steps.add(SystemCall.MOUNT, 0, text(steps, point), 0, flags);
   }

@@ -55,6 +55,10 @@ public final class Namespaces extends Restriction {
     OWN_PROCESS_LIST
   }
 
+  /** A file or folder that is seen, read-only, in the place of another. */
+  public record ReadOnly(Path source, Path place) {}
+
+  private final List<ReadOnly> readOnly;
   private final Set<Extra> extras;
   private final Supplier<List<Path>> hidden;
   private final List<Path> own;
@@ -67,14 +71,17 @@ public final class Namespaces extends Restriction {
    * @param hidden real paths that exist, none inside another. It is asked as the process starts,
    *     since others may remove them
    * @param own folders inside those that stay in view
+   * @param readOnly their places lie inside {@code own}
    * @param image takes the place of the machine's files, so that nothing needs hiding
    */
   public Namespaces(
       Set<Extra> extras,
       Supplier<List<Path>> hidden,
       List<Path> own,
+      List<ReadOnly> readOnly,
       boolean staysRoot,
       @Nullable ImageRoot image) {
+    this.readOnly = readOnly;
     this.image = image;
     this.extras = extras;
     this.hidden = hidden;
@@ -124,6 +131,10 @@ public final class Namespaces extends Restriction {
   private void mountAll(ChildSteps steps) throws IOException {
     // The machine's later mounts still arrive, and ours never leave.
     steps.add(SystemCall.MOUNT, 0, steps.text("/"), 0, MS_REC | MS_SLAVE);
+    for (ReadOnly mount : readOnly) {
+      ImageRoot.bind(steps, mount.source(), mount.place());
+      ImageRoot.makeReadOnly(steps, mount.place());
+    }
     if (image == null) {
       hideAllButOwn(steps);
     } else {
@@ -136,6 +147,11 @@ public final class Namespaces extends Restriction {
 
   @Override
   Path onMachine(Path path) throws IOException {
+    for (ReadOnly mount : readOnly) {
+      if (path.normalize().startsWith(mount.place())) {
+        return mount.source().resolve(mount.place().relativize(path.normalize()));
+      }
+    }
     return image == null ? path : image.onMachine(path);
   }
 

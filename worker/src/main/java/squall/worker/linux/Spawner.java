@@ -149,6 +149,11 @@ public final class Spawner {
         });
   }
 
+  /** Returns once no process that is being started can still hold a file that we have closed. */
+  public static void awaitStarts() throws IOException {
+    Starts.runApart(() -> {});
+  }
+
   static void requireMarks() throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment limit = arena.allocate(JAVA_LONG, 2);

@@ -7,7 +7,9 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -21,6 +23,8 @@ import squall.api.WorkerMessage;
 import squall.client.Channels;
 import squall.client.FrameChannel;
 import squall.client.ServerUrl;
+import squall.client.SquallClient;
+import squall.client.SquallException;
 import squall.worker.ServerTransport;
 
 /**
@@ -29,7 +33,7 @@ import squall.worker.ServerTransport;
  */
 public final class NetworkLink implements ServerTransport {
 
-  private static final long FILES_MS = 30_000;
+  private static final long CALL_MS = 30_000;
 
   /** Lends a link the channel for each of its streams. */
   public interface Lender {
@@ -105,35 +109,40 @@ public final class NetworkLink implements ServerTransport {
 
   /** Fetches the files shipped with a job, or nothing if that fails. Any thread may call this. */
   public void files(String jobId, Consumer<Optional<Files>> answer) {
-    ask(
-        JobsGrpc.getGetFilesMethod(),
-        JobRequest.newBuilder().setId(jobId).build(),
-        FILES_MS,
-        answer);
+    CompletableFuture<Files> reply = new CompletableFuture<>();
+    ask(JobsGrpc.getGetFilesMethod(), JobRequest.newBuilder().setId(jobId).build(), reply);
+    var _ =
+        reply.whenCompleteAsync((files, _) -> answer.accept(Optional.ofNullable(files)), scheduler);
   }
 
-  private <Q, R> void ask(
-      MethodDescriptor<Q, R> method, Q request, long timeoutMs, Consumer<Optional<R>> answer) {
+  /** Makes one try at a call, and waits for it. For any thread but the scheduler's. */
+  public <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    ask(method, request, reply);
+    return SquallClient.await(reply);
+  }
+
+  private <Q, R> void ask(MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
     FrameChannel channel = newest;
     if (channel == null) {
-      scheduler.execute(() -> answer.accept(Optional.empty()));
+      reply.completeExceptionally(
+          new SquallException(Status.Code.UNAVAILABLE, "no server answers"));
       return;
     }
     ClientCall<Q, R> call =
         channel.newCall(
-            method, CallOptions.DEFAULT.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS));
+            method, CallOptions.DEFAULT.withDeadlineAfter(CALL_MS, TimeUnit.MILLISECONDS));
     call.start(
         new ClientCall.Listener<>() {
-          private Optional<R> reply = Optional.empty();
-
           @Override
           public void onMessage(R message) {
-            reply = Optional.of(message);
+            reply.complete(message);
           }
 
           @Override
           public void onClose(Status status, Metadata trailers) {
-            scheduler.execute(() -> answer.accept(reply));
+            String why = Objects.toString(status.getDescription(), status.getCode().name());
+            reply.completeExceptionally(new SquallException(status.getCode(), why));
           }
         },
         new Metadata());

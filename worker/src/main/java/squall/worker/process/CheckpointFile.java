@@ -1,12 +1,10 @@
 package squall.worker.process;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import squall.api.Limits;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.FolderEvents;
 
@@ -20,8 +18,7 @@ final class CheckpointFile {
   private static final long REST_MS = 100;
 
   interface Listener {
-    /** A save that is too large is cut short, but still too large. */
-    void onSave(ByteString data);
+    void onSave(SaveData data);
 
     /** Nothing is told after this. */
     void onWrittenInPlace();
@@ -60,9 +57,12 @@ final class CheckpointFile {
   /** Tells at once of what the job has done so far. */
   void catchUp() {
     events.catchUp();
-    ByteString save = hasNews() && !writtenInPlace ? read() : null;
+    SaveData save = hasNews() && !writtenInPlace ? read() : null;
     if (writtenInPlace && !done) {
       done = true;
+      if (save instanceof SaveData.Large(var held)) {
+        held.close();
+      }
       listener.onWrittenInPlace();
     } else if (save != null) {
       listener.onSave(save);
@@ -117,13 +117,11 @@ final class CheckpointFile {
   }
 
   /** Leaves it unread if it is open for writing, or cannot be opened just now. */
-  private @Nullable ByteString read() {
+  private @Nullable SaveData read() {
     long renamesBefore = renames;
     FileVersion version = FileVersion.of(path);
     try {
-      ByteString data =
-          JobFile.read(path, Limits.CHECKPOINT_BYTES, supervisor.chunk, events::catchUp)
-              .orElse(null);
+      SaveData data = JobFile.readSave(path, supervisor.chunk, events::catchUp).orElse(null);
       if (data == null && isStillOpen() && openRename != renamesBefore) {
         output.noteOnce(SaveNotes.STILL_OPEN);
       }

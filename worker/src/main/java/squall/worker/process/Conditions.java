@@ -12,6 +12,8 @@ final class Conditions {
   private static final String SETUP_LOST =
       "the job's setup folder, or part of it, was removed while it ran";
 
+  private static final String INPUT_LOST = "part of an input was removed while the job ran";
+
   private static final String CLEANED =
       "files in the worker's folder were removed while the job ran, so it needs a --work-dir that"
           + " nothing cleans";
@@ -45,7 +47,24 @@ final class Conditions {
   void checkFilesForSave(Consumer<@Nullable Trouble> then) {
     if (wasCleaned()) {
       then.accept(cleaned(false));
-    } else if (setup == null) {
+    } else {
+      unlessInputsAreLost(then, () -> checkSetupForSave(then));
+    }
+  }
+
+  private void unlessInputsAreLost(Consumer<@Nullable Trouble> onLost, Runnable otherwise) {
+    site.inputs.check(
+        whole -> {
+          if (whole) {
+            otherwise.run();
+          } else {
+            onLost.accept(new Trouble(Cause.CAUSE_FILES_LOST, INPUT_LOST, true, true));
+          }
+        });
+  }
+
+  private void checkSetupForSave(Consumer<@Nullable Trouble> then) {
+    if (setup == null) {
       then.accept(null);
     } else {
       setup.check(whole -> then.accept(whole || isSetupItsOwn() ? null : setupLost()));
@@ -54,6 +73,10 @@ final class Conditions {
 
   /** Tells of a loss that puts the job's own end in doubt. */
   void checkFilesForExit(boolean passed, Consumer<@Nullable Trouble> then) {
+    unlessInputsAreLost(then, () -> checkSetupForExit(passed, then));
+  }
+
+  private void checkSetupForExit(boolean passed, Consumer<@Nullable Trouble> then) {
     if (setup == null) {
       then.accept(loss(passed, false));
     } else {

@@ -84,10 +84,18 @@ final class Confinement {
   /** The command as jobs run it: of all the worker's folders, it sees only {@code own}. */
   SpawnRequest apply(SpawnRequest command, List<Path> own, @Nullable Image image)
       throws IOException {
+    return apply(command, own, List.of(), image);
+  }
+
+  /** The same, with inputs mounted in those folders. That needs confinement to be in force. */
+  SpawnRequest apply(
+      SpawnRequest command, List<Path> own, List<Namespaces.ReadOnly> inputs, @Nullable Image image)
+      throws IOException {
     if (image != null) {
       ImageRoot root = new ImageRoot(image.root(), own);
       return user.impersonate(
-          command.with(new Namespaces(requireNonNull(extras), List::of, own, user.isRoot(), root)));
+          command.with(
+              new Namespaces(requireNonNull(extras), List::of, own, inputs, user.isRoot(), root)));
     }
     if (extras == null) {
       return user.impersonate(command);
@@ -102,7 +110,7 @@ final class Confinement {
       }
     }
     return user.impersonate(
-        command.with(new Namespaces(extras, this::hiddenNow, own, user.isRoot(), null)));
+        command.with(new Namespaces(extras, this::hiddenNow, own, inputs, user.isRoot(), null)));
   }
 
   /** Fails if jobs were to be confined, and for want of that can read this file. */

@@ -1,5 +1,6 @@
 package squall.worker.process;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
 import squall.api.Outcome;
@@ -25,7 +26,7 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
    * @param byItself it came to its end undisturbed by the worker
    * @param outcome unspecified, unless it broke a bound or could not be started
    * @param isPass its exit code is 0, or means that it skipped its work
-   * @param resultLost it wrote result data that cannot be stored
+   * @param resultLost it wrote result data that cannot be stored, or lacks outputs
    * @param unsaved why it gave no last save, if it was disturbed and should have
    * @param loss files that it depends on were removed
    * @param shortage the machine was measured to lack something while it ran
@@ -55,6 +56,11 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
     };
   }
 
+  /** Whether that is a pass, for a job with these codes for a skip. */
+  boolean isPass(List<Integer> skipOn) {
+    return outcome == Outcome.OUTCOME_UNSPECIFIED && (exitCode == 0 || skipOn.contains(exitCode));
+  }
+
   /** A job that lost its files proves nothing by passing: it may have found no tests. */
   private static Decision byExit(Facts facts) {
     Trouble trouble =
@@ -65,8 +71,16 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
   }
 
   private static Decision withoutResult(Facts facts) {
+    return incomplete(facts.loss() != null ? facts.loss() : facts.shortage());
+  }
+
+  /**
+   * For an attempt that lacks its result, its outputs, an input or its checkpoint.
+   *
+   * @param trouble set unless it would be the same on every machine
+   */
+  static Decision incomplete(@Nullable Trouble trouble) {
     Decision failure = failed(Outcome.OUTCOME_FAILED);
-    Trouble trouble = facts.loss() != null ? facts.loss() : facts.shortage();
     return trouble != null ? doubted(failure.outcome(), failure.exitCode(), trouble) : failure;
   }
 

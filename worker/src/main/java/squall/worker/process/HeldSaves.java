@@ -1,6 +1,5 @@
 package squall.worker.process;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BiConsumer;
@@ -19,7 +18,7 @@ final class HeldSaves {
    * @param ranMs how much of its time limit the command had used
    * @param answers it was made after the checkpoint signal
    */
-  record Save(ByteString data, long madeAtMs, long ranMs, boolean answers) {}
+  record Save(SaveData data, long madeAtMs, long ranMs, boolean answers) {}
 
   private final EventLoop loop;
   private final BiConsumer<Save, Runnable> onDue;
@@ -27,7 +26,9 @@ final class HeldSaves {
   private @Nullable Runnable afterLast;
   private EventLoop.@Nullable Timer timer;
   private boolean answersWait;
-  private boolean busy;
+
+  /** The one that {@code onDue} has. */
+  private @Nullable Save due;
 
   /** {@code onDue} gets one save at a time, and a task to run when it is done with it. */
   HeldSaves(EventLoop loop, BiConsumer<Save, Runnable> onDue) {
@@ -59,6 +60,11 @@ final class HeldSaves {
     advance();
   }
 
+  boolean holds(SaveData data) {
+    return saves.stream().anyMatch(save -> save.data().equals(data))
+        || (due != null && due.data().equals(data));
+  }
+
   void dropAll() {
     saves.clear();
   }
@@ -70,7 +76,7 @@ final class HeldSaves {
   }
 
   private void advance() {
-    if (busy) {
+    if (due != null) {
       return;
     }
     Save oldest = saves.peek();
@@ -83,8 +89,8 @@ final class HeldSaves {
     } else if (!(answersWait && oldest.answers())) {
       long leftMs = oldest.madeAtMs() + Runner.SHUTDOWN_RACE_MS - loop.nowMs();
       if (leftMs <= 0) {
-        busy = true;
-        onDue.accept(saves.remove(), this::onDone);
+        due = saves.remove();
+        onDue.accept(oldest, this::onDone);
       } else {
         wakeIn(leftMs);
       }
@@ -99,7 +105,7 @@ final class HeldSaves {
   }
 
   private void onDone() {
-    busy = false;
+    due = null;
     advance();
   }
 }

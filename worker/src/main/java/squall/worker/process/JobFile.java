@@ -6,10 +6,16 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Optional;
+import squall.api.Limits;
+import squall.worker.files.HeldFile;
 import squall.worker.linux.Descriptor;
 
 /** Reads a small file that a job wrote, trusting nothing about it. */
 final class JobFile {
+  private interface Reader<T> {
+    T read(Descriptor file) throws IOException;
+  }
+
   private JobFile() {}
 
   /**
@@ -17,20 +23,34 @@ final class JobFile {
    * a process has it open for writing.
    */
   static Optional<ByteString> read(Path path, int limit, byte[] chunk) throws IOException {
-    return read(path, limit, chunk, () -> {});
+    return read(path, file -> content(file, limit, chunk));
   }
 
-  /** The same, with a task to run once the file is read, while writers are still kept out. */
-  static Optional<ByteString> read(Path path, int limit, byte[] chunk, Runnable onRead)
-      throws IOException {
+  /**
+   * The same for a checkpoint, which is only held open if it is large.
+   *
+   * @param onRead run while writers are still kept out
+   */
+  static Optional<SaveData> readSave(Path path, byte[] chunk, Runnable onRead) throws IOException {
+    return read(
+        path,
+        file -> {
+          SaveData save =
+              Files.size(file.path()) > Limits.CHECKPOINT_BYTES
+                  ? new SaveData.Large(new HeldFile(file, "the checkpoint"))
+                  : new SaveData.Small(content(file, Limits.CHECKPOINT_BYTES, chunk));
+          onRead.run();
+          return save;
+        });
+  }
+
+  private static <T> Optional<T> read(Path path, Reader<T> reader) throws IOException {
     try (Descriptor file = Descriptor.open(path)) {
       requirePlain(path);
       if (!file.excludeWriters()) {
         return Optional.empty();
       }
-      ByteString content = content(file, limit, chunk);
-      onRead.run();
-      return Optional.of(content);
+      return Optional.of(reader.read(file));
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import squall.api.KeepLog;
 import squall.api.Lease;
 import squall.worker.linux.Spawner;
 
@@ -43,17 +44,20 @@ record JobFolder(Path root) {
   }
 
   /** Fills it first, and only then gives it away, so that no job can steer the worker's writes. */
-  void create(Lease lease, squall.api.Files files, Output output, JobUser user) throws IOException {
+  void create(Lease lease, squall.api.Files files, JobInputs inputs, Output output, JobUser user)
+      throws IOException {
     Files.createDirectory(root);
     Files.createDirectory(exchange());
     user.give(Files.createDirectory(tmp()));
     ShippedFileCache.layOut(files, work(), user);
-    if (lease.getCheckpoint().getSequence() > 0) {
+    inputs.layOut(this);
+    if (lease.getCheckpoint().getSequence() > 0 && !lease.getCheckpoint().hasObject()) {
       Spawner.writeNew(checkpoint(), lease.getCheckpoint().getData());
       user.give(checkpoint());
     }
-    // Nothing but the finally script could ever read the whole output.
-    if (!lease.getSpec().getFinallyScript().isEmpty()) {
+    // Nothing else could ever read the whole output.
+    if (!lease.getSpec().getFinallyScript().isEmpty()
+        || lease.getSpec().getKeepLog() != KeepLog.KEEP_LOG_UNSPECIFIED) {
       output.copyTo(Files.newOutputStream(output(), StandardOpenOption.CREATE_NEW));
       user.give(output());
     }

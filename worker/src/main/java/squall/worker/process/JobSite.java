@@ -19,6 +19,7 @@ final class JobSite {
   final JobSpec spec;
   final JobFolder folder;
   final Output output;
+  final JobInputs inputs;
 
   private final List<Path> visible;
   private final Map<String, String> variables;
@@ -29,12 +30,14 @@ final class JobSite {
       RunnerContext machine,
       Lease lease,
       Output output,
+      JobInputs inputs,
       @Nullable Path setupFolder,
       @Nullable Image image) {
     this.image = image;
     this.machine = machine;
     this.lease = lease;
     this.output = output;
+    this.inputs = inputs;
     spec = lease.getSpec();
     folder = new JobFolder(machine.workspace().newPath("j"));
     visible = setupFolder == null ? List.of(folder.root()) : List.of(folder.root(), setupFolder);
@@ -51,7 +54,9 @@ final class JobSite {
     all.putAll(moreVariables);
     Path cwd = folder.work().resolve(spec.getCwd());
     SpawnRequest command =
-        machine.confinement().apply(new SpawnRequest(arguments, all, cwd), visible, image);
+        machine
+            .confinement()
+            .apply(new SpawnRequest(arguments, all, cwd), visible, inputs.mounts(folder), image);
     pastWorkersFiles = true;
     if (!spec.getCwd().isEmpty() && !command.onMachine(cwd).toFile().isDirectory()) {
       String where = image == null ? "the machine " + machine.settings().worker() : "its image";

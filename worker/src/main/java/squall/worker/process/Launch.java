@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Files;
 import squall.api.Outcome;
+import squall.api.Stored;
 import squall.worker.AttemptResult;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
@@ -20,8 +21,8 @@ import squall.worker.linux.Spawner;
 
 /**
  * The part of an attempt that has a folder, step by step: the command starts and ends, its last
- * saves settle, the facts go to {@link Decision}, the finally script runs, and the folder is
- * removed. Lives on the event loop, except where a method says otherwise.
+ * saves settle, the facts go to {@link Decision}, its outputs are stored, the finally script runs,
+ * and the folder is removed. Lives on the event loop, except where a method says otherwise.
  */
 final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   /** What shells return for a command that they cannot start. */
@@ -39,6 +40,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private final Conditions conditions;
   private final SaveChannel saves;
   private final ResultFile resultFile;
+  private final JobOutputs outputs;
   private final FinallyScript finallyScript;
   private final Runner.Events events;
   private final Consumer<AttemptResult> onEnd;
@@ -48,6 +50,9 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private ProcessTree.Result end = UNSTARTED;
   private List<String> leftovers = List.of();
   private boolean finallyLostResult;
+
+  /** Nobody has told it to stop. */
+  private boolean wanted = true;
 
   /** The job came to its end before we disturbed it. */
   private boolean decided;
@@ -73,6 +78,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     output = site.output;
     saves = new SaveChannel(site, conditions, events, this);
     resultFile = new ResultFile(site, conditions);
+    outputs = new JobOutputs(site);
     finallyScript = new FinallyScript(site);
   }
 
@@ -87,7 +93,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       Descriptor.requireSpare(Supervisor.SPARE_DESCRIPTORS);
       machine.workspace().restore();
       conditions.beforeFolder();
-      site.folder.create(site.lease, files, output, machine.settings().user());
+      site.folder.create(site.lease, files, site.inputs, output, machine.settings().user());
       conditions.onFolder();
       saves.open();
       starting =
@@ -106,7 +112,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     }
   }
 
-  /** For any thread, like the next four. */
+  /** For any thread, like the next seven. */
   boolean askToSave() {
     return saves.ask();
   }
@@ -123,6 +129,19 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     return saves.ranMsAtLastSave();
   }
 
+  long expectedSaveBytes() {
+    return saves.expectedBytes();
+  }
+
+  boolean isStoring() {
+    return saves.isStoring() || outputs.isStoring();
+  }
+
+  /** A sentence on what its outputs wait for, or "". */
+  String delay() {
+    return outputs.delay();
+  }
+
   boolean hasToldWorkerToStop() {
     return (starting != null && starting.hasToldWorkerToStop())
         || finallyScript.hasToldWorkerToStop();
@@ -130,10 +149,17 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   void stop(Outcome reason) {
     boolean isRepeat = reason == interruption;
+    wanted = false;
     if (!decided || endWait != null) {
       interruption = reason;
     }
-    if (endWait != null) {
+    if (reason != Outcome.OUTCOME_RELEASED) {
+      saves.abandonUploads();
+    }
+    if (outputs.isStoring()) {
+      interruption = reason;
+      outputs.abandon();
+    } else if (endWait != null) {
       endWait.run();
     } else if (tree != null && !isRepeat) {
       saves.sealThen(reason == Outcome.OUTCOME_RELEASED, tree::stop);
@@ -188,7 +214,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     Trouble trouble = new Trouble("a job could not be started (" + why + ")", mayBeJobsDoing);
     saves.close(false, false, () -> {});
     output.finish();
-    makeRoomIfShort();
+    machine.makeRoom();
     tidy(new Decision(end.outcome(), end.exitCode(), trouble.cause(), trouble));
   }
 
@@ -239,9 +265,9 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   private void checkFiles() {
     if (decided) {
-      conditions.checkFilesForExit(isPass(), this::conclude);
+      conditions.checkFilesForExit(isPass(), this::storeOutputs);
     } else {
-      conclude(saves.loss());
+      conclude(decide(saves.loss(), shortage()));
     }
   }
 
@@ -253,7 +279,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
             end.exitCode(),
             isPass(),
             saves.breach(),
-            resultFile.isLost(),
+            isIncomplete(),
             saves.whyUnsaved(),
             loss,
             shortage));
@@ -263,14 +289,48 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     if (resultFile.isUnavailable()) {
       return new Trouble("the machine could not open SQUALL_RESULT", true);
     }
-    return conditions.shortage(resultFile.isLost() ? end.asFailure() : end);
+    if (outputs.trouble() != null) {
+      return outputs.trouble();
+    }
+    return conditions.shortage(isIncomplete() ? end.asFailure() : end);
   }
 
-  private void conclude(@Nullable Trouble loss) {
+  private boolean isIncomplete() {
+    return resultFile.isLost() || outputs.areUnmet();
+  }
+
+  private void storeOutputs(@Nullable Trouble loss) {
     Decision decision = decide(loss, shortage());
+    boolean passed = isPass(decision);
+    if (!wanted || !outputs.areDue(passed)) {
+      conclude(decision);
+      return;
+    }
+    announceStoring(decision);
+    outputs.store(
+        passed,
+        passed && decision.exitCode() != 0,
+        () -> conclude(passed && outputs.areUnmet() ? decide(loss, shortage()) : decision));
+  }
+
+  private boolean isPass(Decision decision) {
+    return decision.isPass(site.spec.getSkipOnList());
+  }
+
+  private void announceStoring(Decision decision) {
+    events.decided(result(decision, NO_OUTPUT));
+    events.storing(result(decision, lostBefore("the job's files were stored")));
+  }
+
+  private OutputEnd lostBefore(String what) {
+    return output.endWithNote(
+        "the machine %s was lost before %s.".formatted(machine.settings().worker(), what));
+  }
+
+  private void conclude(Decision decision) {
     if (decision.trouble() != null) {
       output.note(decision.trouble().what() + ".");
-      makeRoomIfShort();
+      machine.makeRoom();
     }
     if (!finallyScript.fallDue()) {
       tidy(decision);
@@ -278,12 +338,6 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       runFinallyWhenAllowed(decision);
     } else {
       runFinally(decision);
-    }
-  }
-
-  private void makeRoomIfShort() {
-    if (machine.health().isDiskInTrouble()) {
-      machine.setups().dropUnused(() -> {});
     }
   }
 
@@ -297,10 +351,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
           }
         };
     endWait = begin;
-    OutputEnd said =
-        output.endWithNote(
-            "the machine %s was lost before the finally script had ended."
-                .formatted(machine.settings().worker()));
+    OutputEnd said = lostBefore("the finally script had ended");
     events.beforeFinally(result(decision, said), () -> machine.loop().execute(begin));
   }
 
@@ -332,15 +383,28 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
         end.peakMemoryMib(),
         finallyScript.isOwed() || finallyLostResult,
         leftovers,
+        stored(decision),
         decision.cause(),
         decision.trouble());
   }
 
+  private Stored stored(Decision decision) {
+    Stored files = outputs.soFar(isPass(decision));
+    Map<String, String> digests = site.inputs.digests();
+    return digests.isEmpty() ? files : files.toBuilder().putAllInputDigests(digests).build();
+  }
+
   private void tidy(Decision decision) {
-    AttemptResult result = result(decision, output.end());
-    if (decided) {
-      events.decided(result);
+    if (decided && saves.isStoring()) {
+      announceStoring(decision);
     }
-    machine.supervisor().remove(site.folder.root(), () -> onEnd.accept(result));
+    saves.whenStored(
+        () -> {
+          AttemptResult result = result(decision, output.end());
+          if (decided) {
+            events.decided(result);
+          }
+          machine.supervisor().remove(site.folder.root(), () -> onEnd.accept(result));
+        });
   }
 }

@@ -17,7 +17,7 @@ final class MemoryMeter {
 
   private final Supervisor supervisor;
   private long measuredAtKib = SMALL_KIB;
-  private long peakKib;
+  private volatile long peakKib;
   private boolean counting;
 
   MemoryMeter(Supervisor supervisor) {

@@ -15,9 +15,9 @@ import squall.worker.OutputEnd;
 import squall.worker.Runner;
 
 /**
- * One attempt: it waits for its files, its image and its setup, and then has a {@link Launch}. The
- * steps run on the event loop; the methods of {@link Runner.Run} are called from the worker's
- * thread.
+ * One attempt: it waits for its inputs, its files, its image and its setup, and then has a {@link
+ * Launch}. The steps run on the event loop; the methods of {@link Runner.Run} are called from the
+ * worker's thread.
  */
 final class ProcessRun implements Runner.Run, SetupCache.User {
   private static final int MOST_SHARED_LOSSES = 3;
@@ -26,6 +26,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private final Lease lease;
   private final Runner.Events events;
   private final Output output;
+  private final JobInputs inputs;
   private final ImageUser imageUser = new ImageUser();
 
   private Files files = Files.getDefaultInstance();
@@ -41,6 +42,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     this.lease = lease;
     this.events = events;
     output = newOutput();
+    inputs = new JobInputs(machine, lease, output);
   }
 
   private Output newOutput() {
@@ -49,6 +51,15 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   void begin() {
+    if (inputs.areNeeded()) {
+      events.starting();
+      inputs.fetch(this::fetchShippedFiles, this::end);
+    } else {
+      fetchShippedFiles();
+    }
+  }
+
+  private void fetchShippedFiles() {
     withdrawFetch = machine.files().get(lease, this::onFiles);
   }
 
@@ -106,7 +117,21 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   @Override
   public OutputEnd outputEnd() {
     SetupCache.Setup awaited = setup != null ? setup : imageFetch;
-    return launch == null && awaited != null ? awaited.outputEnd() : output.end();
+    if (launch == null && awaited != null) {
+      return awaited.outputEnd();
+    }
+    String transfer = launch == null ? inputs.progress() : launch.delay();
+    return transfer.isEmpty() ? output.end() : output.endWithNote(transfer);
+  }
+
+  @Override
+  public long uploadMs() {
+    return launch == null ? 0 : machine.transfers().uploadMs(launch.expectedSaveBytes());
+  }
+
+  @Override
+  public boolean isUploading() {
+    return launch != null && launch.isStoring() && machine.transfers().isUploading();
   }
 
   @Override
@@ -169,13 +194,14 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       events.setUp();
     }
     events.starting();
-    JobSite site = new JobSite(machine, lease, output, setupFolder, image);
+    JobSite site = new JobSite(machine, lease, output, inputs, setupFolder, image);
     launch = new Launch(site, files, new Conditions(site, setup), events, this::end);
     launch.start();
   }
 
   private void end(AttemptResult result) {
     ended = true;
+    inputs.close();
     if (setup != null) {
       setup.leave(this);
     }

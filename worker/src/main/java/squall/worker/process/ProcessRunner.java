@@ -10,8 +10,12 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import squall.api.Ability;
 import squall.api.Lease;
+import squall.api.ObjectRef;
+import squall.client.files.Calls;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
+import squall.worker.files.InputListings;
+import squall.worker.files.Transfers;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.FolderEvents;
 import squall.worker.linux.Self;
@@ -33,6 +37,7 @@ public final class ProcessRunner implements Runner {
   public ProcessRunner(
       RunnerSettings settings,
       ShippedFileCache.Source files,
+      Calls servers,
       Executor scheduler,
       Consumer<Throwable> onCrash)
       throws IOException, InterruptedException {
@@ -51,6 +56,8 @@ public final class ProcessRunner implements Runner {
     if (confinement.isInForce()) {
       TokenFiles.keepHidden(settings.hidden(), supervisor, events);
     }
+    CacheSpace space = new CacheSpace(settings.cacheBytes());
+    Transfers transfers = new Transfers(loop, servers);
     machine =
         new RunnerContext(
             settings,
@@ -60,7 +67,10 @@ public final class ProcessRunner implements Runner {
             events,
             health,
             new ShippedFileCache(loop, files),
-            new SetupCache(settings, supervisor, workspace, health));
+            new SetupCache(space, supervisor, workspace, health),
+            transfers,
+            new InputListings(transfers),
+            new InputCache(workspace, space));
     loop.start();
   }
 
@@ -73,7 +83,9 @@ public final class ProcessRunner implements Runner {
 
   @Override
   public List<Ability> abilities() {
-    return imageObstacle().isEmpty() ? List.of(Ability.ABILITY_IMAGES) : List.of();
+    return imageObstacle().isEmpty()
+        ? List.of(Ability.ABILITY_FILES, Ability.ABILITY_IMAGES)
+        : List.of(Ability.ABILITY_FILES);
   }
 
   private Optional<String> imageObstacle() {
@@ -143,6 +155,16 @@ public final class ProcessRunner implements Runner {
       @Override
       public void savedUnasked(ByteString checkpoint) {
         scheduler.execute(() -> events.savedUnasked(checkpoint));
+      }
+
+      @Override
+      public void savedInStore(long sequence, ObjectRef checkpoint) {
+        scheduler.execute(() -> events.savedInStore(sequence, checkpoint));
+      }
+
+      @Override
+      public void storing(AttemptResult ifLost) {
+        scheduler.execute(() -> events.storing(ifLost));
       }
 
       @Override

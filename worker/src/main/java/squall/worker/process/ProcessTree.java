@@ -260,6 +260,11 @@ final class ProcessTree {
         });
   }
 
+  /** For any thread. */
+  long peakMemoryBytes() {
+    return (long) memory.peakMib() << 20;
+  }
+
   private void onOutOfMemory(long usedMib, int limitMib) {
     if (rootLives() && !stopping) {
       outcome = Outcome.OUTCOME_OUT_OF_MEMORY;

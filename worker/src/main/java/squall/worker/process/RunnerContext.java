@@ -1,5 +1,7 @@
 package squall.worker.process;
 
+import squall.worker.files.InputListings;
+import squall.worker.files.Transfers;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.FolderEvents;
 
@@ -12,7 +14,22 @@ record RunnerContext(
     FolderEvents events,
     MachineHealth health,
     ShippedFileCache files,
-    SetupCache setups) {
+    SetupCache setups,
+    Transfers transfers,
+    InputListings listings,
+    InputCache inputs) {
+
+  /** Removes all that is cached and unused, if the disk is short. */
+  void makeRoom() {
+    if (health.isDiskInTrouble()) {
+      dropUnused();
+    }
+  }
+
+  void dropUnused() {
+    setups.dropUnused(() -> {});
+    supervisor.inBackground(inputs::dropUnused);
+  }
 
   EventLoop loop() {
     return supervisor.loop;

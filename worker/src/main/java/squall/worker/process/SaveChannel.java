@@ -2,7 +2,6 @@ package squall.worker.process;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -23,7 +22,8 @@ import squall.worker.linux.Signal;
  * sealed before anything of the job is killed, so no save can hold a death that we caused. Lives on
  * the event loop, except where a method says otherwise.
  */
-final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener {
+final class SaveChannel
+    implements CheckpointFile.Listener, SaveRequest.Listener, SaveUploads.Listener {
   /** The attempt. */
   interface Owner {
     /** It is to be stopped, with no verdict. */
@@ -41,9 +41,9 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
   private final JobSite site;
   private final EventLoop loop;
   private final Conditions conditions;
-  private final Runner.Events events;
   private final Owner owner;
   private final HeldSaves held;
+  private final SaveUploads uploads;
 
   // The command may be running before the loop hears of it, and must be asked to save even then.
   private final CompletableFuture<ProcessTree> spawned = new CompletableFuture<>();
@@ -51,7 +51,11 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
   private volatile @Nullable CheckpointFile file;
   private volatile @Nullable SaveRequest request;
   private volatile OptionalLong ranMsAtSave = OptionalLong.empty();
-  private @Nullable ProcessTree tree;
+
+  /** The size of its latest save if that was large, 0 if it was small, or -1 before its first. */
+  private volatile long lastBytes;
+
+  private volatile @Nullable ProcessTree tree;
   private Decision.Breach breach = Decision.Breach.NONE;
   private @Nullable Trouble loss;
   private EventLoop.@Nullable Timer search;
@@ -66,7 +70,8 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
   SaveChannel(JobSite site, Conditions conditions, Runner.Events events, Owner owner) {
     this.site = site;
     this.conditions = conditions;
-    this.events = events;
+    uploads = new SaveUploads(site, events, this);
+    lastBytes = site.lease.hasCheckpoint() ? site.lease.getCheckpoint().getObject().getBytes() : -1;
     this.owner = owner;
     loop = site.machine.loop();
     held = new HeldSaves(loop, this::onDue);
@@ -82,7 +87,7 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
     spawned.complete(started);
   }
 
-  /** Asks for a last save. For any thread, like the next three. */
+  /** Asks for a last save. For any thread, like the next five. */
   boolean ask() {
     return withSignal(
         signal -> {
@@ -110,6 +115,29 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
 
   OptionalLong ranMsAtLastSave() {
     return ranMsAtSave;
+  }
+
+  /** What its last save may send to the store. Before any, all of its memory may be in that. */
+  long expectedBytes() {
+    if (lastBytes >= 0 || tree == null || site.spec.getCheckpointSignal().isEmpty()) {
+      return Math.max(0, lastBytes);
+    }
+    return tree.peakMemoryBytes();
+  }
+
+  boolean isStoring() {
+    return uploads.isBusy();
+  }
+
+  /** Its lease is over. */
+  void abandonUploads() {
+    uploads.abandon();
+  }
+
+  /** Runs a task once no save is on its way to the store. Call it after {@link #close}. */
+  void whenStored(Runnable task) {
+    uploads.closeAllBut(held::holds);
+    uploads.whenIdle(task);
   }
 
   Decision.Breach breach() {
@@ -191,15 +219,38 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
         .ifPresent(site.output::note);
     if (byItself && isPass && breach == Decision.Breach.NONE) {
       held.dropAll();
+      uploads.abandon();
     }
+    uploads.hurry();
     held.whenEmpty(then);
   }
 
   @Override
-  public void onSave(ByteString data) {
+  public void onSave(SaveData data) {
+    uploads.adopt(data);
+    weigh(data);
+    uploads.closeAllBut(held::holds);
+  }
+
+  @Override
+  public void onPassedOn(HeldSaves.Save save) {
+    ranMsAtSave = OptionalLong.of(save.ranMs());
+  }
+
+  @Override
+  public void onRefused() {
+    if (!sealed) {
+      onBreach(Decision.Breach.TOO_LARGE);
+    }
+  }
+
+  private void weigh(SaveData data) {
+    boolean isLarge = data instanceof SaveData.Large;
+    lastBytes = isLarge ? data.bytes() : 0;
     if (sealed) {
       savedAfterSeal = true;
-    } else if (data.size() > Limits.CHECKPOINT_BYTES) {
+    } else if (data.bytes()
+        > (isLarge ? Limits.STORED_CHECKPOINT_BYTES : Limits.CHECKPOINT_BYTES)) {
       onBreach(Decision.Breach.TOO_LARGE);
     } else if (request != null && request.isOverdue() && mayHaveSeenSaverEnd(request)) {
       endRequest();
@@ -289,7 +340,7 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
       conditions.checkFilesForSave(
           lost -> {
             if (lost == null) {
-              passOn(save);
+              uploads.add(save);
             } else {
               loss = lost;
               owner.handBack();
@@ -297,11 +348,6 @@ final class SaveChannel implements CheckpointFile.Listener, SaveRequest.Listener
             done.run();
           });
     }
-  }
-
-  private void passOn(HeldSaves.Save save) {
-    ranMsAtSave = OptionalLong.of(save.ranMs());
-    events.savedUnasked(save.data());
   }
 
   private boolean withSignal(Consumer<Signal> action) {

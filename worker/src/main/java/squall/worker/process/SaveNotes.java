@@ -20,8 +20,8 @@ final class SaveNotes {
           + " \"$SQUALL_CHECKPOINT\".";
 
   private static final String TOO_LARGE =
-      "its checkpoint is too large: the limit is %d MiB. Store the data elsewhere and save its address."
-          .formatted(Limits.CHECKPOINT_BYTES >> 20);
+      "its checkpoint is too large: the limit is %d MiB, or %d GiB after 'squall store set'."
+          .formatted(Limits.CHECKPOINT_BYTES >> 20, Limits.STORED_CHECKPOINT_BYTES >> 30);
 
   private static final String UNDECLARED =
       "a checkpoint was dropped, as the job was already being killed. To save when a machine"

@@ -48,16 +48,15 @@ final class SetupCache {
     void onSetupSpoilt();
   }
 
-  private final RunnerSettings settings;
+  private final CacheSpace space;
   private final Supervisor supervisor;
   private final Workspace workspace;
   private final MachineHealth health;
   private final Map<String, Setup> byKey = new LinkedHashMap<>(16, 0.75f, true);
 
-  SetupCache(
-      RunnerSettings settings, Supervisor supervisor, Workspace workspace, MachineHealth health) {
+  SetupCache(CacheSpace space, Supervisor supervisor, Workspace workspace, MachineHealth health) {
     this.health = health;
-    this.settings = settings;
+    this.space = space;
     this.supervisor = supervisor;
     this.workspace = workspace;
   }
@@ -102,12 +101,13 @@ final class SetupCache {
     long bytes = byKey.values().stream().mapToLong(setup -> setup.bytes).sum();
     // The newest stays even if it alone is too large, or every job would run its script again.
     for (Setup setup : List.copyOf(byKey.values()).subList(0, Math.max(0, byKey.size() - 1))) {
-      boolean full = bytes > settings.cacheBytes() || byKey.size() > MOST_FOLDERS;
+      boolean full = bytes > space.forSetups() || byKey.size() > MOST_FOLDERS;
       if (full && setup.ready && setup.users.isEmpty()) {
         bytes -= setup.bytes;
         setup.discard(() -> {});
       }
     }
+    space.setupBytes = bytes;
   }
 
   /** One run of a setup script, and its folder. */

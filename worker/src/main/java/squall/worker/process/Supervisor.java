@@ -161,6 +161,11 @@ final class Supervisor {
         });
   }
 
+  /** Has another thread do some other clearing up. */
+  void inBackground(Runnable task) {
+    removers.execute(task);
+  }
+
   /** Has another thread look through the worker's own folders, for as long as that takes. */
   <T> void inspect(Supplier<T> question, Consumer<T> then) {
     answerOn(inspectors, question, then);

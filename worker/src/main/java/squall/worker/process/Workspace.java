@@ -16,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import squall.api.FileTrees;
 import squall.worker.linux.Child;
@@ -71,7 +72,7 @@ final class Workspace {
   private final Seal seal;
   private Descriptor lock;
   private Object identity;
-  private long made;
+  private final AtomicLong made = new AtomicLong();
 
   /** Clears up after dead workers in {@code workDir}, and makes a folder there. */
   Workspace(Path workDir, ProcessTags marks, boolean sharedWithJobUser)
@@ -190,9 +191,9 @@ final class Workspace {
     return Files.getAttribute(path, "unix:uid", NOFOLLOW_LINKS).equals(Self.userId());
   }
 
-  /** A path inside the folder that has not been used. */
+  /** A path inside the folder that has not been used. For any thread. */
   Path newPath(String kind) {
-    return folder.resolve(kind + "-" + ++made);
+    return folder.resolve(kind + "-" + made.incrementAndGet());
   }
 
   /** Kills whatever still runs, and removes the folder. */

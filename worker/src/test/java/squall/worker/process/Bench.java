@@ -21,7 +21,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import squall.api.Checkpoint;
 import squall.api.Lease;
+import squall.api.ObjectRef;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
 
@@ -37,7 +39,9 @@ abstract class Bench {
   volatile squall.api.Files shipped = squall.api.Files.getDefaultInstance();
   private final CompletableFuture<AttemptResult> crash = new CompletableFuture<>();
 
+  final FakeStore store = new FakeStore();
   ProcessRunner runner;
+  private boolean confine = true;
 
   @BeforeEach
   void open(@TempDir Path temporary) throws Exception {
@@ -55,6 +59,11 @@ abstract class Bench {
     runner = newRunner(user);
   }
 
+  void confine(boolean whether) throws Exception {
+    confine = whether;
+    runJobsAs(JobUser.SAME);
+  }
+
   private ProcessRunner newRunner(JobUser user) throws IOException, InterruptedException {
     Map<String, String> own = Map.of("HOME", "/home/w", "SQUALL_TOKEN", "t", "DIR", dir.toString());
     var settings =
@@ -64,12 +73,13 @@ abstract class Bench {
             Environments.inherited(own, List.of("DIR")),
             Map.of("LICENCE", SECRET, "PIN", "483920175534"),
             user,
-            /* confine= */ true,
+            confine,
             List.of(),
             Duration.ofSeconds(1),
             Duration.ofSeconds(2),
             1 << 20);
-    return new ProcessRunner(settings, this::fetch, Runnable::run, crash::completeExceptionally);
+    return new ProcessRunner(
+        settings, this::fetch, store, Runnable::run, crash::completeExceptionally);
   }
 
   /** The first try fails, as it does while a server is away. */
@@ -127,7 +137,10 @@ abstract class Bench {
   final class Job implements Runner.Events {
     final List<String> saves = new CopyOnWriteArrayList<>();
 
+    final List<Checkpoint> stored = new CopyOnWriteArrayList<>();
+
     final Runner.Run run;
+    volatile @Nullable AttemptResult ifLost;
     volatile @Nullable AttemptResult decided;
     private final CompletableFuture<AttemptResult> ending = new CompletableFuture<>();
 
@@ -138,6 +151,16 @@ abstract class Bench {
     @Override
     public void saved(ByteString checkpoint) {
       saves.add(checkpoint.toStringUtf8());
+    }
+
+    @Override
+    public void savedInStore(long sequence, ObjectRef checkpoint) {
+      stored.add(Checkpoint.newBuilder().setSequence(sequence).setObject(checkpoint).build());
+    }
+
+    @Override
+    public void storing(AttemptResult verdict) {
+      ifLost = verdict;
     }
 
     @Override

@@ -96,7 +96,7 @@ class CheckpointFileTest extends Bench {
   }
 
   @Test
-  void theLargestCheckpointIsSavedAndOneByteMoreFailsTheJob() throws Exception {
+  void withNoStoreTheLargestCheckpointIsSavedAndOneByteMoreFailsTheJob() throws Exception {
     String saving = "head -c %d /dev/zero > new; mv new $SQUALL_CHECKPOINT; sleep %d; exit 75";
     Job fits = start(script(saving.formatted(Limits.CHECKPOINT_BYTES, 0)));
     Job over = start(script(saving.formatted(Limits.CHECKPOINT_BYTES + 1, 60)));

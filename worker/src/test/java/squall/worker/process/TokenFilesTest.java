@@ -39,7 +39,9 @@ class TokenFilesTest {
             Files.move(Files.writeString(dir.resolve("next"), "new"), token, ATOMIC_MOVE);
             CompletableFuture.runAsync(events::catchUp, loop).get();
             return SpawnRequest.chore("until [ -c \"$1\" ]; do sleep 0.02; done", token.toString())
-                .with(new Namespaces(Set.of(USER_NAMESPACE), List::of, List.of(), false, null));
+                .with(
+                    new Namespaces(
+                        Set.of(USER_NAMESPACE), List::of, List.of(), List.of(), false, null));
           };
       var bounds = new ProcessTree.Bounds(Duration.ofSeconds(30), 0);
       supervisor.start(

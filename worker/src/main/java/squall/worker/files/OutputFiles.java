@@ -1,0 +1,139 @@
+package squall.worker.files;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import squall.api.Columns;
+import squall.api.Lease;
+import squall.api.Limits;
+import squall.client.files.LocalFile;
+import squall.worker.linux.Descriptor;
+
+/** Gathers the files that a job has left in its folder. It trusts nothing that lies there. */
+public final class OutputFiles {
+  /** What the job left cannot be stored, and would be no different on another machine. */
+  public static final class Unfit extends IOException {
+    Unfit(String why) {
+      super(why);
+    }
+  }
+
+  private final Path root;
+  private final Set<Path> inputs;
+  private final UnaryOperator<String> filler;
+  private final Map<String, LocalFile> byPath = new HashMap<>();
+  private final SortedSet<String> linksOut = new TreeSet<>();
+  private long bytes;
+
+  /** The folder's path must be a real one. */
+  public OutputFiles(Path root, Lease lease) {
+    this.root = root;
+    inputs =
+        lease.getSpec().getInputsList().stream()
+            .map(input -> root.resolve(input.getName()).normalize())
+            .collect(Collectors.toSet());
+    filler =
+        lease.hasIndex()
+            ? Columns.filler(
+                lease.getIndex(), Maps.transformValues(lease.getParamsMap(), OutputGlob::quote))
+            : UnaryOperator.identity();
+  }
+
+  /** A plain file, which must still lie below {@code root} whenever it is opened. */
+  public static LocalFile inside(Path root, Path real, String path) throws IOException {
+    PosixFileAttributes facts =
+        Files.readAttributes(real, PosixFileAttributes.class, NOFOLLOW_LINKS);
+    LocalFile.Source source =
+        new LocalFile.Source() {
+          @Override
+          public FileChannel open() throws IOException {
+            try (Descriptor file = Descriptor.open(real)) {
+              if (!Files.readSymbolicLink(file.path()).startsWith(root)
+                  || !Files.isRegularFile(file.path())) {
+                throw new Unfit(path + " is no plain file of the job's folder");
+              }
+              return FileChannel.open(file.path());
+            }
+          }
+
+          @Override
+          public FileTime written() throws IOException {
+            return Files.getLastModifiedTime(real, NOFOLLOW_LINKS);
+          }
+        };
+    boolean executable = facts.permissions().contains(PosixFilePermission.OWNER_EXECUTE);
+    return new LocalFile(path, facts.size(), executable, facts.lastModifiedTime(), source);
+  }
+
+  /** Adds what a glob matches, and returns whether that is anything. */
+  public boolean add(String glob) throws IOException {
+    var finds =
+        new OutputGlob.Finds() {
+          boolean any;
+
+          @Override
+          public boolean admits(Path path) {
+            return !inputs.contains(path);
+          }
+
+          @Override
+          public void onFile(Path path, Path real) throws IOException {
+            any = true;
+            keep(root.relativize(path), real);
+          }
+
+          @Override
+          public void onLinkOut(Path path) {
+            linksOut.add(root.relativize(path).toString());
+          }
+        };
+    try {
+      new OutputGlob(filler.apply(glob)).search(root, finds);
+    } catch (IllegalArgumentException e) {
+      throw new Unfit(String.valueOf(e.getMessage()).replaceFirst("\\.$", ""));
+    }
+    return finds.any;
+  }
+
+  public List<LocalFile> all() {
+    return List.copyOf(byPath.values());
+  }
+
+  /** The links that matched, and were left out since they lead out of the folder. */
+  public SortedSet<String> linksOut() {
+    return linksOut;
+  }
+
+  private void keep(Path relative, Path real) throws IOException {
+    String path = relative.toString();
+    if (!Path.of(path).equals(relative)) {
+      throw new Unfit("the name of " + path + " is not UTF-8");
+    }
+    if (byPath.containsKey(path)) {
+      return;
+    }
+    LocalFile file = inside(root, real, path);
+    bytes += file.bytes();
+    if (byPath.size() == Limits.STORED_FILES || bytes > Limits.STORED_BYTES) {
+      throw new Unfit(
+          "they pass the limit of %,d files or %d TiB. Pack them, or name fewer"
+              .formatted(Limits.STORED_FILES, Limits.STORED_BYTES >> 40));
+    }
+    byPath.put(path, file);
+  }
+}

@@ -1,0 +1,223 @@
+package squall.worker.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import squall.api.FileTrees;
+import squall.api.Input;
+import squall.api.Lease;
+import squall.client.files.DamagedObjectException;
+import squall.client.files.Downloads;
+import squall.client.files.FileSets;
+import squall.client.files.InputFiles;
+import squall.client.files.Transfer;
+import squall.worker.AttemptResult;
+import squall.worker.Trouble;
+import squall.worker.files.Transfers;
+import squall.worker.linux.Namespaces;
+import squall.worker.linux.Spawner;
+import squall.worker.linux.Spawner.CannotRun;
+
+/**
+ * What one attempt needs from the store before it can start: its inputs, and a large checkpoint. A
+ * confined job gets read-only mounts of the cache, and any other gets copies. Lives on the event
+ * loop, except where a method says otherwise.
+ */
+final class JobInputs {
+  private static final String CHECKPOINT = "checkpoint";
+
+  private final RunnerContext machine;
+  private final Lease lease;
+  private final Output output;
+  private final boolean mounts;
+
+  /** By name. Only the transfer's thread touches it, until that has ended. */
+  private final Map<String, InputCache.Entry> entries = new LinkedHashMap<>();
+
+  /** Holds the checkpoint and the copies until the job has a folder. */
+  private @Nullable Path staging;
+
+  private volatile @Nullable Transfer transfer;
+  private volatile String fetching = "";
+  private boolean closed;
+
+  JobInputs(RunnerContext machine, Lease lease, Output output) {
+    this.machine = machine;
+    this.lease = lease;
+    this.output = output;
+    mounts = machine.confinement().isInForce();
+  }
+
+  boolean areNeeded() {
+    return lease.getSpec().getInputsCount() > 0 || lease.getCheckpoint().hasObject();
+  }
+
+  /** Runs one of the callbacks, unless it is closed first. */
+  void fetch(Runnable onReady, Consumer<AttemptResult> onFailed) {
+    Path folder = machine.workspace().newPath("stage");
+    staging = folder;
+    try {
+      machine.workspace().restore();
+    } catch (IOException e) {
+      onFailed.accept(failure(e));
+      return;
+    }
+    transfer =
+        machine
+            .transfers()
+            .download(
+                it -> download(folder, it),
+                _ -> onEnd(onReady),
+                e -> onEnd(() -> onFailed.accept(failure(e))));
+  }
+
+  /** A sentence on what it does now, or "". For any thread. */
+  String progress() {
+    return StoreNotes.progress("fetching " + fetching, transfer);
+  }
+
+  /** Where an input lies in the cache. */
+  @Nullable Path cached(String name) {
+    return entries.containsKey(name) ? entries.get(name).path() : null;
+  }
+
+  Map<String, String> digests() {
+    Map<String, String> digests = new TreeMap<>();
+    entries.forEach((name, entry) -> digests.put(name, entry.digest()));
+    return digests;
+  }
+
+  /** Puts all of it in a new job's folder. */
+  void layOut(JobFolder folder) throws IOException {
+    JobUser user = machine.settings().user();
+    if (staging != null && lease.getCheckpoint().hasObject()) {
+      user.give(Files.move(staging.resolve(CHECKPOINT), folder.checkpoint()));
+    }
+    int number = 0;
+    for (var input : entries.entrySet()) {
+      Path place = makeWayFor(folder.work(), input.getKey(), user);
+      InputCache.Entry entry = input.getValue();
+      if (staging != null && !mounts) {
+        Files.move(staging.resolve(String.valueOf(number++)), place);
+        Files.setPosixFilePermissions(place, Files.getPosixFilePermissions(entry.path()));
+      } else if (entry.isFolder()) {
+        Files.createDirectory(place);
+      } else {
+        Files.createFile(place);
+      }
+    }
+  }
+
+  /** Leaves out places that the command has moved, or made into links. For any thread. */
+  List<Namespaces.ReadOnly> mounts(JobFolder folder) throws IOException {
+    List<Namespaces.ReadOnly> all = new ArrayList<>();
+    for (var input : entries.entrySet()) {
+      Path place = folder.work().resolve(input.getKey()).normalize();
+      if (mounts && Files.exists(place) && place.toRealPath().equals(place)) {
+        all.add(new Namespaces.ReadOnly(input.getValue().path(), place));
+      }
+    }
+    return all;
+  }
+
+  /** Tells whether the cache still has all that the job sees of it. */
+  void check(Consumer<Boolean> isWhole) {
+    if (entries.isEmpty() || !mounts) {
+      isWhole.accept(true);
+    } else {
+      List<InputCache.Entry> used = List.copyOf(entries.values());
+      machine.supervisor().inspect(() -> used.stream().allMatch(it -> it.isWhole()), isWhole);
+    }
+  }
+
+  void close() {
+    closed = true;
+    if (transfer != null) {
+      transfer.cancel();
+    } else if (staging != null) {
+      Path folder = staging;
+      staging = null;
+      machine.supervisor().inBackground(() -> release(folder));
+    }
+  }
+
+  private void onEnd(Runnable then) {
+    transfer = null;
+    if (closed) {
+      close();
+    } else {
+      then.run();
+    }
+  }
+
+  private boolean download(Path folder, Transfer running) throws IOException {
+    Files.createDirectory(folder);
+    Downloads downloads = machine.transfers().downloads(lease);
+    for (Input input : lease.getSpec().getInputsList()) {
+      fetching = "its input " + input.getName();
+      InputFiles files = machine.listings().find(lease, input, running);
+      InputCache.Entry entry = machine.inputs().acquire(files, downloads, running);
+      entries.put(input.getName(), entry);
+      if (!mounts) {
+        entry.copyTo(folder.resolve(String.valueOf(entries.size() - 1)));
+      }
+    }
+    if (lease.getCheckpoint().hasObject()) {
+      fetching = "its checkpoint " + lease.getCheckpoint().getSequence();
+      var file = FileSets.asFile(CHECKPOINT, lease.getCheckpoint().getObject());
+      downloads.into(folder, List.of(file), running);
+      Spawner.awaitStarts();
+    }
+    return true;
+  }
+
+  private void release(Path folder) {
+    entries.values().forEach(machine.inputs()::release);
+    try {
+      FileTrees.delete(folder);
+    } catch (IOException _) {
+      // It goes with the worker's folder.
+    }
+  }
+
+  private AttemptResult failure(IOException e) {
+    String why = "could not fetch " + fetching + ": " + StoreNotes.reason(e);
+    output.note(why + ".");
+    Decision decision;
+    if (e instanceof DamagedObjectException
+        || e instanceof InputFiles.Unfit
+        || e instanceof Transfers.Refused) {
+      decision = Decision.incomplete(null);
+    } else {
+      // An input may be too large for every machine's disk.
+      decision = Decision.incomplete(new Trouble(why, true));
+      machine.dropUnused();
+    }
+    AttemptResult result = AttemptResult.of(decision.outcome(), decision.exitCode(), output.tail());
+    return decision.trouble() == null ? result : result.with(decision.trouble());
+  }
+
+  private static Path makeWayFor(Path work, String name, JobUser user) throws IOException {
+    Path place = work.resolve(name).normalize();
+    if (!place.startsWith(work) || Files.exists(place, LinkOption.NOFOLLOW_LINKS)) {
+      throw new CannotRun("the input " + name + " has the name of another file");
+    }
+    for (int depth = work.getNameCount() + 1; depth < place.getNameCount(); depth++) {
+      Path above = Path.of("/").resolve(place.subpath(0, depth));
+      if (!Files.exists(above, LinkOption.NOFOLLOW_LINKS)) {
+        user.give(Files.createDirectory(above));
+      } else if (!Files.isDirectory(above, LinkOption.NOFOLLOW_LINKS)) {
+        throw new CannotRun("the input " + name + " lies below a file");
+      }
+    }
+    return place;
+  }
+}

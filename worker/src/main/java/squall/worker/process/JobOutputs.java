@@ -1,0 +1,173 @@
+package squall.worker.process;
+
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.api.JobSpec;
+import squall.api.KeepLog;
+import squall.api.Stored;
+import squall.client.files.LocalFile;
+import squall.client.files.Transfer;
+import squall.client.files.Uploads;
+import squall.worker.Trouble;
+import squall.worker.files.OutputFiles;
+import squall.worker.files.Transfers;
+
+/**
+ * Stores one attempt's outputs and log, as its command left them. Lives on the event loop, except
+ * where a method says otherwise.
+ */
+final class JobOutputs {
+  /**
+   * What came of it.
+   *
+   * @param problems why a pass cannot stand, for the job's output
+   */
+  private record Outcome(Stored stored, List<String> problems, List<String> remarks) {}
+
+  private final JobSite site;
+  private final JobSpec spec;
+  private volatile @Nullable Transfer transfer;
+  private @Nullable Stored stored;
+  private @Nullable Trouble trouble;
+  private Runnable afterwards = () -> {};
+  private boolean unmet;
+  private boolean abandoned;
+
+  JobOutputs(JobSite site) {
+    this.site = site;
+    spec = site.spec;
+  }
+
+  /** Whether an attempt that ends so has anything to store. */
+  boolean areDue(boolean passed) {
+    return spec.getOutputsCount() > 0
+        || keepsLog(passed)
+        || (!passed && spec.getOutputsOnFailureCount() > 0);
+  }
+
+  /** What a result is to say now. */
+  Stored soFar(boolean passed) {
+    return stored != null ? stored : Stored.newBuilder().setLacksFiles(areDue(passed)).build();
+  }
+
+  /** The job has not left what a pass must have. */
+  boolean areUnmet() {
+    return unmet;
+  }
+
+  /** Set if this machine may be to blame for that. */
+  @Nullable Trouble trouble() {
+    return trouble;
+  }
+
+  /** For any thread. */
+  boolean isStoring() {
+    return transfer != null;
+  }
+
+  /** A sentence on an upload that waits, or "". For any thread. */
+  String delay() {
+    Transfer running = transfer;
+    return running == null || running.waitsFor().isEmpty()
+        ? ""
+        : StoreNotes.progress("storing its files", running);
+  }
+
+  /**
+   * Runs a task once they are stored or given up.
+   *
+   * @param skipped it passed without doing its work, so no output is required
+   */
+  void store(boolean passed, boolean skipped, Runnable then) {
+    afterwards = then;
+    transfer =
+        site.machine
+            .transfers()
+            .upload(it -> upload(passed, passed && !skipped, it), this::onDone, this::onFailed);
+  }
+
+  /** Nobody waits for them any more. */
+  void abandon() {
+    abandoned = true;
+    if (transfer != null) {
+      transfer.cancel();
+      moveOn();
+    }
+  }
+
+  private void moveOn() {
+    transfer = null;
+    Runnable task = afterwards;
+    afterwards = () -> {};
+    task.run();
+  }
+
+  private boolean keepsLog(boolean passed) {
+    return spec.getKeepLog() == KeepLog.KEEP_LOG_ALWAYS
+        || (!passed && spec.getKeepLog() == KeepLog.KEEP_LOG_FAILED);
+  }
+
+  /** On the transfer's thread. */
+  private Outcome upload(boolean passed, boolean needsAll, Transfer running) throws IOException {
+    OutputFiles found = new OutputFiles(site.folder.work(), site.lease);
+    List<String> problems = new ArrayList<>();
+    Stored.Builder result = Stored.newBuilder();
+    Uploads uploads = site.machine.transfers().uploads(site.lease);
+    try {
+      for (String glob : spec.getOutputsList()) {
+        if (!found.add(glob) && needsAll) {
+          problems.add("--output '%s' matches no file in the job's folder.".formatted(glob));
+        }
+      }
+      if (!passed || !problems.isEmpty()) {
+        for (String glob : spec.getOutputsOnFailureList()) {
+          found.add(glob);
+        }
+      }
+      if (!found.all().isEmpty()) {
+        result.setFiles(uploads.files(found.all(), running));
+      }
+    } catch (OutputFiles.Unfit | LocalFile.Changed | AccessDeniedException e) {
+      problems.add("its outputs were not stored: " + StoreNotes.reason(e) + ".");
+      result.setLacksFiles(true);
+    }
+    if (keepsLog(passed && problems.isEmpty())) {
+      LocalFile log = OutputFiles.inside(site.folder.root(), site.folder.output(), "its log");
+      if (log.bytes() > 0) {
+        result.setLog(uploads.object(log, running));
+      }
+    }
+    List<String> remarks = new ArrayList<>();
+    for (String link : Iterables.limit(found.linksOut(), 3)) {
+      remarks.add(link + " was not stored, as it is a link out of the job's folder.");
+    }
+    return new Outcome(result.build(), problems, remarks);
+  }
+
+  private void onDone(Outcome outcome) {
+    if (!abandoned) {
+      stored = outcome.stored();
+      unmet = !outcome.problems().isEmpty();
+      Iterables.concat(outcome.remarks(), outcome.problems()).forEach(site.output::note);
+      moveOn();
+    }
+  }
+
+  private void onFailed(IOException e) {
+    if (abandoned) {
+      return;
+    }
+    if (!(e instanceof Transfers.LeaseEnded || e instanceof InterruptedIOException)) {
+      String why = "its files were not stored: " + StoreNotes.reason(e);
+      site.output.note(why + ".");
+      unmet = true;
+      trouble = e instanceof Transfers.Refused ? null : new Trouble(why, true);
+    }
+    moveOn();
+  }
+}

@@ -1,0 +1,139 @@
+package squall.worker.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.Outcome.OUTCOME_CANCELLED;
+import static squall.api.Outcome.OUTCOME_FAILED;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Cause;
+import squall.api.Input;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.client.files.LocalFile;
+import squall.worker.AttemptResult;
+
+class InputsTest extends Bench {
+  @BeforeEach
+  void setStore() throws IOException {
+    store.set(dir.resolve("store"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anInputIsFetchedOnceAndNoJobCanSpoilItForTheNext(boolean confined) throws Exception {
+    confine(confined);
+    assertThat(outside("mkdir -p s/bin; echo 'echo hello' > s/bin/hi; chmod +x s/bin/hi")).isTrue();
+    JobSpec.Builder spec = JobSpec.newBuilder().addInputs(input("a/fw", "", "bin/hi"));
+    String spoil = "chmod -R u+w a/fw; echo spoilt > a/fw/bin/hi; rm -rf a/fw/bin";
+    List<Job> jobs = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      jobs.add(start(script("a/fw/bin/hi; (" + spoil + ") 2>/dev/null").setSpec(spec)));
+    }
+    for (Job job : jobs) {
+      assertThat(job.end().output()).isEqualTo("hello\n");
+    }
+    AttemptResult last = run(command("hi").setSpec(spec.putEnv("PATH", "a/fw/bin")));
+
+    assertThat(last.output()).isEqualTo("hello\n");
+    assertThat(store.downloads).hasSize(1);
+    assertThat(last.stored().getInputDigestsMap())
+        .containsEntry("a/fw", spec.getInputs(0).getFiles().getSha256());
+  }
+
+  @Test
+  void aRowPicksItsFileWhichIsNoOutput() throws Exception {
+    assertThat(outside("mkdir s; echo one > s/1; echo two > s/2")).isTrue();
+    JobSpec.Builder spec = JobSpec.newBuilder().addInputs(input("v", "{n}", "1", "2"));
+    Lease.Builder lease = script("cat v | tee copy").setIndex(7).setSpec(spec.addOutputs("*"));
+
+    AttemptResult end = run(lease.putParams("n", "2"));
+    assertThat(end.output()).isEqualTo("two\n");
+    assertThat(end.stored().getFiles().getCount()).isEqualTo(1);
+    assertThat(run(lease.putParams("n", "3")).output())
+        .contains("input v: the upload has no file 3");
+  }
+
+  @Test
+  void aDamagedInputFailsTheJobByNameAndBlamesNoMachine() throws Exception {
+    assertThat(outside("mkdir s; echo one > s/1")).isTrue();
+    Input input = input("v", "1", "1");
+    Files.writeString(store.object("u1f1"), "eno\n");
+
+    AttemptResult end = run(script("echo ran").setSpec(JobSpec.newBuilder().addInputs(input)));
+    assertThat(end.outcome()).isEqualTo(OUTCOME_FAILED);
+    assertThat(end.trouble()).isNull();
+    assertThat(end.output()).contains("u1f1 does not match its digest").doesNotContain("ran");
+  }
+
+  @Test
+  void whenTheJobThatFetchesIsCancelledTheNextCarriesOn() throws Exception {
+    assertThat(outside("mkdir s; echo one > s/1")).isTrue();
+    var lease = script("cat v").setSpec(JobSpec.newBuilder().addInputs(input("v", "1", "1")));
+    store.down = true;
+    Job first = start(lease).saying("waiting for the store");
+    Job second = start(lease).saying("fetching its input v");
+    first.run.stop(OUTCOME_CANCELLED);
+    assertThat(first.end().outcome()).isEqualTo(OUTCOME_CANCELLED);
+
+    store.down = false;
+    assertThat(second.end().output()).isEqualTo("one\n");
+  }
+
+  @Test
+  void theLeastRecentlyUsedInputsMakeRoom() throws Exception {
+    assertThat(outside("mkdir s; for n in 1 2 3; do yes $n | head -c 400000 > s/$n; done"))
+        .isTrue();
+    JobSpec.Builder spec = JobSpec.newBuilder().addInputs(input("v", "{index}", "1", "2", "3"));
+    for (int index : List.of(1, 2, 1, 3, 1)) {
+      assertThat(run(script("head -1 v").setIndex(index).setSpec(spec)).output())
+          .isEqualTo(index + "\n");
+      eventually(() -> cached().size() <= 2);
+    }
+    assertThat(store.downloads).hasSize(3);
+  }
+
+  @Test
+  void aPassCountsForNothingIfPartOfItsInputWasRemoved() throws Exception {
+    assertThat(outside("mkdir s; echo one > s/1")).isTrue();
+    var lease =
+        script("echo up; until [ -e $DIR/go ]; do sleep 0.05; done; ls v")
+            .setSpec(JobSpec.newBuilder().addInputs(input("v", "", "1")));
+    Job job = start(lease).saying("up");
+    assertThat(outside("chmod u+w %s; rm -f %1$s/1; touch go".formatted(cached().getFirst())))
+        .isTrue();
+
+    assertThat(job.end().cause()).isEqualTo(Cause.CAUSE_FILES_LOST);
+    assertThat(run(lease).output()).isEqualTo("up\n1\n");
+  }
+
+  private List<Path> cached() throws IOException {
+    try (Stream<Path> folders = Files.walk(dir.resolve("work"), 2)) {
+      Path own = folders.toList().getLast();
+      try (Stream<Path> entries = Files.list(own)) {
+        return entries.map(it -> it.resolve("input")).filter(Files::exists).toList();
+      }
+    }
+  }
+
+  /** Of files in the test's folder s. */
+  private Input input(String name, String path, String... files) throws IOException {
+    List<LocalFile> local = new ArrayList<>();
+    for (String file : files) {
+      local.add(LocalFile.of(file, dir.resolve("s").resolve(file)));
+    }
+    return Input.newBuilder()
+        .setName(name)
+        .setPath(path)
+        .setFiles(store.uploads().files(local, FakeStore.transfer()))
+        .build();
+  }
+}

@@ -1,0 +1,123 @@
+package squall.worker.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.Outcome.OUTCOME_CANCELLED;
+import static squall.api.Outcome.OUTCOME_FAILED;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.JobSpec;
+import squall.api.KeepLog;
+import squall.api.StoredFile;
+import squall.worker.AttemptResult;
+
+class OutputsTest extends Bench {
+  private static final String TREE =
+      "mkdir -p d/e empty; for f in a.log b.txt d/c.log d/e/f.log 'x[1]'; do echo $f > $f; done;"
+          + " ln -s d/e latest; ln -s . d/loop; ln -s a.log alias; ln -s none broken; mkfifo pipe";
+
+  @BeforeEach
+  void setStore() throws IOException {
+    store.set(dir.resolve("store"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          *.log         | a.log
+          ./d/          | d/c.log d/e/f.log
+          **/*.log      | a.log d/c.log d/e/f.log
+          d/**          | d/c.log d/e/f.log
+          .             | a.log alias b.txt d/c.log d/e/f.log x[1]
+          latest/*      | latest/f.log
+          *.{log,txt}   | a.log b.txt
+          {name}        | x[1]
+          """)
+  void aGlobFindsFilesAndFolders(String glob, String paths) throws Exception {
+    var lease = script(TREE).setIndex(7).putParams("name", "x[1]").setSpec(spec().addOutputs(glob));
+    assertThat(String.join(" ", paths(run(lease)))).isEqualTo(paths);
+  }
+
+  @Test
+  void aPassWithAnOutputThatMatchesNothingFailsAndKeepsWhatAFailureWould() throws Exception {
+    JobSpec.Builder spec =
+        spec()
+            .addOutputs("a.log")
+            .addOutputs("empty")
+            .addOutputsOnFailure("*.txt")
+            .setKeepLog(KeepLog.KEEP_LOG_FAILED)
+            .setFinallyScript("echo $SQUALL_OUTCOME > $DIR/outcome");
+    AttemptResult end = run(script(TREE + "; echo said").setSpec(spec));
+
+    assertThat(end.outcome()).isEqualTo(OUTCOME_FAILED);
+    assertThat(end.output()).contains("--output 'empty' matches no file");
+    assertThat(paths(end)).containsExactly("a.log", "b.txt");
+    assertThat(store.object(end.stored().getLog().getName())).hasContent("said");
+    assertThat(read("outcome")).isEqualTo("failed\n");
+  }
+
+  @Test
+  void aPassOrASkipStoresNothingThatIsOnlyForFailures() throws Exception {
+    JobSpec.Builder spec =
+        spec().addOutputsOnFailure("*").setKeepLog(KeepLog.KEEP_LOG_FAILED).addSkipOn(77);
+    AttemptResult pass = run(script("echo x | tee x").setSpec(spec));
+    AttemptResult skip = run(script("echo x | tee x; exit 77").setSpec(spec.addOutputs("none")));
+
+    assertThat(List.of(pass.exitCode(), skip.exitCode())).containsExactly(0, 77);
+    assertThat(List.of(pass, skip)).allMatch(it -> it.stored().getSerializedSize() == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ln -s $DIR/host/secret out                          | out
+          ln -s $DIR/host out                                 | out/*
+          mkdir out; ln -s $DIR/host/secret $DIR/host out     | out
+          ln -s ../tmp out; echo x > out/x                    | **/x
+          cd ..; rmdir work; ln -s $DIR/host work             | *
+          """)
+  void noLinkOutOfTheFolderIsFollowed(String links, String glob) throws Exception {
+    assertThat(outside("mkdir host; echo secret > host/secret")).isTrue();
+    AttemptResult end = run(script(links).setSpec(spec().addOutputs(glob)));
+    assertThat(end.outcome()).isEqualTo(OUTCOME_FAILED);
+    assertThat(store.object("")).isEmptyDirectory();
+  }
+
+  @Test
+  void whileTheStoreIsDownAJobWaitsAndSaysWhy() throws Exception {
+    store.down = true;
+    Job job = start(script("echo x > x").setSpec(spec().addOutputs("x")));
+    job.saying("waiting for the store: It is down");
+    assertThat(job.decided).matches(it -> it.stored().getLacksFiles());
+
+    store.down = false;
+    assertThat(job.end().succeeded()).isTrue();
+    assertThat(job.end().output()).isEmpty();
+    assertThat(job.end().stored().getLacksFiles()).isFalse();
+    assertThat(paths(job.end())).containsExactly("x");
+  }
+
+  @Test
+  void aCancelEndsThatWait() throws Exception {
+    store.down = true;
+    Job job = start(script("echo x > x").setSpec(spec().addOutputs("x")));
+    job.saying("waiting for the store").run.stop(OUTCOME_CANCELLED);
+    assertThat(job.end().stored().getLacksFiles()).isTrue();
+  }
+
+  private static JobSpec.Builder spec() {
+    return JobSpec.newBuilder();
+  }
+
+  private static List<String> paths(AttemptResult end) {
+    return end.stored().getFiles().getFilesList().stream().map(StoredFile::getPath).toList();
+  }
+}
