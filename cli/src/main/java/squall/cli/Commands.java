@@ -45,6 +45,7 @@ public final class Commands {
           new Group(
               "Understand",
               new Entry("logs", "inspect.LogsCommand"),
+              new Entry("fetch", "inspect.FetchCommand"),
               new Entry("failures", "inspect.FailuresCommand"),
               new Entry("explain", "inspect.ExplainCommand"),
               new Entry("reproduce", "inspect.ReproduceCommand")),

@@ -8,6 +8,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import squall.client.ClusterFinder;
 import squall.client.SquallException;
+import squall.client.files.DamagedObjectException;
+import squall.client.files.StoreUnavailableException;
 
 /** Turns what a command threw into a message and an exit code. */
 final class Errors {
@@ -30,6 +32,9 @@ final class Errors {
       case SquallException e -> explain(e);
       case UncheckedIOException _, CompletionException _, ExecutionException _ when cause != null ->
           explain(terminal, cause);
+      case StoreUnavailableException e ->
+          new CliException(ExitCode.UNAVAILABLE, String.valueOf(e.getMessage()));
+      case DamagedObjectException e -> new CliException(ExitCode.FAILED, e.getMessage() + ".");
       case NoSuchFileException e -> CliException.usage("%s does not exist.", e.getFile());
       case AccessDeniedException e -> CliException.usage("%s: permission denied.", e.getFile());
       case IOException e when "Broken pipe".equals(e.getMessage()) ->

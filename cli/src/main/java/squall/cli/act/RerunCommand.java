@@ -1,9 +1,14 @@
 package squall.cli.act;
 
+import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,6 +29,7 @@ import squall.cli.output.Text;
 import squall.cli.select.Filter;
 import squall.cli.select.Pairs;
 import squall.cli.select.Selectors;
+import squall.cli.submit.InputOptions;
 import squall.cli.submit.ShippedFiles;
 import squall.cli.submit.Submission;
 import squall.client.SquallClient;
@@ -58,6 +64,7 @@ final class RerunCommand extends ClientCommand {
   private @Nullable String setup;
 
   @Mixin private ShippedFiles files = new ShippedFiles();
+  @Mixin private InputOptions inputs = new InputOptions();
 
   @Option(
       names = "--reuse",
@@ -117,7 +124,12 @@ final class RerunCommand extends ClientCommand {
     }
     Sweep original = client.sweep(selector.getId());
     List<String> earlier = original.getRerunsList();
+    if (inputs.areGiven()) {
+      inputs.read(original.getColumnsList(), () -> rows(client, request.build()));
+      request.addAllInputs(inputs.upload(client, terminal));
+    }
     String rerun = submission.send(terminal, key -> rerun(client, request.setKey(key).build()));
+    inputs.close();
     if (!earlier.isEmpty() && !earlier.contains(rerun)) {
       terminal.note(
           ("%s was rerun before, as %s. Where %s repeats a job with the same parameters, it"
@@ -137,6 +149,22 @@ final class RerunCommand extends ClientCommand {
               + " leaves them out.");
     }
     return submission.finish(terminal, client, rerun);
+  }
+
+  /** The jobs that the rerun will have. */
+  private static Iterator<InputOptions.Row> rows(SquallClient client, RerunRequest request) {
+    Selector.Builder chosen = request.getSelector().toBuilder();
+    if (Selectors.states(request.getSelector()).isEmpty()) {
+      chosen.putWhere("state", "failed");
+    }
+    return Iterators.transform(
+        client.list(chosen.build()).iterator(),
+        job -> {
+          Map<String, String> params = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+          params.putAll(job.getParamsMap());
+          params.putAll(request.getSetMap());
+          return new InputOptions.Row(job.getIndex(), new HashMap<>(params));
+        });
   }
 
   private String rerun(SquallClient client, RerunRequest request) {

@@ -52,6 +52,9 @@ final class LogsCommand extends ClientCommand {
               + " last KiB.")
   private @Nullable Integer attempt;
 
+  @Option(names = "--full", description = "All of it, if the job has ended and had --keep-log.")
+  private boolean full;
+
   @Option(names = "--raw", description = "Keep colours and other control characters.")
   private boolean raw;
 
@@ -64,6 +67,12 @@ final class LogsCommand extends ClientCommand {
   @Override
   protected int run(SquallClient client) throws IOException, InterruptedException {
     JobRequest request = Selectors.job(id);
+    if (full && (follow || attempt != null || json.wanted())) {
+      throw CliException.usage("--full goes with none of --follow, --attempt and --json.");
+    }
+    if (full && WholeLog.print(client, client.job(id), terminal, raw)) {
+      return ExitCode.OK;
+    }
     if (follow) {
       if (attempt != null) {
         throw CliException.usage("Give --follow or --attempt, not both.");

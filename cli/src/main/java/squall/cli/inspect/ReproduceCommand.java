@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import squall.api.Checkpoint;
 import squall.api.File;
+import squall.api.Input;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.JobsGrpc;
@@ -20,12 +21,13 @@ import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.output.JobText;
 import squall.cli.output.Text;
+import squall.cli.output.TransferLine;
 import squall.cli.select.Selectors;
 import squall.client.SquallClient;
 
 @Command(
     description = {
-      "Run a job on this machine, with its parameters, environment, files and checkpoint.",
+      "Run a job on this machine, with its parameters, environment, inputs and checkpoint.",
       "It leaves a folder with a run.sh that does the same again, and exits with 1 if the job"
           + " fails here. The setup script runs; the --finally script and the limits do not apply."
     },
@@ -59,6 +61,7 @@ final class ReproduceCommand extends ClientCommand {
     }
     Path desk = emptyFolder();
     layFiles(client, job, Files.createDirectory(desk.resolve("files")));
+    layInputs(client, job, desk.resolve("files"));
     if (job.hasCheckpoint() && !fresh) {
       layCheckpoint(client, desk);
     }
@@ -126,6 +129,19 @@ final class ReproduceCommand extends ClientCommand {
     }
   }
 
+  private void layInputs(SquallClient client, Job job, Path folder) throws IOException {
+    try (TransferLine line = new TransferLine(terminal, client, "fetched")) {
+      for (Input input : job.getSpec().getInputsList()) {
+        String digest = line.files().downloadInput(job, input, folder);
+        if (!job.getResult().getInputDigestsOrDefault(input.getName(), digest).equals(digest)) {
+          terminal.warn(
+              "the input %s is not the one that the job had: %s has been rerun since."
+                  .formatted(input.getName(), input.getJob()));
+        }
+      }
+    }
+  }
+
   private static Path inside(Path folder, String shipped) {
     Path path = folder.resolve(shipped).normalize();
     if (!path.startsWith(folder)) {
@@ -137,7 +153,14 @@ final class ReproduceCommand extends ClientCommand {
   private void layCheckpoint(SquallClient client, Path desk) throws IOException {
     Checkpoint checkpoint = client.call(JobsGrpc.getGetCheckpointMethod(), Selectors.job(id));
     if (checkpoint.getSequence() > 0) { // The job may have ended since it was read.
-      Files.write(desk.resolve("checkpoint.saved"), checkpoint.getData().toByteArray());
+      Path saved = desk.resolve("checkpoint.saved");
+      if (checkpoint.hasObject()) {
+        try (TransferLine line = new TransferLine(terminal, client, "fetched")) {
+          line.files().download(checkpoint.getObject(), saved);
+        }
+      } else {
+        Files.write(saved, checkpoint.getData().toByteArray());
+      }
       terminal.note("Starting from checkpoint " + checkpoint.getSequence() + "; see --fresh.");
     }
   }

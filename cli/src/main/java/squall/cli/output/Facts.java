@@ -1,6 +1,7 @@
 package squall.cli.output;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.Lists;
 import squall.api.After;
 import squall.api.CountedThings;
 import squall.api.JobSpec;
@@ -45,6 +46,10 @@ public final class Facts {
         .addIf(spec.getSaveTimeMs() > 0, "Save time", Text.duration(spec.getSaveTimeMs()))
         .addIf(spec.getSliceMs() > 0, "Slice", Text.duration(spec.getSliceMs()))
         .addIf(spec.getPreempt(), "Preempts", "jobs of lower priority")
+        .add("Inputs", String.join(" ", Lists.transform(spec.getInputsList(), JobText::input)))
+        .add("Outputs", Text.shell(spec.getOutputsList()))
+        .add("On failure", Text.shell(spec.getOutputsOnFailureList()))
+        .addIf(spec.getKeepLogValue() > 0, "Keeps log", Text.word(spec.getKeepLog()))
         .add("Folder", spec.getCwd())
         .add("Setup", spec.getSetupScript())
         .add("Finally", spec.getFinallyScript())

@@ -7,6 +7,8 @@ import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import squall.api.Attempt;
 import squall.api.Counts;
+import squall.api.FileSet;
+import squall.api.Input;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.JobState;
@@ -29,7 +31,21 @@ public final class JobText {
             job.hasWaiver() ? "waived" : "",
             job.getResult().getSkipped() ? "skipped" : "",
             job.getFlaky() ? "flaky" : "",
-            job.getResult().getFinallyFailed() ? "finally failed" : "");
+            job.getResult().getFinallyFailed() ? "finally failed" : "",
+            job.getResult().getLacksFiles() ? "lacks files" : "");
+  }
+
+  /** Such as "fw=job:j12/fw.bin", or "vectors (3 files, 2 GiB)". */
+  public static String input(Input input) {
+    if (!input.getJob().isEmpty()) {
+      String path = input.getPath().isEmpty() ? "" : "/" + input.getPath();
+      return input.getName() + "=job:" + input.getJob() + path;
+    }
+    FileSet files = input.getFiles();
+    return input.hasFiles()
+        ? input.getName()
+            + aside(Text.count(files.getCount(), "file"), Text.bytes(files.getBytes()))
+        : input.getName() + "=" + input.getPath();
   }
 
   /** Such as "by anna: known bug 17". */

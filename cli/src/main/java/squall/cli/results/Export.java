@@ -31,8 +31,10 @@ import squall.api.Release;
 import squall.api.Selector;
 import squall.api.Sweep;
 import squall.cli.CliException;
+import squall.cli.Terminal;
 import squall.cli.exports.ExportFile;
 import squall.cli.output.ProtoJson;
+import squall.cli.select.ListedFiles;
 import squall.cli.select.Selectors;
 import squall.client.ListedJob;
 import squall.client.SquallClient;
@@ -65,9 +67,15 @@ final class Export {
    */
   record Totals(long jobs, long unfinished, Set<String> sweeps) {}
 
-  static Totals write(SquallClient client, Selector selector, OutputStream to, boolean compressed)
+  static Totals write(
+      SquallClient client,
+      Terminal terminal,
+      Selector selector,
+      OutputStream to,
+      boolean compressed)
       throws IOException {
-    try (JobWriter out = new JobWriter(new JsonLayout("{\"job\":", "}"), to, compressed)) {
+    Layout layout = new JsonLayout("{\"job\":", "}", new ListedFiles(client, terminal)::complete);
+    try (JobWriter out = new JobWriter(layout, to, compressed)) {
       return new Export(client, out).write(selector);
     }
   }

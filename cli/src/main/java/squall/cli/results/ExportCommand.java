@@ -62,7 +62,7 @@ final class ExportCommand extends ClientCommand {
     Selector selector = selection.oneOrAll();
     Export.Totals totals =
         file == null
-            ? Export.write(client, selector, terminal.out(), false)
+            ? Export.write(client, terminal, selector, terminal.out(), false)
             : writeFile(client, selector, file);
     if (totals.jobs() == 0) {
       terminal.warn(Selectors.noMatch(selector));
@@ -79,7 +79,7 @@ final class ExportCommand extends ClientCommand {
   }
 
   /** The jobs may be deleted next, so the file is on the disk before this returns. */
-  private static Export.Totals writeFile(SquallClient client, Selector selector, Path given)
+  private Export.Totals writeFile(SquallClient client, Selector selector, Path given)
       throws IOException {
     Path file = Drafts.target(given);
     Optional<Version> before = Version.of(file);
@@ -88,7 +88,7 @@ final class ExportCommand extends ClientCommand {
     try {
       Export.Totals totals;
       try (OutputStream out = Files.newOutputStream(draft)) {
-        totals = Export.write(client, selector, out, given.toString().endsWith(".gz"));
+        totals = Export.write(client, terminal, selector, out, given.toString().endsWith(".gz"));
       }
       // After the listing: a job that is still there was not missed by it.
       if (before.isPresent()) {

@@ -21,6 +21,7 @@ import squall.cli.ReadingCommand;
 import squall.cli.Terminal;
 import squall.cli.output.Text;
 import squall.cli.select.JobSource;
+import squall.cli.select.ListedFiles;
 import squall.cli.select.Selectors;
 import squall.cli.watch.Outages;
 import squall.client.JobStates;
@@ -123,7 +124,10 @@ final class ResultsCommand extends ReadingCommand {
 
   private Layout layout(JobSource jobs, Selector selector, StateFilter filter) {
     return switch (format) {
-      case JSONL -> new JsonLayout();
+      case JSONL ->
+          jobs instanceof JobSource.Live(var client)
+              ? new JsonLayout("", "", new ListedFiles(client, terminal)::complete)
+              : new JsonLayout();
       case CSV -> new CsvLayout(parameters(jobs, selector));
       case JUNIT -> junit(jobs, selector, filter);
     };

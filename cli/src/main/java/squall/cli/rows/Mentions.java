@@ -1,5 +1,6 @@
 package squall.cli.rows;
 
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -8,6 +9,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import squall.api.Columns;
 import squall.api.Files;
+import squall.api.Input;
 import squall.api.JobSpec;
 
 /**
@@ -86,6 +88,9 @@ public final class Mentions {
   }
 
   private static Stream<String> templates(JobSpec job) {
-    return Stream.concat(job.getCommandList().stream(), job.getEnvMap().values().stream());
+    return Streams.concat(
+        job.getCommandList().stream(),
+        job.getEnvMap().values().stream(),
+        job.getInputsList().stream().map(Input::getPath));
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import squall.api.CountedThings;
 import squall.api.Durations;
@@ -143,8 +144,10 @@ final class JobOptions {
       names = "--finally",
       paramLabel = "SCRIPT",
       order = 125,
-      description = "Text for sh -c, run after every attempt, for example to upload SQUALL_OUTPUT.")
+      description = "Text for sh -c, run after every attempt, for example to give back a board.")
   private String finallyScript = "";
+
+  @Mixin private OutputOptions outputs = new OutputOptions();
 
   @Option(
       names = "--timeout",
@@ -278,6 +281,7 @@ final class JobOptions {
     if (secrets.stream().anyMatch(secret -> secret.contains("="))) {
       throw CliException.usage("--secret takes only a name. Start workers with that --secret.");
     }
+    outputs.addTo(spec);
     addTimeout(spec);
     addCountedThings(spec);
     addSaveTime(spec);

@@ -4,9 +4,12 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Axis;
 import squall.api.Columns;
@@ -36,10 +39,16 @@ sealed interface Plan extends Closeable {
   /** How many jobs it makes, and the first few of them. */
   record Outline(long total, List<Sample> first) {}
 
-  Outline outline(int limit) throws IOException;
+  Outline outline(int limit);
 
-  /** Returns the ID. */
-  String submit(SquallClient client, String key, Terminal terminal) throws IOException;
+  /** Every job of a sweep. */
+  default Stream<Sample> all() {
+    return Stream.empty();
+  }
+
+  /** Submits it with these settings, which have its inputs, and returns the ID. */
+  String submit(SquallClient client, JobSpec complete, String key, Terminal terminal)
+      throws IOException;
 
   /** Reads what only a submission would otherwise read, to find what is wrong with it. */
   default void checkWithoutCluster() {}
@@ -51,8 +60,18 @@ sealed interface Plan extends Closeable {
   @Override
   default void close() throws IOException {}
 
-  private static List<Sample> numbered(List<List<String>> rows) {
-    return Streams.mapWithIndex(rows.stream(), (row, i) -> new Sample((int) i + 1, row)).toList();
+  /** A job's values, by column. */
+  default Map<String, String> params(Sample sample) {
+    Map<String, String> row = new LinkedHashMap<>();
+    List<String> columns = columns();
+    for (int i = 0; i < sample.values().size(); i++) {
+      row.put(columns.get(i), sample.values().get(i));
+    }
+    return row;
+  }
+
+  private static Stream<Sample> numbered(Stream<List<String>> rows) {
+    return Streams.mapWithIndex(rows, (row, i) -> new Sample((int) i + 1, row));
   }
 
   /** One job. */
@@ -63,8 +82,8 @@ sealed interface Plan extends Closeable {
     }
 
     @Override
-    public String submit(SquallClient client, String key, Terminal terminal) {
-      var request = SubmitRequest.newBuilder().setKey(key).addJobs(job);
+    public String submit(SquallClient client, JobSpec complete, String key, Terminal terminal) {
+      var request = SubmitRequest.newBuilder().setKey(key).addJobs(complete);
       if (!files.equals(Files.getDefaultInstance())) {
         request.setFiles(files);
       }
@@ -82,8 +101,9 @@ sealed interface Plan extends Closeable {
     }
 
     @Override
-    default String submit(SquallClient client, String key, Terminal terminal) throws IOException {
-      return client.submitSweep(request().toBuilder().setKey(key).build());
+    default String submit(SquallClient client, JobSpec complete, String key, Terminal terminal)
+        throws IOException {
+      return client.submitSweep(request().toBuilder().setJob(complete).setKey(key).build());
     }
   }
 
@@ -96,8 +116,12 @@ sealed interface Plan extends Closeable {
     @Override
     public Outline outline(int limit) {
       var _ = IndexRanges.parseNew(request.getIndexes());
-      var first = indexes.stream().limit(limit).mapToObj(index -> new Sample(index, List.of()));
-      return new Outline(indexes.getLongCardinality(), first.toList());
+      return new Outline(indexes.getLongCardinality(), all().limit(limit).toList());
+    }
+
+    @Override
+    public Stream<Sample> all() {
+      return indexes.stream().mapToObj(index -> new Sample(index, List.of()));
     }
   }
 
@@ -122,10 +146,17 @@ sealed interface Plan extends Closeable {
 
     @Override
     public Outline outline(int limit) {
-      List<List<String>> all =
-          Lists.cartesianProduct(
-              request.getProductList().stream().map(Axis::getValuesList).toList());
-      return new Outline(all.size(), numbered(all.subList(0, Math.min(limit, all.size()))));
+      return new Outline(combinations().size(), all().limit(limit).toList());
+    }
+
+    @Override
+    public Stream<Sample> all() {
+      return numbered(combinations().stream());
+    }
+
+    private List<List<String>> combinations() {
+      return Lists.cartesianProduct(
+          request.getProductList().stream().map(Axis::getValuesList).toList());
     }
   }
 
@@ -138,13 +169,18 @@ sealed interface Plan extends Closeable {
     }
 
     @Override
-    public Outline outline(int limit) throws IOException {
-      return new Outline(
-          rows.count(), numbered(Lists.transform(rows.head(limit), Row::getValuesList)));
+    public Outline outline(int limit) {
+      return new Outline(rows.count(), all().limit(limit).toList());
     }
 
     @Override
-    public String submit(SquallClient client, String key, Terminal terminal) throws IOException {
+    public Stream<Sample> all() {
+      return numbered(Streams.stream(rows.all()).map(Row::getValuesList));
+    }
+
+    @Override
+    public String submit(SquallClient client, JobSpec complete, String key, Terminal terminal)
+        throws IOException {
       Optional<PastRuns> past = estimates.pastRuns(columns(), client);
       AtomicInteger unmatched = new AtomicInteger();
       past.ifPresent(runs -> rows.estimate(row -> estimateMs(runs, row, unmatched)));
@@ -152,7 +188,7 @@ sealed interface Plan extends Closeable {
       try (ProgressLine line = new ProgressLine(terminal)) {
         id =
             client.submitSweep(
-                request.toBuilder().setKey(key).build(),
+                request.toBuilder().setJob(complete).setKey(key).build(),
                 rows,
                 sent -> line.show(() -> describe(sent)));
       }

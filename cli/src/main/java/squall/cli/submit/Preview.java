@@ -2,7 +2,6 @@ package squall.cli.submit;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -21,7 +20,7 @@ final class Preview {
 
   private Preview() {}
 
-  static String of(Plan plan, Files files) throws IOException {
+  static String of(Plan plan, Files files) {
     Plan.Outline outline = plan.outline(JOBS_SHOWN);
     Facts facts =
         new Facts()
@@ -47,7 +46,7 @@ final class Preview {
     return text.toString();
   }
 
-  static String json(Plan plan) throws IOException {
+  static String json(Plan plan) {
     Plan.Outline outline = plan.outline(JOBS_SHOWN);
     return ProtoJson.toString(
         json -> {
@@ -69,7 +68,7 @@ final class Preview {
     String[] command = command(plan, sample).toArray(String[]::new);
     json.writeArray(command, 0, command.length);
     json.writeObjectFieldStart("params");
-    for (var param : params(plan, sample).entrySet()) {
+    for (var param : plan.params(sample).entrySet()) {
       json.writeStringField(param.getKey(), param.getValue());
     }
     json.writeEndObject();
@@ -77,17 +76,9 @@ final class Preview {
   }
 
   private static List<String> command(Plan plan, Plan.Sample sample) {
-    Map<String, String> params = params(plan, sample);
+    Map<String, String> params = plan.params(sample);
     return plan.job().getCommandList().stream()
         .map(argument -> Columns.fill(argument, sample.index(), params))
         .toList();
-  }
-
-  private static Map<String, String> params(Plan plan, Plan.Sample sample) {
-    Map<String, String> row = new LinkedHashMap<>();
-    for (int i = 0; i < sample.values().size(); i++) {
-      row.put(plan.columns().get(i), sample.values().get(i));
-    }
-    return row;
   }
 }

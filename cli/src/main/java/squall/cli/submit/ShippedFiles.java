@@ -107,7 +107,7 @@ public final class ShippedFiles {
     bytes += byPath.containsKey(path) ? 0 : Files.size(source);
     if (bytes > Limits.FILES_BYTES || Files.size(source) > Limits.FILES_BYTES) {
       throw CliException.usage(
-          "With %s, the files pass the limit of %s. Fetch large ones in --setup, or use --cwd.",
+          "With %s, the files pass the limit of %s. Give large ones with --input.",
           source, Text.bytes(Limits.FILES_BYTES));
     }
     put(

@@ -59,6 +59,7 @@ final class SubmitCommand implements Callable<Integer> {
   @Mixin private JobOptions job = new JobOptions();
 
   @Mixin private ShippedFiles files = new ShippedFiles();
+  @Mixin private InputOptions inputs = new InputOptions();
   @Mixin private Submission submission = new Submission();
 
   @Option(
@@ -81,7 +82,7 @@ final class SubmitCommand implements Callable<Integer> {
       throw CliException.usage("No command is given. Try: squall submit -- echo hello");
     }
     Files shipped = files.read();
-    JobSpec spec = job.toSpec(command, terminal);
+    JobSpec spec = job.toSpec(command, terminal).toBuilder().addAllInputs(inputs.draft()).build();
     try (Plan plan = sweep.plan(terminal, spec, job.columns(), shipped)) {
       if (plan instanceof Plan.OfSweep) {
         Placeholders.check(spec, plan.columns());
@@ -89,6 +90,9 @@ final class SubmitCommand implements Callable<Integer> {
       String indexes = plan instanceof Plan.Array array ? array.request().getIndexes() : "";
       new JobScripts(shipped, indexes).check(spec);
       Advice.local(plan, shipped.getFilesList()).forEach(terminal::warn);
+      inputs.read(
+          plan instanceof Plan.OfSweep ? plan.columns() : null,
+          () -> plan.all().map(it -> new InputOptions.Row(it.index(), plan.params(it))).iterator());
       if (dryRun) {
         plan.checkWithoutCluster();
         terminal.println(submission.wantsJson() ? Preview.json(plan) : Preview.of(plan, shipped));
@@ -101,11 +105,14 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private int submit(SquallClient client, Plan plan) throws IOException, InterruptedException {
+    JobSpec complete =
+        plan.job().toBuilder().clearInputs().addAllInputs(inputs.upload(client, terminal)).build();
     CompletableFuture<Optional<String>> misfit =
         client
-            .callAsync(FleetsGrpc.getFitMethod(), plan.job())
+            .callAsync(FleetsGrpc.getFitMethod(), complete)
             .handle((fit, failure) -> failure == null ? Advice.fit(fit) : Optional.empty());
-    String id = submission.send(terminal, key -> plan.submit(client, key, terminal));
+    String id = submission.send(terminal, key -> plan.submit(client, complete, key, terminal));
+    inputs.close();
     misfit
         .completeOnTimeout(Optional.empty(), FIT_PATIENCE_MS, TimeUnit.MILLISECONDS)
         .join()

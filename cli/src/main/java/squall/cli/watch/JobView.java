@@ -5,7 +5,9 @@ import squall.api.Attempt;
 import squall.api.CheckpointInfo;
 import squall.api.Job;
 import squall.api.Outcome;
+import squall.api.Result;
 import squall.api.RunTime;
+import squall.api.StoredFile;
 import squall.cli.output.Facts;
 import squall.cli.output.JobText;
 import squall.cli.output.ProtoJson;
@@ -31,6 +33,8 @@ final class JobView {
             .add("Submitted", Text.time(job.getSubmittedMs()) + " by " + job.getSubmittedBy())
             .addIf(job.getAttemptsCount() > 1, "Run time", JobText.runTime(RunTime.of(job)))
             .addIf(job.hasCheckpoint(), "Checkpoint", checkpoint(job.getCheckpoint()))
+            .addIf(job.getResult().getFileCount() > 0, "Files", files(job.getResult()))
+            .addIf(job.getResult().hasLog(), "Log", Text.bytes(job.getResult().getLog().getBytes()))
             .addIf(
                 job.getResult().hasData(), "Data", ProtoJson.toString(job.getResult().getData()));
     String attempts = job.getAttemptsCount() == 0 ? "" : "\n\n" + attempts(job);
@@ -38,9 +42,20 @@ final class JobView {
     return facts + attempts + output;
   }
 
+  private static String files(Result result) {
+    List<String> paths =
+        result.getFilesList().stream().limit(100).map(StoredFile::getPath).toList();
+    return "%s, %s: %s"
+        .formatted(
+            Text.count(result.getFileCount()),
+            Text.bytes(result.getFileBytes()),
+            Text.shell(paths));
+  }
+
   private static String checkpoint(CheckpointInfo info) {
+    long bytes = info.hasObject() ? info.getObject().getBytes() : info.getSize();
     return "number %d, %s, saved %s"
-        .formatted(info.getSequence(), Text.bytes(info.getSize()), Text.ago(info.getSavedMs()));
+        .formatted(info.getSequence(), Text.bytes(bytes), Text.ago(info.getSavedMs()));
   }
 
   private static Table attempts(Job job) {

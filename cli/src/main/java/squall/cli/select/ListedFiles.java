@@ -1,0 +1,42 @@
+package squall.cli.select;
+
+import java.io.IOException;
+import squall.api.Job;
+import squall.cli.Terminal;
+import squall.client.ListedJob;
+import squall.client.SquallClient;
+import squall.client.SquallException;
+import squall.client.files.DamagedObjectException;
+
+/**
+ * Completes results whose outputs are so many that their list is in the store. Verdicts matter
+ * more, so without the store they pass as they are, with a warning.
+ */
+public final class ListedFiles {
+  private final SquallClient client;
+  private final Terminal terminal;
+  private boolean givenUp;
+
+  public ListedFiles(SquallClient client, Terminal terminal) {
+    this.client = client;
+    this.terminal = terminal;
+  }
+
+  public ListedJob complete(ListedJob listed) {
+    if (givenUp || !listed.hasFileList()) {
+      return listed;
+    }
+    Job job = listed.parse();
+    try {
+      Job.Builder whole = job.toBuilder();
+      whole.getResultBuilder().clearFiles().addAllFiles(client.files().outputs(job));
+      return ListedJob.of(whole.build());
+    } catch (IOException | SquallException e) {
+      givenUp = !(e instanceof DamagedObjectException);
+      terminal.warn(
+          "the files of %s%s are counted, but not listed: %s"
+              .formatted(job.getId(), givenUp ? " and of later jobs" : "", e.getMessage()));
+      return listed;
+    }
+  }
+}

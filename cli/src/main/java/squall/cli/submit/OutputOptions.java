@@ -1,0 +1,49 @@
+package squall.cli.submit;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import squall.api.JobSpec;
+import squall.api.KeepLog;
+import squall.worker.files.OutputGlob;
+
+/** The options of submit that say what is stored with a result. */
+final class OutputOptions {
+  enum When {
+    ALWAYS,
+    FAILED
+  }
+
+  @Option(
+      names = "--output",
+      paramLabel = "GLOB",
+      order = 126,
+      description =
+          "Files or folders of the job's folder to store, for 'squall fetch'. A job that leaves"
+              + " none has failed.")
+  private List<String> always = new ArrayList<>();
+
+  @Option(
+      names = "--output-on-failure",
+      paramLabel = "GLOB",
+      order = 127,
+      description = "More to store if it fails, such as '**/*.vcd'.")
+  private List<String> onFailure = new ArrayList<>();
+
+  @Option(
+      names = "--keep-log",
+      paramLabel = "WHEN",
+      order = 128,
+      description = "always or failed: store its whole output, for 'squall logs --full'.")
+  private @Nullable When keepLog;
+
+  void addTo(JobSpec.Builder spec) {
+    always.forEach(OutputGlob::new);
+    onFailure.forEach(OutputGlob::new);
+    spec.addAllOutputs(always).addAllOutputsOnFailure(onFailure);
+    if (keepLog != null) {
+      spec.setKeepLog(keepLog == When.ALWAYS ? KeepLog.KEEP_LOG_ALWAYS : KeepLog.KEEP_LOG_FAILED);
+    }
+  }
+}
