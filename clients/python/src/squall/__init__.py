@@ -1,9 +1,11 @@
 """Submit jobs to a Squall cluster, follow their results, and checkpoint inside them."""
 
+from ._file_sets import StoredFile
 from .checkpoint import load_checkpoint, save_checkpoint
 from .client import Client
 from .errors import (
     ConflictError,
+    DamagedError,
     DeniedError,
     InvalidError,
     NotFoundError,
@@ -18,6 +20,7 @@ __all__ = [
     "Client",
     "ConflictError",
     "Counts",
+    "DamagedError",
     "DeniedError",
     "File",
     "InvalidError",
@@ -30,6 +33,7 @@ __all__ = [
     "Selection",
     "SquallError",
     "State",
+    "StoredFile",
     "SweepOptions",
     "UnavailableError",
     "Waiver",

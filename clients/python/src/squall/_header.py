@@ -40,7 +40,7 @@ class _Uses:
     """The columns that a job's texts name."""
 
     def __init__(self, job: JobSpec, files: Collection[File]) -> None:
-        texts = [*job.command, *(job.env or {}).values()]
+        texts = [*job.command, *(job.env or {}).values(), *map(str, (job.inputs or {}).values())]
         scripts = [job.finally_script, *(file.data.decode(errors="replace") for file in files)]
         self._names = {name.lower() for text in texts for name in _PLACEHOLDER.findall(text)}
         self._names.add(job.timeout_column.lower())

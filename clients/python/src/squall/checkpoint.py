@@ -14,8 +14,6 @@ from pathlib import Path
 from types import FrameType
 from typing import Any
 
-_LIMIT_BYTES = 1 << 20
-
 _Handler = Callable[[int, FrameType | None], object]
 
 # True while a forked child runs a signal handler that its parent runs too.
@@ -39,11 +37,6 @@ def save_checkpoint(data: bytes) -> None:
     A forked child saves nothing in a signal handler that it inherited. Nor does a helper of
     multiprocessing's in one that it set by importing the main file.
     """
-    if len(data) > _LIMIT_BYTES:
-        raise ValueError(
-            f"A checkpoint may have {_LIMIT_BYTES:,} bytes, and this has {len(data):,}."
-            " Put the state in your own storage, and checkpoint its name."
-        )
     if _awaits_task or _echoes_parent.get():
         return
     _name_saver()

@@ -1,5 +1,8 @@
 """The connection to a cluster."""
 
+import contextlib
+import dataclasses
+import functools
 import itertools
 import math
 import os
@@ -11,11 +14,25 @@ from concurrent.futures import Future
 from pathlib import Path
 from urllib.parse import quote, urlencode
 
-from . import _backup, _header, _keys, _past_runs, _rows, _settings
+from . import (
+    _backup,
+    _downloads,
+    _file_sets,
+    _header,
+    _job_files,
+    _keys,
+    _past_runs,
+    _rows,
+    _settings,
+)
 from ._batcher import Batcher
 from ._calls import Cluster
+from ._file_sets import StoredFile
+from ._inputs import Inputs, Sources
 from ._json import Json, encode, encode_with, present, spelling
 from ._server import Request
+from ._store import Progress, Store
+from .errors import NotFoundError
 from .replies import Counts, Job, Page
 from .requests import File, Indexes, JobSpec, Selection, SweepOptions, indexes_text, values_text
 
@@ -47,7 +64,9 @@ class Client:
             and SQUALL_TOKEN. By default SQUALL_CLUSTER, or else the folder of a plain `squall up`.
         ca_file: Certificates to trust if the token pins none. By default SQUALL_CA_FILE, or else
             the system's.
-        give_up_after_s: How long a call is repeated while the cluster is unreachable or overloaded.
+        give_up_after_s: How long a call is repeated while the cluster is unreachable or overloaded,
+            and a transfer while the store is.
+        progress: Is told, on any thread, how many more bytes have moved to or from the store.
     """
 
     def __init__(
@@ -58,7 +77,10 @@ class Client:
         cluster: str | os.PathLike[str] | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         give_up_after_s: float = 60,
+        progress: Progress | None = None,
     ) -> None:
+        self._give_up_after_s = give_up_after_s
+        self._progress = progress
         settings = _settings.resolve(servers, token, ca_file, cluster)
         self._cluster = Cluster(settings, give_up_after_s)
         self._batcher = Batcher(lambda jobs: self._submit(jobs, _submission(None, ())))
@@ -82,11 +104,23 @@ class Client:
         self, jobs: Iterable[JobSpec], *, key: str | None = None, files: Iterable[File] = ()
     ) -> list[str]:
         """Saves up to 10,000 jobs, all or none. The same key and jobs return the same IDs."""
-        return self._submit([encode(job.to_json()) for job in jobs], _submission(key, files))
+        with self._uploader() as uploader:
+            encoded = [_encoded(job, uploader) for job in jobs]
+            return self._submit(encoded, _submission(key, files))
 
     def submit_async(self, job: JobSpec) -> Future[str]:
-        """Saves one job in the background. Jobs submitted at about the same time share a call."""
-        return self._batcher.submit(encode(job.to_json()), job.queue)
+        """Saves one job in the background. Jobs submitted at about the same time share a call.
+
+        Its inputs are uploaded before this returns.
+        """
+        if not job.inputs:
+            return self._batcher.submit(encode(job.to_json()), job.queue)
+        with contextlib.ExitStack() as open_upload:
+            encoded = _encoded(job, open_upload.enter_context(self._uploader()))
+            answer = self._batcher.submit(encoded, job.queue)
+            upload = open_upload.pop_all()
+        answer.add_done_callback(lambda _: upload.close())
+        return answer
 
     def sweep(
         self,
@@ -117,9 +151,15 @@ class Client:
             request["indexes"] = indexes_text(array)
             if options.like:
                 rows = _rows.of_indexes(request.pop("indexes"))
+        inputs = Inputs(job.inputs, in_sweep=True)
         if rows is not None:
-            request["rows"] = self._stage(rows, request, options)
-        return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
+            request["rows"] = self._stage(inputs.watch(rows), request, options)
+        elif inputs.vary():
+            for index, row in _jobs_of(request):
+                inputs.add_row(index, row)
+        with self._uploader() as uploader:
+            request["job"] |= uploader.fields(inputs)
+            return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
 
     def rerun(
         self,
@@ -128,6 +168,7 @@ class Client:
         params: Mapping[str, str] | None = None,
         setup_script: str | None = None,
         files: Iterable[File] = (),
+        inputs: Sources | None = None,
         reuse: bool = False,
         timeout_s: float | None = None,
         memory_mib: int | None = None,
@@ -139,6 +180,7 @@ class Client:
         It must not test the old value, so `setup_script` and `files` replace the original's, or
         `reuse` says that those serve for the new value too.
         `timeout_s` and `memory_mib` replace the original's, and 0 means none.
+        Each of `inputs` replaces the original's of that name, which also makes other tests.
         """
         request = _submission(key, files) | present(selector=_selector(sweep), reuse=reuse)
         if setup_script is not None:
@@ -148,7 +190,15 @@ class Client:
             request["timeoutMs"] = math.ceil(timeout_s * 1000)
         if memory_mib is not None:
             request["memoryMib"] = memory_mib
-        return str(self._post("/v1/reruns", request, _SCAN_S)["id"])
+        new_inputs = Inputs(inputs, in_sweep=True)
+        if new_inputs.vary():
+            chosen = Selection(sweep) if isinstance(sweep, str) else sweep
+            where = {"state": "failed"} | {k.lower(): v for k, v in (chosen.where or {}).items()}
+            for job in self.results(dataclasses.replace(chosen, where=where)):
+                new_inputs.add_row(job.index or 0, job.params | request["set"])
+        with self._uploader() as uploader:
+            request |= uploader.fields(new_inputs)
+            return str(self._post("/v1/reruns", request, _SCAN_S)["id"])
 
     def job(self, job_id: str) -> Job:
         """Reads one job."""
@@ -159,9 +209,37 @@ class Client:
         request = _request(f"/v1/jobs/{_in_path(job_id)}/logs", None, _BULK_S)
         return str(self._cluster.call(request).get("output", ""))
 
+    def outputs(self, job: Job) -> list[StoredFile]:
+        """The files that are stored with a job's result."""
+        with contextlib.closing(self._store()) as store:
+            return _downloads.listed(store, job.raw.get("result", {}))
+
+    def fetch(self, target: Target, out: str | os.PathLike[str]) -> int:
+        """Downloads jobs' outputs, checks them, and returns how many they are.
+
+        One job's arrive as out/PATH, a sweep's as out/INDEX/PATH, and a queue's as out/JOB/PATH.
+        Nothing is written elsewhere, and a repeat fetches only what is missing. A `DamagedError`
+        comes once all the sound files are written.
+        """
+        named = _selector(target).get("id", "")
+        with contextlib.closing(self._store()) as store:
+            return _job_files.fetch(store, named, self.results(target), Path(out))
+
+    def fetch_log(self, job_id: str, file: str | os.PathLike[str]) -> None:
+        """Downloads the whole output of a job that has ended, and had `keep_log`."""
+        result, path = self.job(job_id).raw.get("result"), Path(file)
+        if result and "log" in result:
+            log = _file_sets.whole(path.name, result["log"])
+            with contextlib.closing(self._store()) as store:
+                _job_files.raise_for(_downloads.into(store, path.parent, [log]))
+        elif result and not int(result.get("outputOffset", 0)):
+            path.write_bytes(result.get("output", "").encode())
+        else:
+            raise NotFoundError(f"{job_id} has not ended, or only the end of its output was kept.")
+
     def status(self, target: Target) -> Counts:
         """Counts jobs by state."""
-        if isinstance(target, str) and target.startswith("s") and ":" not in target:
+        if isinstance(target, str) and _job_files.is_sweep(target):
             return Counts.from_json(self.call(f"/v1/sweeps/{_in_path(target)}"))
         patience_s = _QUICK_S if isinstance(target, str) else _SCAN_S
         return Counts.from_json(self._post("/v1/query/count", _selector(target), patience_s))
@@ -297,6 +375,13 @@ class Client:
     def _post(self, path: str, body: Json, patience_s: float) -> Json:
         return self._cluster.call(_request(path, encode(_keys.ensure(path, body)), patience_s))
 
+    def _store(self) -> Store:
+        call = functools.partial(self._post, patience_s=_SCAN_S)
+        return Store(call, self._give_up_after_s, self._progress)
+
+    def _uploader(self) -> "contextlib.closing[_job_files.Uploader]":
+        return contextlib.closing(_job_files.Uploader(self._store))
+
     def _submit(self, jobs: list[bytes], submission: Json) -> list[str]:
         body = encode_with(_keys.ensure("/v1/jobs", submission), "jobs", jobs)
         request = _request("/v1/jobs", body, _QUICK_S)
@@ -343,6 +428,16 @@ def _request(path: str, body: bytes | None, patience_s: float) -> Request:
     small = len(body) <= _SMALL_BYTES if body and path == "/v1/jobs" else False
     hurried = small or (body is None and re.fullmatch(r"/v1/jobs/[^/]+", path) is not None)
     return Request(path, body, patience_s, _ATTEMPT_LIMIT_S * patience_s, hurried)
+
+
+def _encoded(job: JobSpec, uploader: _job_files.Uploader) -> bytes:
+    return encode(job.to_json() | uploader.fields(Inputs(job.inputs)))
+
+
+def _jobs_of(sweep: Json) -> Iterator[tuple[int, _rows.Row]]:
+    if "product" in sweep:
+        return enumerate(_rows.of_product(sweep["product"]), start=1)
+    return ((index, {}) for index in _job_files.each_index(sweep["indexes"]))
 
 
 def _submission(key: str | None, files: Iterable[File]) -> Json:

@@ -27,3 +27,7 @@ class OverloadedError(SquallError):
 
 class UnavailableError(SquallError):
     """No server answered in time. The call may have taken effect: repeat it with the same key."""
+
+
+class DamagedError(SquallError):
+    """An object is missing from the store, or is not what its digest says."""

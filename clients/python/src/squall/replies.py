@@ -1,6 +1,6 @@
 """What the cluster says of jobs."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum
 
 from ._json import Json
@@ -31,6 +31,9 @@ class Result:
         skipped: Its exit code is one of `skip_on`, and no earlier attempt failed.
         finally_failed: Its finally script failed, or did not run to its end.
         killed_processes: The programs that still ran after its command had exited.
+        file_count: How many outputs it stored. `Client.outputs` lists them.
+        lacks_files: It failed, and its outputs or its log could not be stored.
+        input_digests: By name, the digest of each input as the job found it.
     """
 
     exit_code: int
@@ -41,6 +44,9 @@ class Result:
     skipped: bool = False
     finally_failed: bool = False
     killed_processes: tuple[str, ...] = ()
+    file_count: int = 0
+    lacks_files: bool = False
+    input_digests: dict[str, str] = field(default_factory=dict)
 
     @staticmethod
     def from_json(result: Json) -> "Result":
@@ -53,6 +59,9 @@ class Result:
             skipped=result.get("skipped", False),
             finally_failed=result.get("finallyFailed", False),
             killed_processes=tuple(result.get("killedProcesses", ())),
+            file_count=result.get("fileCount", 0),
+            lacks_files=result.get("lacksFiles", False),
+            input_digests=result.get("inputDigests", {}),
         )
 
 

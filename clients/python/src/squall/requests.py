@@ -7,8 +7,11 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from datetime import datetime
 from pathlib import Path
+from typing import Literal
 
 from ._json import Json, present
+
+_GLOBS = ("outputs", "outputs_on_failure")
 
 Indexes = str | Iterable[int]
 """Text such as "1-100", "0-10:2" or "1,5,9"; a range; or the numbers themselves."""
@@ -46,6 +49,11 @@ class JobSpec:
         cwd: An existing folder to run in, instead of a fresh one.
         setup_script: For `sh -c`, run once on a machine before the first job that needs it.
         finally_script: For `sh -c`, run after every attempt.
+        inputs: By name, what it finds read-only in its folder: a local file or folder,
+            "job:ID/OUTPUT", or "job:SWEEP". A path that is a str may hold "{index}" and "{column}".
+        outputs: Globs of files in its folder to store with its result. A pass must match each.
+        outputs_on_failure: More to store if it fails.
+        keep_log: When to store its whole output.
         after: A job or sweep, or a list of them, that must succeed first. Reruns and waivers count.
         after_any: With `after`, start once they have ended, however they ended.
         after_each: In a sweep, another sweep. Each job waits for the one with its index there.
@@ -77,24 +85,29 @@ class JobSpec:
     cwd: str = ""
     setup_script: str = ""
     finally_script: str = ""
+    inputs: Mapping[str, str | os.PathLike[str]] | None = None
+    outputs: Sequence[str] = ()
+    outputs_on_failure: Sequence[str] = ()
+    keep_log: Literal["", "always", "failed"] = ""
     after: str | Sequence[str] = ""
     after_any: bool = False
     after_each: str = ""
 
     def __post_init__(self) -> None:
         # A str is a sequence of str, so no type checker would object.
-        for name in ("command", "secrets"):
+        for name in ("command", "secrets", *_GLOBS):
             if isinstance(value := getattr(self, name), str):
                 raise TypeError(f"{name} must be a list, such as {value.split()!r}.")
         for name in ("retry_on", "skip_on"):
             if isinstance(getattr(self, name), str | bytes):
                 raise TypeError(f"{name} must be a list of exit codes, such as [75].")
         # A generator would be empty when the job is sent again.
-        for name in ("command", "secrets", "retry_on", "skip_on", "after"):
+        for name in ("command", "secrets", "retry_on", "skip_on", "after", *_GLOBS):
             if isinstance(value := getattr(self, name), Iterator):
                 object.__setattr__(self, name, list(value))
 
     def to_json(self) -> Json:
+        """Without its inputs, which may have to be uploaded first."""
         return present(
             command=list(self.command),
             name=self.name,
@@ -121,6 +134,9 @@ class JobSpec:
             cwd=self.cwd,
             setupScript=self.setup_script,
             finallyScript=self.finally_script,
+            outputs=list(self.outputs),
+            outputsOnFailure=list(self.outputs_on_failure),
+            keepLog=self.keep_log and f"KEEP_LOG_{self.keep_log.upper()}",
             afterEach=self.after_each,
             **self._after(),
         )

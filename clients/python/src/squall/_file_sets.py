@@ -1,0 +1,118 @@
+"""Lists of stored files, in the protocol's JSON and as the store holds long ones."""
+
+import hashlib
+from collections.abc import Iterable, Iterator
+from dataclasses import astuple, dataclass
+
+from ._json import Json
+
+
+@dataclass(frozen=True, slots=True)
+class StoredFile:
+    """One of a job's outputs. It is the stretch of `object` that begins at `offset`."""
+
+    # In the order of their numbers in the protocol.
+    path: str = ""
+    bytes: int = 0
+    sha256: str = ""
+    executable: bool = False
+    object: str = ""
+    offset: int = 0
+
+    @staticmethod
+    def from_json(file: Json) -> "StoredFile":
+        return StoredFile(
+            file.get("path", ""),
+            int(file.get("bytes", 0)),
+            file.get("sha256", ""),
+            file.get("executable", False),
+            file.get("object", ""),
+            int(file.get("offset", 0)),
+        )
+
+
+def whole(path: str, ref: Json) -> StoredFile:
+    """An ObjectRef, as a file with this path."""
+    return StoredFile(path, int(ref.get("bytes", 0)), ref["sha256"], object=ref["name"])
+
+
+def in_order(files: Iterable[StoredFile]) -> list[StoredFile]:
+    return sorted(files, key=lambda file: file.path.encode("utf-16-be"))
+
+
+def digest(files: Iterable[StoredFile]) -> str:
+    """The SHA-256 of what sha256sum would print for them."""
+    lines = hashlib.sha256()
+    for file in files:
+        path = file.path.replace("\\", "\\\\").replace("\n", "\\n")
+        lines.update(f"{file.sha256}  {path}\n".encode())
+    return lines.hexdigest()
+
+
+def place_of(path: str) -> str:
+    """The place in a set for a path of any form, as workers find it."""
+    parts = ["(up)" if part == ".." else part for part in path.split("/") if part not in ("", ".")]
+    return "/".join(["(root)", *parts] if path.startswith("/") else parts)
+
+
+def serialize(files: Iterable[StoredFile]) -> bytes:
+    """A FileSet in protobuf's wire format."""
+    return b"".join(_field(1, _message(astuple(file))) for file in files)
+
+
+def parse(data: bytes) -> list[StoredFile]:
+    files = []
+    for number, message in _fields(data):
+        if number == 1 and isinstance(message, bytes):
+            values = {
+                number: value.decode() if isinstance(value, bytes) else value
+                for number, value in _fields(message)
+            }
+            names = enumerate(StoredFile.__dataclass_fields__, start=1)
+            found = {name: values[number] for number, name in names if number in values}
+            files.append(StoredFile.from_json(found | {"executable": bool(values.get(4))}))
+    return files
+
+
+def _message(values: Iterable[str | int]) -> bytes:
+    return b"".join(
+        _field(number, value.encode() if isinstance(value, str) else value)
+        for number, value in enumerate(values, start=1)
+        if value
+    )
+
+
+def _field(number: int, value: bytes | int) -> bytes:
+    if isinstance(value, bytes):
+        return _varint(number << 3 | 2) + _varint(len(value)) + value
+    return _varint(number << 3) + _varint(value)
+
+
+def _varint(value: int) -> bytes:
+    out = bytearray()
+    while value > 0x7F:
+        out.append(value & 0x7F | 0x80)
+        value >>= 7
+    out.append(value)
+    return bytes(out)
+
+
+def _fields(data: bytes) -> Iterator[tuple[int, bytes | int]]:
+    at = 0
+
+    def varint() -> int:
+        nonlocal at
+        value = shift = 0
+        while data[at] & 0x80:
+            value |= (data[at] & 0x7F) << shift
+            at, shift = at + 1, shift + 7
+        at += 1
+        return value | data[at - 1] << shift
+
+    while at < len(data):
+        tag, value = varint(), varint()
+        if tag & 7 == 2:
+            at += value
+            yield tag >> 3, data[at - value : at]
+        else:
+            yield tag >> 3, value

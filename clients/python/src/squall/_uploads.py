@@ -1,0 +1,164 @@
+"""Puts a submission's inputs in the store."""
+
+import contextlib
+import functools
+import hashlib
+import itertools
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import asdict, dataclass, field
+
+from . import _file_sets, errors
+from ._file_sets import StoredFile
+from ._inputs import LocalFile
+from ._json import Json
+from ._store import AbsentError, Store, StoreDownError
+
+_LARGEST_PACKED = 1 << 20
+_PACK_BYTES = 8 << 20
+_LISTED_BYTES = 4 << 10
+_OBJECTS_IN_ROUND = 100
+_KEEP_ALIVE_S = 30
+
+
+@dataclass
+class _Object:
+    """One object on its way. It remembers the parts that have arrived."""
+
+    label: str
+    size: int
+    read: Callable[[int, int], Iterable[bytes]]
+    destination: Json = field(default_factory=dict)
+    etags: dict[int, str] = field(default_factory=dict)
+    lost_parts: bool = False
+    stored: bool = False
+
+    def request(self) -> Json:
+        if self.lost_parts:
+            self.destination, self.etags, self.lost_parts = {}, {}, False
+        multipart = self.destination.get("multipartId", "")
+        return {"label": self.label, "bytes": self.size, "multipartId": multipart}
+
+
+class Upload:
+    """What it has stored stays in the store until it is closed."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._uploader = {"upload": store.call("/v1/objects/upload", {})["upload"]}
+        self._labels = (f"f{number}" for number in itertools.count(1))
+        self._closed = threading.Event()
+        threading.Thread(target=self._keep_alive, daemon=True).start()
+
+    def close(self) -> None:
+        self._closed.set()
+        self._store.close()
+
+    def files(self, files: Sequence[LocalFile]) -> Json:
+        """Stores them, the small ones packed together, and returns their FileSet."""
+        packs = _packed(files)
+        objects = [
+            _Object(next(self._labels), sum(it.size for it in pack), functools.partial(_read, pack))
+            for pack in packs
+        ]
+        self._send(objects)
+        stored = [_describe(file, "", 0) for file in files if not file.size]
+        for pack, sent in zip(packs, objects, strict=True):
+            offsets = itertools.accumulate((file.size for file in pack), initial=0)
+            stored += map(_describe, pack, itertools.repeat(sent.destination["name"]), offsets)
+        stored = _file_sets.in_order(stored)
+        totals = {"count": len(stored), "bytes": sum(file.bytes for file in stored)}
+        return self._listed(stored) | totals | {"sha256": _file_sets.digest(stored)}
+
+    def _listed(self, files: list[StoredFile]) -> Json:
+        data = _file_sets.serialize(files)
+        if len(data) <= _LISTED_BYTES:
+            return {"files": [asdict(file) for file in files]}
+        listing = _Object(next(self._labels), len(data), lambda at, count: [data[at : at + count]])
+        self._send([listing])
+        name, sha256 = listing.destination["name"], hashlib.sha256(data).hexdigest()
+        return {"list": {"name": name, "bytes": len(data), "sha256": sha256}}
+
+    def _send(self, objects: list[_Object]) -> None:
+        while pending := [it for it in objects if not it.stored][:_OBJECTS_IN_ROUND]:
+            self._store.persist(functools.partial(self._round, pending))
+
+    def _round(self, objects: list[_Object]) -> None:
+        objects = [it for it in objects if not it.stored]
+        request = {"uploader": self._uploader, "objects": [it.request() for it in objects]}
+        reply = self._store.call("/v1/objects/upload", request)
+        objects = objects[: len(reply["destinations"])]
+        steps: list[Callable[[], object]] = []
+        for outgoing, destination in zip(objects, reply["destinations"], strict=True):
+            outgoing.destination = destination
+            steps += [
+                functools.partial(self._put, outgoing, part, reply.get("folder", ""))
+                for part in range(len(destination["urls"]))
+                if part not in outgoing.etags
+            ]
+        self._store.run(steps)
+        self._store.run([functools.partial(self._finish, it) for it in objects])
+
+    def _put(self, outgoing: _Object, part: int, folder: str) -> None:
+        urls, part_bytes = outgoing.destination["urls"], int(outgoing.destination["partBytes"])
+        offset = part * part_bytes
+        count = outgoing.size - offset if part == len(urls) - 1 else part_bytes
+        try:
+            etag = self._store.put(urls[part], folder, offset, count, outgoing.read(offset, count))
+        except AbsentError:
+            outgoing.lost_parts = True
+            raise StoreDownError("it has lost the parts of an upload") from None
+        outgoing.etags[part] = etag
+        self._store.on_moved(count)
+
+    def _finish(self, outgoing: _Object) -> None:
+        if multipart := outgoing.destination.get("multipartId"):
+            request = {
+                "uploader": self._uploader,
+                "name": outgoing.destination["name"],
+                "multipartId": multipart,
+                "etags": [etag for _, etag in sorted(outgoing.etags.items())],
+            }
+            try:
+                self._store.call("/v1/objects/finish", request)
+            except errors.NotFoundError as lost:
+                outgoing.lost_parts = True
+                raise StoreDownError(str(lost)) from None
+        outgoing.stored = True
+
+    def _keep_alive(self) -> None:
+        while not self._closed.wait(_KEEP_ALIVE_S):
+            # If it lapses, the submission says so.
+            with contextlib.suppress(errors.SquallError):
+                self._store.call("/v1/objects/upload", {"uploader": self._uploader})
+
+
+def _packed(files: Iterable[LocalFile]) -> list[list[LocalFile]]:
+    packs: list[list[LocalFile]] = []
+    pack: list[LocalFile] = []
+    room = 0
+    for file in files:
+        if file.size > _LARGEST_PACKED:
+            packs.append([file])
+        elif file.size:
+            if file.size > room:
+                pack, room = [], _PACK_BYTES
+                packs.append(pack)
+            pack.append(file)
+            room -= file.size
+    return packs
+
+
+def _read(pack: Iterable[LocalFile], offset: int, count: int) -> Iterator[bytes]:
+    for file in pack:
+        if (taken := min(count, file.size - offset)) > 0:
+            yield from file.read(offset, taken)
+            count -= taken
+        offset = max(0, offset - file.size)
+
+
+def _describe(file: LocalFile, name: str, offset: int) -> StoredFile:
+    sha256 = hashlib.sha256()
+    for chunk in file.read(0, file.size):
+        sha256.update(chunk)
+    return StoredFile(file.path, file.size, sha256.hexdigest(), file.executable, name, offset)

@@ -1,0 +1,95 @@
+"""Inputs, outputs and logs, on a real cluster."""
+
+import os
+import tempfile
+import unittest
+from pathlib import Path
+
+import squall
+from clusters import Cluster, local_cluster
+from squall import JobSpec, Selection
+
+
+def shell(script: str) -> list[str]:
+    return ["sh", "-c", script]
+
+
+def tree(root: Path) -> dict[str, tuple[bytes, bool]]:
+    files = (path for path in root.rglob("*") if path.is_file())
+    return {str(it.relative_to(root)): (it.read_bytes(), os.access(it, os.X_OK)) for it in files}
+
+
+class FilesTest(unittest.TestCase):
+    cluster: Cluster
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        started = local_cluster("--server-count=1", "--workers=1", "--slots=4")
+        cls.cluster = started.__enter__()
+        cls.addClassCleanup(started.__exit__, None, None, None)
+
+    def setUp(self) -> None:
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.dir = Path(folder.name)
+        self.client = self.cluster.client()
+        self.addCleanup(self.client.close)
+
+    def write(self, path: str, data: bytes) -> Path:
+        file = self.dir / path
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_bytes(data)
+        return file
+
+    def test_a_tree_comes_back_as_it_went_and_a_damaged_file_is_named(self) -> None:
+        self.write("in/large", os.urandom(40 << 20))
+        self.write("in/é/empty", b"")
+        self.write("in/run.sh", b"true").chmod(0o755)
+        for number in range(200):
+            self.write(f"in/many/{number}", os.urandom(number))
+        spec = JobSpec(shell("cp -R in out"), inputs={"in": self.dir / "in"}, outputs=["out"])
+        job_id = self.client.submit_async(spec).result()
+        self.assertTrue(self.client.wait(job_id).all_succeeded)
+
+        self.assertEqual(self.client.fetch(job_id, self.dir / "got"), 203)
+        self.assertEqual(tree(self.dir / "got/out"), tree(self.dir / "in"))
+
+        job = self.client.job(job_id)
+        assert job.result
+        uploaded = job.raw["spec"]["inputs"][0]["files"]["sha256"]
+        self.assertEqual(job.result.input_digests, {"in": uploaded})
+        large = next(it for it in self.client.outputs(job) if it.path == "out/large")
+        with next(self.cluster.folder.glob(f"objects/**/{large.object}")).open("r+b") as stored:
+            stored.write(b"not what it was")
+        with self.assertRaisesRegex(squall.DamagedError, "out/large: .* does not match"):
+            self.client.fetch(job_id, self.dir / "again")
+        self.assertEqual(len(tree(self.dir / "again")), 202)
+
+    def test_rows_get_their_own_inputs_and_a_later_job_gets_all_their_outputs(self) -> None:
+        for name in ("good", "bad"):
+            self.write(f"old/{name}.txt", name.encode())
+        self.write("new/bad.txt", b"good now")
+        test = JobSpec(
+            shell("seq 30000; cp v copy; grep -q good v"),
+            inputs={"v": f"{self.dir}/old/{{name}}.txt"},
+            outputs=["copy"],
+            keep_log="failed",
+        )
+        sweep = self.client.sweep(test, rows=[{"name": "good"}, {"name": "bad"}])
+        self.assertEqual(self.client.wait(sweep).failed, 1)
+        self.client.fetch(Selection(sweep, where={"state": "failed"}), self.dir / "triage")
+        self.assertEqual(tree(self.dir / "triage"), {"2/copy": (b"bad", False)})
+        self.client.fetch_log(f"{sweep}:2", self.dir / "log")
+        self.assertEqual(len((self.dir / "log").read_text().splitlines()), 30_000)
+
+        rerun = self.client.rerun(sweep, inputs={"v": f"{self.dir}/new/{{name}}.txt"})
+        merge = self.client.submit(JobSpec(shell("cat all/*/copy"), inputs={"all": f"job:{rerun}"}))
+        self.client.wait(merge)
+        self.assertEqual(self.client.logs(merge), "good now")
+
+    def test_a_file_that_a_row_lacks_is_refused_before_anything_is_submitted(self) -> None:
+        self.write("1.txt", b"")
+        spec = JobSpec(["true"], name="lacking", inputs={"v": f"{self.dir}/{{index}}.txt"})
+        with self.assertRaisesRegex(FileNotFoundError, r"2\.txt"):
+            self.client.sweep(spec, array="1-2")
+        self.assertEqual(list(self.client.sweeps("lacking")), [])
