@@ -1,7 +1,5 @@
 package squall.api.json;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.util.Arrays;
 
 /** JSON in UTF-8, as it is being written. */
@@ -40,7 +38,10 @@ final class JsonBuffer {
   }
 
   void add(String ascii) {
-    add(ascii.getBytes(US_ASCII));
+    reserve(ascii.length());
+    for (int i = 0; i < ascii.length(); i++) {
+      bytes[size++] = (byte) ascii.charAt(i);
+    }
   }
 
   void add(byte[] more) {
@@ -76,7 +77,7 @@ final class JsonBuffer {
     add(bracket);
   }
 
-  private void add(byte[] more, int from, int to) {
+  void add(byte[] more, int from, int to) {
     reserve(to - from);
     System.arraycopy(more, from, bytes, size, to - from);
     size += to - from;

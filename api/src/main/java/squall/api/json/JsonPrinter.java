@@ -7,12 +7,12 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import squall.api.json.Schema.Field;
 
 /**
@@ -33,6 +33,14 @@ public final class JsonPrinter {
     /** As scripts like it: all are numbers, and a whole one has no point. */
     PLAIN
   }
+
+  /** The members of an empty message, and where each field's begins. Most of a job is these. */
+  @SuppressWarnings("ArrayRecordComponent") // They are never changed or compared.
+  private record Blank(byte[] text, int[] starts) {}
+
+  private static final byte[] NOTHING = {};
+  private static final Map<Schema, Blank> STANDARD_BLANKS = new ConcurrentHashMap<>();
+  private static final Map<Schema, Blank> PLAIN_BLANKS = new ConcurrentHashMap<>();
 
   private final Numbers numbers;
   private final JsonBuffer out;
@@ -59,8 +67,9 @@ public final class JsonPrinter {
     return this;
   }
 
-  public void writeTo(OutputStream stream) throws IOException {
-    stream.write(out.array(), 0, out.size());
+  /** What it has printed, in its own memory. */
+  public ByteBuffer buffer() {
+    return ByteBuffer.wrap(out.array(), 0, out.size());
   }
 
   public byte[] toByteArray() {
@@ -77,18 +86,45 @@ public final class JsonPrinter {
     if (schema.isBare) {
       bare(schema, wire, message);
     } else {
+      Blank blank = blankOf(schema);
       out.add('{');
+      int absentFrom = 0;
       for (int place = 0; place < schema.fields.length; place++) {
-        Field field = schema.fields[place];
-        if (!field.isOptional || index.first(message, place) != NONE) {
-          out.add(field.label);
-          field(field, wire, message, place);
-          out.add(',');
+        if (index.first(message, place) != NONE) {
+          out.add(blank.text, blank.starts[absentFrom], blank.starts[place]);
+          member(schema, wire, message, place);
+          absentFrom = place + 1;
         }
       }
+      out.add(blank.text, blank.starts[absentFrom], blank.text.length);
       out.close('}');
     }
     index.leave(message);
+  }
+
+  private void member(Schema schema, byte[] wire, int message, int place) {
+    out.add(schema.fields[place].label);
+    field(schema.fields[place], wire, message, place);
+    out.add(',');
+  }
+
+  private Blank blankOf(Schema schema) {
+    Map<Schema, Blank> blanks = numbers == Numbers.PLAIN ? PLAIN_BLANKS : STANDARD_BLANKS;
+    Blank known = blanks.get(schema);
+    return known != null ? known : blanks.computeIfAbsent(schema, this::printBlank);
+  }
+
+  private Blank printBlank(Schema schema) {
+    JsonPrinter scratch = new JsonPrinter(numbers, 1 << 10);
+    int message = scratch.index.enter(schema, NOTHING, 0, 0);
+    int[] starts = new int[schema.fields.length + 1];
+    for (int place = 0; place < schema.fields.length; place++) {
+      if (!schema.fields[place].isOptional) {
+        scratch.member(schema, NOTHING, message, place);
+      }
+      starts[place + 1] = scratch.out.size();
+    }
+    return new Blank(scratch.toByteArray(), starts);
   }
 
   private void bare(Schema schema, byte[] wire, int message) {
@@ -196,11 +232,11 @@ public final class JsonPrinter {
   }
 
   private void constant(Field field, int number) {
-    String name = field.constant(number);
+    byte[] name = field.constant(number);
     if (name == null) {
       out.add((long) number);
     } else {
-      quoted(name);
+      out.add(name);
     }
   }
 

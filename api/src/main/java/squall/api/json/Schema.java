@@ -10,6 +10,7 @@ import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
 import com.google.protobuf.WireFormat;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,8 @@ final class Schema {
 
     private final FieldDescriptor descriptor;
 
+    private final Map<Integer, byte[]> constants = new HashMap<>();
+
     /** Looked up late, since a type may hold itself. */
     private @Nullable Schema schema;
 
@@ -78,6 +81,11 @@ final class Schema {
       isMap = descriptor.isMapField();
       isOptional = descriptor.hasPresence();
       label = ('"' + descriptor.getJsonName() + "\":").getBytes(UTF_8);
+      if (type == FieldDescriptor.Type.ENUM) {
+        for (EnumValueDescriptor value : descriptor.getEnumType().getValues()) {
+          constants.put(value.getNumber(), ('"' + value.getName() + '"').getBytes(UTF_8));
+        }
+      }
     }
 
     Schema schema() {
@@ -89,10 +97,9 @@ final class Schema {
       return known;
     }
 
-    /** Null for a number that the enumeration lacks. */
-    @Nullable String constant(int number) {
-      EnumValueDescriptor value = descriptor.getEnumType().findValueByNumber(number);
-      return value == null ? null : value.getName();
+    /** In quotes. Null for a number that the enumeration lacks. */
+    byte @Nullable [] constant(int number) {
+      return constants.get(number);
     }
   }
 }

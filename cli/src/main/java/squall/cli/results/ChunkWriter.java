@@ -3,6 +3,7 @@ package squall.cli.results;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -12,12 +13,13 @@ import java.util.concurrent.Executors;
 
 /** Has a few threads make a stream's chunks, and writes those in order. One thread calls it. */
 final class ChunkWriter implements AutoCloseable {
-  private static final int THREADS = 3;
+  private static final int THREADS = 4;
   private static final int CHUNKS_IN_HAND = 2 * THREADS;
 
   /** A part of the stream. Several threads make theirs at once. */
   interface Chunk {
-    byte[] make() throws IOException;
+    /** From the start of an array. */
+    ByteBuffer make() throws IOException;
   }
 
   private final OutputStream out;
@@ -61,7 +63,7 @@ final class ChunkWriter implements AutoCloseable {
     }
   }
 
-  private static byte[] make(Chunk chunk) {
+  private static ByteBuffer make(Chunk chunk) {
     try {
       return chunk.make();
     } catch (IOException e) {
@@ -69,9 +71,9 @@ final class ChunkWriter implements AutoCloseable {
     }
   }
 
-  private void emit(byte[] bytes) {
+  private void emit(ByteBuffer bytes) {
     try {
-      out.write(bytes);
+      out.write(bytes.array(), bytes.arrayOffset(), bytes.limit());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

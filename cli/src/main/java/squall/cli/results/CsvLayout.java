@@ -3,6 +3,7 @@ package squall.cli.results;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -93,7 +94,7 @@ final class CsvLayout implements Layout {
 
   @Override
   public ChunkWriter.Chunk chunk(List<ListedJob> jobs) {
-    return () -> rows(jobs);
+    return () -> ByteBuffer.wrap(rows(jobs));
   }
 
   private byte[] rows(List<ListedJob> jobs) throws IOException {

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.Deflater;
@@ -52,7 +53,7 @@ final class JobWriter implements Closeable {
   void write(String text) {
     handOver();
     if (!text.isEmpty()) {
-      add(() -> text.getBytes(UTF_8));
+      add(() -> UTF_8.encode(text));
     }
   }
 
@@ -89,12 +90,12 @@ final class JobWriter implements Closeable {
     out.add(compresses ? () -> compress(chunk.make()) : chunk);
   }
 
-  private static byte[] compress(byte[] plain) throws IOException {
-    ByteArrayOutputStream packed = new ByteArrayOutputStream(plain.length / 8);
+  private static ByteBuffer compress(ByteBuffer plain) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream(plain.limit() / 8);
     try (OutputStream gzip = new QuickGzip(packed)) {
-      gzip.write(plain);
+      gzip.write(plain.array(), plain.arrayOffset(), plain.limit());
     }
-    return packed.toByteArray();
+    return ByteBuffer.wrap(packed.toByteArray());
   }
 
   private static final class QuickGzip extends GZIPOutputStream {

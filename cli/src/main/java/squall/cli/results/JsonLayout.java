@@ -26,7 +26,7 @@ record JsonLayout(String before, String after, UnaryOperator<ListedJob> completi
         json.append(before).print(Job.getDescriptor(), job.bytes().toByteArray());
         json.append(after).append("\n");
       }
-      return json.toByteArray();
+      return json.buffer();
     };
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Streams;
 import com.google.common.xml.XmlEscapers;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -80,7 +81,7 @@ final class JunitLayout implements Layout {
         jobs.forEach(job -> JobCounts.add(own, JobCounts.of(job)));
         xml.insert(0, suiteStart(own.build())).append(SUITE_END);
       }
-      return xml.toString().getBytes(UTF_8);
+      return ByteBuffer.wrap(xml.toString().getBytes(UTF_8));
     };
   }
 
