@@ -30,8 +30,10 @@ import squall.api.ReadObjectRequest;
 import squall.api.Role;
 import squall.api.Token;
 import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.model.ObjectName;
+import squall.core.proto.EncodedJob;
 import squall.core.proto.ObjectsQuery;
 import squall.core.proto.ObjectsReply;
 import squall.platform.Bucket;
@@ -39,6 +41,7 @@ import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.read.Encoded;
 import squall.server.proto.Place;
 
 /**
@@ -89,15 +92,17 @@ public record Downloads(FrontParts parts) {
   }
 
   /** Adds the files of a result's list to a read, if they can be had soon. */
-  public Supplier<CompletableFuture<Job>> withListedFiles(Supplier<CompletableFuture<Job>> read) {
+  public Supplier<CompletableFuture<Job>> withListedFiles(
+      Supplier<CompletableFuture<EncodedJob>> read) {
     return () -> read.get().thenCompose(this::withListedFiles);
   }
 
-  private CompletableFuture<Job> withListedFiles(Job job) {
-    ObjectRef list = job.getResult().getFileList();
+  private CompletableFuture<Job> withListedFiles(EncodedJob encoded) {
+    ObjectRef list = Encoded.fileListOf(encoded);
     if (list.getBytes() == 0 || list.getBytes() > LIST_BYTES_IN_JOB) {
-      return completedFuture(job);
+      return completedFuture(Encoded.asReply(encoded));
     }
+    Job job = Codecs.parse(Job.parser(), encoded.getJob());
     return parts
         .store()
         .link(References.parse(list.getName()).cluster())

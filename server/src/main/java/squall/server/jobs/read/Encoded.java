@@ -1,11 +1,16 @@
 package squall.server.jobs.read;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import squall.api.Job;
+import squall.api.ObjectRef;
+import squall.api.Result;
+import squall.core.model.Codecs;
 import squall.core.proto.EncodedJob;
 
 /** Jobs cross the front as bytes. Parsing each and writing it again would take most of its loop. */
@@ -13,11 +18,32 @@ public final class Encoded {
   private Encoded() {}
 
   /** On the wire it is a job like any other. Only its outermost fields are told apart. */
-  static Job asReply(EncodedJob job) {
+  public static Job asReply(EncodedJob job) {
     try {
       CodedInputStream bytes = job.getJob().newCodedInput();
       bytes.enableAliasing(true);
       return Job.newBuilder().setUnknownFields(UnknownFieldSet.parseFrom(bytes)).build();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static ObjectRef fileListOf(EncodedJob job) {
+    ByteString result = field(job.getJob(), Job.RESULT_FIELD_NUMBER);
+    return Codecs.parse(ObjectRef.parser(), field(result, Result.FILE_LIST_FIELD_NUMBER));
+  }
+
+  /** A message within a message, or nothing. */
+  private static ByteString field(ByteString message, int number) {
+    try {
+      CodedInputStream in = message.newCodedInput();
+      in.enableAliasing(true);
+      for (int tag; (tag = in.readTag()) != 0; in.skipField(tag)) {
+        if (WireFormat.getTagFieldNumber(tag) == number) {
+          return in.readBytes();
+        }
+      }
+      return ByteString.EMPTY;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
