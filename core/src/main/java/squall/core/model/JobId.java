@@ -40,6 +40,10 @@ public record JobId(long batch, int index) {
 
   /** Where it lives. A spread sweep deals its pages out in turn, starting at its home. */
   public int partition(int partitions) {
+    return partition(batch, index, partitions);
+  }
+
+  public static int partition(long batch, int index, int partitions) {
     int home = BatchIds.home(batch);
     return BatchIds.isSpread(batch) ? partitionOfPage(home, sweepPage(index), partitions) : home;
   }

@@ -356,7 +356,6 @@ public final class Dispatcher {
 
     private void settle(List<ByteString> leases) {
       board.settled(lane, jobs);
-      partitions.beat().noteGranted(leases.size());
       pull.grantsInFlight--;
       jobsInFlight -= jobs;
       bytesInFlight -= expectedBytes;

@@ -226,6 +226,10 @@ public final class Session implements Pull.Taker, Credits.Asker {
       sessions.handBack(leases);
       return;
     }
+    if (busySlots < slots) {
+      // A machine that leases ahead keeps its slots busy however long a grant takes.
+      sessions.partitions.beat().noteFilled(leases.size());
+    }
     answers.add(hello.getProtocol() == 1 ? FirstProtocol.adapt(leases) : leases);
   }
 

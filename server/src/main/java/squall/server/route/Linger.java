@@ -43,7 +43,8 @@ public final class Linger {
         BEATS_FOR_GRANTS * Math.clamp(Math.ceilDiv(partitions, PARTITIONS_FOR_A_GRANTS_WAIT), 1, 5);
   }
 
-  public void noteGranted(int jobs) {
+  /** So many jobs have gone to slots that were waiting for them. */
+  public void noteFilled(int jobs) {
     jobsGranted += jobs;
   }
 

@@ -120,7 +120,7 @@ final class PartitionBatcher {
       run.add(report, listener, reportId);
       line.grown();
     } else {
-      ReportRun run = new ReportRun(line.traffic, buffers);
+      ReportRun run = new ReportRun(line.traffic, buffers, line.lastBytes());
       run.add(report, listener, reportId);
       send(run);
     }

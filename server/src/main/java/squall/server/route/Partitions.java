@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import squall.core.model.Codecs;
 import squall.core.model.FlatLeases;
+import squall.core.model.JobId;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Query;
@@ -100,7 +101,7 @@ public final class Partitions {
     long now = loop.nowMs();
     for (int i = 0; i < leases.count(); i++) {
       links
-          .get(leases.job(i).partition(count()))
+          .get(JobId.partition(leases.batch(i), leases.index(i), count()))
           .renew(leases.batch(i), leases.index(i), leases.epoch(i), listener, now);
     }
   }

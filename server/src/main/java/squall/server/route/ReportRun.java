@@ -21,10 +21,13 @@ final class ReportRun extends Run {
   private final Traffic traffic;
   private final List<ReportListener> listeners = new ArrayList<>();
   private final LongArrayList reportIds = new LongArrayList();
-  private ByteBuffer data = Buffers.NONE;
+  private ByteBuffer data;
 
-  ReportRun(Traffic traffic, Buffers buffers) {
+  /** Room is made at once for the checkpoints that are expected, as growing would copy them. */
+  ReportRun(Traffic traffic, Buffers buffers, int expectedBytes) {
     super(buffers);
+    int room = traffic == Traffic.RESULTS ? 0 : Math.min(expectedBytes, FULL_BYTES);
+    data = buffers.withRoom(Buffers.NONE, room);
     this.traffic = traffic;
   }
 

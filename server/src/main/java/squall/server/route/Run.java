@@ -9,7 +9,7 @@ import squall.core.model.EntryLayout;
  */
 abstract sealed class Run implements PartitionCommand permits RenewalRun, ReportRun {
   /** A run of this size takes no more, so that an entry's share is not overshot by much. */
-  private static final int FULL_BYTES = 128 << 10;
+  static final int FULL_BYTES = 128 << 10;
 
   final Buffers buffers;
   ByteBuffer records = Buffers.NONE;

@@ -18,6 +18,7 @@ final class Waitlist {
   private long bytes;
   private long unansweredBytes;
   private int unanswered;
+  private int lastBytes;
 
   /** The most commands that may be in flight. It has no bound until an entry times out. */
   private int window = Integer.MAX_VALUE;
@@ -37,6 +38,11 @@ final class Waitlist {
     return (double) bytes / limitBytes;
   }
 
+  /** Of the command or run that came last. */
+  int lastBytes() {
+    return lastBytes;
+  }
+
   boolean isFull() {
     return bytes > limitBytes;
   }
@@ -47,6 +53,7 @@ final class Waitlist {
 
   void add(Waiting command) {
     waiting.addLast(command);
+    lastBytes = command.bytes;
     bytes += command.bytes;
   }
 
@@ -68,6 +75,7 @@ final class Waitlist {
     bytes -= last.bytes;
     last.bytes = last.command.bytes();
     bytes += last.bytes;
+    lastBytes = last.bytes;
   }
 
   void putBack(Waiting command) {
