@@ -1,5 +1,6 @@
 package squall.core;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,7 +119,7 @@ public final class Partition {
     forEach(entry, replies, (from, to) -> obey(from.commands(), to));
     orders.followUp(commands.hasTickMs());
     grants.beginEntry();
-    forEach(entry, replies, (from, to) -> grant(from.commands(), answering, to));
+    forEach(entry, replies, (from, to) -> grant(from.commands(), entry, answering, to));
     state.policies.sendPermits();
     if (answering) {
       forEach(entry, replies, (from, to) -> addHints(from.commands(), to));
@@ -210,14 +211,30 @@ public final class Partition {
     }
   }
 
-  private void grant(Commands commands, boolean answering, Replies.Builder replies) {
+  private void grant(
+      Commands commands, EntryLayout entry, boolean answering, Replies.Builder replies) {
+    boolean recalled = commands.getGrantsCount() > 0 && isRecalled(commands.getShipment(), entry);
     for (Grant grant : commands.getGrantsList()) {
       Granted.Builder answer = answering ? Granted.newBuilder() : null;
-      grants.grant(grant, answer);
+      if (!recalled) {
+        grants.grant(grant, answer);
+      }
       if (answer != null) {
         replies.addGrants(answer);
       }
     }
+  }
+
+  /** A shipment that was held up may share an entry with its recall, which then applies first. */
+  private static boolean isRecalled(long shipment, EntryLayout entry) {
+    for (Shipment later : Iterables.skip(entry.shipments(), 1)) {
+      for (Order order : later.commands().getOrdersList()) {
+        if (order.hasRecall() && order.getRecall() == shipment) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void addHints(Commands commands, Replies.Builder replies) {

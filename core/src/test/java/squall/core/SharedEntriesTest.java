@@ -50,6 +50,17 @@ class SharedEntriesTest {
   }
 
   @Test
+  void aShipmentThatSharesAnEntryWithItsRecallLeasesNothing() {
+    shard.submit(TestPartition.jobs(spec(), 5));
+    Commands recall = Commands.newBuilder().addOrders(Order.newBuilder().setRecall(7)).build();
+
+    var _ =
+        shard.applyTogether(granting(7, 1), granting(8, 2), EntryLayout.encode(recall, List.of()));
+
+    assertThat(shard.hints().getLanes(0).getWaiting()).isEqualTo(3);
+  }
+
+  @Test
   void renewalsAndCheckpointsOfTheLastReleaseAreReplayed() {
     shard.format = EarlierEntries.LAST_FORMAT;
     shard.submitOne(spec());
