@@ -1,5 +1,6 @@
 package squall.core.model;
 
+import java.util.Arrays;
 import java.util.OptionalLong;
 
 /**
@@ -21,6 +22,16 @@ public final class BatchIds {
 
   private static final long KIND = SWEEP | SPREAD;
   private static final int SERIAL_SHIFT = 12;
+
+  /** By byte. A branch between digits and letters would be mispredicted at every other place. */
+  private static final byte[] DIGITS = new byte[256];
+
+  static {
+    Arrays.fill(DIGITS, Byte.MAX_VALUE);
+    for (byte digit = 0; digit < Character.MAX_RADIX; digit++) {
+      DIGITS[Character.forDigit(digit, Character.MAX_RADIX)] = digit;
+    }
+  }
 
   private BatchIds() {}
 
@@ -68,18 +79,31 @@ public final class BatchIds {
 
   /** Reads the one way that we write a number, so that no job has two IDs. Otherwise -1. */
   static long parseNumber(String text, int from, int to, int radix) {
-    if (to <= from || to - from > 12 || (text.charAt(from) == '0' && to - from > 1)) {
+    return parseNumber(ascii(text), from, to, radix);
+  }
+
+  /** The same for ASCII. */
+  static long parseNumber(byte[] text, int from, int to, int radix) {
+    if (to <= from || to - from > 12 || (text[from] == '0' && to - from > 1)) {
       return -1;
     }
     long value = 0;
     for (int i = from; i < to; i++) {
-      char c = text.charAt(i);
-      int digit = c >= '0' && c <= '9' ? c - '0' : c >= 'a' && c <= 'z' ? c - 'a' + 10 : radix;
+      int digit = DIGITS[text[i] & 0xff];
       if (digit >= radix) {
         return -1;
       }
       value = value * radix + digit;
     }
     return value;
+  }
+
+  /** A byte for each char, of which those beyond ASCII are no digit and no separator. */
+  static byte[] ascii(String text) {
+    byte[] bytes = new byte[text.length()];
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) Math.min(text.charAt(i), 0x7f);
+    }
+    return bytes;
   }
 }

@@ -13,18 +13,21 @@ public record JobId(long batch, int index) {
 
   /** Null if no job of a cluster with this many partitions could have that ID. */
   public static @Nullable JobId parse(String text, int partitions) {
-    boolean sweep = text.startsWith("s");
-    if (!sweep && !text.startsWith("j")) {
-      return null;
+    return parse(BatchIds.ascii(text), 0, text.length(), partitions);
+  }
+
+  /** The same for bytes where they lie. */
+  public static @Nullable JobId parse(byte[] text, int from, int to, int partitions) {
+    int separator = to - 1;
+    while (separator > from && text[separator] >= '0' && text[separator] <= '9') {
+      separator--;
     }
-    boolean single = text.indexOf('_') >= 0;
-    int separator = text.indexOf(sweep ? ':' : single ? '_' : '-');
-    long batch = BatchIds.parseNumber(text, 1, separator, Character.MAX_RADIX);
-    long index = BatchIds.parseNumber(text, separator + 1, text.length(), 10);
+    long batch = BatchIds.parseNumber(text, from + 1, separator, Character.MAX_RADIX);
+    long index = BatchIds.parseNumber(text, separator + 1, to, 10);
     boolean valid =
         BatchIds.couldExist(batch, partitions)
-            && BatchIds.isSweep(batch) == sweep
-            && BatchIds.holdsSingles(batch) == single
+            && text[from] == (BatchIds.isSweep(batch) ? 's' : 'j')
+            && text[separator] == separatorOf(batch)
             && index >= 0
             && index <= Integer.MAX_VALUE;
     return valid ? new JobId(batch, (int) index) : null;
@@ -63,7 +66,10 @@ public record JobId(long batch, int index) {
     if (BatchIds.isSweep(batch)) {
       return Ids.ofSweepJob(BatchIds.sweepText(batch), index);
     }
-    char separator = BatchIds.holdsSingles(batch) ? '_' : '-';
-    return "j" + Long.toString(batch, Character.MAX_RADIX) + separator + index;
+    return "j" + Long.toString(batch, Character.MAX_RADIX) + separatorOf(batch) + index;
+  }
+
+  private static char separatorOf(long batch) {
+    return BatchIds.isSweep(batch) ? ':' : BatchIds.holdsSingles(batch) ? '_' : '-';
   }
 }

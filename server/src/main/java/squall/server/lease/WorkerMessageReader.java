@@ -2,7 +2,6 @@ package squall.server.lease;
 
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -149,7 +148,7 @@ final class WorkerMessageReader {
   private @Nullable JobId readJob() throws IOException {
     int length = in.readRawVarint32();
     in.skipRawBytes(length);
-    return JobId.parse(new String(bytes, at() - length, length, ISO_8859_1), partitions);
+    return JobId.parse(bytes, at() - length, at(), partitions);
   }
 
   /** Steps into a message, and returns the limit of the one around it. */
