@@ -110,6 +110,7 @@ public final class Partition {
       overdue = leases.tick(commands.getTickMs());
       state.wholeQueues.rewriteSome();
       state.pruner.pruneSome();
+      state.deletedKeys.clearSome();
     }
     List<Replies.Builder> replies = new ArrayList<>();
     entry.shipments().forEach(_ -> replies.add(Replies.newBuilder()));
@@ -263,6 +264,7 @@ public final class Partition {
     return state.ledger.hasTimers()
         || !state.decrees.pending().isEmpty()
         || state.pruner.isBehind()
+        || state.deletedKeys.isBehind()
         || state.repairs.isBehind()
         || orders.isBehind();
   }

@@ -2,6 +2,7 @@ package squall.core.command;
 
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -241,16 +242,14 @@ final class BatchCommands {
 
   /** Deletes those of some single jobs that have ended and are old enough, and returns how many. */
   int deleteSingles(Batch batch, RoaringBitmap among, long olderThanMs) {
-    RoaringBitmap jobs = new RoaringBitmap();
-    for (SingleJob job : state.singles.getAll(batch, batch.endedAmong(among))) {
-      if (isOld(job.submittedMs(), olderThanMs)) {
-        jobs.add(job.index);
-        state.keys.partDeleted(job.key(), job.submittedMs());
-      }
-    }
-    if (jobs.isEmpty()) {
+    List<SingleJob> records = state.singles.getAll(batch, batch.endedAmong(among));
+    records.removeIf(job -> !isOld(job.submittedMs(), olderThanMs));
+    if (records.isEmpty()) {
       return 0;
     }
+    RoaringBitmap jobs = new RoaringBitmap();
+    records.forEach(job -> jobs.add(job.index));
+    state.deletedKeys.add(batch, records);
     state.wholeQueues.list(batch);
     state.prerequisites.deleted(batch, jobs, gate);
     if (jobs.getCardinality() < batch.total()) {
@@ -274,7 +273,7 @@ final class BatchCommands {
       state.rows.release(rowsId);
     }
     if (now.isHomeOf(batch.id)) {
-      state.keys.partDeleted(batch.header().getKey(), batch.header().getSubmittedMs());
+      state.keys.batchDeleted(batch.header());
       state.files.release(batch);
       state.watches.change(batch.id, watch -> watch.clearAfter().clearMaxFailures());
     }

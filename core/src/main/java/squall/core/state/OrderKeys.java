@@ -7,9 +7,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
+import squall.core.model.JobId;
 import squall.core.model.Store;
+import squall.core.proto.BatchHeader;
 import squall.core.proto.KeyRecord;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
@@ -24,8 +28,10 @@ public final class OrderKeys {
 
   private final Store store;
   private final ApplyContext now;
+  private final Batches batches;
 
-  OrderKeys(Store store, ApplyContext now) {
+  OrderKeys(Store store, ApplyContext now, Batches batches) {
+    this.batches = batches;
     this.store = store;
     this.now = now;
   }
@@ -37,7 +43,9 @@ public final class OrderKeys {
       return null;
     }
     if (isFreed(record)) {
-      return knows(record, order.getCall()) && record.getDigest().equals(order.getDigest())
+      return order.getCall() != 0
+              && knows(record, order.getCall())
+              && record.getDigest().equals(order.getDigest())
           ? record.getReply()
           : null;
     }
@@ -96,25 +104,34 @@ public final class OrderKeys {
     return total;
   }
 
-  /**
-   * A submission's key is free again once all its batches and single jobs are deleted. The record
-   * of a recent one stays a while, for the copies of the calls that made or repeated it.
-   */
-  public void partDeleted(ByteString key, long submittedMs) {
+  public void batchDeleted(BatchHeader header) {
+    ByteString key = header.getKey();
     KeyRecord earlier = find(key);
-    if (earlier == null) {
+    if (earlier != null) {
+      KeyRecord record = earlier.toBuilder().setDeleted(earlier.getDeleted() + 1).build();
+      store.put(TableKeys.orderKey(key), record.toByteArray());
+      dropIfFreed(key, record, header.getSubmittedMs());
+    }
+  }
+
+  /** That was some time ago, so the key may have been used again. */
+  void singleDeleted(ByteString key, JobId job, long submittedMs) {
+    KeyRecord record = find(key);
+    if (record != null && singles(record).contains(job)) {
+      dropIfFreed(key, record, submittedMs);
+    }
+  }
+
+  /** The record of a recent submission stays a while, for the copies of the calls that it had. */
+  private void dropIfFreed(ByteString key, KeyRecord record, long submittedMs) {
+    if (!isFreed(record)) {
       return;
     }
-    KeyRecord record = earlier.toBuilder().setDeleted(earlier.getDeleted() + 1).build();
-    boolean isGone = record.getDeleted() >= record.getReply().getBatchesCount();
-    long lastCalledMs = Math.max(submittedMs, record.getRepeatedMs());
-    if (isGone && record.getCall() != 0) {
+    if (record.getCall() != 0) {
       forgetSomeFreed();
     }
-    if (!isGone) {
-      store.put(TableKeys.orderKey(key), record.toByteArray());
-    } else if (record.getCall() != 0 && now.wallMs() - lastCalledMs < LATE_COPY_MS) {
-      store.put(TableKeys.orderKey(key), record.toByteArray());
+    long lastCalledMs = Math.max(submittedMs, record.getRepeatedMs());
+    if (record.getCall() != 0 && now.wallMs() - lastCalledMs < LATE_COPY_MS) {
       store.put(TableKeys.freedKey(now.wallMs(), key), Longs.toByteArray(record.getCall()));
     } else {
       store.delete(TableKeys.orderKey(key));
@@ -139,8 +156,21 @@ public final class OrderKeys {
     }
   }
 
-  private static boolean isFreed(KeyRecord record) {
-    return record.getCall() != 0 && record.getDeleted() >= record.getReply().getBatchesCount();
+  /** A submission's key is free again once all its batches and single jobs are deleted. */
+  private boolean isFreed(KeyRecord record) {
+    List<JobId> singles = singles(record);
+    int gone = record.getDeleted() + singles.size();
+    return gone > 0
+        && gone >= record.getReply().getBatchesCount()
+        && singles.stream().allMatch(job -> batches.holding(job.toRef()) == null);
+  }
+
+  private static List<JobId> singles(KeyRecord record) {
+    OrderReply reply = record.getReply();
+    return IntStream.range(0, reply.getFirstIndexesCount())
+        .filter(i -> BatchIds.holdsSingles(reply.getBatches(i)))
+        .mapToObj(i -> new JobId(reply.getBatches(i), reply.getFirstIndexes(i)))
+        .toList();
   }
 
   private @Nullable KeyRecord find(ByteString key) {

@@ -43,7 +43,7 @@ public final class SingleJobs {
     return use(batch, new SingleJob(index, Objects.requireNonNull(stored, "A job is missing")));
   }
 
-  /** In order. The batch must have them all. */
+  /** A new list, in order. The batch must have them all. */
   public List<SingleJob> getAll(Batch batch, RoaringBitmap indexes) {
     List<SingleJob> jobs = new ArrayList<>();
     if (!indexes.cardinalityExceeds(FEW)) {

@@ -44,6 +44,7 @@ public final class State {
   public final StoredFiles files;
   public final ObjectRecords objects;
   public final OrderKeys keys;
+  public final KeysOfDeletedJobs deletedKeys;
   public final Watches watches;
   public final NoticeOutbox outbox;
   public final SweepLosses losses;
@@ -127,7 +128,8 @@ public final class State {
     wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
     rows = new Rows(store, now, singles, lengths, rowGroups);
     files = new StoredFiles(store);
-    keys = new OrderKeys(store, now);
+    keys = new OrderKeys(store, now, batches);
+    deletedKeys = new KeysOfDeletedJobs(store, keys);
     watches = new Watches(store, now, queues);
 
     policies = new Policies(now, queues, outbox);

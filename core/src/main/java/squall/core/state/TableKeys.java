@@ -18,6 +18,7 @@ final class TableKeys {
   static final byte[] UNCLAIMED_ROWS = {'T'};
   static final byte[] REVIEWS = {'V'};
   static final byte[] BROKEN_MACHINES = {'b'};
+  static final byte[] DELETED_KEYS = {'d'};
   static final byte[] CLOSED_BATCHES = {'s'};
 
   /** The start of the keys of {@link ObjectRecords}. */
@@ -222,6 +223,11 @@ final class TableKeys {
   /** Lists the record of a deleted submission's key by the time of the delete. */
   static byte[] freedKey(long wallMs, ByteString hash) {
     return table('k', 8 + hash.size()).putLong(wallMs).put(hash.toByteArray()).array();
+  }
+
+  /** A list of deleted single jobs' keys, which starts with that job's. */
+  static byte[] deletedKeys(long batch, int index) {
+    return table('d', 12).putLong(batch).putInt(index).array();
   }
 
   static ByteString hashInFreedKey(byte[] key) {

@@ -6,6 +6,7 @@ import static squall.api.Verb.VERB_CANCEL;
 import static squall.api.Verb.VERB_DELETE;
 import static squall.core.TestPartition.spec;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import squall.core.proto.Act;
 import squall.core.proto.ActOnQueue;
 import squall.core.proto.Commands;
 import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
 import squall.core.proto.RollCall;
 import squall.core.proto.Ruling;
 import squall.core.proto.Verdict;
@@ -98,11 +100,37 @@ final class OpenBatchesTest {
     assertThat(keysIn("CE")).isEqualTo(2_480);
 
     shard.complete(running, 0, "output");
-    actOnQueue(Act.newBuilder().setVerb(VERB_CANCEL));
-    actOnQueue(Act.newBuilder().setVerb(VERB_DELETE));
+    cancelAndDeleteAll();
 
     assertThat(shard.jobs()).isEmpty();
     assertThat(keysIn("CEHPQs")).isOne();
+  }
+
+  @Test
+  void aKeyIsFreeFromTheDeleteOnAndTicksClearOnlyThoseThatStillAre() {
+    OrderReply first = shard.order(keyed("reused", 1));
+    shard.order(keyed("left", 1));
+    shard.stepWallClock(2 * OrderKeys.LATE_COPY_MS);
+    cancelAndDeleteAll();
+    assertThat(shard.order(keyed("reused", 1))).isEqualTo(first);
+    OrderReply second = shard.order(keyed("reused", 2));
+    assertThat(second).isNotEqualTo(first);
+    cancelAndDeleteAll();
+
+    shard.advance(2_000);
+
+    assertThat(keysIn("Kd")).isOne();
+    assertThat(shard.order(keyed("reused", 2))).isEqualTo(second);
+    assertThat(shard.jobs()).isEmpty();
+  }
+
+  private static Order.Builder keyed(String key, long call) {
+    return TestPartition.single(spec()).setKey(ByteString.copyFromUtf8(key)).setCall(call);
+  }
+
+  private void cancelAndDeleteAll() {
+    actOnQueue(Act.newBuilder().setVerb(VERB_CANCEL));
+    actOnQueue(Act.newBuilder().setVerb(VERB_DELETE));
   }
 
   @Test
