@@ -101,6 +101,16 @@ class PagesTest(InAFolder):
             **self.address,
         )
 
+    def test_a_build_its_tests_and_their_merge(self) -> None:
+        (self.folder / "rtl").mkdir()
+        (self.folder / "rtl/build.sh").write_text(
+            "mkdir obj; echo 'echo $1 > coverage.dat' > obj/sim; chmod +x obj/sim"
+        )
+        recipe = examples("files.md").split("\n\n")[:2]
+        self.shell(*recipe, "squall wait $merge; squall fetch $merge --out .", **self.address)
+
+        self.assertEqual(len(set((self.folder / "all.dat").read_text().split())), 20)
+
     def test_a_first_sweep_from_python(self) -> None:
         (self.folder / "first.py").write_text(
             examples("python-client.md", "A first sweep", "python")

@@ -20,10 +20,12 @@ class JavaExamplesTest {
   private static String program(Object[] examples) {
     return """
     import com.google.common.primitives.Ints;
+    import java.nio.file.Path;
     import java.time.Duration;
     import java.util.List;
     import squall.api.*;
     import squall.client.*;
+    import squall.client.files.*;
 
     class Examples {
       record Case(String test, String seed) {}
@@ -38,12 +40,14 @@ class JavaExamplesTest {
           Examples examples = new Examples();
           examples.harness(client, List.of(examples.job));
           examples.table(client, List.of(new Case("boot", "1"), new Case("usb", "2")));
+          examples.files(client, Path.of("Examples.java"));
           examples.insideAJob(3);
         }
       }
 
       void harness(SquallClient client, List<JobSpec> jobs) { %s }
       void table(SquallClient client, List<Case> cases) throws Exception { %s }
+      void files(SquallClient client, Path firmware) throws Exception { %s }
       void insideAJob(int steps) throws Exception { %s }
 
       void record(JobSpec job, String id, Throwable failure) {}
@@ -58,16 +62,17 @@ class JavaExamplesTest {
   void theyRunAsThePageSays(@TempDir Path clusterDir, @TempDir Path desk) throws Exception {
     String page = Files.readString(Path.of("../docs/java-client.md"));
     Object[] examples = JAVA_BLOCK.matcher(page).results().map(block -> block.group(1)).toArray();
-    assertThat(examples).hasSize(4);
+    assertThat(examples).hasSize(5);
     Path source = Files.writeString(desk.resolve("Examples.java"), program(examples));
 
     try (var cluster = TestCluster.start(clusterDir, "--server-count", "1", "--workers", "1")) {
-      Process run = java(source, cluster).start();
+      Process run = java(source, cluster).directory(desk.toFile()).start();
       String output = run.inputReader().readAllAsString();
 
       assertThat(run.waitFor()).as(output).isZero();
       assertThat(output)
           .contains("0 failed\ntest 1\n", "test 100\n", "followed JOB_STATE_SUCCEEDED", "step 2");
+      assertThat(desk.resolve("fetched/out")).hasSameBinaryContentAs(source);
       assertThat(cluster.squall("wait", "--queue", "nightly").ok()).endsWith("3 succeeded");
     }
   }

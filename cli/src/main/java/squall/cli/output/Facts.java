@@ -49,7 +49,10 @@ public final class Facts {
         .add("Inputs", String.join(" ", Lists.transform(spec.getInputsList(), JobText::input)))
         .add("Outputs", Text.shell(spec.getOutputsList()))
         .add("On failure", Text.shell(spec.getOutputsOnFailureList()))
-        .addIf(spec.getKeepLogValue() > 0, "Keeps log", Text.word(spec.getKeepLog()))
+        .addIf(
+            spec.getKeepLogValue() > 0,
+            "Keeps log",
+            Text.word(spec.getKeepLog()).replace("keep log ", ""))
         .add("Folder", spec.getCwd())
         .add("Setup", spec.getSetupScript())
         .add("Finally", spec.getFinallyScript())

@@ -1,0 +1,135 @@
+package squall.cli.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.JobState.JOB_STATE_FAILED;
+import static squall.api.JobState.JOB_STATE_SUCCEEDED;
+import static squall.api.Outcome.OUTCOME_LOST;
+import static squall.api.Outcome.OUTCOME_SUCCEEDED;
+import static squall.cli.testing.TestCluster.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import squall.api.Job;
+import squall.cli.testing.Launcher;
+
+/** Files between users, real workers and the store of `squall up`. */
+class FilesTest extends OnACluster {
+  private static final String AWAIT = "until [ -e $DIR/go ]; do sleep 0.05; done; ";
+
+  @Test
+  void aBuildReachesItsTestsAndTheirFilesComeBack() throws Exception {
+    yard.worker("w", "--slots", "4");
+    write("vectors/good.txt", "pass");
+    write("vectors/bad.txt", "fail");
+    String build =
+        yard.submit(
+            "mkdir bin; echo 'seq 30000; cp v cov; touch wave; grep -q pass v' > bin/sim;"
+                + " chmod +x bin/sim; for i in $(seq 99); do echo $i > bin/lib$i; done",
+            "--output=bin");
+    String[] options = {
+      "--product=test=good,bad",
+      "--key=tests",
+      "--input=sim=job:" + build + "/bin/sim",
+      "--input=v=" + yard.dir + "/vectors/{test}.txt",
+      "--output=cov",
+      "--output-on-failure=wave",
+      "--keep-log=failed"
+    };
+    String tests = yard.submit("./sim", options);
+    assertThat(yard.submit("./sim", options)).isEqualTo(tests);
+    Job bad = yard.endedSweep(tests).getLast();
+
+    cluster.squall("fetch", tests, "--out", yard.dir + "/all").ok();
+    assertThat(yard.dir.resolve("all/1").toFile().list()).containsExactly("cov");
+    assertThat(yard.dir.resolve("all/2").toFile().list()).containsOnly("cov", "wave");
+    assertThat(cluster.squall("logs", bad.getId(), "--full").ok()).hasLineCount(30_000);
+    assertThat(cluster.squall("logs", tests + ":1", "--full").err()).contains("as it passed");
+    assertThat(cluster.squall("results", build).ok()).contains("\"path\":\"bin/lib99\"");
+    assertThat(cluster.squall("export", tests).ok())
+        .contains("\"v\":\"" + bad.getResult().getInputDigestsOrThrow("v"));
+    Launcher.Result here =
+        cluster.squall("reproduce", bad.getId(), "--prepare", "--dir", yard.dir + "/desk");
+    assertThat(Path.of(here.ok()).resolveSibling("files/v")).hasContent("fail");
+    assertThat(Path.of(here.ok()).resolveSibling("files/sim")).isExecutable();
+
+    Path mended = write("mended.txt", "pass at last");
+    String rerun = cluster.squall("rerun", tests, "--input", "v=" + mended, "--wait").ok();
+    String merge = yard.submit("find all -type f; cat all/*/cov", "--input=all=job:" + rerun);
+    assertThat(yard.ended(merge).getResult().getOutput()).isEqualTo("all/2/cov\npass at last");
+  }
+
+  @Test
+  void ifTheMachineGoesDuringAnOutageAPassRunsAgainAndAFailureStands() throws Exception {
+    Process first = yard.worker("first", "--slots", "2");
+    String script = "echo $SQUALL_EPOCH | tee out >> $DIR/runs; " + AWAIT;
+    String pass = yard.submit(script, "--output=out");
+    String failure = yard.submit(script + "exit 3", "--output=out");
+    eventually(() -> yard.lines("runs").size() == 2);
+
+    Path store = cluster.dir().resolve("objects");
+    Path away = Files.move(store, store.resolveSibling("away"));
+    try {
+      write("go", "");
+      eventually(() -> cluster.squall("logs", pass).out().contains("waiting for the store"));
+      eventually(() -> yard.client.job(failure).getProvisionalFailure());
+      first.destroyForcibly().waitFor();
+    } finally {
+      Files.move(away, store);
+    }
+    yard.worker("second", "--slots", "2");
+
+    assertThat(Yard.outcomes(yard.ended(pass))).containsExactly(OUTCOME_LOST, OUTCOME_SUCCEEDED);
+    assertThat(fetched(pass, "out")).hasContent("" + yard.ended(pass).getEpoch());
+    assertThat(yard.ended(failure).getResult().getExitCode()).isEqualTo(3);
+    assertThat(cluster.squall("status", failure).out()).contains("lacks files");
+    assertThat(yard.lines("runs")).hasSize(3);
+  }
+
+  @Test
+  void afterSecondRunsAResultHasTheFilesOfItsOwnAttempt() throws Exception {
+    yard.worker("a", "--slots", "1");
+    yard.worker("b", "--slots", "1");
+    yard.awaitMachines(2);
+    Job job =
+        yard.ended(
+            yard.submit(
+                "echo $SQUALL_EPOCH | tee out; echo >> $DIR/runs; exit 1",
+                "--output-on-failure=out"));
+
+    assertThat(job.getState()).isEqualTo(JOB_STATE_FAILED);
+    assertThat(yard.lines("runs")).hasSizeGreaterThan(1);
+    assertThat(fetched(job.getId(), "out")).hasContent(job.getResult().getOutput());
+  }
+
+  @Test
+  void aLargeCheckpointOutlastsAReclaim() throws Exception {
+    Process first = yard.worker("first");
+    String id =
+        yard.submit(
+            """
+            [ -e $SQUALL_CHECKPOINT ] && exec cmp $SQUALL_CHECKPOINT $DIR/state
+            trap 'cp $DIR/state new; mv new $SQUALL_CHECKPOINT; exit' USR1
+            head -c 20000000 /dev/urandom > $DIR/state; echo >> $DIR/runs; sleep 600 & wait
+            """,
+            "--checkpoint-signal=USR1");
+    eventually(() -> !yard.lines("runs").isEmpty());
+    first.destroy();
+    first.waitFor();
+    assertThat(yard.client.job(id).getCheckpoint().getObject().getBytes()).isEqualTo(20_000_000);
+
+    yard.worker("second");
+    assertThat(yard.ended(id).getState()).isEqualTo(JOB_STATE_SUCCEEDED);
+  }
+
+  private Path fetched(String id, String path) {
+    cluster.squall("fetch", id, "--out", yard.dir.resolve(id).toString()).ok();
+    return yard.dir.resolve(id).resolve(path);
+  }
+
+  private Path write(String path, String text) throws IOException {
+    Files.createDirectories(yard.dir.resolve(path).resolveSibling(""));
+    return Files.writeString(yard.dir.resolve(path), text);
+  }
+}
