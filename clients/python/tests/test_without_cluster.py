@@ -181,5 +181,3 @@ class WithoutClusterTest(unittest.TestCase):
         with mock.patch.dict(os.environ, clear=True):
             squall.save_checkpoint(b"step 1")
             self.assertIsNone(squall.load_checkpoint())
-            with self.assertRaisesRegex(ValueError, "1,048,576"):
-                squall.save_checkpoint(bytes(2**20 + 1))

@@ -152,11 +152,6 @@ public final class Rows implements Closeable {
     return count;
   }
 
-  /** Up to {@code limit} of the first rows, for showing. */
-  public List<Row> head(int limit) throws IOException {
-    return read(0).getRowsList().stream().limit(limit).toList();
-  }
-
   /** All the rows, read back a chunk at a time. */
   public Iterable<Row> all() {
     return FluentIterable.from(() -> IntStream.range(0, chunks()).iterator())
