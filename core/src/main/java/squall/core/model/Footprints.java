@@ -8,7 +8,7 @@ import squall.core.proto.Shape;
 
 /** Estimates of the heap that a partition's objects take, in bytes. They err on the high side. */
 public final class Footprints {
-  /** A started job, the copy that a save may make of it, and a short attempt. */
+  /** A started job, what a save may write of it, and a short attempt. */
   public static final int STARTED_JOB = 300;
 
   /** A batch that has no set of indexes of its own, as when it is one running job. */

@@ -97,10 +97,7 @@ public final class Checkpoints {
     List<Started> found = new ArrayList<>();
     int endPage = Math.min(started.pageCount(), nextPage + PAGES_IN_SLICE);
     while (nextPage < endPage && found.size() < MOVES_IN_SLICE) {
-      StartedPage page = started.page(nextPage++);
-      if (page != null) {
-        page.forEachWithin(Column.CHECKPOINT_ENTRY, 1, throughEntry, found::add);
-      }
+      started.page(nextPage++).forEachWithin(Column.CHECKPOINT_ENTRY, 1, throughEntry, found::add);
     }
     found.forEach(job -> move(job, store::putLater));
     if (nextPage < started.pageCount()) {

@@ -4,6 +4,9 @@ package squall.core.state;
  * Where one number lies in a started job's row of words. What a renewal reads comes first. Times
  * have 44 bits, which is over 500 years, and a job may fail a million times, which takes 20. An
  * entry's index has 43, which is over 25 years at 10,000 entries a second.
+ *
+ * <p>Words are stored as they are, so a column never moves. A new one takes free bits or a new last
+ * word, and reads 0 in older rows.
  */
 record Column(int word, int shift, int bits) {
   static final Column BATCH = new Column(0, 0, 64);

@@ -24,7 +24,6 @@ import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
 import squall.core.proto.Review;
 import squall.core.proto.Shape;
-import squall.core.proto.StoredStarted;
 import squall.core.proto.Totals;
 import squall.core.proto.Verdict;
 
@@ -120,9 +119,7 @@ public final class JobTransitions {
   }
 
   /** Puts back a job that was saved with the partition. */
-  void restore(StoredStarted stored) {
-    Started job = batches.started().add(batches.pin(stored.getBatch()), stored.getIndex());
-    job.restore(stored);
+  void restore(Started job) {
     timed += job.phase() == Phase.PHASE_WAITING ? 0 : 1;
     if (job.isRunning()) {
       countRunning(job, 1, _ -> {});

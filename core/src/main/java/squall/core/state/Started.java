@@ -1,9 +1,6 @@
 package squall.core.state;
 
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.CheckpointInfo;
@@ -13,7 +10,6 @@ import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
 import squall.core.proto.Placement;
 import squall.core.proto.Review;
-import squall.core.proto.StoredStarted;
 
 /**
  * A job from its first grant until it ends. Only these take memory of their own, as a row in {@link
@@ -23,9 +19,6 @@ public final class Started {
   /** An order that is the same on every replica. */
   public static final Comparator<Started> BY_ID =
       Comparator.comparingLong(Started::batchId).thenComparingInt(job -> job.index);
-
-  /** Keeps one copy of a name for all the jobs of that worker. */
-  private static final Interner<String> WORKERS = Interners.newWeakInterner();
 
   public final Batch batch;
   public final int index;
@@ -64,7 +57,7 @@ public final class Started {
   /** It keeps its shipment until its holder has been heard from. */
   void beginAttempt(String worker, ApplyContext now) {
     setPhase(Phase.PHASE_RUNNING);
-    page.setWorker(row, WORKERS.intern(worker));
+    setWorker(worker);
     set(Column.STARTED_WALL_MS, now.wallMs);
     set(Column.STARTED_CLOCK_MS, now.clockMs);
     set(Column.SHIPMENT, now.shipment);
@@ -81,6 +74,10 @@ public final class Started {
 
   public String worker() {
     return page.worker(row);
+  }
+
+  void setWorker(String worker) {
+    page.setWorker(row, worker);
   }
 
   /** Those before the one in hand, as {@link Attempts} encodes them. Null if they are stored. */
@@ -357,89 +354,15 @@ public final class Started {
         .build();
   }
 
-  void restore(StoredStarted stored) {
-    page.setWorker(row, WORKERS.intern(stored.getWorker()));
-    setPhase(stored.getPhase());
-    setDeadlineMs(stored.getDeadlineMs());
-    setAttempts(
-        stored.getEarlierCount() + stored.getStoredAttempts(),
-        stored.getEarlierCount() == 0 ? null : Attempts.encode(stored.getEarlierList()));
-    set(Column.EPOCH, stored.getEpoch());
-    set(Column.PRIORITY, stored.getPriority());
-    set(Column.HELD, stored.getHeld());
-    setSize(stored.getSlots(), stored.getMemoryMib());
-    set(Column.SLICED, stored.getSliced());
-    set(Column.REPRIORITIZED, stored.getReprioritized());
-    set(Column.BRANCH, stored.getBranch());
-    set(Column.SKIPPED_EPOCHS, stored.getSkippedEpochs());
-    set(Column.STARTED_WALL_MS, stored.getStartedWallMs());
-    set(Column.STARTED_CLOCK_MS, stored.getStartedClockMs());
-    set(Column.CONFIRMED, stored.getConfirmed());
-    set(Column.SHIPMENT, stored.getShipment());
-    set(Column.PROVISIONAL_RESULT, stored.getProvisionalResult());
-    set(Column.PROGRESSED, stored.getProgressed());
-    set(Column.HELD_BEFORE_MS, stored.getHeldBeforeMs());
-    set(Column.LOSSES, stored.getLosses());
-    set(Column.FAILURES, stored.getFailures());
-    set(Column.EXCUSES, stored.getExcuses());
-    set(Column.CHECKPOINT_SEQUENCE, stored.getCheckpointSequence());
-    set(Column.CHECKPOINT_SIZE, stored.getCheckpointSize());
-    set(Column.CHECKPOINT_CRC, stored.getCheckpointCrc32C());
-    set(Column.CHECKPOINT_ENTRY, stored.getCheckpointEntry());
-    set(Column.CHECKPOINT_OFFSET, stored.getCheckpointOffset());
-    set(Column.CHECKPOINT_STORED, stored.getCheckpointStored());
-    set(Column.CHECKPOINT_BY_REFERENCE, stored.getCheckpointByReference());
-    set(Column.CHECKPOINT_WALL_MS, stored.getCheckpointWallMs());
-  }
-
-  StoredStarted.Builder encode() {
-    byte[] attempts = attempts();
-    return StoredStarted.newBuilder()
-        .setBatch(batchId())
-        .setIndex(index)
-        .setWorker(worker())
-        .setPhase(phase())
-        .setEpoch(epoch())
-        .setBranch(branch())
-        .setSkippedEpochs(skippedEpochs())
-        .setPriority(priority())
-        .setHeld(held())
-        .setSlots((int) get(Column.SLOTS))
-        .setMemoryMib((int) get(Column.MEMORY_MIB))
-        .setSliced(sliced())
-        .setReprioritized(reprioritized())
-        .setDeadlineMs(deadlineMs())
-        .setStartedWallMs(startedWallMs())
-        .setStartedClockMs(startedClockMs())
-        .setConfirmed(confirmed())
-        .setShipment(get(Column.SHIPMENT))
-        .setProgressed(progressed())
-        .setProvisionalResult(hasProvisionalResult())
-        .addAllEarlier(attempts == null ? List.of() : Attempts.decode(attempts))
-        .setStoredAttempts(attempts == null ? attemptCount() : 0)
-        .setHeldBeforeMs(heldBeforeMs())
-        .setLosses(losses())
-        .setFailures(failures())
-        .setExcuses(excuses())
-        .setCheckpointSequence(checkpointSequence())
-        .setCheckpointSize(checkpointSize())
-        .setCheckpointWallMs(get(Column.CHECKPOINT_WALL_MS))
-        .setCheckpointCrc32C(checkpointCrc())
-        .setCheckpointEntry(checkpointEntry())
-        .setCheckpointOffset(checkpointOffset())
-        .setCheckpointByReference(checkpointByReference())
-        .setCheckpointStored(checkpointStored());
-  }
-
-  private long get(Column column) {
+  long get(Column column) {
     return page.get(row, column);
   }
 
-  private void set(Column column, long value) {
+  void set(Column column, long value) {
     page.set(row, column, value);
   }
 
-  private void set(Column column, boolean value) {
+  void set(Column column, boolean value) {
     set(column, value ? 1 : 0);
   }
 }

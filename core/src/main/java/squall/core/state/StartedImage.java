@@ -1,87 +1,151 @@
 package squall.core.state;
 
-import com.google.common.collect.Lists;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import squall.core.model.Codecs;
+import java.util.stream.Stream;
 import squall.core.model.Store;
-import squall.core.proto.StartedChunk;
-import squall.core.proto.StoredStarted;
+import squall.core.proto.Image;
 
 /**
- * The started jobs as the store holds them, in chunks that each save writes anew. A save only
- * freezes their pages. Encoding them takes longer, so it is left to whoever writes the store.
+ * The started jobs as the store holds them. Their pages are grouped in chunks, and a chunk is
+ * stored as a list of parts: its whole rows, and then what each later save found changed. So saves
+ * cost what the jobs did, however often they come. Chunks take turns to be written whole again.
  */
 public final class StartedImage {
   private static final int PAGES_IN_CHUNK = 32;
-  private static final int BYTES_FOR_A_JOB = 64;
+  private static final int MOST_PARTS = 8;
+
+  /** Its deadline, and its share of the chunks whose turn it is. */
+  private static final int LEAST_BYTES_FOR_A_JOB = 16;
 
   private final Store store;
   private final StartedJobs started;
   private final Checkpoints checkpoints;
-  private int chunks;
+  private final OldStartedImage old;
 
-  StartedImage(Store store, StartedJobs started, Checkpoints checkpoints, int chunks) {
+  /** By chunk. */
+  private final IntArrayList partCounts;
+
+  private int turn;
+  private boolean fromSnapshot;
+
+  StartedImage(Store store, StartedJobs started, Checkpoints checkpoints, Image image) {
     this.store = store;
     this.started = started;
     this.checkpoints = checkpoints;
-    this.chunks = chunks;
+    old = new OldStartedImage(store, image.getOldChunks());
+    partCounts = new IntArrayList(image.getStartedPartsList());
   }
 
-  int chunks() {
-    return chunks;
+  List<Integer> partCounts() {
+    return partCounts;
   }
 
-  /** About what a save takes. */
+  /** About the least that a save takes. */
   long bytes() {
-    return (long) started.size() * BYTES_FOR_A_JOB;
+    return (long) started.size() * LEAST_BYTES_FOR_A_JOB;
   }
 
-  void restore(JobTransitions ledger) {
-    for (int number = 0; number < chunks; number++) {
-      byte[] chunk = Objects.requireNonNull(store.get(TableKeys.startedChunk(number)));
-      Codecs.parse(StartedChunk.parser(), chunk).getJobsList().forEach(ledger::restore);
+  void restore(LongFunction<Batch> batches, Consumer<Started> restored) {
+    for (int chunk = 0; chunk < partCounts.size(); chunk++) {
+      for (StartedPage page : read(chunk)) {
+        started.append(page, batches);
+        page.forEach(restored);
+      }
+    }
+    old.restore(started, batches, restored);
+    fromSnapshot = store.get(TableKeys.CHECKPOINTS_COPIED) != null;
+    if (fromSnapshot) {
+      started.forEachWithin(
+          Column.CHECKPOINT_ENTRY, 1, Long.MAX_VALUE, Started::noteCheckpointStored);
     }
   }
 
   void save(long releaseThrough) {
     checkpoints.moveToStore(releaseThrough);
-    int chunksBefore = chunks;
-    chunks = write(store::putLater, Started::encode);
-    for (int unused = chunks; unused < chunksBefore; unused++) {
-      store.delete(TableKeys.startedChunk(unused));
+    old.delete();
+    if (fromSnapshot) {
+      store.delete(TableKeys.CHECKPOINTS_COPIED);
+      fromSnapshot = false;
+    }
+    turn = (turn + 1) % MOST_PARTS;
+    partCounts.size(Math.ceilDiv(started.pageCount(), PAGES_IN_CHUNK));
+    FastByteArrayOutputStream scratch = new FastByteArrayOutputStream();
+    for (int chunk = 0; chunk < partCounts.size(); chunk++) {
+      partCounts.set(chunk, saveChunk(chunk, scratch));
+    }
+    while (!partCounts.isEmpty() && partCounts.topInt() == 0) {
+      partCounts.popInt();
     }
   }
 
-  /** See {@link Partition#supplement}. The jobs make as many chunks as in the save just made. */
+  /** See {@link Partition#supplement}. */
   public void supplement(BiConsumer<byte[], Supplier<byte[]>> put) {
     checkpoints.copyAll(put);
-    write(put, StartedImage::encodeWithoutLog);
+    put.accept(TableKeys.CHECKPOINTS_COPIED, () -> new byte[1]);
   }
 
-  private static StoredStarted.Builder encodeWithoutLog(Started job) {
-    return job.encode()
-        .clearCheckpointEntry()
-        .clearCheckpointOffset()
-        .setCheckpointStored(job.checkpointSequence() != 0);
-  }
-
-  private int write(
-      BiConsumer<byte[], Supplier<byte[]>> put, Function<Started, StoredStarted.Builder> encoder) {
-    int written = 0;
-    for (List<Supplier<StartedPage>> pages : Lists.partition(started.freeze(), PAGES_IN_CHUNK)) {
-      put.accept(TableKeys.startedChunk(written++), () -> encode(pages, encoder));
+  /** Returns how many parts the chunk then has. */
+  private int saveChunk(int chunk, FastByteArrayOutputStream scratch) {
+    StartedPage[] pages = new StartedPage[PAGES_IN_CHUNK];
+    int jobs = 0;
+    int changed = 0;
+    for (int i = 0; i < pages.length; i++) {
+      pages[i] = started.page(chunk * PAGES_IN_CHUNK + i);
+      jobs += pages[i].size();
+      changed += pages[i].changedJobs();
     }
-    return written;
+    int before = partCounts.getInt(chunk);
+    boolean whole = before == MOST_PARTS || chunk % MOST_PARTS == turn || 2 * changed >= jobs;
+    int parts = whole ? 0 : before;
+    if (jobs > 0) {
+      store.put(TableKeys.startedPart(chunk, parts++), encode(pages, whole, scratch));
+    }
+    for (int unused = parts; unused < before; unused++) {
+      store.delete(TableKeys.startedPart(chunk, unused));
+    }
+    return parts;
   }
 
   private static byte[] encode(
-      List<Supplier<StartedPage>> pages, Function<Started, StoredStarted.Builder> encoder) {
-    StartedChunk.Builder chunk = StartedChunk.newBuilder();
-    pages.forEach(page -> page.get().forEach(job -> chunk.addJobs(encoder.apply(job))));
-    return chunk.build().toByteArray();
+      StartedPage[] pages, boolean whole, FastByteArrayOutputStream scratch) {
+    scratch.reset();
+    try {
+      CodedOutputStream out = CodedOutputStream.newInstance(scratch);
+      for (StartedPage page : pages) {
+        page.write(out, whole);
+      }
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Arrays.copyOf(scratch.array, scratch.length);
+  }
+
+  private List<StartedPage> read(int chunk) {
+    List<StartedPage> pages = Stream.generate(StartedPage::new).limit(PAGES_IN_CHUNK).toList();
+    for (int part = 0; part < partCounts.getInt(chunk); part++) {
+      byte[] bytes = Objects.requireNonNull(store.get(TableKeys.startedPart(chunk, part)));
+      CodedInputStream in = CodedInputStream.newInstance(bytes);
+      try {
+        for (StartedPage page : pages) {
+          page.read(in);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return pages;
   }
 }

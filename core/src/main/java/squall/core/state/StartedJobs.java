@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +28,7 @@ public final class StartedJobs {
   /** A page that falls empty is let go. The first free slot is always used first. */
   private final List<@Nullable StartedPage> pages = new ArrayList<>();
 
+  private final StartedPage empty = new StartedPage();
   private final BitSet fullPages = new BitSet();
   private final SlotIndex slots = new SlotIndex();
 
@@ -91,20 +92,40 @@ public final class StartedJobs {
   Started add(Batch batch, int index) {
     int number = fullPages.nextClearBit(0);
     if (number == pages.size()) {
-      pages.add(null);
-      // Unlike setting their size, this leaves room to grow.
-      next.addElements(next.size(), new int[ROWS]);
-      previous.addElements(previous.size(), new int[ROWS]);
+      grow();
     }
     StartedPage page = Objects.requireNonNullElseGet(pages.get(number), StartedPage::new);
     pages.set(number, page);
-    int slot = number * ROWS + page.add(batch, index);
+    Started job = list(number * ROWS + page.add(batch, index));
     fullPages.set(number, page.isFull());
-    slots.add(hash(batch.id, index), slot);
-    link(batch, slot, batch.firstStarted);
-    link(batch, NONE, slot);
-    batch.startedCount++;
-    return job(slot);
+    return job;
+  }
+
+  /**
+   * Adds a page that was read from the store. Its jobs keep their slots, which later saves name.
+   */
+  void append(StartedPage page, LongFunction<Batch> batches) {
+    int number = pages.size();
+    grow();
+    pages.set(number, page.isEmpty() ? null : page);
+    fullPages.set(number, page.isFull());
+    page.findBatches(batches, row -> list(number * ROWS + row));
+  }
+
+  private void grow() {
+    pages.add(null);
+    // Unlike setting their size, this leaves room to grow.
+    next.addElements(next.size(), new int[ROWS]);
+    previous.addElements(previous.size(), new int[ROWS]);
+  }
+
+  private Started list(int slot) {
+    Started job = job(slot);
+    slots.add(hash(job.batch.id, job.index), slot);
+    link(job.batch, slot, job.batch.firstStarted);
+    link(job.batch, NONE, slot);
+    job.batch.startedCount++;
+    return job;
   }
 
   void remove(Started job) {
@@ -150,21 +171,14 @@ public final class StartedJobs {
     return pages.size();
   }
 
-  /** Null if it has no jobs. */
-  @Nullable StartedPage page(int number) {
-    return pages.get(number);
+  /** Any number has one, to which no job may be added. */
+  StartedPage page(int number) {
+    return Objects.requireNonNullElse(number < pages.size() ? pages.get(number) : null, empty);
   }
 
   /** Visits those whose deadline is no later, whether or not it still counts. */
   void forEachDueBy(long clockMs, Consumer<Started> visitor) {
     forEachPage(page -> page.forEachDueBy(clockMs, visitor));
-  }
-
-  /** See {@link StartedPage#freeze}. */
-  List<Supplier<StartedPage>> freeze() {
-    List<Supplier<StartedPage>> frozen = new ArrayList<>(pages.size());
-    forEachPage(page -> frozen.add(page.freeze()));
-    return frozen;
   }
 
   private void forEachPage(Consumer<StartedPage> visitor) {

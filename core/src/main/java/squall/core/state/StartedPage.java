@@ -1,70 +1,50 @@
 package squall.core.state;
 
-import java.lang.invoke.VarHandle;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of up to 64 started jobs. A save {@linkplain #freeze freezes} a page, which is then
- * copied only when it next changes. Every change passes {@link #beforeChange}, but for deadlines:
- * renewals would soon have every page copied, so those lie apart and are copied by the save.
+ * The rows of up to 64 started jobs, and which of their fields have changed since the last save.
+ * Deadlines lie apart: renewals change them all, so each save writes them all.
  */
 final class StartedPage {
   static final int ROWS = Long.SIZE;
 
-  private final long[] words;
-  private final long[] deadlinesMs;
-  private final @Nullable Batch[] batches;
-  private final @Nullable String[] workers;
-  private final byte[] @Nullable [] attempts;
+  // A bit for each field of a row. These are stored.
+  private static final int NEW_JOB = 1;
+  private static final int WORKER = 2;
+  private static final int ATTEMPTS = 4;
+  private static final int FIRST_WORD = 8;
 
-  /** A bit for each row that holds a job. */
+  /** Keeps one copy of a name for all the jobs of that worker. */
+  private static final Interner<String> WORKERS = Interners.newWeakInterner();
+
+  private final long[] words = new long[ROWS * Column.WORDS_IN_ROW];
+  private final long[] deadlinesMs = new long[ROWS];
+  private final @Nullable Batch[] batches = new Batch[ROWS];
+  private final @Nullable String[] workers = new String[ROWS];
+  private final byte[] @Nullable [] attempts = new byte[ROWS][];
+  private final int[] changedFields = new int[ROWS];
+
+  // A bit for each row.
   private long used;
+  private long changed;
 
-  /** Where to leave a copy before the next change, if it has been frozen since the last. */
-  private @Nullable AtomicReference<StartedPage> frozen;
-
-  StartedPage() {
-    words = new long[ROWS * Column.WORDS_IN_ROW];
-    deadlinesMs = new long[ROWS];
-    batches = new Batch[ROWS];
-    workers = new String[ROWS];
-    attempts = new byte[ROWS][];
+  int size() {
+    return Long.bitCount(used);
   }
 
-  private StartedPage(StartedPage from, long[] deadlinesMs) {
-    this.deadlinesMs = deadlinesMs;
-    words = from.words.clone();
-    batches = from.batches.clone();
-    workers = from.workers.clone();
-    attempts = from.attempts.clone();
-    used = from.used;
-  }
-
-  /** Gives the page as it is now, later and to any thread. */
-  Supplier<StartedPage> freeze() {
-    AtomicReference<StartedPage> kept = frozen == null ? new AtomicReference<>() : frozen;
-    frozen = kept;
-    long[] deadlinesNow = deadlinesMs.clone();
-    return () -> {
-      // The owner may be changing the page, but then it has left a copy first.
-      StartedPage seen = new StartedPage(this, deadlinesNow);
-      VarHandle.acquireFence();
-      StartedPage copy = kept.get();
-      return copy == null ? seen : new StartedPage(copy, deadlinesNow);
-    };
-  }
-
-  private void beforeChange() {
-    if (frozen != null) {
-      frozen.set(new StartedPage(this, deadlinesMs));
-      frozen = null;
-      VarHandle.storeStoreFence();
-    }
+  int changedJobs() {
+    return Long.bitCount(changed);
   }
 
   boolean isFull() {
@@ -77,8 +57,8 @@ final class StartedPage {
 
   /** Returns the job's row, in which all else is 0. The page must not be full. */
   int add(Batch batch, int index) {
-    beforeChange();
     int row = Long.numberOfTrailingZeros(~used);
+    noteChange(row, NEW_JOB);
     used |= 1L << row;
     batches[row] = batch;
     set(row, Column.BATCH, batch.id);
@@ -87,8 +67,13 @@ final class StartedPage {
   }
 
   void remove(int row) {
-    beforeChange();
     used &= ~(1L << row);
+    changed &= used;
+    clear(row);
+  }
+
+  private void clear(int row) {
+    changedFields[row] = 0;
     Arrays.fill(words, row * Column.WORDS_IN_ROW, (row + 1) * Column.WORDS_IN_ROW, 0);
     deadlinesMs[row] = 0;
     batches[row] = null;
@@ -132,6 +117,7 @@ final class StartedPage {
         + get(row, Column.HELD_BEFORE_MS)
         + get(row, Column.CHECKPOINT_OFFSET)
         + deadlinesMs[row]
+        + changedFields[row]
         + (batches[row] == null ? 0 : 1);
   }
 
@@ -143,7 +129,7 @@ final class StartedPage {
     int at = row * Column.WORDS_IN_ROW + column.word();
     long word = column.write(words[at], value);
     if (word != words[at]) {
-      beforeChange();
+      noteChange(row, FIRST_WORD << column.word());
       words[at] = word;
     }
   }
@@ -161,8 +147,8 @@ final class StartedPage {
   }
 
   void setWorker(int row, String worker) {
-    beforeChange();
-    workers[row] = worker;
+    noteChange(row, WORKER);
+    workers[row] = WORKERS.intern(worker);
   }
 
   byte @Nullable [] attempts(int row) {
@@ -170,7 +156,96 @@ final class StartedPage {
   }
 
   void setAttempts(int row, byte @Nullable [] encoded) {
-    beforeChange();
+    noteChange(row, ATTEMPTS);
     attempts[row] = encoded;
+  }
+
+  private void noteChange(int row, int field) {
+    changed |= 1L << row;
+    changedFields[row] |= field;
+  }
+
+  /** Writes all its jobs, or what has changed since it was last written or read. */
+  void write(CodedOutputStream out, boolean whole) throws IOException {
+    long written = whole ? used : changed;
+    out.writeUInt64NoTag(used);
+    out.writeUInt64NoTag(written);
+    for (long rows = written; rows != 0; rows &= rows - 1) {
+      int row = Long.numberOfTrailingZeros(rows);
+      boolean anew = whole || (changedFields[row] & NEW_JOB) != 0;
+      writeRow(out, row, anew ? NEW_JOB | filledFields(row) : changedFields[row]);
+      changedFields[row] = 0;
+    }
+    long lastMs = 0;
+    for (long rows = used; rows != 0; rows &= rows - 1) {
+      long deadlineMs = deadlinesMs[Long.numberOfTrailingZeros(rows)];
+      out.writeSInt64NoTag(deadlineMs - lastMs);
+      lastMs = deadlineMs;
+    }
+    changed = 0;
+  }
+
+  /** Takes what one {@link #write} wrote. After the last, the jobs need {@link #findBatches}. */
+  void read(CodedInputStream in) throws IOException {
+    long usedNow = in.readUInt64();
+    for (long ended = used & ~usedNow; ended != 0; ended &= ended - 1) {
+      clear(Long.numberOfTrailingZeros(ended));
+    }
+    used = usedNow;
+    for (long rows = in.readUInt64(); rows != 0; rows &= rows - 1) {
+      readRow(in, Long.numberOfTrailingZeros(rows));
+    }
+    long lastMs = 0;
+    for (long rows = used; rows != 0; rows &= rows - 1) {
+      lastMs += in.readSInt64();
+      deadlinesMs[Long.numberOfTrailingZeros(rows)] = lastMs;
+    }
+  }
+
+  /** Tells {@code found} of each job's row. */
+  void findBatches(LongFunction<Batch> byId, IntConsumer found) {
+    for (long rows = used; rows != 0; rows &= rows - 1) {
+      int row = Long.numberOfTrailingZeros(rows);
+      batches[row] = byId.apply(get(row, Column.BATCH));
+      found.accept(row);
+    }
+  }
+
+  private int filledFields(int row) {
+    int fields = (workers[row] == null ? 0 : WORKER) | (attempts[row] == null ? 0 : ATTEMPTS);
+    for (int word = 0; word < Column.WORDS_IN_ROW; word++) {
+      fields |= words[row * Column.WORDS_IN_ROW + word] == 0 ? 0 : FIRST_WORD << word;
+    }
+    return fields;
+  }
+
+  private void writeRow(CodedOutputStream out, int row, int fields) throws IOException {
+    out.writeUInt32NoTag(fields);
+    if ((fields & WORKER) != 0) {
+      out.writeStringNoTag(worker(row));
+    }
+    if ((fields & ATTEMPTS) != 0) {
+      out.writeByteArrayNoTag(Objects.requireNonNullElse(attempts[row], new byte[0]));
+    }
+    for (int left = fields / FIRST_WORD; left != 0; left &= left - 1) {
+      out.writeFixed64NoTag(words[row * Column.WORDS_IN_ROW + Integer.numberOfTrailingZeros(left)]);
+    }
+  }
+
+  private void readRow(CodedInputStream in, int row) throws IOException {
+    int fields = in.readUInt32();
+    if ((fields & NEW_JOB) != 0) {
+      clear(row);
+    }
+    if ((fields & WORKER) != 0) {
+      workers[row] = WORKERS.intern(in.readString());
+    }
+    if ((fields & ATTEMPTS) != 0) {
+      byte[] encoded = in.readByteArray();
+      attempts[row] = encoded.length == 0 ? null : encoded;
+    }
+    for (int left = fields / FIRST_WORD; left != 0; left &= left - 1) {
+      words[row * Column.WORDS_IN_ROW + Integer.numberOfTrailingZeros(left)] = in.readFixed64();
+    }
   }
 }

@@ -12,13 +12,13 @@ import squall.core.proto.Image;
 
 /**
  * The parts of one partition, put together from its store and saved back to it. What is in memory
- * is written whole at each save, as an image: its size follows the started jobs and active queues.
+ * is written at each save, as an image: all of the active queues, and what started jobs have done.
  */
 public final class State {
   /**
    * Data of the earlier formats is valid in this one too, but for the lists of sweeps and reruns.
    */
-  private static final int FORMAT = 9;
+  private static final int FORMAT = 10;
 
   /** A save is due when this much is unsaved, or if more, twice what the last image took. */
   private static final long MIN_UNSAVED_BYTES = 2 << 20;
@@ -134,8 +134,8 @@ public final class State {
 
     policies = new Policies(now, queues, outbox);
     repairs = new Repairs(now, batches, queues, outbox, policies, dependants, image.getRepairs());
-    started = new StartedImage(store, batches.started(), checkpoints, image.getChunks());
-    started.restore(ledger);
+    started = new StartedImage(store, batches.started(), checkpoints, image);
+    started.restore(batches::pin, ledger::restore);
     reviews.restore(batches.started());
     if (image.getFormat() > 0 && image.getFormat() < 4) {
       SweepLists.complete(store, batches);
@@ -239,7 +239,7 @@ public final class State {
             .setActions(actions)
             .setOldActions(oldActions)
             .setActionsReached(actionsReached)
-            .setChunks(started.chunks())
+            .addAllStartedParts(started.partCounts())
             .setBranch(now.branch)
             .setTallied(tallies.areComplete())
             .setOutbox(outbox.encode());

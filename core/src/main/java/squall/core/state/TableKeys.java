@@ -24,9 +24,16 @@ final class TableKeys {
   /** The start of the keys of {@link ObjectRecords}. */
   static final byte[] OBJECTS = {'f'};
 
+  /** In a snapshot: the store has every checkpoint that the image places in the log. */
+  static final byte[] CHECKPOINTS_COPIED = {'I', 'c'};
+
   private TableKeys() {}
 
-  static byte[] startedChunk(int number) {
+  static byte[] startedPart(int chunk, int part) {
+    return table('I', 5).putInt(chunk).put((byte) part).array();
+  }
+
+  static byte[] oldStartedChunk(int number) {
     return table('I', 4).putInt(number).array();
   }
 

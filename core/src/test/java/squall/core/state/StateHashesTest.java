@@ -9,8 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import squall.api.Lease;
 import squall.core.TestPartition;
-import squall.core.model.Codecs;
-import squall.core.proto.StartedChunk;
 import squall.core.proto.SweepDefinition;
 
 /** {@link RandomHistoryTest} shows that saves, restarts and snapshots make no difference. */
@@ -45,13 +43,9 @@ class StateHashesTest {
     Lease lease = shard.lease();
     shard.fidgets = false;
     shard.restless.restart(0);
-    shard.restless.store.keys.compute(
-        TableKeys.startedChunk(0),
-        (_, stored) -> {
-          StartedChunk.Builder chunk = Codecs.parse(StartedChunk.parser(), stored).toBuilder();
-          chunk.getJobsBuilder(0).setFailures(1);
-          return chunk.build().toByteArray();
-        });
+    State altered = new State(0, 1, shard.restless.store);
+    altered.batches.started().forEachWithDeadline(job -> job.setFailures(1));
+    altered.save(0);
     shard.restless.reopen();
 
     shard.check();
