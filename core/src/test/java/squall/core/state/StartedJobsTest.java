@@ -150,7 +150,7 @@ final class StartedJobsTest {
         .setCheckpointWallMs(random.nextLong(centuriesMs))
         .setCheckpointCrc32C(random.nextInt())
         .setCheckpointEntry(random.nextLong(1L << 43))
-        .setCheckpointOffset(random.nextInt())
+        .setCheckpointOffset(random.nextInt(Integer.MAX_VALUE))
         .setCheckpointStored(random.nextBoolean())
         .build();
   }
