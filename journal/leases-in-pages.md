@@ -1,5 +1,7 @@
 # Leases in pages, and saves with little to do
 
+Saves have since stopped freezing pages: see [saves that write only what changed](saves-of-changes.md).
+
 ## The problem
 
 At three times the full load, renewals were 11% of a server's CPU, nearly all of it misses of the processor's cache on the way from a

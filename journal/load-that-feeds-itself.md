@@ -63,6 +63,5 @@ so whether they were requeued in time is not known.
 
 ## Not tried
 
-- Reusing the log's files. Half of the log's CPU is fresh pages.
 - A window for submissions that follows their latency. At 150 ms the present one passes about 430 single submissions a second on 4 cores once it counts a flood, which
   is less than `release-day.toml` brings.

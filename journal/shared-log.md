@@ -28,6 +28,29 @@ snapshot of every partition for one flipped bit.
 **A group without a majority** would hold the oldest segment for ever while the others write on. Its uncommitted entries are
 written again at the head instead.
 
+## Files are written over
+
+A fresh file costs each sync new pages, new blocks and a commit of the file system's journal, and [freeing the old ones stalled the network](load-that-feeds-itself.md#trimming-stalled-the-network).
+A dropped segment's file is now renamed, and becomes a later segment under a new salt. Writes of 20 to 300 KB, each synced, on ext4, in three turns:
+
+| | CPU for a sync, µs | Median, ms | p99, ms |
+|---|---|---|---|
+| A fresh file | 223 to 258 | 0.70 to 1.32 | 5.4 to 9.9 |
+| **Written over** | 114 to 151 | 0.32 to 0.56 | 1.9 to 8.0 |
+| The same with `O_DIRECT` | 84 to 115 | 0.28 to 0.38 | 1.8 to 4.0 |
+
+In a server at x1 the log's loop went from 0.093 to 0.086 core, which is within the noise: the journal's and the discards' work is not counted there. `O_DIRECT` would make every replay and every move of a checkpoint read the disk.
+Files are not written ahead with zeros, since that would double the writes of a server's first two minutes, which are its hardest.
+
+- Records' checksums needed the salt too. A stale record of the right size could otherwise fill the hole in a torn frame.
+- A file's size no longer says where its segment ends. The next header does, and in the last segment no salted frame header may follow a bad frame, as before.
+- **A scare:** `write_bytes` rose from 52 to 82 MB/s. The kernel counts a whole large folio each time it is dirtied. The device's own counter showed 1.04 to 1.13 times the bytes, against 1.10 to 1.20 for fresh files.
+
+## A start reads summaries
+
+A start read the whole log to check it: 3.3 s for 2.5 GB from the cache, and the log holds 4.5 GB at x1 and 13 at x3, against the 10 s that a restart may take. A segment now ends with its records' headers, a thousandth of its size.
+Only the newest 64 MiB are read whole, where a torn write must be told from damage. Older damage shows when that entry is read, as it does in a running server, and most entries never are.
+
 ## Evidence
 
 | Check | Result |
@@ -45,7 +68,7 @@ written again at the head instead.
 - We also saved after every 64 MiB of log, to shorten a replay. But a save lasts only once it is flushed, and trimming already
   bounds the replay, so that was removed.
 - CPU follows the number of commands, not their bytes: 2,400 a second cost three servers 2.4 cores at 1 KiB and 2.7 at 40 KiB.
-  With a fast disk nearly every command gets a sync of its own. Callers should batch. A pause before each sync has not been tried.
+  With a fast disk nearly every command gets a sync of its own. Callers should batch. A crowded server [rests between syncs](one-tick.md).
 
 ## Replication by itself
 
