@@ -1,7 +1,5 @@
 package squall.core.state;
 
-import java.util.function.IntPredicate;
-
 /**
  * A hash table of slots, whose keys lie in the slots themselves. Each cell holds a slot and its
  * key's hash, so that only a match reads a slot. A library's map would hold the keys a second time.
@@ -20,13 +18,17 @@ final class SlotIndex {
     return size;
   }
 
-  /** The slot with that hash that passes the test, or {@link #NONE}. */
-  int find(int hash, IntPredicate isWanted) {
+  /**
+   * One of the slots with that hash, or {@link #NONE}.
+   *
+   * @param skipped how many of them to pass over
+   */
+  int find(int hash, int skipped) {
     int mask = cells.length - 1;
+    int left = skipped;
     for (int at = hash & mask; cells[at] != 0; at = (at + 1) & mask) {
-      int slot = (int) cells[at] - 1;
-      if (hashIn(cells[at]) == hash && isWanted.test(slot)) {
-        return slot;
+      if (hashIn(cells[at]) == hash && left-- == 0) {
+        return (int) cells[at] - 1;
       }
     }
     return NONE;

@@ -76,7 +76,7 @@ public final class StartedJobs {
     }
     int found = 0;
     for (int i = 0; i < jobs; i++) {
-      fetching[found] = slots.find(fetching[i], _ -> true);
+      fetching[found] = slots.find(fetching[i], 0);
       found += fetching[found] == NONE ? 0 : 1;
     }
     for (int i = 0; i < found; i++) {
@@ -201,11 +201,15 @@ public final class StartedJobs {
   }
 
   private int slotOf(long batch, int index) {
-    return slots.find(
-        hash(batch, index),
-        slot ->
-            pageOf(slot).get(slot % ROWS, Column.BATCH) == batch
-                && (int) pageOf(slot).get(slot % ROWS, Column.INDEX) == index);
+    int hash = hash(batch, index);
+    for (int skipped = 0; ; skipped++) {
+      int slot = slots.find(hash, skipped);
+      if (slot == NONE
+          || (pageOf(slot).get(slot % ROWS, Column.BATCH) == batch
+              && (int) pageOf(slot).get(slot % ROWS, Column.INDEX) == index)) {
+        return slot;
+      }
+    }
   }
 
   private Started job(int slot) {

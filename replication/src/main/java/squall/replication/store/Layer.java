@@ -17,12 +17,16 @@ import squall.platform.OrderedReads;
 
 /** Writes held in memory, over an older layer or the store. */
 final class Layer implements OrderedReads {
-  private static final Write DELETED = new Write(() -> null, 0);
+  private static final Later DELETED = new Later(() -> null);
   private static final int HEAP_BYTES_FOR_A_KEY = 112;
 
-  private record Write(Supplier<? extends byte @Nullable []> value, int heapBytes) {}
+  private record Later(Supplier<? extends byte @Nullable []> value) {}
 
-  private final TreeMap<byte[], Write> writes = new TreeMap<>(Arrays::compareUnsigned);
+  /**
+   * Each value is its bytes, or a {@link Later}. They outlive several collections, each of which
+   * copies every object, so bytes have no wrapper.
+   */
+  private final TreeMap<byte[], Object> writes = new TreeMap<>(Arrays::compareUnsigned);
 
   /** Disjoint ranges that hide what is below, from each start to its end. */
   private final TreeMap<byte[], byte[]> cleared = new TreeMap<>(Arrays::compareUnsigned);
@@ -39,11 +43,11 @@ final class Layer implements OrderedReads {
   }
 
   void put(byte[] key, byte[] value) {
-    write(key, new Write(() -> value, value.length));
+    write(key, value);
   }
 
   void putLater(byte[] key, Supplier<byte[]> value) {
-    write(key, new Write(value, 0));
+    write(key, new Later(value));
   }
 
   void delete(byte[] key) {
@@ -66,9 +70,9 @@ final class Layer implements OrderedReads {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    Write write = writes.get(key);
+    Object write = writes.get(key);
     if (write != null) {
-      return write.value.get();
+      return valueOf(write);
     }
     return clearedUntil(key) != null ? null : below.get(key);
   }
@@ -92,7 +96,7 @@ final class Layer implements OrderedReads {
   List<Change> changes(StoreKeys keys) {
     List<Change> changes = new ArrayList<>(cleared.size() + writes.size() + 1);
     cleared.forEach((from, to) -> changes.add(new DeleteRange(keys.wrap(from), keys.wrap(to))));
-    writes.forEach((key, write) -> changes.add(new Put(keys.wrap(key), write.value.get())));
+    writes.forEach((key, write) -> changes.add(new Put(keys.wrap(key), valueOf(write))));
     return changes;
   }
 
@@ -101,9 +105,17 @@ final class Layer implements OrderedReads {
     return range != null && before(key, range.getValue()) ? range.getValue() : null;
   }
 
-  private void write(byte[] key, Write write) {
-    Write old = writes.put(key, write);
-    bytes += write.heapBytes + (old == null ? key.length + HEAP_BYTES_FOR_A_KEY : -old.heapBytes);
+  private void write(byte[] key, Object write) {
+    Object old = writes.put(key, write);
+    bytes += heapBytes(write) + (old == null ? key.length + HEAP_BYTES_FOR_A_KEY : -heapBytes(old));
+  }
+
+  private static byte @Nullable [] valueOf(Object write) {
+    return write instanceof Later later ? later.value.get() : (byte[]) write;
+  }
+
+  private static int heapBytes(Object write) {
+    return write instanceof byte[] value ? value.length : 0;
   }
 
   private static boolean before(byte[] a, byte[] b) {
@@ -139,7 +151,7 @@ final class Layer implements OrderedReads {
     }
 
     private void visitOwn(byte[] key) {
-      byte[] value = requireNonNull(writes.get(key)).value.get();
+      byte[] value = valueOf(requireNonNull(writes.get(key)));
       stopped = value != null && !visitor.test(key, value);
       own = writes.higherKey(key);
     }
