@@ -12,6 +12,7 @@
 
 The majority is that of the directory's voters. At first it was that of the members, which leave out replaced servers. So two of five took a token that the other three had revoked, once two of those had been silent for long.
 
-**What is left.** If that very token is revoked during a cut, the cut-off server takes it until it hears. No rule can tell that from an honest repair.
+**What was left.** If that very token was revoked during a cut, the cut-off server took it until it heard. No rule can tell that from an honest repair, so the exception went, and the first option's cost is paid.
+The status now prints the commands with `--config`, and the command finds the file of a local cluster by itself. Sparing a cluster with one admin token was rejected: its successor can be made during the cut.
 
-**Test.** `RepairTokensTest`.
+**Test.** `RepairTokensTest`, and `faults/test_joining.py` with a real cut.
