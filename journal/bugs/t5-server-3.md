@@ -17,7 +17,8 @@ On such a disk no space comes back until the oldest file's jobs are deleted too,
 
 **Cost.** On a short disk, space comes back in up to twice as many passes, 5 s apart.
 
-**Open.** The two compactions that follow a delete do not look at the free space. They copy no large value, only the tree of keys, and RocksDB does that in steps of at most about 800 MiB.
-That is by its settings, and was not measured. So they fit in the default reserve, but with less free than both a step and the tree they can fill the disk until they fail. The one after many deletions is then tried every 5 s.
-We added no check, since the room that they need depends on how much of the tree is dead, which only they find out. A check by the tree's size would keep `delete` from freeing space on just the disks that need it.
-`SpaceReclaimerTest.withNoRoom…` is expected to fail.
+**The tree of keys.** The compactions that follow a delete did not look at the free space. With 600 MiB of keys, two in five deleted and 237 MiB free, they filled the disk and freed nothing.
+A step is now kept to half the free space, and none is begun whose first part cannot fit. The same case never had less than 160 MiB free, and ended with 482; begun with 127, it kept 87.
+
+Setting the step just before our own compaction did nothing: RocksDB had already taken the one file of deletions, which overlaps the whole tree. So the step is set all the time, and that file is cut up on its way down.
+With less free than the newest files and 128 MiB, only RocksDB's own compactions give space back. See `SpaceReclaimerTest.withNoRoom…`.

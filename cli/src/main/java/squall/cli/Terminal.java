@@ -59,6 +59,11 @@ public record Terminal(
     return new ClusterFinder(environment).defaultDir();
   }
 
+  /** The folder of `squall server --join`, unless that is given another. */
+  public Path joinedServerDir() {
+    return localClusterDir().resolveSibling("server");
+  }
+
   /** Prints a result, as it is. Pass what users wrote through {@link Text} first. */
   public void println(String text) {
     try {

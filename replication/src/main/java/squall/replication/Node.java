@@ -254,6 +254,11 @@ public final class Node implements Cluster {
     return roster.staying().size();
   }
 
+  /** What to do, if this server has heard that it is no member. */
+  public Optional<String> whyOutside() {
+    return roster.admitted(self()) ? Optional.empty() : Optional.of(roster.outsider());
+  }
+
   /** Whether a spare has taken this server's place, and others hold all that it had. */
   public boolean superseded() {
     return roster.superseded();

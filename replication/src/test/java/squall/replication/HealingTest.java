@@ -107,6 +107,53 @@ class HealingTest {
   }
 
   @Test
+  void soDoesOneAtTheAddressOfAServerWhoseSuccessorNeverCame() {
+    SimCluster cluster = SimCluster.of(3, 2, 3);
+    Box a = cluster.box("a");
+    Box c = cluster.box("c");
+    c.losePower();
+    cluster.world.runFor(SILENCE_MS + 1_000);
+    assertThat(admitted(cluster, a, cluster.newBox(""), 3)).isTrue();
+    assertThat(a.view().problems()).anyMatch(it -> it.endsWith("A spare is taking its place."));
+
+    cluster.within(2 * SILENCE_MS, () -> admitted(cluster, a, c, 3));
+    c.restartEmpty();
+    cluster.within(20_000, () -> names(a).equals(List.of("a", "b", "c")));
+    cluster.settle();
+  }
+
+  @Test
+  void noServerIsRetiredWhileAReplicaIsInDoubt() {
+    SimCluster cluster = SimCluster.of(4, 1, 3);
+    Box wrong = cluster.leader(0);
+    Box dead = cluster.others(wrong).getLast();
+    Box asked = cluster.others(wrong, dead).getFirst();
+    wrong.ledger(0).spoil();
+    cluster.write(asked, 1);
+    cluster.world.runFor(5_000);
+    dead.losePower();
+    cluster.world.runFor(3 * SILENCE_MS);
+    assertThat(names(asked)).contains(dead.name);
+
+    wrong.restartEmpty();
+    cluster.within(3 * SILENCE_MS, () -> asked.view().retired().contains(dead.name));
+  }
+
+  @Test
+  void theStatusOffersNoTrustThatAnEmptyDiskWouldMakeUseless() {
+    SimCluster cluster = SimCluster.of(3, 2, 3);
+    Box a = cluster.box("a");
+    cluster.boxes().forEach(Box::losePower);
+    a.start();
+    cluster.box("c").restartEmpty();
+    cluster.world.runFor(5_000);
+
+    assertThat(a.view().problems())
+        .anyMatch(it -> it.contains("wait for server b"))
+        .noneMatch(it -> it.contains("cluster trust"));
+  }
+
+  @Test
   void aServerWhosePlaceWasTakenLearnsOfItAndStaysOut() {
     SimCluster cluster = SimCluster.of(3, 2, 3);
     Box a = cluster.box("a");

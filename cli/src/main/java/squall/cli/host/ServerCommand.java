@@ -63,11 +63,7 @@ final class ServerCommand implements Callable<Integer> {
   /** A server whose place was taken while it was away becomes the next spare. */
   private void serveOrStandBy() throws IOException, InterruptedException {
     SpareFolder folder =
-        new SpareFolder(
-            options
-                .given("data")
-                .map(Path::of)
-                .orElseGet(() -> terminal.localClusterDir().resolveSibling("server")));
+        new SpareFolder(options.given("data").map(Path::of).orElseGet(terminal::joinedServerDir));
     SquallServer server = start(new Spare(join, options, folder).becomeServer());
     while (!server.superseded()) {
       Thread.sleep(WATCH);

@@ -39,6 +39,7 @@ final class HiddenPaths {
     HiddenPaths found = new HiddenPaths();
     found.paths.add(UNIT_ENVIRONMENT);
     found.paths.add(terminal.localClusterDir().toAbsolutePath());
+    found.paths.add(terminal.joinedServerDir().toAbsolutePath());
     String registryKeys = terminal.environment().get("REGISTRY_AUTH_FILE");
     if (registryKeys != null) {
       found.paths.add(Path.of(registryKeys).toAbsolutePath());

@@ -44,6 +44,13 @@ final class SpaceReclaimer implements AutoCloseable {
   private static final long LARGE_BYTES = 16 << 20;
   private static final double MAX_SHARE_IN_ONE_PASS = 0.25;
   private static final long BLOB_FILE_BYTES = 64 << 20;
+
+  /** At most what the level below the newest files holds. A larger one lies further down. */
+  private static final long BASE_LEVEL_BYTES = 128 << 20;
+
+  /** RocksDB's default, which is 25 files. */
+  private static final long LARGEST_STEP_BYTES = 800 << 20;
+
   private static final Pattern BLOB_FILE =
       Pattern.compile("total_blob_bytes: (\\d+) .* garbage_blob_bytes: (\\d+)");
 
@@ -58,6 +65,8 @@ final class SpaceReclaimer implements AutoCloseable {
 
   /** The disk has been below its reserve since there was last too little to collect. */
   private boolean pressed;
+
+  private long stepBytes = LARGEST_STEP_BYTES;
 
   /** Who waits for room. Each asks again only once it is answered. */
   private final BlockingQueue<Runnable> urges = new LinkedBlockingQueue<>();
@@ -85,10 +94,13 @@ final class SpaceReclaimer implements AutoCloseable {
   }
 
   synchronized void reclaim() throws RocksDBException {
+    boolean roomy = fitStepsToTheDisk();
     // An open snapshot would keep the dead data alive through the compaction.
     if (noSnapshots.getAsBoolean()) {
-      compactLargeDeletedRanges();
-      compactAfterManyDeletions();
+      if (roomy) {
+        compactLargeDeletedRanges();
+        compactAfterManyDeletions();
+      }
       collectDeadValues(false);
     }
   }
@@ -137,6 +149,29 @@ final class SpaceReclaimer implements AutoCloseable {
       int taken = collectDeadValues(true);
       left = taken == 0 ? 0 : left - taken;
     }
+  }
+
+  /**
+   * A compaction copies the live keys of its files before it frees them. So its steps, and those of
+   * RocksDB's own, are kept to half the free space. The first cannot be cut: it takes the newest
+   * files, and all of the level below them. Says whether that fits. If not, the deletions wait for
+   * room.
+   */
+  private boolean fitStepsToTheDisk() throws RocksDBException {
+    long free = folder.toFile().getUsableSpace();
+    long step = Math.clamp(Long.highestOneBit(free / 2), SMALL_BYTES, LARGEST_STEP_BYTES);
+    if (step != stepBytes) {
+      db.setOptions(MutableColumnFamilyOptions.builder().setMaxCompactionBytes(step).build());
+      stepBytes = step;
+    }
+    return db.getColumnFamilyMetaData().levels().stream()
+            .filter(level -> level.level() == 0 || level.size() > 0)
+            .limit(2)
+            .mapToLong(
+                level ->
+                    level.level() == 0 ? level.size() : Math.min(level.size(), BASE_LEVEL_BYTES))
+            .sum()
+        < free;
   }
 
   private void compactLargeDeletedRanges() throws RocksDBException {

@@ -2,7 +2,6 @@ package squall.platform.real;
 
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import java.io.IOException;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,9 +123,8 @@ class SpaceReclaimerTest {
     }
   }
 
-  /** See journal/bugs/t5-server-3.md. A folder that does not exist has no free space. */
+  /** A folder that does not exist has no free space. */
   @Test
-  @Tag("known-issue")
   void withNoRoomItCopiesNoLiveKeys() throws Exception {
     try (Options options = RocksSettings.options().setCreateIfMissing(true);
         RocksDB db = RocksDB.open(options, folder.toString())) {
@@ -144,8 +141,7 @@ class SpaceReclaimerTest {
       reclaimer.deleted(20 * MIB);
       reclaimer.reclaim();
 
-      assertThatThrownBy(() -> assertThat(treeFiles(db)).as("the keys' files").containsAll(before))
-          .hasMessageContaining("the keys' files");
+      assertThat(treeFiles(db)).containsAll(before);
     }
   }
 

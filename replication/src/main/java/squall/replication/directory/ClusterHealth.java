@@ -1,5 +1,7 @@
 package squall.replication.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -178,7 +180,9 @@ public final class ClusterHealth {
             "Server %s is slow, so the others take its partitions, workers and clients. Check its CPU, and its links for loss, delay and a lack of bandwidth. It is taken back once it is well."
                 .formatted(name));
       } else if (!roster.reachable(name) && !roster.lost(name)) {
-        problems.add("Server %s cannot be reached. %s".formatted(name, advice.ifGone(name)));
+        problems.add(
+            "Server %s cannot be reached. %s"
+                .formatted(name, advice.ifUnreachable(requireNonNull(roster.listing(name)))));
       } else if (!roster.pulse(name).getDiskFault().isEmpty()) {
         problems.add(
             "Work at server %s is held up: %s. Check its disk and its load. It carries on once they work."

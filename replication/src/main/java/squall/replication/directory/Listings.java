@@ -94,19 +94,28 @@ final class Listings {
     }
     List<Listing.Builder> silent =
         join.getSilentList().stream()
-            .flatMap(name -> staying.stream().filter(server -> server.getName().equals(name)))
+            .flatMap(
+                name ->
+                    next.getServersBuilderList().stream().filter(it -> it.getName().equals(name)))
             .toList();
+    List<Listing.Builder> vacant = silent.stream().filter(server -> !server.getLeaving()).toList();
     require(
-        staying.size() - silent.size() < join.getSize(),
+        staying.size() - vacant.size() < join.getSize(),
         "There is no vacancy: the token allows %d servers.".formatted(join.getSize()));
-    Optional<Listing.Builder> same = silent.stream().filter(there).findFirst();
+    // A superseded server may never finish leaving, if its successor has died too.
+    Optional<Listing.Builder> same =
+        silent.stream()
+            .filter(there)
+            .filter(it -> it.getSuperseded() || !it.getLeaving())
+            .findFirst();
     if (same.isPresent()) {
+      same.get().setLeaving(false).setSuperseded(false);
       trimKeys(next, same.get().setUrl(spare.getUrl()).setZone(spare.getZone()).addKeys(key));
-      return;
+    } else {
+      add(next, spare);
     }
-    add(next, spare);
-    if (staying.size() >= join.getSize()) {
-      silent.stream()
+    if (staying(next) > Math.max(staying.size(), join.getSize())) {
+      vacant.stream()
           .max(Comparator.comparing(server -> server.getZone().equals(spare.getZone())))
           .ifPresent(server -> server.setLeaving(true).setSuperseded(true));
     }

@@ -10,10 +10,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import squall.replication.peers.Roster;
 import squall.replication.recovery.RecoveryState;
 import squall.replication.routing.Trust;
 import squall.replication.wire.CommitPosition;
+import squall.replication.wire.Listing;
 import squall.replication.wire.Report;
 
 /**
@@ -82,11 +84,24 @@ final class RecoveryAdvice {
   }
 
   /** What to do about a server that does not answer. */
-  String ifGone(String name) {
+  private String ifGone(String name) {
     return roster.running(name)
         ? "Server %s is running, so check the network between the servers, and that it does not hang."
             .formatted(name)
         : "If %s is gone for good: %s".formatted(name, lose(name));
+  }
+
+  /** The same, but while every group is served, a loss need not be declared. */
+  String ifUnreachable(Listing server) {
+    boolean served =
+        IntStream.rangeClosed(0, roster.directory().getPartitions())
+            .allMatch(group -> roster.leaderReport(group) != null);
+    if (!served || roster.reachedByAny(server.getName())) {
+      return ifGone(server.getName());
+    }
+    return server.getSuperseded()
+        ? "A spare is taking its place."
+        : "Start it, or start a spare with `squall server --join`. " + ifGone(server.getName());
   }
 
   private void note(String server, Report report) {
@@ -96,7 +111,9 @@ final class RecoveryAdvice {
     switch (state) {
       case RecoveryState.Sound _ -> {}
       case RecoveryState.Waiting(List<String> absent, boolean trustable) -> {
-        if (trustable && !Trust.old(roster.pulse(server).getReportsList())) {
+        if (trustable
+            && !Trust.old(roster.pulse(server).getReportsList())
+            && !inVain(group, absent)) {
           absent.forEach(
               it -> trustableWithout.computeIfAbsent(it, _ -> new TreeSet<>()).add(server));
         }
@@ -111,6 +128,22 @@ final class RecoveryAdvice {
           parted.computeIfAbsent(server, _ -> new TreeSet<>()).addAll(from);
       case RecoveryState.Outvoted _ -> note(outvoted, server, group);
     }
+  }
+
+  /** Whether the group needs, for a majority without the absent, a disk that cannot be trusted. */
+  private boolean inVain(int group, List<String> absent) {
+    List<String> placed = roster.placement(group).getServersList();
+    long untrustable =
+        placed.stream()
+            .filter(roster::reachable)
+            .filter(
+                server ->
+                    RecoveryState.of(roster.report(server, group))
+                            instanceof RecoveryState.Waiting waiting
+                        && !waiting.trustable())
+            .count();
+    long present = placed.stream().filter(server -> !absent.contains(server)).count();
+    return untrustable > 0 && 2 * (present - untrustable) <= placed.size();
   }
 
   private static void note(Map<String, BitSet> groupsByServer, String server, int group) {

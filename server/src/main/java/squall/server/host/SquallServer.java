@@ -51,6 +51,7 @@ public final class SquallServer {
 
   private volatile boolean stopping;
   private boolean announced;
+  private String loggedOutside = "";
 
   private SquallServer(ServerConfig config, @Nullable TlsFiles tls, RealPlatform platform)
       throws IOException {
@@ -165,6 +166,11 @@ public final class SquallServer {
     api.advertise(node.members().stream().map(Cluster.Member::url).toList());
     api.setAvoided(shouldBeAvoided());
     watchDisk();
+    String outside = node.whyOutside().orElse("");
+    if (!outside.isEmpty() && !outside.equals(loggedOutside)) {
+      LOG.warn("{}", outside);
+    }
+    loggedOutside = outside;
     if (!announced && node.caughtUp()) {
       announced = true;
       api.caughtUp();
