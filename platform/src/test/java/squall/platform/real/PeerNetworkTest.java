@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 import squall.platform.Inbox;
 import squall.platform.Network;
 import squall.platform.Network.Traffic;
+import squall.platform.PeerGuard;
 
 class PeerNetworkTest {
   private final String here = Loopback.freeAddress();
@@ -93,6 +94,39 @@ class PeerNetworkTest {
     RealPlatform member = start(settings(here, here, issue(authority, authority)));
     sendUntil(member, there, () -> !inbox.messages.isEmpty());
     assertThat(inbox.senders).containsOnly(here);
+  }
+
+  @Test
+  void aPeerWhoseKeyIsBarredLosesItsConnectionAndIsToldWhy() throws Exception {
+    X509Bundle authority = newAuthority();
+    RealPlatform member = start(settings(there, there, issue(authority, authority)));
+    RealPlatform leaver = start(settings(here, here, issue(authority, authority)));
+    Guard ofMember = new Guard();
+    Guard ofLeaver = new Guard();
+    member.network().guard(ofMember);
+    leaver.network().guard(ofLeaver);
+    Inbox inbox = Inbox.on(member);
+    sendUntil(leaver, there, () -> !inbox.messages.isEmpty());
+
+    ofMember.barred = leaver.network().key();
+
+    sendUntil(leaver, there, () -> ofLeaver.own == PeerGuard.Standing.REMOVED);
+    assertThat(ofMember.own).isEqualTo(PeerGuard.Standing.WELCOME);
+  }
+
+  private static final class Guard implements PeerGuard {
+    volatile String barred = "";
+    volatile Standing own = Standing.WELCOME;
+
+    @Override
+    public Standing judge(String address, Credential shown) {
+      return shown.key().equals(barred) ? Standing.REMOVED : Standing.WELCOME;
+    }
+
+    @Override
+    public void dismissed(Standing told) {
+      own = told;
+    }
   }
 
   @Test

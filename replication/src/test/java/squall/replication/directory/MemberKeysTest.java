@@ -1,0 +1,80 @@
+package squall.replication.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import squall.platform.PeerGuard.Credential;
+import squall.platform.PeerGuard.Standing;
+import squall.replication.peers.Roster;
+import squall.replication.wire.Directory;
+import squall.replication.wire.DirectoryChange;
+import squall.replication.wire.Listing;
+
+class MemberKeysTest {
+  private final Directory.Builder directory =
+      Directory.newBuilder().setVersion(1).setPartitions(1).setReplicas(1);
+
+  @Test
+  void aFormerServersKeyOpensNothingAtAnyAddress() {
+    directory.addServers(server("a", "ka")).addFormer(Listings.former(server("d", "kd"), false));
+
+    assertThat(List.of("a:1", "d:1", "elsewhere:1"))
+        .allMatch(address -> keys().judge(address, new Credential("kd", "")) == Standing.REMOVED);
+  }
+
+  @Test
+  void aKeyThatServersShareIsBarredOnlyWithTheLast() {
+    directory
+        .addServers(server("b", "shared"))
+        .addFormer(Listings.former(server("d", "shared"), true));
+    assertThat(keys().judge("b:1", new Credential("shared", ""))).isEqualTo(Standing.WELCOME);
+
+    directory.clearServers();
+    assertThat(keys().judge("b:1", new Credential("shared", ""))).isEqualTo(Standing.SUPERSEDED);
+  }
+
+  @Test
+  void aRenewedKeyAndOneFromBeforeAnUpgradeAreTakenAndNoted() {
+    directory.addServers(server("a")).addServers(server("b", "old"));
+    MemberKeys keys = keys();
+
+    assertThat(keys.judge("b:1", new Credential("renewed", ""))).isEqualTo(Standing.WELCOME);
+    assertThat(keys.unlisted(directory.getServers(1))).contains("renewed");
+    assertThat(keys.unlisted(directory.getServers(0))).contains("own");
+  }
+
+  @Test
+  void aCertificateThatWasMadeForAnotherServerIsNeverNoted() {
+    directory.addServers(server("a")).addServers(server("b"));
+    MemberKeys keys = keys();
+    keys.judge("b:1", new Credential("kd", "d"));
+
+    assertThat(keys.unlisted(directory.getServers(1))).isEmpty();
+  }
+
+  @Test
+  void keysThatAListingHasNoRoomForAreBarred() {
+    Listing.Builder renewed = server("a").toBuilder();
+    for (int i = 0; i <= MemberKeys.KEPT; i++) {
+      renewed.addKeys("k" + i);
+    }
+    Listings.plan(directory, DirectoryChange.Plan.newBuilder().addServers(renewed).build());
+
+    assertThat(Listings.standing(directory, "k0")).isEqualTo(Standing.REMOVED);
+    assertThat(directory.getServers(0).getKeysList()).hasSize(MemberKeys.KEPT).contains("k1");
+  }
+
+  private MemberKeys keys() {
+    return new MemberKeys(new Roster("a", directory.build(), Map.of()), "own", _ -> {});
+  }
+
+  private static Listing server(String name, String... keys) {
+    return Listing.newBuilder()
+        .setName(name)
+        .setPeerAddress(name + ":1")
+        .addAllKeys(List.of(keys))
+        .build();
+  }
+}
