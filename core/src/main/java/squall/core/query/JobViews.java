@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Struct;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +49,9 @@ public final class JobViews {
 
   /** Of recent leases, by their batch. Only the first place takes large ones. */
   private final @Nullable SharedPart[] recent = new SharedPart[RECENT_BATCHES];
+
+  /** The spec, without a command, of the job that was encoded last. */
+  private SharedPart lastSettings = new SharedPart(0, 0, ByteString.EMPTY);
 
   private record SharedPart(long batch, int priority, ByteString bytes) {}
 
@@ -138,16 +142,12 @@ public final class JobViews {
 
   private ByteString sharedPart(Started job, Map<String, String> params) {
     Batch batch = job.batch;
-    boolean alike =
-        batch.spec().getTimeoutColumn().isEmpty()
-            && batch.spec().getPerJobEnvCount() == 0
-            && !batch.hasRowSettings();
     int place =
         batch.settings().leaseBytesAtMost() > SMALL_LEASE_BYTES
             ? 0
             : Math.floorMod(HashCommon.mix(batch.id), RECENT_BATCHES);
     SharedPart shared = recent[place];
-    if (!alike || shared == null || shared.batch != batch.id || shared.priority != job.priority()) {
+    if (shared == null || !isShared(shared, batch, job.priority())) {
       Lease.Builder lease =
           Lease.newBuilder()
               .setSpec(settings(batch, job.index, job.priority(), params))
@@ -158,16 +158,34 @@ public final class JobViews {
     return shared.bytes;
   }
 
-  /** The same as {@link #job}, serialized. A single job's spec is copied as it is stored. */
+  /** The same as {@link #job}, serialized. Settings are copied as bytes where jobs share them. */
   ByteString encoded(Batch batch, int index, boolean brief) {
-    if (brief || !batch.holdsSingles()) {
-      return job(batch, index, brief).toByteString();
+    if (brief) {
+      return job(batch, index, true).toByteString();
     }
     Job.Builder job = Job.newBuilder();
     int priority = describeState(job, batch, index);
     describeOrigin(job, batch, index);
-    ByteString spec = singleSpec(batch, index, priority, /* withCommand= */ true);
-    return Codecs.withField(job.build(), Job.SPEC_FIELD_NUMBER, spec);
+    if (batch.holdsSingles()) {
+      ByteString spec = singleSpec(batch, index, priority, /* withCommand= */ true);
+      return Codecs.withField(job.build(), Job.SPEC_FIELD_NUMBER, spec);
+    }
+    Map<String, String> params = params(batch, index);
+    if (!isShared(lastSettings, batch, priority)) {
+      lastSettings =
+          new SharedPart(
+              batch.id, priority, settings(batch, index, priority, params).toByteString());
+    }
+    return JobBytes.of(job.build(), command(batch, index, params), lastSettings.bytes, params);
+  }
+
+  /** Whether what was made for one job of a batch will do for another. */
+  private static boolean isShared(SharedPart part, Batch batch, int priority) {
+    return part.batch == batch.id
+        && part.priority == priority
+        && batch.spec().getTimeoutColumn().isEmpty()
+        && batch.spec().getPerJobEnvCount() == 0
+        && !batch.hasRowSettings();
   }
 
   /** The batch must have that job. */
@@ -332,7 +350,9 @@ public final class JobViews {
     if (!batch.header().hasSweep()) {
       return state.row(batch, index);
     }
-    return batch.spec().getCommandList().stream().map(Columns.filler(index, params)).toList();
+    List<String> command = new ArrayList<>(batch.spec().getCommandList());
+    command.replaceAll(Columns.filler(index, params));
+    return command;
   }
 
   /** Its spec without the command. A sweep's timeouts were checked when it was submitted. */
