@@ -18,7 +18,6 @@ Figures are from `bench/campaign/calls.sh`, on three servers of 2 cores, one run
 | Jobs cross the front as bytes | Callers' loops 83 to 58 µs, the front 25 to 16, the collector 19 to 13 |
 | `JsonPrinter` prints from those bytes | Callers' loops, for JSON: 192 to 123 µs, of which 25 are the row above |
 | A voter that passes a read on counts toward the leader's majority | Peers 24 to 20 µs |
-MORE
 
 ## Any replica, or the leader
 

@@ -46,12 +46,15 @@ final class CallQueue {
   /** The refusals that each second of a pause earns, shared by all that are paused. */
   private static final int RATION_FOR_ALL = 4_000;
 
+  /** Enough that the readers of a busy day hear of an overload, though all of them are paused. */
+  private static final int RATION_FOR_ALL_READERS = 10_000;
+
   private static final int LEAST_RATION = 100;
 
   /** A pause may last twice as long as one just before, if the connection kept on flooding. */
   private static final int FIRST_PAUSE_MS = 125;
 
-  private static final int LONGEST_PAUSE_MS = 8_000;
+  private static final int LONGEST_PAUSE_MS = 2_000;
 
   /** Callers send a copy elsewhere after a second. A call begun within this is answered sooner. */
   private static final int FRESH_MS = 250;
@@ -243,7 +246,8 @@ final class CallQueue {
     refuseOverdue(nowMs);
     flows.removeIf(flow -> flow.calls.isEmpty());
     heavyFlows.removeIf(flow -> flow.calls.isEmpty());
-    int perSecond = Math.max(LEAST_RATION, RATION_FOR_ALL / Math.max(1, paused.size()));
+    int forAll = isForReads() ? RATION_FOR_ALL_READERS : RATION_FOR_ALL;
+    int perSecond = Math.max(LEAST_RATION, forAll / Math.max(1, paused.size()));
     for (Flow flow : List.copyOf(paused)) {
       long pauseMs = nowMs - flow.pausedMs;
       // Changes may wait out a burst. Left for longer, all would be answered too late.
