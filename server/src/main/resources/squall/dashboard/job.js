@@ -1,5 +1,6 @@
 import { call } from "./api.js";
 import { badge, card, element, fill, link, muted, table } from "./dom.js";
+import { filesCard } from "./files.js";
 import { commandLine, count, duration, number, time, word } from "./format.js";
 import { plain } from "./terminal.js";
 
@@ -50,12 +51,14 @@ export function ran({ attempts = [] }) {
 export function jobPage(id) {
   const path = `jobs/${encodeURIComponent(id)}`;
   const [summary, output] = [element("div.stack"), element("pre")];
+  const files = filesCard();
   async function update() {
     /** @type {Job} */
     const job = await call(path);
     /** @type {{ text?: string }} */
     const why = word(job.state) === "queued" ? await call(`${path}/explain`) : {};
     fill(summary, ...describe(job, why.text ?? job.cancelReason ?? ""));
+    files.show(job);
     /** @type {{ output?: string, live?: boolean }} */
     const logs = await call(`${path}/logs`);
     if (isSelected(output)) {
@@ -68,7 +71,7 @@ export function jobPage(id) {
     }
   }
   return {
-    elements: [summary, card("The end of its output", tail(output))],
+    elements: [summary, files.element, card("The end of its output", tail(output))],
     updates: [[3000, update]],
   };
 }

@@ -97,6 +97,10 @@ export interface Job extends Numbers<"index" | "submittedMs"> {
     skipped?: boolean;
     finallyFailed?: boolean;
     killedProcesses?: string[];
+    files?: StoredFile[];
+    fileCount?: number;
+    log?: { name: string; bytes: Numeric };
+    lacksFiles?: boolean;
   };
   waiver?: { by?: string; reason?: string; atMs?: Numeric };
   submittedBy?: string;
@@ -163,4 +167,11 @@ export interface Page {
   elements: HTMLElement[];
   updates: [everyMs: number, update: Update][];
   onCluster?: (cluster: Cluster) => void;
+}
+
+export interface StoredFile {
+  path: string;
+  bytes: Numeric;
+  object: string;
+  offset?: Numeric;
 }

@@ -29,6 +29,9 @@ import squall.simulation.fault.Nemesis;
 
 /** One seed's run: a storm of faults under load, then a calm in which every job must end. */
 final class Trial {
+  /** It takes many minutes of simulated time. */
+  private static final int FILES_ONE_IN = 8;
+
   private static final int READ_GAP_MS = 40;
   private static final int RESCUE_SLOTS = 48;
   private static final int LAST_SUBMISSIONS_MS = 3_000;
@@ -124,6 +127,11 @@ final class Trial {
     }
     if (plan.setup().backlogLimit() == 0 && stage.oneIn(4)) {
       runPipelinesUnderFaults(nemesis);
+    }
+    if (plan.setup().backlogLimit() == 0
+        && plan.setup().hasRoomForManyLanes()
+        && stage.oneIn(FILES_ONE_IN)) {
+      new FilesTrial(simulation, nemesis).play();
     }
   }
 

@@ -33,6 +33,8 @@ final class SeedsTest {
             "grants under a cap",
             "grants from a pool",
             "sweeps with settings by row",
+            "inputs from deleted sweeps",
+            "objects collected",
             "large settings",
             "leases that ran out",
             "reboots just before a lasting fault",

@@ -35,6 +35,8 @@ public enum Check {
   REPLICAS_EQUAL,
   /** A backup is of one instant, and no cluster that is made from it repeats another's lease. */
   BACKUP,
+  /** No accepted reference lacks its object, and in the end the store holds only what is needed. */
+  OBJECTS,
   /** What waits in a server for its partitions stays within that server's memory for it. */
   BOUNDED,
   /** No server halts, logs an error or gives an answer that its interface does not list. */

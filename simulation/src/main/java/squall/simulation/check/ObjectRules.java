@@ -1,0 +1,93 @@
+package squall.simulation.check;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import squall.api.FileSet;
+import squall.api.Input;
+import squall.api.Job;
+import squall.core.model.ObjectName;
+import squall.platform.sim.SimBucket;
+
+/**
+ * Holds the store against what jobs show to their users, and not against the records that the
+ * collector goes by.
+ */
+public final class ObjectRules {
+  private final Trace trace;
+  private final Truth truth;
+  private final SimBucket bucket;
+  private final List<String> jobs = new ArrayList<>();
+
+  /** For dependants and backups, which need more than their own jobs show. */
+  private final List<Set<String>> held = new ArrayList<>();
+
+  public ObjectRules(Trace trace, Truth truth, SimBucket bucket) {
+    this.trace = trace;
+    this.truth = truth;
+    this.bucket = bucket;
+    bucket.beforeDelete(
+        name -> {
+          trace.count("objects collected", 1);
+          trace.require(!needed().contains(name), Check.OBJECTS, "%s is needed, but went.", name);
+        });
+  }
+
+  public void watch(Collection<String> ids) {
+    jobs.addAll(ids);
+  }
+
+  /** Until the action that it gives is run. */
+  public Runnable hold(Set<String> names) {
+    held.add(names);
+    return () -> held.remove(names);
+  }
+
+  /** What the watched jobs name just now. */
+  public Set<String> named() {
+    Set<String> names = new TreeSet<>();
+    for (String id : jobs) {
+      Job job = truth.job(id);
+      names.add(job.getCheckpoint().getObject().getName());
+      names.addAll(outputs(id));
+      job.getSpec().getInputsList().stream()
+          .map(Input::getFiles)
+          .map(ObjectName::in)
+          .forEach(names::addAll);
+    }
+    names.remove("");
+    return names;
+  }
+
+  public List<String> outputs(String id) {
+    return ObjectName.in(
+        FileSet.newBuilder().addAllFiles(truth.job(id).getResult().getFilesList()).build());
+  }
+
+  private Set<String> needed() {
+    Set<String> names = named();
+    held.forEach(names::addAll);
+    return names;
+  }
+
+  public void requireWhole() {
+    needed().forEach(this::requireStored);
+  }
+
+  public void requireStored(String name) {
+    trace.require(bucket.has(name), Check.OBJECTS, "%s is named, but is not in the store.", name);
+  }
+
+  /** With the uploads that were never finished. */
+  public List<String> garbage() {
+    Set<String> needed = needed();
+    return Stream.concat(
+            bucket.names().stream()
+                .filter(it -> ObjectName.parse(it).isPresent() && !needed.contains(it)),
+            bucket.unfinished().stream().map(it -> it.name() + ", unfinished"))
+        .toList();
+  }
+}
