@@ -20,6 +20,7 @@ import squall.core.state.BatchSettings;
 import squall.core.state.Batches;
 import squall.core.state.Bucket;
 import squall.core.state.LengthIndex;
+import squall.core.state.ObjectRecords;
 import squall.core.state.PartitionView;
 import squall.core.state.SingleJob;
 import squall.core.state.Started;
@@ -82,6 +83,7 @@ final class PackagesTest {
             BatchSettings.class,
             SingleJob.class,
             Started.class,
+            ObjectRecords.Reader.class,
             LengthIndex.Block.class);
     noClasses()
         .that()

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import squall.api.ObjectsGrpc;
@@ -35,6 +37,8 @@ import squall.worker.process.WorkFolders;
 
 /** One start of a local cluster. It launches the parts that are not running, and waits for them. */
 final class LocalStart {
+  private static final Set<String> STORE_KEYS =
+      Set.of("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN");
   private static final Duration GRACE = Duration.ofSeconds(10);
 
   private final Terminal terminal;
@@ -196,7 +200,11 @@ final class LocalStart {
     if (!running.isEmpty()) {
       return running.getFirst().pid();
     }
-    Process process = Processes.start(part.command(), Path.of(part.log()), terminal.environment());
+    Map<String, String> environment =
+        Maps.filterKeys(
+            terminal.environment(),
+            name -> part instanceof LocalCluster.Server || !STORE_KEYS.contains(name));
+    Process process = Processes.start(part.command(), Path.of(part.log()), environment);
     started.put(part, process);
     return process.pid();
   }

@@ -21,6 +21,7 @@ import squall.core.proto.Ruling;
 import squall.core.proto.Staged;
 import squall.core.proto.Submit;
 import squall.core.proto.SweepDefinition;
+import squall.core.query.Family;
 import squall.core.state.ApplyContext;
 import squall.core.state.Batch;
 import squall.core.state.Branches;
@@ -235,7 +236,11 @@ final class BatchCommands {
     if (own.hasSweep() && now.isHomeOf(id)) {
       SweepLists.add(state.store, batch);
     }
-    state.objects.created(batch, state.families.original(batch));
+    state.objects.created(batch);
+    Batch original = state.families.original(batch);
+    if (original != null && Family.runSameTests(batch, original)) {
+      state.objects.standsFor(batch, original);
+    }
     state.ledger.admit(batch, jobs);
     return batch;
   }

@@ -23,7 +23,7 @@ public sealed interface ObjectName {
   Pattern UPLOAD = Pattern.compile("[0-9a-f]{32}");
   Pattern FORM =
       Pattern.compile(
-          "([0-9a-f]{12})/(?:inputs/(%s)/|(outputs|checkpoints)/(\\w+)/(\\d+)-(\\d{1,10})-)(%s)"
+          "([0-9a-f]{12})/(?:inputs/(%s)/|(outputs|checkpoints)/(\\w+)/\\d+/(\\d+)-(\\d{1,10})-)(%s)"
               .formatted(UPLOAD, LABEL));
 
   String cluster();
@@ -62,8 +62,13 @@ public sealed interface ObjectName {
 
     @Override
     public String toString() {
-      return "%s/%s%s-%s-%s"
-          .formatted(cluster, folder(), job.index(), Integer.toUnsignedString(epoch), sequence);
+      return cluster
+          + "/"
+          + folder()
+          + within(job)
+          + Integer.toUnsignedString(epoch)
+          + "-"
+          + sequence;
     }
   }
 
@@ -85,7 +90,12 @@ public sealed interface ObjectName {
   }
 
   static String outputsOf(JobId job) {
-    return outputsOf(job.batch()) + job.index() + "-";
+    return outputsOf(job.batch()) + within(job);
+  }
+
+  /** A shared folder is slow to search if it holds the files of millions of jobs. */
+  private static String within(JobId job) {
+    return job.index() / 1_000 + "/" + job.index() + "-";
   }
 
   static String inputsOf(String upload) {
@@ -94,6 +104,10 @@ public sealed interface ObjectName {
 
   /** Empty for any text that Squall would not have written. */
   static Optional<ObjectName> parse(String name) {
+    return read(name).filter(it -> it.toString().equals(name));
+  }
+
+  private static Optional<ObjectName> read(String name) {
     Matcher parts = FORM.matcher(name);
     if (!parts.matches()) {
       return Optional.empty();
@@ -114,7 +128,7 @@ public sealed interface ObjectName {
       return Optional.of(new Output(cluster, job, (int) epoch, label));
     }
     return Optional.ofNullable(Longs.tryParse(label))
-        .filter(sequence -> sequence > 0 && Long.toString(sequence).equals(label))
+        .filter(sequence -> sequence > 0)
         .map(sequence -> new Saved(cluster, job, (int) epoch, sequence));
   }
 

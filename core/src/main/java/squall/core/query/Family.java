@@ -57,12 +57,16 @@ public record Family(List<Batch> members) {
 
   /** Whether an index may have several tests, so that folding looks at each job's parameters. */
   boolean comparesParameters() {
-    var overrides = original().header().getSweep().getOverridesMap();
-    return members.stream()
-        .anyMatch(
-            it ->
-                !it.header().getSweep().getOverridesMap().equals(overrides)
-                    || !Fold.haveSameInputs(it.spec(), original().spec()));
+    return members.stream().anyMatch(it -> !runSameTests(it, original()));
+  }
+
+  /** Whether two members do so at every index that they share, whatever its row. */
+  public static boolean runSameTests(Batch one, Batch other) {
+    return Fold.haveSameInputs(one.spec(), other.spec())
+        && one.header()
+            .getSweep()
+            .getOverridesMap()
+            .equals(other.header().getSweep().getOverridesMap());
   }
 
   /** The jobs that stand at some of the original's indexes and pass a filter, oldest first. */

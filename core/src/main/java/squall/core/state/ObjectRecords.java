@@ -18,7 +18,6 @@ import squall.api.JobSpec;
 import squall.api.Outcome;
 import squall.api.StoreNeeds;
 import squall.api.Stored;
-import squall.core.filter.Fold;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.model.ObjectName;
@@ -61,26 +60,20 @@ public final class ObjectRecords {
     this.now = now;
   }
 
-  /** {@code original} is the sweep that it reruns, if any. */
-  public void created(Batch batch, @Nullable Batch original) {
+  public void created(Batch batch) {
     sources(batch.spec()).forEach(source -> store.put(use(source, batch.id), NOTHING));
-    if (original != null && StoreNeeds.forResult(batch.spec()) && standsFor(batch, original)) {
+  }
+
+  /** Notes that a new rerun runs the same tests as its original, so that its outputs may stand. */
+  public void standsFor(Batch rerun, Batch original) {
+    if (StoreNeeds.forResult(rerun.spec())) {
       List<Long> originals = new ArrayList<>(originals(original.id));
       originals.add(original.id);
       for (long each : originals) {
-        store.put(key(key(ORIGINALS, batch.id), each), NOTHING);
-        store.put(key(key(RERUNS, each), batch.id), NOTHING);
+        store.put(key(key(ORIGINALS, rerun.id), each), NOTHING);
+        store.put(key(key(RERUNS, each), rerun.id), NOTHING);
       }
     }
-  }
-
-  private static boolean standsFor(Batch rerun, Batch original) {
-    return Fold.haveSameInputs(rerun.spec(), original.spec())
-        && rerun
-            .header()
-            .getSweep()
-            .getOverridesMap()
-            .equals(original.header().getSweep().getOverridesMap());
   }
 
   public void deleted(Batch batch) {

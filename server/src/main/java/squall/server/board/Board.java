@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ import squall.core.proto.LaneHint;
 import squall.core.proto.LaneKey;
 import squall.core.proto.MemoryUse;
 import squall.core.proto.QueueHint;
+import squall.core.proto.Shape;
 import squall.core.proto.Totals;
 import squall.platform.Loop;
 import squall.server.route.HintListener;
@@ -166,6 +168,11 @@ public final class Board implements HintListener {
   /** For a sweep that has lanes of its own. */
   public Set<Line> linesOf(long sweep) {
     return Collections.unmodifiableSet(linesBySweep.get(sweep));
+  }
+
+  /** Whether any line has such a shape, but for its setup and its exact memory. */
+  public boolean hasShape(Predicate<Shape> test) {
+    return groups.hasShape(test);
   }
 
   /** Whether any line has jobs to give. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import squall.core.proto.Placement;
 import squall.core.proto.Shape;
 
@@ -57,6 +58,10 @@ final class ShapeGroups {
       }
     }
     return found;
+  }
+
+  boolean hasShape(Predicate<Shape> test) {
+    return byShape.keySet().stream().anyMatch(test);
   }
 
   boolean hasWork() {

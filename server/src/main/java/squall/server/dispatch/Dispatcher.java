@@ -44,6 +44,7 @@ public final class Dispatcher {
    */
   private static final int RUNNING_PER_BITE = 64;
 
+  private static final int LINES_HELD_BACK = 1_000;
   private static final int MAX_JOBS_IN_GRANT = 10_000;
 
   /** A grant is cut short at this many times the bytes that it is expected to have. */
@@ -60,6 +61,10 @@ public final class Dispatcher {
   private final MachineKinds kinds = new MachineKinds();
   private final SequencedSet<Pull> fresh = new LinkedHashSet<>();
   private final SequencedSet<Line> newWork = new LinkedHashSet<>();
+
+  /** Some of the lines that wait for the store. Pulls find any others at their next renewals. */
+  private final SequencedSet<Line> heldBack = new LinkedHashSet<>();
+
   private final int maxJobsInFlight;
 
   /** It must fit in the half of one event loop's room for replies that stopped grants leave. */
@@ -97,10 +102,19 @@ public final class Dispatcher {
         new Chooser(
             board, loop, store::holdsBack, machines, () -> parts.cluster().members().size());
     picker = new LanePicker(parts.cluster(), loop);
+    store.serve(
+        () -> board.hasShape(StoreHealth::needs),
+        () -> {
+          newWork.addAll(heldBack);
+          heldBack.clear();
+          queueRound();
+        });
     board.onNewWork(
         line -> {
           line.noteOffered(loop.nowMs());
-          if (!parking.isEmpty() || line.key().getShape().hasPlacement()) {
+          if (store.holdsBack(line.key().getShape())) {
+            holdBack(line);
+          } else if (!parking.isEmpty() || line.key().getShape().hasPlacement()) {
             newWork.add(line);
             queueRound();
           }
@@ -152,6 +166,12 @@ public final class Dispatcher {
     return !parking.find(shape, pull -> couldTake(pull, shape), 1).isEmpty();
   }
 
+  private void holdBack(Line line) {
+    if (heldBack.size() < LINES_HELD_BACK) {
+      heldBack.add(line);
+    }
+  }
+
   private void revisit(Pull pull) {
     fresh.add(pull);
     queueRound();
@@ -186,6 +206,7 @@ public final class Dispatcher {
     int wanted = (int) Math.min(PULLS_IN_ROUND, line.available());
     Shape shape = line.key().getShape();
     if (store.holdsBack(shape)) {
+      holdBack(line);
       return 0;
     }
     if (!shape.getPlacement().getOnlyOn().isEmpty()) {

@@ -40,13 +40,14 @@ final class Censuses {
                       .thenApply(fresh -> fresh.getObjects() > SMALL ? last : fresh)
                       .exceptionally(_ -> last);
             })
-        .thenApply(
-            census ->
+        .thenCombine(
+            parts.store().health().problem(),
+            (census, problem) ->
                 StoreStatus.newBuilder()
                     .setObjects(census.getObjects())
                     .setBytes(census.getBytes())
                     .setCountedMs(census.getTakenMs())
-                    .setProblem(parts.store().health().problem())
+                    .setProblem(problem)
                     .build());
   }
 

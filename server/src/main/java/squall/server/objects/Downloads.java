@@ -183,7 +183,6 @@ public record Downloads(FrontParts parts) {
 
   private CompletableFuture<DownloadReply> addresses(
       DownloadRequest request, List<ObjectName> names, Map<String, Place> places) {
-    var _ = parts.store().health().problem(); // Its probes keep the keys fresh.
     DownloadReply.Builder reply =
         DownloadReply.newBuilder()
             .addAllUrls(Collections.nCopies(names.size(), ""))
@@ -207,6 +206,7 @@ public record Downloads(FrontParts parts) {
 
   private CompletableFuture<DownloadReply.Builder> fill(
       DownloadReply.Builder reply, DownloadRequest request, Place place, List<Integer> positions) {
+    var _ = parts.store().health().knownProblem(); // Its probes keep the keys fresh.
     return parts
         .store()
         .link(place)

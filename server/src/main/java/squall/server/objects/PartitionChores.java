@@ -2,14 +2,11 @@ package squall.server.objects;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import squall.core.model.ObjectName;
@@ -123,7 +120,7 @@ final class PartitionChores {
   }
 
   private CompletableFuture<Boolean> sweep(List<Litter> litter) {
-    Iterator<String> prefixes = prefixes(litter).iterator();
+    Iterator<String> prefixes = litter.stream().map(Litter::getPrefix).distinct().iterator();
     return Repeat.whileTrue(
         parts.loop(),
         () -> {
@@ -136,17 +133,5 @@ final class PartitionChores {
               .inOwnPlaces(place -> sweeper.sweep(place, prefix))
               .thenApply(_ -> true);
         });
-  }
-
-  private static List<String> prefixes(List<Litter> litter) {
-    Map<String, Set<String>> byFolder = new TreeMap<>();
-    for (Litter each : litter) {
-      String folder = each.getPrefix().substring(0, each.getPrefix().lastIndexOf('/') + 1);
-      byFolder.computeIfAbsent(folder, _ -> new TreeSet<>()).add(each.getPrefix());
-    }
-    List<String> prefixes = new ArrayList<>();
-    byFolder.forEach(
-        (folder, inside) -> prefixes.addAll(inside.contains(folder) ? Set.of(folder) : inside));
-    return prefixes;
   }
 }

@@ -144,7 +144,7 @@ final class StoreChanges {
     Place place = Codecs.parse(Place.parser(), request);
     BucketLink link = store.newLink(place.getLocation());
     Calls.whenDone(
-        StoreHealth.probe(link, place).whenComplete((_, _) -> link.close()),
+        StoreHealth.probe(link, place, true).whenComplete((_, _) -> link.close()),
         _ -> answer.accept(ByteString.EMPTY),
         failure -> answer.accept(ByteString.copyFromUtf8(String.valueOf(failure.getMessage()))));
   }

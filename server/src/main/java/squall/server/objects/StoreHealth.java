@@ -1,11 +1,14 @@
 package squall.server.objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.core.model.Shapes;
@@ -16,22 +19,33 @@ import squall.server.call.Calls;
 import squall.server.proto.Place;
 
 /**
- * Whether this server can write to the store. It tries only while jobs or callers want the store.
- * The front's loop owns it.
+ * Whether this server can write to the store. It tries only while jobs or callers want the store,
+ * so the first of those waits for a try. The front's loop owns it.
  */
 public final class StoreHealth {
   private static final Logger LOG = LoggerFactory.getLogger(StoreHealth.class);
-  private static final int PROBE_EVERY_MS = 2_000;
+  private static final int PROBE_EVERY_MS = 1_000;
+  private static final int AGAIN_MS = 100;
   private static final int PATIENCE_MS = 8_000;
+  private static final int READERS_PATIENCE_MS = 1_000;
   private static final byte[] MARKER = "Squall keeps jobs' files here.\n".getBytes(UTF_8);
+
+  /** The others only read, which services charge a tenth for. */
+  private static final int PROBES_FOR_EACH_WRITE = 10;
 
   /** Jobs are not held back for one bad answer, which any busy service gives now and then. */
   private static final int FAILURES_TO_BE_DOWN = 2;
 
   private final Loop loop;
   private final ObjectStore store;
-  private boolean probing;
+  private BooleanSupplier jobsWait = () -> false;
+  private Runnable onWorking = () -> {};
+
+  /** Done once the present row of probes has shown whether it works. Null while none is made. */
+  private @Nullable CompletableFuture<Boolean> verdict;
+
   private boolean wanted;
+  private int successes;
   private int failures;
   private String problem = "";
 
@@ -40,57 +54,97 @@ public final class StoreHealth {
     this.store = store;
   }
 
-  /** Empty while it works, as far as is known. */
-  public String problem() {
-    wanted = true;
-    if (!probing) {
-      probing = true;
-      loop.execute(this::probe);
-    }
+  /** {@code onWorking} runs when jobs that were held back may go. */
+  public void serve(BooleanSupplier jobsWait, Runnable onWorking) {
+    this.jobsWait = jobsWait;
+    this.onWorking = onWorking;
+  }
+
+  /** Empty unless it is known not to work. */
+  String knownProblem() {
+    var _ = want();
     return failures >= FAILURES_TO_BE_DOWN ? problem : "";
   }
 
-  /** Whether such a job would only take up a slot. To record a verdict needs no store. */
+  /** The same, after a try if there has been none lately. */
+  public CompletableFuture<String> problem() {
+    CompletableFuture<Boolean> tried = want();
+    return tried.isDone()
+        ? completedFuture(knownProblem())
+        : tried.applyToEither(
+            Calls.after(loop, READERS_PATIENCE_MS),
+            _ -> tried.isDone() ? knownProblem() : "The store is slow to answer.");
+  }
+
+  /** Whether such a job might only take up a slot. */
   public boolean holdsBack(Shape shape) {
-    return Shapes.needsStore(shape) && !shape.getPlacement().getRecords() && !problem().isEmpty();
+    return needs(shape) && (!want().isDone() || failures >= FAILURES_TO_BE_DOWN);
+  }
+
+  /** To record a verdict needs no store. */
+  public static boolean needs(Shape shape) {
+    return Shapes.needsStore(shape) && !shape.getPlacement().getRecords();
+  }
+
+  private CompletableFuture<Boolean> want() {
+    wanted = true;
+    if (verdict == null) {
+      verdict = new CompletableFuture<>();
+      successes = 0;
+      loop.execute(this::probe);
+    }
+    return verdict;
   }
 
   private void probe() {
-    Optional<Place> place = store.last();
-    if (place.isEmpty() || (!wanted && failures == 0)) {
-      probing = false;
+    if (!wanted && failures == 0 && !jobsWait.getAsBoolean()) {
+      verdict = null;
       return;
     }
     wanted = false;
+    boolean writes = successes % PROBES_FOR_EACH_WRITE == 0;
     Calls.whenDone(
-        store.current().thenCompose(own -> probe(store.link(own), own)),
-        _ -> {
-          if (failures >= FAILURES_TO_BE_DOWN) {
-            LOG.info("The store works again");
-          }
-          failures = 0;
-          loop.schedule(PROBE_EVERY_MS, this::probe);
-        },
-        failure -> {
-          problem = String.valueOf(failure.getMessage());
-          if (++failures == FAILURES_TO_BE_DOWN) {
-            LOG.warn("{} Jobs that need it wait.", problem);
-          }
-          loop.schedule(failures == 1 ? PROBE_EVERY_MS / 10 : PROBE_EVERY_MS, this::probe);
-        });
+        store.current().thenCompose(place -> probe(store.link(place), place, writes)),
+        _ -> succeeded(),
+        this::failed);
+  }
+
+  private void succeeded() {
+    if (failures >= FAILURES_TO_BE_DOWN) {
+      LOG.info("The store works again");
+    }
+    failures = 0;
+    requireNonNull(verdict).complete(true);
+    if (successes++ == 0) {
+      onWorking.run();
+    }
+    loop.schedule(PROBE_EVERY_MS, this::probe);
+  }
+
+  private void failed(Throwable failure) {
+    problem = String.valueOf(failure.getMessage());
+    successes = 0;
+    if (++failures == FAILURES_TO_BE_DOWN) {
+      LOG.warn("{} Jobs that need it wait.", problem);
+      requireNonNull(verdict).complete(false);
+    }
+    loop.schedule(failures < FAILURES_TO_BE_DOWN ? AGAIN_MS : PROBE_EVERY_MS, this::probe);
   }
 
   /** A folder that is not mounted may look like an empty one, so the marker must be there first. */
-  static CompletableFuture<Boolean> probe(BucketLink link, Place place) {
+  static CompletableFuture<Boolean> probe(BucketLink link, Place place, boolean writes) {
     return link.send(
         PATIENCE_MS,
         bucket -> {
           if (!hasMarker(bucket, place.getAnchor())) {
             throw new IOException(
-                "it lacks %s. If it is a folder, mount it. If it has moved or was emptied, run `squall store set`"
+                ("it lacks %s. If it is a folder, mount it. If it has moved or was emptied, run"
+                        + " `squall store set`")
                     .formatted(marker(place.getAnchor())));
           }
-          mark(bucket, place.getFolder());
+          if (writes) {
+            mark(bucket, place.getFolder());
+          }
           return true;
         });
   }

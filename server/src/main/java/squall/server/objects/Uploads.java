@@ -71,7 +71,7 @@ final class Uploads {
             .current()
             .thenCompose(
                 place -> {
-                  String problem = store.health().problem();
+                  String problem = store.health().knownProblem();
                   // To keep an upload needs no store.
                   if (!problem.isEmpty() && request.getObjectsCount() > 0) {
                     throw Refusal.busy(problem, 2_000, parts.loop().random());

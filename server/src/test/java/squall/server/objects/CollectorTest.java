@@ -15,16 +15,20 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import squall.api.FileSet;
 import squall.api.GetStoreRequest;
 import squall.api.Input;
 import squall.api.Lease;
 import squall.api.NewObject;
 import squall.api.ObjectRef;
+import squall.api.Outcome;
 import squall.api.Pin;
+import squall.api.ReleaseRequest;
 import squall.api.Stored;
 import squall.api.UnpinRequest;
 import squall.api.UploadRequest;
 import squall.api.Uploader;
+import squall.api.Verb;
 import squall.server.call.Refusal;
 import squall.server.jobs.Desk;
 
@@ -46,6 +50,27 @@ class CollectorTest {
     assertThat(depot.objects()).containsExactly(kept);
 
     desk.act(VERB_DELETE, id(id));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void theFilesOfAVerdictThatIsYetToBeRecordedStay() {
+    String id = desk.submit(job("test").addOutputsOnFailure("out"));
+    Lease lease = depot.lease();
+    FileSet files = depot.files(by(lease), "core");
+    var release = ReleaseRequest.newBuilder().setId(id).setEpoch(lease.getEpoch());
+    release
+        .setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT)
+        .getProvisionalBuilder()
+        .setExitCode(1)
+        .getStoredBuilder()
+        .setFiles(files);
+    depot.cluster.call(depot.cluster.front(0).leases()::release, release.build());
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).containsExactly(object(files));
+
+    desk.act(Verb.VERB_CANCEL, id(id));
     depot.pass(TEN_MINUTES_MS);
     assertThat(depot.objects()).isEmpty();
   }

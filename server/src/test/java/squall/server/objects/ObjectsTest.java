@@ -171,6 +171,13 @@ class ObjectsTest {
   }
 
   @Test
+  void aSourceThatStoresNothingIsRefused() {
+    String build = desk.submit(job("build"));
+    assertRefused(400, () -> desk.submit(job("test").addInputs(Depot.from(build))))
+        .contains("--output");
+  }
+
+  @Test
   void aJobWhoseSourceFailsIsCancelled() {
     String build = desk.submit(job("build").addOutputs("out"));
     String test = desk.submit(job("test").addInputs(Depot.from(build)));
@@ -268,12 +275,9 @@ class ObjectsTest {
 
   @Test
   void whileTheStoreIsDownItsJobsWaitAndOthersRun() {
+    depot.pass(5_000);
     depot.bucket.setDown(true);
     String waiting = desk.submit(job("build").addOutputs("out"));
-    for (int server = 0; server < 6; server++) {
-      desk.call(JobsService::explain, Desk.request(waiting));
-      depot.pass(500);
-    }
     String plain = desk.submit(job("plain"));
     assertThat(depot.lease().getJobId()).isEqualTo(plain);
     var why = desk.call(JobsService::explain, Desk.request(waiting));
@@ -281,8 +285,14 @@ class ObjectsTest {
     assertThat(why.getText()).contains(Depot.URL, "Connection refused");
 
     depot.bucket.setDown(false);
-    depot.pass(5_000);
-    assertThat(depot.lease().getJobId()).isEqualTo(waiting);
+    depot.pass(2_000);
+    Lease lease = depot.lease();
+    assertThat(lease.getJobId()).isEqualTo(waiting);
+
+    depot.pass(5_000, lease);
+    depot.bucket.setDown(true);
+    assertThat(desk.call(JobsService::explain, Desk.request(waiting)).getReason())
+        .isEqualTo("store");
   }
 
   @Test

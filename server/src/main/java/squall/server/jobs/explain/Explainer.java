@@ -64,7 +64,8 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
 
   private CompletableFuture<ExplainReply> job(JobId id, Job job) {
     return switch (job.getState()) {
-      case JOB_STATE_RUNNING -> completedFuture(running(job));
+      case JOB_STATE_RUNNING ->
+          obstacles.storeProblem(List.of(shape(job))).thenApply(store -> running(job, store));
       case JOB_STATE_SUCCEEDED ->
           completedFuture(
               because(
@@ -95,10 +96,10 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
         .build();
   }
 
-  private ExplainReply running(Job job) {
-    String problem = parts.store().health().problem();
-    if (!problem.isEmpty() && Shapes.needsStore(shape(job))) {
-      return because("store", problem + " The job keeps its lease, and its files wait for that.");
+  private static ExplainReply running(Job job, String storeProblem) {
+    if (!storeProblem.isEmpty()) {
+      return because(
+          "store", storeProblem + " The job keeps its lease, and its files wait for that.");
     }
     Attempt attempt = job.getAttemptsList().getLast();
     long forMs = RunTime.of(attempt).ms();

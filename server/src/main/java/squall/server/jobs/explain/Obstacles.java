@@ -30,6 +30,7 @@ import squall.server.call.Calls;
 import squall.server.fleet.Machines;
 import squall.server.jobs.find.Standing;
 import squall.server.jobs.input.Checks;
+import squall.server.objects.StoreHealth;
 
 /** What keeps queued jobs from starting, other than their turn. It runs on the front's loop. */
 public record Obstacles(FrontParts parts, Machines machines) {
@@ -79,10 +80,14 @@ public record Obstacles(FrontParts parts, Machines machines) {
   /** All that apply, with the one to deal with first at the front. */
   CompletableFuture<List<Obstacle>> of(Waiting jobs) {
     return Calls.all(jobs.shapes.stream().map(this::fit).toList())
-        .thenApply(
-            fits -> {
+        .thenCombine(
+            storeProblem(jobs.shapes),
+            (fits, store) -> {
               List<Obstacle> found = new ArrayList<>();
               addHolds(jobs, found);
+              if (!store.isEmpty()) {
+                found.add(block("store", store + " Jobs that need it wait."));
+              }
               fits.stream()
                   .filter(fit -> fit.getFitting() == 0 && !fit.getLack().isEmpty())
                   .findFirst()
@@ -93,6 +98,13 @@ public record Obstacles(FrontParts parts, Machines machines) {
             });
   }
 
+  /** Empty unless such jobs need the store, and it does not work. */
+  CompletableFuture<String> storeProblem(List<Shape> shapes) {
+    return shapes.stream().anyMatch(StoreHealth::needs)
+        ? parts.store().health().problem()
+        : completedFuture("");
+  }
+
   private static List<Shape> shapes(Standing sweep) {
     List<Shape> waiting =
         sweep.parts().stream()
@@ -100,7 +112,9 @@ public record Obstacles(FrontParts parts, Machines machines) {
             .map(LaneKey::getShape)
             .toList();
     if (waiting.isEmpty() || !RowSetting.anyIn(sweep.header().getSweep().getOptions())) {
-      return List.of(Shapes.of(sweep.header().getSpec()));
+      boolean stored = !waiting.isEmpty() && waiting.stream().allMatch(Shape::getStoredCheckpoint);
+      return List.of(
+          Shapes.of(sweep.header().getSpec()).toBuilder().setStoredCheckpoint(stored).build());
     }
     return Stream.of(
             Collections.max(waiting, comparingInt(Shape::getSlots)),
@@ -141,9 +155,6 @@ public record Obstacles(FrontParts parts, Machines machines) {
     String diskShortage = parts.board().diskShortage();
     if (diskShortage != null) {
       found.add(block("server_disk", diskShortage));
-    }
-    if (jobs.shapes.stream().anyMatch(parts.store().health()::holdsBack)) {
-      found.add(block("store", parts.store().health().problem() + " Jobs that need it wait."));
     }
     if (parts.board().braked()) {
       found.add(

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.After;
 import squall.api.Counts;
+import squall.api.Input;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
 import squall.api.Limits;
@@ -55,7 +56,36 @@ record Dependencies(Finder finder) {
               }
               return checkIndexes(submit.getBatches(0).getHeader());
             })
+        .thenCompose(_ -> checkSources(submit))
         .thenApply(_ -> submit);
+  }
+
+  /** It only spares the wait for an input that would be found missing, so a few are enough. */
+  private CompletableFuture<?> checkSources(Submit submit) {
+    return Calls.all(
+        submit.getBatchesList().stream()
+            .flatMap(batch -> batch.getHeader().getSpec().getInputsList().stream())
+            .map(Input::getJob)
+            .filter(source -> !source.isEmpty())
+            .distinct()
+            .limit(Limits.INPUTS)
+            .map(this::checkSource)
+            .toList());
+  }
+
+  private CompletableFuture<Boolean> checkSource(String id) {
+    return finder
+        .spec(Target.of(id, finder.partitionCount()))
+        .handle(
+            (source, deleted) -> {
+              if (deleted == null
+                  && source.getOutputsCount() + source.getOutputsOnFailureCount() == 0) {
+                throw INVALID.because(
+                    "An input is to come from %s, which stores no files. Submit that with --output."
+                        .formatted(id));
+              }
+              return true;
+            });
   }
 
   private static List<String> ids(JobSpec job) {

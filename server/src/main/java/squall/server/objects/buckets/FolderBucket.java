@@ -83,7 +83,11 @@ record FolderBucket(Path root) implements Bucket {
     }
     for (Path folder : files.stream().map(Path::getParent).distinct().toList()) {
       try {
-        Files.deleteIfExists(folder);
+        for (Path empty = folder;
+            root.relativize(empty).getNameCount() > 1;
+            empty = empty.getParent()) {
+          Files.deleteIfExists(empty);
+        }
       } catch (DirectoryNotEmptyException _) {
         // It goes with its last file.
       }
