@@ -72,6 +72,22 @@ public record AttemptResult(
         met);
   }
 
+  public AttemptResult withStored(Stored files) {
+    return new AttemptResult(
+        outcome,
+        exitCode,
+        output,
+        outputOffset,
+        data,
+        cpuMs,
+        peakMemoryMib,
+        finallyFailed,
+        killedProcesses,
+        files,
+        cause,
+        trouble);
+  }
+
   AttemptResult withOutput(OutputEnd end) {
     return new AttemptResult(
         outcome,

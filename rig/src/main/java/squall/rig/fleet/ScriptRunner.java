@@ -31,7 +31,7 @@ final class ScriptRunner implements Runner {
   ScriptRunner(Runner processes, int limit, Harness harness) throws IOException {
     this.script = Resources.toString(Resources.getResource(ScriptRunner.class, "job.sh"), UTF_8);
     this.processes = processes;
-    this.sleepers = new SleepingRunner(harness);
+    this.sleepers = new SleepingRunner(harness, null);
     this.harness = harness;
     this.room = limit;
   }

@@ -41,8 +41,8 @@ final class SimulatedMachine implements Machine, Scheduler {
     Harness harness =
         new Harness(
             number, new Spells(berth.life().spells()), script.clock(), this, berth.history());
-    link =
-        new TappedLink(new NetworkLink(script.cluster().servers(), sockets, this::hear), harness);
+    NetworkLink network = new NetworkLink(script.cluster().servers(), sockets, this::hear);
+    link = new TappedLink(network, harness);
     WorkerConfig settings =
         new WorkerConfig(
             berth.name(),
@@ -52,7 +52,13 @@ final class SimulatedMachine implements Machine, Scheduler {
             List.of(),
             Map.of(),
             Duration.ofMillis(script.scenario().fleet().idleExitMs()));
-    worker = new Worker(settings, this, link, new SleepingRunner(harness), this::onExit);
+    worker =
+        new Worker(
+            settings,
+            this,
+            link,
+            new SleepingRunner(harness, new NamedOutputs(network, this)),
+            this::onExit);
     execute(worker::start);
   }
 

@@ -1,5 +1,8 @@
 package squall.rig.fleet;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.api.Ability;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.rig.check.Evidence;
@@ -12,9 +15,16 @@ import squall.worker.Runner;
 /** Runs the rig's jobs as timers. They save, resume and end as a process would. */
 final class SleepingRunner implements Runner {
   private final Harness harness;
+  private final @Nullable NamedOutputs outputs;
 
-  SleepingRunner(Harness harness) {
+  SleepingRunner(Harness harness, @Nullable NamedOutputs outputs) {
     this.harness = harness;
+    this.outputs = outputs;
+  }
+
+  @Override
+  public List<Ability> abilities() {
+    return outputs == null ? List.of() : List.of(Ability.ABILITY_FILES);
   }
 
   @Override
@@ -62,6 +72,7 @@ final class SleepingRunner implements Runner {
     private final Behaviour behaviour;
     private final Events events;
     private final long finallyMs;
+    private final List<String> files;
 
     /** When it would have started, had it done all its work here. */
     private final long originMs;
@@ -77,6 +88,7 @@ final class SleepingRunner implements Runner {
       this.epoch = lease.getEpoch();
       this.behaviour = behaviour;
       this.events = events;
+      files = lease.getSpec().getOutputsList();
       finallyMs = Workload.finallyMs(lease.getSpec());
       resumedMs =
           lease.hasCheckpoint()
@@ -98,7 +110,14 @@ final class SleepingRunner implements Runner {
       }
       int doneMs = doneMs();
       if (doneMs == behaviour.runMs()) {
-        exit(AttemptResult.exited(behaviour.exitCode(), Evidence.output(job, epoch, behaviour)));
+        AttemptResult result =
+            AttemptResult.exited(behaviour.exitCode(), Evidence.output(job, epoch, behaviour));
+        if (outputs == null || files.isEmpty()) {
+          exit(result);
+        } else {
+          outputs.name(
+              job, epoch, files.getFirst(), () -> over, stored -> exit(result.withStored(stored)));
+        }
         return;
       }
       if (doneMs >= nextStopMs) {

@@ -11,9 +11,11 @@ import squall.api.AdminGrpc;
 import squall.api.Fleet;
 import squall.api.FleetRequest;
 import squall.api.FleetsGrpc;
+import squall.api.ObjectsGrpc;
 import squall.api.Role;
 import squall.api.SetFleetRequest;
 import squall.api.SetQueueRequest;
+import squall.api.SetStoreRequest;
 import squall.api.Token;
 import squall.client.ConnectionSettings;
 import squall.client.SquallClient;
@@ -149,6 +151,12 @@ public final class Run {
           var request = SetQueueRequest.newBuilder().setName(source.queueName(queue));
           client.call(FleetsGrpc.getSetQueueMethod(), request.setWeight(source.weight()).build());
         }
+      }
+      if (scenario.sources().stream().anyMatch(Source::outputs)) {
+        String url = "file://" + options.dir().toAbsolutePath().resolve("objects");
+        client.call(
+            ObjectsGrpc.getSetStoreMethod(),
+            SetStoreRequest.newBuilder().setUrl(url).setIfUnset(true).build());
       }
       if (scenario.fleet().consolidate()) {
         SetFleetRequest request = SetFleetRequest.newBuilder().setConsolidate(true).build();

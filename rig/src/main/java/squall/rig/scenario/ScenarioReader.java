@@ -222,6 +222,7 @@ public final class ScenarioReader {
         table.flag("preempt"),
         checkpointS > 0 && (sliceMs > 0 || anyPreempts),
         pace.ms(table.number("finally_s", 0)),
+        table.flag("outputs"),
         table.share("cancel", 0),
         pace.ms(table.number("cancel_within_s", 60)),
         table.flag("flood"),

@@ -120,6 +120,7 @@ public final class Workload {
         .setPreempt(source.preempt())
         .setCheckpointSignal(source.signalled() ? "USR1" : "")
         .setFinallyScript(source.finallyMs() == 0 ? "" : SLEEP + source.finallyMs() / 1e3)
+        .addAllOutputs(source.outputs() ? List.of("coverage.dat") : List.of())
         .addCommand(PROGRAM)
         .addCommand(recipe)
         .addCommand(Integer.toString(queue))

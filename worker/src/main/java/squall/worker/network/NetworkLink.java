@@ -122,7 +122,8 @@ public final class NetworkLink implements ServerTransport {
     return SquallClient.await(reply);
   }
 
-  private <Q, R> void ask(MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
+  /** The same, with no wait. Any thread may call this. */
+  public <Q, R> void ask(MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
     FrameChannel channel = newest;
     if (channel == null) {
       reply.completeExceptionally(
