@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -33,7 +34,11 @@ record FolderBucket(Path root) implements Bucket {
 
   @Override
   public void create() throws IOException {
-    Files.createDirectories(root);
+    try {
+      Files.createDirectories(root);
+    } catch (FileSystemException e) {
+      throw new IOException("the folder cannot be made (" + e + ")", e);
+    }
   }
 
   @Override
@@ -83,10 +88,9 @@ record FolderBucket(Path root) implements Bucket {
     }
     for (Path folder : files.stream().map(Path::getParent).distinct().toList()) {
       try {
-        for (Path empty = folder;
-            root.relativize(empty).getNameCount() > 1;
-            empty = empty.getParent()) {
-          Files.deleteIfExists(empty);
+        Path inside = root.relativize(folder);
+        for (int depth = inside.getNameCount(); depth > 1; depth--) {
+          Files.deleteIfExists(root.resolve(inside.subpath(0, depth)));
         }
       } catch (DirectoryNotEmptyException _) {
         // It goes with its last file.
