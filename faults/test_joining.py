@@ -114,7 +114,7 @@ class JoiningTest(FaultTest):
 
     def test_a_removed_servers_folder_opens_nothing(self) -> None:
         cluster = self.cluster("abcd", "--tls", "--partitions", 3)
-        cluster.squall("cluster", "remove", "d", "--wait")
+        cluster.squall("cluster", "remove", "d", "--wait", env=cluster.env(via="d"))
         cluster.names = "abc"
         cluster.stop("cd")
         cluster.submitted("--env", "LATER=after-the-removal", "--", "true")

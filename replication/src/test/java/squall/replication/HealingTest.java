@@ -71,6 +71,19 @@ class HealingTest {
   }
 
   @Test
+  void anOutageOfTheWholeNetworkLeavesNoVacancyForTheLastToReturn() {
+    SimCluster cluster = SimCluster.of(3, 2, 3);
+    Box a = cluster.box("a");
+    cluster.boxes().forEach(box -> cluster.world.network().isolate(box.host));
+    cluster.world.runFor(2 * SILENCE_MS);
+    cluster.world.network().heal();
+    cluster.world.network().isolate(cluster.box("c").host);
+    cluster.world.runFor(5_000);
+
+    assertThat(cluster.admit(a, cluster.newBox(""), 3)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
   void aSpareThatNeverStartsTakesNoVoteAndIsReplacedInTurn() {
     SimCluster cluster = SimCluster.of(3, 2, 3);
     Box a = cluster.box("a");

@@ -68,7 +68,10 @@ public final class ClusterHealth {
                 .noneMatch(pulse -> pulse.getDiskFull() || !pulse.getDiskFault().isEmpty());
     return new ClusterView(
         clusterId,
-        roster.directory().getServersList().stream().map(this::server).toList(),
+        roster.directory().getServersList().stream()
+            .filter(server -> !(roster.dismissed() && server.getName().equals(roster.self())))
+            .map(this::server)
+            .toList(),
         roster.directory().getRetiredList().stream().map(Listing::getName).toList(),
         partitions().mapToObj(this::partition).toList(),
         healthy,

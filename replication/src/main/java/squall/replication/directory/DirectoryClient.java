@@ -93,15 +93,14 @@ public final class DirectoryClient {
   }
 
   /**
-   * Admits a spare if fewer than {@code size} servers run. One does not if it has been silent here
-   * for {@code silentMs}, and no other server reaches it.
+   * Admits a spare if fewer than {@code size} servers have not been absent for {@code silentMs}.
    */
   public void join(Server spare, String key, int size, long silentMs, Consumer<Answer> callback) {
     List<String> silent =
         roster.names().stream()
-            .filter(name -> roster.apartMs(name) >= silentMs && !roster.reachedByAny(name))
+            .filter(name -> roster.absentMs(name) >= silentMs)
             .filter(name -> !roster.lost(name))
-            .sorted(Comparator.comparingLong(roster::apartMs).reversed())
+            .sorted(Comparator.comparingLong(roster::absentMs).reversed())
             .toList();
     DirectoryChange.Join.Builder join =
         DirectoryChange.Join.newBuilder()

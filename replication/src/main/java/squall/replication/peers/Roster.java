@@ -47,6 +47,7 @@ public final class Roster {
   private final String self;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private volatile Listed listed;
+  private final Map<String, Long> absentMs = new ConcurrentHashMap<>();
   private volatile long cutMs;
   private volatile PeerGuard.Standing standing = PeerGuard.Standing.WELCOME;
 
@@ -152,7 +153,7 @@ public final class Roster {
   public boolean lost(String name) {
     Listing listing = listing(name) != null ? listing(name) : retired(name);
     return losses.getOrDefault(name, 0) > (listing == null ? 0 : listing.getEarlierLosses())
-        || (standing != PeerGuard.Standing.WELCOME && name.equals(self));
+        || (dismissed() && name.equals(self));
   }
 
   /** Its listing, if it was taken off the list for its silence, and may return. */
@@ -171,6 +172,11 @@ public final class Roster {
   /** A peer refuses this server's key. It then counts as lost: it keeps its data, and is out. */
   public void dismiss(PeerGuard.Standing own) {
     standing = own;
+  }
+
+  /** Whether a peer has refused this server's key, though its own directory may still list it. */
+  public boolean dismissed() {
+    return standing != PeerGuard.Standing.WELCOME;
   }
 
   /** Whether a spare has taken this server's place, and others hold all that it had. */
@@ -248,6 +254,13 @@ public final class Roster {
   /** For how long the two servers have not both heard each other. */
   public long apartMs(String name) {
     return peer(name).apartMs();
+  }
+
+  /**
+   * For how long no server has reached it, counting only time in which this one heard a majority.
+   */
+  public long absentMs(String name) {
+    return absentMs.getOrDefault(name, 0L);
   }
 
   /** Since its last pulse. */
@@ -359,6 +372,12 @@ public final class Roster {
   void tick(long nowMs) {
     lastTick = new Tick(nowMs, awakeMs(nowMs));
     names().forEach(name -> age(name, PULSE_MS));
+    absentMs.keySet().removeIf(name -> listing(name) == null || reachedByAny(name));
+    if (hearsMostOfTheDirectory()) {
+      names().stream()
+          .filter(name -> !reachedByAny(name))
+          .forEach(name -> absentMs.merge(name, REACHABLE_MS, (sum, _) -> sum + PULSE_MS));
+    }
     boolean cut =
         reached().stream()
             .flatMap(peer -> pulse(peer).getReachedList().stream())
