@@ -85,7 +85,6 @@ choose_flags() {
       return
       ;;
     worker)
-      # Without the optimising compiler, SHA-256 and TLS are 15 and 150 times slower.
       flags+=(-XX:CICompilerCount=2 -Xms12m -Xmn4m -XX:MaxTenuringThreshold=1 -Xmx1g -Xss512k
         -XX:MinHeapFreeRatio=20 -XX:MaxHeapFreeRatio=40 -XX:-ShrinkHeapInSteps
         -XX:TrimNativeHeapInterval=6000 -Dio.netty.allocator.maxOrder=4
@@ -95,6 +94,14 @@ choose_flags() {
         -XX:CompileThresholdScaling=2.5 -XX:CompileCommand=quiet
         '-XX:CompileCommand=CompileThresholdScaling,sun.security.util.math.*::*,0.05'
         '-XX:CompileCommand=CompileThresholdScaling,java.lang.Math::*ultiplyHigh,0.05')
+      # SHA-256 and AES are 14 and 200 times slower without the optimising compiler, and all else
+      # would cost a quarter more with it. So it is asked early, and gives up at once on the rest.
+      # See journal/moving-bytes.md.
+      flags+=('-XX:CompileCommand=MaxNodeLimit,*::*,1'
+        '-XX:CompileCommand=MaxNodeLimit,sun.security.provider.*::*,80000'
+        '-XX:CompileCommand=MaxNodeLimit,com.sun.crypto.provider.*::*,80000'
+        -XX:Tier0ProfilingStartPercentage=20 -XX:Tier4InvocationThreshold=100
+        -XX:Tier4MinInvocationThreshold=50 -XX:Tier4CompileThreshold=1000 -XX:Tier4BackEdgeThreshold=30000)
       # Every open jar and cached class costs memory, so a worker has only those that it needs.
       if [[ -f $1/worker.classpath ]]; then
         classpath=$(<"$1/worker.classpath")
