@@ -64,7 +64,7 @@ final class Evictions {
 
   /** Call it after a job's end, and after a renewal, which brings priorities up to date. */
   void review() {
-    victims.keySet().removeIf(claim -> claim.run == null);
+    victims.keySet().removeIf(claim -> claim.run == null || claim.vacated);
     if (waiting.isEmpty()) {
       return;
     }
@@ -109,6 +109,7 @@ final class Evictions {
     for (HeldLease claim : claims) {
       if (claim.signalled
           && claim.run != null
+          && !claim.vacated
           && (claim.isStaying() || victims.containsKey(claim))) {
         byPriority = byPriority == null ? new TreeMap<>() : byPriority;
         int priority = claim.isStaying() ? claim.priority : Integer.MIN_VALUE;
@@ -141,7 +142,9 @@ final class Evictions {
     List<HeldLease> chosen = new ArrayList<>();
     var candidates =
         claims.stream()
-            .filter(it -> it.signalled && it.isStaying() && it.priority < urgent.priority)
+            .filter(
+                it ->
+                    it.signalled && it.isStaying() && !it.vacated && it.priority < urgent.priority)
             .sorted(FIRST_TO_GO)
             .iterator();
     while (!spare.covers(urgent) && candidates.hasNext()) {

@@ -98,6 +98,9 @@ final class HeldLease {
   /** When its slots were freed, if its job ran. */
   long endedAtMs = Long.MAX_VALUE;
 
+  /** It only waits for the store, and has given up its slots and its memory. */
+  boolean vacated;
+
   boolean askedToSave;
 
   /** When the time for the save that it was last asked for is over. */

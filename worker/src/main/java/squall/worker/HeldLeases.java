@@ -268,12 +268,25 @@ final class HeldLeases {
     }
   }
 
+  /** Lets jobs that need no store run on. Devices stay with a job until its finally script. */
+  void vacate(HeldLease claim) {
+    if (claim.use.isEmpty()) {
+      room.free(claim);
+      claim.vacated = true;
+      claim.suspect = false;
+      evictions.review();
+      onChange.run();
+    }
+  }
+
   /** Frees what a job used, has its lease concluded unless that is over, and starts what waited. */
   void onEnded(HeldLease claim, Runnable conclude) {
     claim.run = null;
     claim.endedAtMs = scheduler.nowMs();
     running--;
-    room.free(claim);
+    if (!claim.vacated) {
+      room.free(claim);
+    }
     keepSuspectsApart(claim);
     if (!claim.use.isEmpty()) {
       devices.giveBack(claim);

@@ -127,6 +127,9 @@ public interface Runner {
      */
     default void storing(AttemptResult ifLost) {}
 
+    /** Its processes are gone, and it has waited a while for the store. Told at most once. */
+    default void stalled() {}
+
     /**
      * A job that was decided has a finally script to run.
      *

@@ -116,6 +116,11 @@ final class RunningAttempt implements Runner.Events {
   }
 
   @Override
+  public void stalled() {
+    leases.vacate(claim);
+  }
+
+  @Override
   public void beforeFinally(AttemptResult ifLost, Runnable begin) {
     leases.interimVerdicts.onFinally(claim, ifLost, begin);
   }

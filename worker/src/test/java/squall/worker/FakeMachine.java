@@ -119,6 +119,10 @@ final class FakeMachine implements Runner {
       }
     }
 
+    void stall() {
+      events.stalled();
+    }
+
     void endIn(long ms, AttemptResult ending) {
       process.schedule(
           ms,

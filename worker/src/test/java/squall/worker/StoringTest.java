@@ -8,6 +8,7 @@ import static squall.api.Outcome.OUTCOME_RELEASED;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,21 @@ class StoringTest {
     assertThat(results(machine, failure))
         .singleElement()
         .matches(it -> !it.getStored().getLacksFiles());
+  }
+
+  @Test
+  void jobsThatWaitForTheStoreKeepTheirLeasesButNotTheirSlots() {
+    machine.storeMs = 100_000;
+    List<FakeJob> waiting = Stream.generate(() -> withOutputs(0)).limit(4).toList();
+    time.advance(5_000);
+    List<FakeJob> plain = cluster.sweep(5, HOUR);
+    machine.copies.forEach(FakeMachine.Copy::stall);
+    time.advance(5_000);
+    assertThat(plain).filteredOn(job -> job.executions == 1).hasSize(4);
+
+    time.advance(100_000);
+    assertThat(waiting).allMatch(job -> job.state == JOB_STATE_SUCCEEDED && job.executions == 1);
+    assertThat(plain).filteredOn(job -> job.executions == 1).hasSize(4);
   }
 
   @Test

@@ -31,6 +31,8 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private static final ProcessTree.Result UNSTARTED =
       new ProcessTree.Result(Outcome.OUTCOME_LAUNCH_FAILED, NOT_STARTED, 0, 0, 0);
 
+  private static final long STALL_MS = 2_000;
+
   private static final OutputEnd NO_OUTPUT = new OutputEnd("", 0);
 
   private final JobSite site;
@@ -50,6 +52,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private ProcessTree.Result end = UNSTARTED;
   private List<String> leftovers = List.of();
   private boolean finallyLostResult;
+  private boolean watching;
 
   /** Nobody has told it to stop. */
   private boolean wanted = true;
@@ -263,6 +266,24 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
         });
   }
 
+  /** For as long as an upload is left, looks whether that is only waiting. */
+  private void watchForStall() {
+    if (!watching) {
+      watching = true;
+      machine.loop().schedule(STALL_MS, this::lookForStall);
+    }
+  }
+
+  private void lookForStall() {
+    if (isStoring() && !machine.transfers().isUploading()) {
+      events.stalled();
+    } else if (isStoring()) {
+      machine.loop().schedule(STALL_MS, this::lookForStall);
+    } else {
+      watching = false;
+    }
+  }
+
   private void checkFiles() {
     if (decided) {
       conditions.checkFilesForExit(isPass(), this::storeOutputs);
@@ -307,6 +328,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       return;
     }
     announceStoring(decision);
+    watchForStall();
     outputs.store(
         passed,
         passed && decision.exitCode() != 0,
@@ -397,6 +419,9 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private void tidy(Decision decision) {
     if (decided && saves.isStoring()) {
       announceStoring(decision);
+    }
+    if (saves.isStoring()) {
+      watchForStall();
     }
     saves.whenStored(
         () -> {

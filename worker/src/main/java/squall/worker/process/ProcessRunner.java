@@ -168,6 +168,11 @@ public final class ProcessRunner implements Runner {
       }
 
       @Override
+      public void stalled() {
+        scheduler.execute(events::stalled);
+      }
+
+      @Override
       public void decided(AttemptResult soFar) {
         scheduler.execute(() -> events.decided(soFar));
       }

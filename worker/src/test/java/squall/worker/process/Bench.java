@@ -141,6 +141,7 @@ abstract class Bench {
 
     final Runner.Run run;
     volatile @Nullable AttemptResult ifLost;
+    volatile boolean stalled;
     volatile @Nullable AttemptResult decided;
     private final CompletableFuture<AttemptResult> ending = new CompletableFuture<>();
 
@@ -161,6 +162,11 @@ abstract class Bench {
     @Override
     public void storing(AttemptResult verdict) {
       ifLost = verdict;
+    }
+
+    @Override
+    public void stalled() {
+      stalled = true;
     }
 
     @Override

@@ -97,6 +97,7 @@ class OutputsTest extends Bench {
     Job job = start(script("echo x > x").setSpec(spec().addOutputs("x")));
     job.saying("waiting for the store: It is down");
     assertThat(job.decided).matches(it -> it.stored().getLacksFiles());
+    eventually(() -> job.stalled);
 
     store.down = false;
     assertThat(job.end().succeeded()).isTrue();
