@@ -92,7 +92,10 @@ public final class InputOptions {
         if (files == null) {
           inputs.add(input);
         } else {
-          upload = upload != null ? upload : line.files().upload();
+          upload =
+              upload != null
+                  ? upload
+                  : line.files().upload(List.copyOf(local.values()), records(terminal));
           inputs.add(upload.add(files));
         }
       }
@@ -105,6 +108,12 @@ public final class InputOptions {
     if (upload != null) {
       upload.close();
     }
+  }
+
+  private static Path records(Terminal terminal) {
+    String home = terminal.variable("HOME").orElse(System.getProperty("user.home"));
+    return Path.of(
+        terminal.variable("XDG_CACHE_HOME").orElse(home + "/.cache"), "squall", "uploads");
   }
 
   private Map<String, String> sources() {

@@ -3,6 +3,7 @@ package squall.client.files;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,17 +19,36 @@ import squall.client.SquallException;
  */
 public final class InputUpload implements AutoCloseable {
   private static final int KEEP_ALIVE_S = 30;
+  private static final String ID = "upload";
 
+  private final UploadRecord record;
   private final Uploads uploads;
   private final Transfer transfer;
   private final CountDownLatch closed = new CountDownLatch(1);
 
-  InputUpload(Calls calls, Transfer transfer) throws IOException {
+  InputUpload(Calls calls, UploadRecord record, Transfer transfer) throws IOException {
+    this.record = record;
     this.transfer = transfer;
     AtomicReference<Uploader> uploader = new AtomicReference<>(Uploader.getDefaultInstance());
-    transfer.persist(() -> uploader.set(keep(calls, uploader.get())));
-    uploads = new Uploads(calls, uploader.get());
+    transfer.persist(() -> uploader.set(resumeOrBegin(calls)));
+    record.put(ID, uploader.get().getUpload());
+    uploads = new Uploads(calls, uploader.get(), record);
     Streams.THREADS.execute(() -> keepAlive(calls, uploader.get()));
+  }
+
+  private Uploader resumeOrBegin(Calls calls) {
+    String earlier = record.get(ID);
+    if (earlier != null) {
+      try {
+        return keep(calls, Uploader.newBuilder().setUpload(earlier).build());
+      } catch (SquallException e) {
+        if (e.isTemporary()) {
+          throw e;
+        }
+      }
+    }
+    record.clear();
+    return keep(calls, Uploader.getDefaultInstance());
   }
 
   /** Uploads a file or a folder, which a job is to find under this name. */
@@ -37,11 +57,17 @@ public final class InputUpload implements AutoCloseable {
   }
 
   public Input add(LocalInput local) throws IOException {
-    return local.input().toBuilder().setFiles(uploads.files(local.files(), transfer)).build();
+    try {
+      return local.input().toBuilder().setFiles(uploads.files(local.files(), transfer)).build();
+    } catch (StoreUnavailableException | InterruptedIOException | SquallException e) {
+      record.close();
+      throw e;
+    }
   }
 
   @Override
   public void close() {
+    record.remove();
     closed.countDown();
   }
 

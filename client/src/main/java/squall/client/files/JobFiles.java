@@ -56,7 +56,18 @@ public final class JobFiles {
 
   /** Begins an upload of inputs. */
   public InputUpload upload() throws IOException {
-    return new InputUpload(client::call, transfer);
+    return new InputUpload(client::call, new UploadRecord(), transfer);
+  }
+
+  /**
+   * The same for just these inputs, to be added in this order. It carries on from an upload of the
+   * same files that was cut short in the last few minutes.
+   *
+   * @param records a folder in which it notes what it has done
+   */
+  public InputUpload upload(List<LocalInput> inputs, Path records) throws IOException {
+    Path file = records.resolve(LocalInput.identity(inputs));
+    return new InputUpload(client::call, new UploadRecord(file), transfer);
   }
 
   /** A job's outputs, also if they are too many for its result to list. */

@@ -1,5 +1,7 @@
 package squall.client.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemLoopException;
@@ -26,6 +28,7 @@ public final class LocalInput {
   private final String template;
   private final NavigableMap<String, LocalFile> byPath = new TreeMap<>();
   private final Set<String> places = new HashSet<>();
+  private String history = "";
   private long bytes;
 
   private LocalInput(String name, String place, String template) {
@@ -60,6 +63,11 @@ public final class LocalInput {
     }
   }
 
+  /** Differs if any of their files is another, or has been touched. */
+  static String identity(List<LocalInput> inputs) {
+    return Sha256.of(inputs.stream().map(it -> it.history).toList().toString().getBytes(UTF_8));
+  }
+
   /** It has no files yet. */
   Input input() {
     return input;
@@ -78,6 +86,7 @@ public final class LocalInput {
             FileSets.placeOf((place + "/" + root.relativize(file)).replaceFirst("^/", ""));
         if (!path.isEmpty()) {
           add(LocalFile.of(path, file));
+          note(path, file);
         }
       }
     } catch (UncheckedIOException e) {
@@ -87,6 +96,15 @@ public final class LocalInput {
       }
       throw e.getCause();
     }
+  }
+
+  /** A program can set the time of a file's last write, but not that of its last change. */
+  private void note(String path, Path file) throws IOException {
+    boolean isUnix = file.getFileSystem().supportedFileAttributeViews().contains("unix");
+    String facts = isUnix ? "unix:dev,ino,size,ctime" : "size,lastModifiedTime,creationTime";
+    history =
+        Sha256.of(
+            (history + path + new TreeMap<>(Files.readAttributes(file, facts))).getBytes(UTF_8));
   }
 
   private static void check(Path file) {

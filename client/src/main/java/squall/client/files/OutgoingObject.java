@@ -1,5 +1,6 @@
 package squall.client.files;
 
+import com.google.common.base.Strings;
 import io.grpc.Status;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,20 +17,27 @@ import squall.client.SquallException;
 
 /** One object on its way to the store. It remembers the parts that have arrived. */
 final class OutgoingObject {
+  private static final String LOST = "(lost)";
+
   private final NewObject request;
   private final Content content;
   private final Transfer transfer;
   private final Map<Integer, String> etags = new ConcurrentSkipListMap<>();
-  private Destination destination = Destination.getDefaultInstance();
+  private final UploadRecord record;
+  private Destination destination;
   private volatile int mostParts;
   private volatile boolean lostParts;
   private volatile boolean stored;
 
-  OutgoingObject(NewObject.Builder request, Content content, Transfer transfer) {
+  OutgoingObject(
+      NewObject.Builder request, Content content, UploadRecord record, Transfer transfer) {
+    this.record = record;
     this.request = request.setBytes(content.bytes()).build();
     this.content = content;
     this.transfer = transfer;
     transfer.expect(content.bytes());
+    String multipartId = Strings.nullToEmpty(record.get(request.getLabel()));
+    destination = Destination.newBuilder().setMultipartId(multipartId).build();
   }
 
   String name() {
@@ -44,7 +52,10 @@ final class OutgoingObject {
   NewObject request() {
     if (lostParts) {
       lostParts = false;
-      etags.keySet().forEach(part -> transfer.advance(-bytesOf(part)));
+      for (int part : etags.keySet()) {
+        transfer.advance(-bytesOf(part));
+        record.put(key(part), LOST);
+      }
       etags.clear();
       destination = Destination.getDefaultInstance();
     }
@@ -54,9 +65,14 @@ final class OutgoingObject {
   /** A step for each part that is still to go. */
   List<Streams.Step> parts(Destination fresh, String folder) {
     destination = fresh;
+    record.put(request.getLabel(), fresh.getMultipartId());
     List<Streams.Step> steps = new ArrayList<>();
     for (int i = 0; i < fresh.getUrlsCount(); i++) {
       int part = i;
+      String earlier = record.get(key(part));
+      if (earlier != null && !earlier.equals(LOST) && etags.putIfAbsent(part, earlier) == null) {
+        transfer.advance(bytesOf(part));
+      }
       if (!etags.containsKey(part)) {
         steps.add(stream -> send(part, Address.of(fresh.getUrls(part), folder), stream));
       }
@@ -89,7 +105,9 @@ final class OutgoingObject {
   private void send(int part, Address address, Streams.Stream stream) throws IOException {
     long offset = part * destination.getPartBytes();
     try (InputStream bytes = content.open(offset, bytesOf(part))) {
-      etags.put(part, address.put(offset, bytesOf(part), bytes, stream));
+      String etag = address.put(offset, bytesOf(part), bytes, stream);
+      etags.put(part, etag);
+      record.put(key(part), etag);
     } catch (Address.Absent e) {
       throw beginAgain("the upload of " + name() + " " + e.getMessage());
     }
@@ -98,6 +116,10 @@ final class OutgoingObject {
       mostParts = etags.size();
       stream.onSuccess();
     }
+  }
+
+  private String key(int part) {
+    return request.getLabel() + " " + part;
   }
 
   private long bytesOf(int part) {

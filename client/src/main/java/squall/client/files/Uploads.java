@@ -33,9 +33,16 @@ public final class Uploads {
 
   private final Calls calls;
   private final Uploader uploader;
+  private final UploadRecord record;
   private int labels;
 
   public Uploads(Calls calls, Uploader uploader) {
+    this(calls, uploader, new UploadRecord());
+  }
+
+  /** It must be given the same files, in the same order, as any that has had this record. */
+  Uploads(Calls calls, Uploader uploader, UploadRecord record) {
+    this.record = record;
     this.calls = calls;
     this.uploader = uploader;
   }
@@ -82,7 +89,7 @@ public final class Uploads {
   }
 
   private ObjectRef store(byte[] data, Transfer transfer) throws IOException {
-    OutgoingObject object = new OutgoingObject(nextLabel(), Content.of(data), transfer);
+    OutgoingObject object = new OutgoingObject(nextLabel(), Content.of(data), record, transfer);
     transfer.persist(() -> send(List.of(object), List.of(), transfer));
     return ref(object.name(), data.length, Sha256.of(data));
   }
@@ -169,14 +176,14 @@ public final class Uploads {
   }
 
   /** The files that share an object. */
-  private static final class Pack {
+  private final class Pack {
     final List<LocalFile> files;
     final OutgoingObject object;
     private final Map<String, String> digests = new ConcurrentHashMap<>();
 
     Pack(List<LocalFile> files, NewObject.Builder request, Transfer transfer) {
       this.files = files;
-      object = new OutgoingObject(request, Content.of(files), transfer);
+      object = new OutgoingObject(request, Content.of(files), record, transfer);
     }
 
     boolean isHashed() {

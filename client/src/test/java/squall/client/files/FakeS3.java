@@ -76,7 +76,7 @@ final class FakeS3 implements Calls, AutoCloseable {
 
   /** Only the first few, as a server may. */
   private UploadReply destinations(UploadRequest request) {
-    UploadReply.Builder reply = UploadReply.newBuilder();
+    UploadReply.Builder reply = UploadReply.newBuilder().setUpload("u");
     for (NewObject object : request.getObjectsList().stream().limit(2).toList()) {
       Destination.Builder to =
           Destination.newBuilder().setName(object.getLabel()).setPartBytes(PART_BYTES);

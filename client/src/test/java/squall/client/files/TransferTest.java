@@ -85,6 +85,32 @@ class TransferTest {
   }
 
   @Test
+  void aLaterProcessUploadsOnlyWhatIsMissingUnlessAFileHasBeenTouched() throws IOException {
+    Path file = write("large", LARGE);
+    LocalInput input = LocalInput.of("in", source);
+    Path record = out.resolveSibling(LocalInput.identity(List.of(input)));
+    store.faults = number -> number <= 3 ? Fault.NONE : Fault.THROTTLED;
+    Transfer impatient = new Transfer(Duration.ZERO, _ -> {});
+    try (InputUpload first = new InputUpload(store, new UploadRecord(record), impatient)) {
+      assertThatThrownBy(() -> first.add(input)).isInstanceOf(StoreUnavailableException.class);
+    }
+
+    store.faults = _ -> Fault.NONE;
+    try (InputUpload second = new InputUpload(store, new UploadRecord(record), transfer)) {
+      FileSet set = second.add(input).getFiles();
+      assertThat(store.movedBytes).hasValue(LARGE);
+      download(set);
+    }
+    assertThat(tree(out)).isEqualTo(tree(source));
+    assertThat(record).doesNotExist();
+
+    FileTime written = Files.getLastModifiedTime(file);
+    Files.setLastModifiedTime(write("large", LARGE), written);
+    assertThat(record.getFileName())
+        .doesNotHaveToString(LocalInput.identity(List.of(LocalInput.of("in", source))));
+  }
+
+  @Test
   void aLaterProcessFetchesOnlyWhatIsMissing() throws IOException {
     write("large", LARGE);
     FileSet set = upload();
