@@ -2,10 +2,11 @@
 
 import shutil
 import signal
+import sys
 from collections.abc import Sequence
 
 from faults.images import PROGRAMS, Registry, build
-from faults.processes import Process, until
+from faults.processes import PROJECT, Process, until
 from faults.workers import WorkerTest
 
 NOBODY = ("setpriv", "--reuid", 65534, "--regid", 65534, "--clear-groups")
@@ -99,6 +100,32 @@ class ImagesTest(WorkerTest):
         self.keyed_worker("--job-user=nobody")
         self.assertEqual(self.output(self.submit("--", "tool")), "tool of linked\n")
         self.assertEqual(list(outside.iterdir()), [])
+
+    def test_an_archive_is_shipped_beside_other_inputs(self) -> None:
+        self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
+        archive = self.host.folder / "bench.tar"
+        source = build(self.host, "archived")
+        self.host.run("skopeo", "--insecure-policy", "copy", source, f"oci-archive:{archive}")
+        self.image = f"oci-archive:{archive}"
+        script = self.host.write("run", "#!/bin/sh\ntool; ls\n")
+        script.chmod(0o755)
+        job = self.submit("--input", f"run={script}", "--", "./run")
+        archive.unlink()
+        self.worker()
+        self.assertEqual(self.output(job), "tool of archived\nrun\n")
+
+    def test_the_api_takes_only_pinned_images_and_python_pins_them(self) -> None:
+        for image in (self.image, "oci-archive:absent", "--help"):
+            request = {"jobs": [{"command": ["tool"], "image": image}]}
+            self.assertEqual(self.one.settle("/v1/jobs", request).status, 400)
+        program = (
+            "from squall import *; import sys;"
+            " print(Client().submit(JobSpec(['tool'], image=pin_image(sys.argv[1]))))"
+        )
+        env = {**self.one.env(), **self.registry.env, "PYTHONPATH": f"{PROJECT}/clients/python/src"}
+        job = self.host.run(sys.executable, "-Bc", program, self.image, env=env).out.strip()
+        self.keyed_worker()
+        self.assertEqual(self.output(job), "tool of one\n")
 
     def test_a_tag_that_cannot_be_pinned_is_refused(self) -> None:
         for image, cause in (("debian", "HOST/NAME:TAG"), (self.image + "-x", "manifest unknown")):

@@ -13,6 +13,7 @@ from .errors import (
     SquallError,
     UnavailableError,
 )
+from .images import pin_image
 from .replies import Counts, Job, Page, Result, State, Waiver
 from .requests import File, JobSpec, Selection, SweepOptions
 
@@ -38,5 +39,6 @@ __all__ = [
     "UnavailableError",
     "Waiver",
     "load_checkpoint",
+    "pin_image",
     "save_checkpoint",
 ]

@@ -54,6 +54,8 @@ class JobSpec:
         outputs: Globs of files in its folder to store with its result. A pass must match each.
         outputs_on_failure: More to store if it fails.
         keep_log: When to store its whole output.
+        image: The OCI image that it runs in: a name from `pin_image`, or "oci-archive:NAME" for
+            one of its inputs.
         after: A job or sweep, or a list of them, that must succeed first. Reruns and waivers count.
         after_any: With `after`, start once they have ended, however they ended.
         after_each: In a sweep, another sweep. Each job waits for the one with its index there.
@@ -89,6 +91,7 @@ class JobSpec:
     outputs: Sequence[str] = ()
     outputs_on_failure: Sequence[str] = ()
     keep_log: Literal["", "always", "failed"] = ""
+    image: str = ""
     after: str | Sequence[str] = ""
     after_any: bool = False
     after_each: str = ""
@@ -137,6 +140,7 @@ class JobSpec:
             outputs=list(self.outputs),
             outputsOnFailure=list(self.outputs_on_failure),
             keepLog=self.keep_log and f"KEEP_LOG_{self.keep_log.upper()}",
+            image=self.image,
             afterEach=self.after_each,
             **self._after(),
         )

@@ -29,6 +29,11 @@ public record ImageName(String host, String path, String tag, String digest) {
         parts.group(4) == null ? "" : parts.group(4));
   }
 
+  /** Whether the input of this name is the job's image. */
+  public static boolean isArchive(String image, String input) {
+    return image.equals(ARCHIVE + input);
+  }
+
   /** Only such a registry may speak plain HTTP. */
   public boolean isOnLoopback() {
     return host.matches("(localhost|127(\\.\\d{1,3}){3})(:\\d+)?");

@@ -56,6 +56,11 @@ final class ReproduceCommand extends ClientCommand {
   protected int run(SquallClient client) throws IOException, InterruptedException {
     Job job = client.call(JobsGrpc.getGetJobMethod(), Selectors.job(id));
     JobSpec spec = job.getSpec();
+    if (!prepareOnly && !spec.getImage().isEmpty()) {
+      throw CliException.usage(
+          "This job runs in the image %s. Use --prepare, and run that script in the image.",
+          spec.getImage());
+    }
     if (!prepareOnly) {
       checkNeeds(spec);
     }

@@ -40,6 +40,10 @@ public final class InputOptions {
   private final Map<String, LocalInput> local = new TreeMap<>();
   private @Nullable InputUpload upload;
 
+  void add(String name, String source) {
+    pairs.add(name + "=" + source);
+  }
+
   public boolean areGiven() {
     return !pairs.isEmpty();
   }

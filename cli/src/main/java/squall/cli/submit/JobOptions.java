@@ -25,7 +25,6 @@ import squall.cli.Converters;
 import squall.cli.Terminal;
 import squall.cli.output.Text;
 import squall.cli.select.Pairs;
-import squall.client.Images;
 
 /** The options of submit that describe each job. */
 final class JobOptions {
@@ -248,14 +247,6 @@ final class JobOptions {
       description = "Keep a failed job's last checkpoint, for 'squall reproduce'.")
   private boolean keepCheckpoint;
 
-  @Option(
-      names = "--image",
-      paramLabel = "REF",
-      order = 119,
-      description =
-          "Run in this OCI image: HOST/NAME:TAG, HOST/NAME@sha256:... or oci-archive:FILE.")
-  private @Nullable String image;
-
   JobSpec toSpec(List<String> command, Terminal terminal) throws IOException {
     JobSpec.Builder spec =
         JobSpec.newBuilder()
@@ -287,9 +278,6 @@ final class JobOptions {
     addSaveTime(spec);
     addSlice(spec.setPreempt(preempt));
     addAfter(spec);
-    if (image != null) {
-      spec.setImage(Images.pin(image));
-    }
     return spec.build();
   }
 

@@ -60,6 +60,7 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Mixin private ShippedFiles files = new ShippedFiles();
   @Mixin private InputOptions inputs = new InputOptions();
+  @Mixin private ImageOption image = new ImageOption();
   @Mixin private Submission submission = new Submission();
 
   @Option(
@@ -82,7 +83,11 @@ final class SubmitCommand implements Callable<Integer> {
       throw CliException.usage("No command is given. Try: squall submit -- echo hello");
     }
     Files shipped = files.read();
-    JobSpec spec = job.toSpec(command, terminal).toBuilder().addAllInputs(inputs.draft()).build();
+    JobSpec spec =
+        job.toSpec(command, terminal).toBuilder()
+            .setImage(image.resolve(inputs))
+            .addAllInputs(inputs.draft())
+            .build();
     try (Plan plan = sweep.plan(terminal, spec, job.columns(), shipped)) {
       if (plan instanceof Plan.OfSweep) {
         Placeholders.check(spec, plan.columns());

@@ -3,6 +3,7 @@ package squall.core.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import squall.api.ImageName;
 import squall.api.JobSpec;
 import squall.api.StoreNeeds;
 import squall.core.proto.Shape;
@@ -51,7 +52,7 @@ public final class Shapes {
     if (!spec.getImage().isEmpty()) {
       hasher.putByte((byte) 0).putString(spec.getImage(), UTF_8);
       spec.getInputsList().stream()
-          .filter(input -> spec.getImage().equals("oci-archive:" + input.getName()))
+          .filter(input -> ImageName.isArchive(spec.getImage(), input.getName()))
           .map(input -> input.getFiles().getSha256() + input.getJob() + "/" + input.getPath())
           .forEach(archive -> hasher.putByte((byte) 0).putString(archive, UTF_8));
     }

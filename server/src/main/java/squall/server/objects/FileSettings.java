@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import squall.api.After;
 import squall.api.FileSet;
+import squall.api.ImageName;
 import squall.api.Input;
 import squall.api.JobSpec;
 import squall.api.KeepLog;
@@ -26,8 +27,9 @@ public final class FileSettings {
 
   /** Also makes the job wait for those whose outputs it takes. */
   public static void complete(JobSpec.Builder job) {
-    Checks.noNul("the image", job.getImage());
-    Checks.atMost("Characters in the image's name", job.getImage().length(), IMAGE_BYTES);
+    if (!job.getImage().isEmpty()) {
+      checkImage(job);
+    }
     if (!StoreNeeds.any(job) && job.getKeepLogValue() == 0) {
       return;
     }
@@ -43,6 +45,27 @@ public final class FileSettings {
     SubmittedFiles.checkPaths(job.getInputsList().stream().map(Input::getName).toList());
     job.getInputsList().forEach(FileSettings::check);
     var _ = awaitSources(job, job.getInputsList());
+  }
+
+  private static void checkImage(JobSpec.Builder job) {
+    String image = job.getImage();
+    Checks.atMost("Characters in the image's name", image.length(), IMAGE_BYTES);
+    if (image.startsWith(ImageName.ARCHIVE)) {
+      if (job.getInputsList().stream().noneMatch(it -> ImageName.isArchive(image, it.getName()))) {
+        throw INVALID.because(
+            "The image %s names none of the job's inputs.".formatted(quote(image)));
+      }
+      return;
+    }
+    try {
+      if (ImageName.parse(image).digest().isEmpty()) {
+        throw INVALID.because(
+            "The image %s must end in @sha256:DIGEST, since a tag may move. Pin it with Images.pin in Java, or pin_image in Python."
+                .formatted(quote(image)));
+      }
+    } catch (IllegalArgumentException e) {
+      throw INVALID.because(String.valueOf(e.getMessage()));
+    }
   }
 
   /** For a rerun. */

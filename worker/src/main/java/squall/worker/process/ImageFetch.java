@@ -28,7 +28,12 @@ record ImageFetch(String key, String source, boolean plainHttp) implements Setup
 
   private static final List<String> TOOLS = List.of("skopeo", "umoci");
 
-  static ImageFetch of(String image) {
+  static ImageFetch of(String image, JobInputs inputs) {
+    if (image.startsWith(ImageName.ARCHIVE)) {
+      String input = image.substring(ImageName.ARCHIVE.length());
+      String key = ImageName.ARCHIVE + inputs.digests().get(input);
+      return new ImageFetch(key, ImageName.ARCHIVE + inputs.cached(input), false);
+    }
     ImageName name = ImageName.parse(image);
     return new ImageFetch(name.source(), name.source(), name.isOnLoopback());
   }

@@ -1,5 +1,7 @@
 package squall.worker.process;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -12,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.FileTrees;
+import squall.api.ImageName;
 import squall.api.Input;
 import squall.api.Lease;
 import squall.client.files.DamagedObjectException;
@@ -85,8 +88,8 @@ final class JobInputs {
   }
 
   /** Where an input lies in the cache. */
-  @Nullable Path cached(String name) {
-    return entries.containsKey(name) ? entries.get(name).path() : null;
+  Path cached(String name) {
+    return requireNonNull(entries.get(name)).path();
   }
 
   Map<String, String> digests() {
@@ -103,6 +106,9 @@ final class JobInputs {
     }
     int number = 0;
     for (var input : entries.entrySet()) {
+      if (ImageName.isArchive(lease.getSpec().getImage(), input.getKey())) {
+        continue;
+      }
       Path place = makeWayFor(folder.work(), input.getKey(), user);
       InputCache.Entry entry = input.getValue();
       if (staging != null && !mounts) {

@@ -165,7 +165,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     if (name.isEmpty()) {
       setUp();
     } else {
-      ImageFetch fetch = ImageFetch.of(name);
+      ImageFetch fetch = ImageFetch.of(name, inputs);
       imageFetch = machine.setups().join(fetch.key(), fetch, newOutput(), imageUser, false);
     }
   }
