@@ -77,7 +77,7 @@ public final class TestCluster {
                         server,
                         configs.apply(servers.indexOf(server)),
                         new StoreAccess(
-                            "test", location -> bucket(location.getUrl()), Runnable::run)))
+                            "test " + seed, location -> bucket(location.getUrl()), Runnable::run)))
             .toList()
             .stream()
             .map(this::await)
@@ -96,6 +96,12 @@ public final class TestCluster {
 
   public FakePartition partition(int number) {
     return partitions.get(number);
+  }
+
+  /** Takes on what a restore would, but for the jobs. */
+  public void inherit(TestCluster original) {
+    settings.putAll(original.settings);
+    buckets.putAll(original.buckets);
   }
 
   /** What a store with this URL is. */

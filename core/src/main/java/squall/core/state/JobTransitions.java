@@ -453,7 +453,8 @@ public final class JobTransitions {
         Ended.newBuilder().setIndex(job.index).setEpoch(job.epoch()).setPriority(job.priority());
     attempts.of(job).forEach(record::addEarlier);
     attempts.drop(job);
-    if (record.getEarlierCount() > 0 || verdict == null || !verdict.hasStored()) {
+    if (record.getEarlierCount() > 0
+        || (verdict != null && verdict.getOutcome() == Outcome.OUTCOME_CANCELLED)) {
       objects.abandoned(job);
     }
     provisionalResults.drop(job);

@@ -91,24 +91,25 @@ public final class ObjectRecords {
     }
   }
 
-  /** An attempt has ended, or a job has, and some attempt gave it no result. */
+  /** Some attempt of the job has given it no result. */
   void abandoned(Started job) {
-    if (job.batch.settings().shape().getFiles()) {
+    if (storesResults(job)) {
       addLitter(ObjectName.outputsOf(new JobId(job.batch.id, job.index)));
     }
   }
 
+  private static boolean storesResults(Started job) {
+    return job.batch.settings().shape().getFiles() && StoreNeeds.forResult(job.batch.spec());
+  }
+
   /** Keeps a result's files, and gives the verdict with only a mark in their place. */
   Verdict keepFiles(Started job, Verdict verdict) {
-    if (!verdict.hasStored()) {
+    if (verdict.getStored().getFiles().getCount() == 0 && !verdict.getStored().hasLog()) {
       return verdict;
     }
-    if (!job.batch.settings().shape().getFiles()) {
-      return verdict.toBuilder().clearStored().build();
-    }
-    if (!StoreNeeds.forResult(job.batch.spec())) {
-      Stored.Builder digests = verdict.getStored().toBuilder().clearFiles().clearLog();
-      return verdict.toBuilder().setStored(digests).build();
+    if (!storesResults(job)) {
+      Stored.Builder rest = verdict.getStored().toBuilder().clearFiles().clearLog();
+      return verdict.toBuilder().setStored(rest).build();
     }
     ResultFiles.Builder files =
         ResultFiles.newBuilder()

@@ -1,6 +1,5 @@
 package squall.server.objects;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
 import static squall.server.call.Refusal.Kind.UNAVAILABLE;
 
@@ -8,7 +7,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Bucket;
 import squall.platform.Loop;
@@ -22,6 +24,8 @@ import squall.server.proto.Location;
  */
 public final class BucketLink {
   private static final int PATIENCE_MS = 30_000;
+
+  private static final int SIGNED_ON_THE_LOOP = 4;
 
   /** Each takes a thread. */
   private static final int REQUESTS_AT_ONCE = 128;
@@ -37,6 +41,9 @@ public final class BucketLink {
   private volatile @Nullable Bucket opened;
   private int requests;
 
+  /** The calls in progress bound it, and none stays past its patience. */
+  private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
+
   BucketLink(Loop loop, StoreAccess access, Location location) {
     this.loop = loop;
     this.access = access;
@@ -48,28 +55,48 @@ public final class BucketLink {
   }
 
   <T> CompletableFuture<T> send(int patienceMs, Request<T> request) {
-    if (requests >= REQUESTS_AT_ONCE) {
-      return failedFuture(down("too many requests wait for it"));
-    }
-    requests++;
+    return send(patienceMs, request, waiting::addLast);
+  }
+
+  /** Goes ahead of those that wait, so that a busy store is not taken for a dead one. */
+  <T> CompletableFuture<T> sendFirst(int patienceMs, Request<T> request) {
+    return send(patienceMs, request, waiting::addFirst);
+  }
+
+  private <T> CompletableFuture<T> send(
+      int patienceMs, Request<T> request, Consumer<Runnable> line) {
     CompletableFuture<T> reply = new CompletableFuture<>();
     Loop.Timer timeout =
         loop.schedule(
             patienceMs,
             () -> reply.completeExceptionally(down("no answer in " + patienceMs / 1000 + " s")));
-    access
-        .io()
-        .execute(
-            () -> {
-              Runnable answer = run(request, reply);
-              loop.execute(
-                  () -> {
-                    requests--;
-                    timeout.cancel();
-                    answer.run();
-                  });
-            });
+    Runnable start = () -> access.io().execute(() -> answer(run(request, reply), timeout));
+    var _ = reply.whenComplete((_, _) -> waiting.remove(start));
+    line.accept(start);
+    startSome();
     return reply;
+  }
+
+  private void startSome() {
+    while (requests < REQUESTS_AT_ONCE && !waiting.isEmpty()) {
+      requests++;
+      waiting.removeFirst().run();
+    }
+  }
+
+  private void answer(Runnable answer, Loop.Timer timeout) {
+    loop.execute(
+        () -> {
+          requests--;
+          timeout.cancel();
+          startSome();
+          answer.run();
+        });
+  }
+
+  /** For work that only makes so many addresses. */
+  <T> CompletableFuture<T> sign(int addresses, Request<T> work) {
+    return addresses <= SIGNED_ON_THE_LOOP ? atOnce(work) : send(work);
   }
 
   /** For work of a few microseconds that never blocks, which is not worth another thread. */

@@ -210,7 +210,8 @@ public record Downloads(FrontParts parts) {
     return parts
         .store()
         .link(place)
-        .send(
+        .sign(
+            positions.size(),
             bucket ->
                 DownloadReply.newBuilder()
                     .setFolder(bucket.localPath(place.getAnchor()))

@@ -1,7 +1,10 @@
 package squall.server.objects;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import squall.core.model.ObjectName;
+import squall.core.proto.Census;
 import squall.core.proto.Chores;
 import squall.core.proto.ChoresQuery;
 import squall.core.proto.DeletedSource;
@@ -18,6 +22,7 @@ import squall.core.proto.ObjectsOrder;
 import squall.core.proto.ObjectsQuery;
 import squall.core.proto.ObjectsReply;
 import squall.server.FrontParts;
+import squall.server.call.Calls;
 
 /**
  * Does what one partition has left to the collector. A chore's age is told by where the partition's
@@ -30,6 +35,9 @@ final class PartitionChores {
 
   /** A submission that saw a source before its delete has long been saved or refused by then. */
   private static final int DELETED_MS = 120_000;
+
+  private static final int SWEEPS_AT_ONCE = 4;
+  private static final int FEW_IN_FOLDER = 8;
 
   private final FrontParts parts;
   private final Sweeper sweeper;
@@ -120,18 +128,33 @@ final class PartitionChores {
   }
 
   private CompletableFuture<Boolean> sweep(List<Litter> litter) {
-    Iterator<String> prefixes = litter.stream().map(Litter::getPrefix).distinct().iterator();
+    Iterator<List<String>> groups =
+        Iterators.partition(prefixes(litter).iterator(), SWEEPS_AT_ONCE);
     return Repeat.whileTrue(
         parts.loop(),
-        () -> {
-          if (!prefixes.hasNext()) {
-            return completedFuture(false);
-          }
-          String prefix = prefixes.next();
-          return parts
-              .store()
-              .inOwnPlaces(place -> sweeper.sweep(place, prefix))
-              .thenApply(_ -> true);
-        });
+        () ->
+            groups.hasNext()
+                ? Calls.all(groups.next().stream().map(this::sweep).toList()).thenApply(_ -> true)
+                : completedFuture(false));
+  }
+
+  private CompletableFuture<List<Census>> sweep(String prefix) {
+    return parts.store().inOwnPlaces(place -> sweeper.sweep(place, prefix));
+  }
+
+  /** A cancel leaves litter of many neighbours, whose folder one request can list. */
+  private static Stream<String> prefixes(List<Litter> litter) {
+    Map<String, List<String>> byFolder =
+        litter.stream()
+            .map(Litter::getPrefix)
+            .distinct()
+            .collect(
+                groupingBy(it -> it.substring(0, it.lastIndexOf('/') + 1), TreeMap::new, toList()));
+    return byFolder.entrySet().stream()
+        .flatMap(
+            it ->
+                it.getValue().size() > FEW_IN_FOLDER
+                    ? Stream.of(it.getKey())
+                    : it.getValue().stream());
   }
 }

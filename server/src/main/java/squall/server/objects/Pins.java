@@ -38,7 +38,8 @@ public final class Pins {
   /** After this, a backup that has written no marker has made its cut, or never will. */
   private static final int CUT_MS = 120_000;
 
-  private static final int MARK_PATIENCE_MS = 1_000;
+  private static final int MARK_PATIENCE_MS = 2_000;
+  private static final int MARK_TRIES = 1_000;
 
   private final FrontParts parts;
   private final ObjectStore store;
@@ -97,7 +98,28 @@ public final class Pins {
   }
 
   private CompletableFuture<?> markAll(BackupPin pin) {
-    return Calls.all(store.ownPlaces().stream().map(place -> mark(place, pin)).toList());
+    return Calls.all(
+        store.ownPlaces().stream().map(place -> markSoon(place, pin, MARK_TRIES)).toList());
+  }
+
+  /** It gives its first try. The later that a marker comes, the more it holds that it need not. */
+  private CompletableFuture<Item> markSoon(Place place, BackupPin pin, int tries) {
+    CompletableFuture<Item> marked = mark(place, pin);
+    Calls.whenDone(
+        marked,
+        _ -> {},
+        _ -> {
+          if (tries > 1) {
+            parts
+                .loop()
+                .schedule(
+                    MARK_PATIENCE_MS,
+                    () -> {
+                      var _ = markSoon(place, pin, tries - 1);
+                    });
+          }
+        });
+    return marked;
   }
 
   private CompletableFuture<Item> mark(Place place, BackupPin pin) {

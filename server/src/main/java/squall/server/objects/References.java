@@ -28,6 +28,9 @@ import squall.server.jobs.input.SubmittedFiles;
 public final class References {
   private static final int SHA256_DIGITS = 64;
 
+  /** More than its known fields can take. */
+  private static final int MOST_STORED_BYTES = 32 << 10;
+
   private References() {}
 
   /** The bytes that stand for a checkpoint in the log. */
@@ -71,6 +74,7 @@ public final class References {
       check(stored.getLog());
       names.add(parse(stored.getLog().getName()));
     }
+    Checks.atMost("Bytes in `stored`", stored.getSerializedSize(), MOST_STORED_BYTES);
     for (ObjectName name : names) {
       if (!(name instanceof ObjectName.Output output
           && output.job().equals(job)
@@ -88,7 +92,9 @@ public final class References {
         "Bytes in a set's `files` (store a list instead)",
         set.getFilesList().stream().mapToLong(StoredFile::getSerializedSize).sum(),
         Limits.LISTED_FILES_BYTES);
-    if (set.hasList() ? set.getFilesCount() > 0 : set.getFilesCount() != set.getCount()) {
+    if (set.hasList()
+        ? set.getFilesCount() > 0 || set.getCount() == 0
+        : set.getFilesCount() != set.getCount()) {
       throw INVALID.because("A set has either a `list`, or as many `files` as its `count`.");
     }
     if (set.hasList()) {

@@ -133,7 +133,7 @@ public final class StoreHealth {
 
   /** A folder that is not mounted may look like an empty one, so the marker must be there first. */
   static CompletableFuture<Boolean> probe(BucketLink link, Place place, boolean writes) {
-    return link.send(
+    return link.sendFirst(
         PATIENCE_MS,
         bucket -> {
           if (!hasMarker(bucket, place.getAnchor())) {

@@ -41,7 +41,6 @@ final class Uploads {
   /** Their addresses fit in one page. */
   private static final int PARTS_IN_CALL = 2_048;
 
-  private static final int SIGNED_ON_THE_LOOP = 4;
   private static final int MULTIPART_ID_CHARACTERS = 1_024;
 
   /** Each is a request to the store. */
@@ -87,6 +86,9 @@ final class Uploads {
     check(uploader, token);
     Checks.atMost("Parts", request.getEtagsCount(), PARTS_IN_CALL);
     ObjectName name = References.parse(request.getName());
+    if (request.getMultipartId().isEmpty()) {
+      throw INVALID.because("Only an upload with a `multipart_id` needs to be finished.");
+    }
     boolean own =
         switch (name) {
           case ObjectName.Leased it ->
@@ -176,10 +178,8 @@ final class Uploads {
       return completedFuture(UploadReply.newBuilder().setUpload(uploader.getUpload()).build());
     }
     BucketLink.Request<UploadReply> request = bucket -> reply(bucket, place, uploader, objects);
-    boolean quick =
-        objects.size() <= SIGNED_ON_THE_LOOP
-            && objects.stream().allMatch(object -> object.getBytes() <= PART_BYTES);
-    return quick ? link.atOnce(request) : link.send(request);
+    boolean inParts = objects.stream().anyMatch(object -> object.getBytes() > PART_BYTES);
+    return inParts ? link.send(request) : link.sign(objects.size(), request);
   }
 
   private UploadReply reply(Bucket bucket, Place place, Uploader uploader, List<NewObject> objects)

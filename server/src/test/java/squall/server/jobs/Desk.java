@@ -49,7 +49,7 @@ public final class Desk {
     this(new TestCluster());
   }
 
-  Desk(TestCluster cluster) {
+  public Desk(TestCluster cluster) {
     this.cluster = cluster;
   }
 

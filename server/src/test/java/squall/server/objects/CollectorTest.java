@@ -23,12 +23,14 @@ import squall.api.NewObject;
 import squall.api.ObjectRef;
 import squall.api.Outcome;
 import squall.api.Pin;
+import squall.api.ReadObjectRequest;
 import squall.api.ReleaseRequest;
 import squall.api.Stored;
 import squall.api.UnpinRequest;
 import squall.api.UploadRequest;
 import squall.api.Uploader;
 import squall.api.Verb;
+import squall.server.TestCluster;
 import squall.server.call.Refusal;
 import squall.server.jobs.Desk;
 
@@ -285,8 +287,28 @@ class CollectorTest {
     desk.act(VERB_DELETE, id(id));
     depot.pass(TEN_MINUTES_MS);
     depot.bucket.setDown(false);
+    depot.pass(5_000);
+    desk.submit(job("build").addOutputs("out"));
+    depot.files(by(depot.lease()), "later, and stale");
     depot.pass(TEN_MINUTES_MS);
     assertThat(depot.objects()).containsExactly(pinned);
+  }
+
+  @Test
+  void aRestoredClusterReadsTheOriginalsObjectsAndNeverDeletesThem() {
+    desk.submit(job("build").addOutputs("out"));
+    String original = depot.finish(depot.lease(), 0);
+    TestCluster cluster = new TestCluster(2, 3, 4, TestCluster.DEFAULTS);
+    cluster.inherit(depot.cluster);
+    Depot restored = new Depot(cluster);
+
+    String id = restored.desk.submit(job("build").addOutputs("out"));
+    restored.finish(restored.lease(), 0);
+    restored.desk.act(VERB_DELETE, id(id));
+    restored.pass(TEN_MINUTES_MS);
+    assertThat(restored.objects()).containsExactly(original);
+    var read = ReadObjectRequest.newBuilder().setName(original).setBytes(1).build();
+    assertThat(restored.call(ObjectsService::readObject, read).getData()).hasSize(1);
   }
 
   @Test

@@ -42,9 +42,9 @@ final class Depot {
   static final String URL = "s3://bucket/squall";
   static final int TEN_MINUTES_MS = 600_000;
 
-  final Desk desk = new Desk();
-  final TestCluster cluster = desk.cluster;
-  final SimBucket bucket = cluster.bucket(URL);
+  final Desk desk;
+  final TestCluster cluster;
+  final SimBucket bucket;
   private int calls;
 
   /** One method of the Objects service. */
@@ -53,7 +53,14 @@ final class Depot {
   }
 
   Depot() {
+    this(new TestCluster());
     setStore(URL);
+  }
+
+  Depot(TestCluster cluster) {
+    this.cluster = cluster;
+    desk = new Desk(cluster);
+    bucket = cluster.bucket(URL);
   }
 
   <Q, R> R call(Method<Q, R> method, Q request) {
