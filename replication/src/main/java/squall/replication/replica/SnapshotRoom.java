@@ -180,7 +180,9 @@ public final class SnapshotRoom {
 
   /** An estimate may be many times too high, so above the floor only a failed try rules one out. */
   private boolean fitsAlone(int group) {
-    return size(group) <= room() - floor()
+    // A voter with no copy at all leaves its group one short, so it may go on until it is stopped.
+    boolean blank = !site.roster.report(site.self, group).getHoldsData();
+    return size(group) <= room() - (blank ? floor() / 2 : floor())
         || provenBytes.getOrDefault(group, 0L) < freeBytes - fullFloor();
   }
 
