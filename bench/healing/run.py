@@ -20,7 +20,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from faults.__main__ import ISOLATED
@@ -103,7 +103,7 @@ FAULTS = {
     "death": Fault(lambda cloud: spoiled(cloud, "a", loss=1), 15, 10, settled_s=2),
     "balancer": Fault(frozen, 35, 10, settled_s=2, balanced=True),
     "restarts": Fault(restarted_in_turn, 45, 5, settled_s=0),
-    "outage": Fault(all_away, 300, 60),
+    "outage": Fault(all_away, 300, 50),
 }
 
 
@@ -185,7 +185,7 @@ def measure(fault: Fault, folder: Path) -> Json:
     until(lambda: workers(cloud.ok("/v1/cluster")), 60, "the rig begins")
     since = time.time() + WARM_UP_S
     changes = (("down", since), ("up", since + fault.for_s))
-    hit = "123" if fault is FAULTS["outage"] else "1"
+    hit = "123" if fault.during is all_away else "1"
     faults.write_text("".join(f"{at:.3f} {way} {n}\n" for way, at in changes for n in hit))
     library = {"PYTHONPATH": str(SQUALL.parent / "clients/python/src")}
     clients = host.spawn(sys.executable, HERE / "submitters.py", env=env | library)
@@ -206,16 +206,19 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("fault", choices=FAULTS)
     parser.add_argument("--checkout", type=Path, default=PROJECT, help="measure its build")
+    parser.add_argument("--for-s", type=int, help="how long the fault lasts")
     parser.add_argument("--keep", action="store_true", help="keep the logs and the rig's report")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.inside:
-        print(json.dumps({"fault": options.fault} | measure(FAULTS[options.fault], options.inside)))
+        fault = FAULTS[options.fault]
+        fault = replace(fault, for_s=options.for_s or fault.for_s)
+        print(json.dumps({"fault": options.fault} | measure(fault, options.inside)))
         return 0
     squall = options.checkout.resolve() / "squall"
     subprocess.run([squall, "--version"], check=True, stdout=subprocess.DEVNULL)
     folder = tempfile.mkdtemp(prefix="healing-")
-    command = [*ISOLATED, sys.executable, "-m", "bench.healing.run", options.fault, "--inside"]
+    command = [*ISOLATED, sys.executable, "-m", "bench.healing.run", *sys.argv[1:], "--inside"]
     env = os.environ | {"FAULTS_SQUALL": str(squall)}
     code = subprocess.run([*command, folder], cwd=PROJECT, env=env).returncode
     if code or options.keep:

@@ -1,4 +1,8 @@
 package squall.replication.peers;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.Set;
+import com.google.common.collect.Sets;
 
 import static java.util.Objects.requireNonNull;
 import static squall.replication.Tuning.PULSE_MS;
@@ -28,6 +32,7 @@ import squall.replication.wire.Pulse;
  * on it, so that a busy replica is not taken for a dead one.
  */
 public final class Gossip {
+  private static final Logger LOG = LoggerFactory.getLogger(Gossip.class);
   private static final long RESEND_MS = 500;
   private static final long SPREAD_LIMIT_MS = 5000;
 
@@ -70,7 +75,11 @@ public final class Gossip {
     roster.tick(loop.nowMs());
     SortedSet<String> timed = timed();
     probes.tick(timed, loop.nowMs());
-    roster.setSlow(slowServers.tick(timed));
+    Set<String> slow = slowServers.tick(timed);
+    for (String server : Sets.symmetricDifference(slow, roster.slow())) {
+      LOG.warn(slow.contains(server) ? "Server {} is slow." : "Server {} is taken back.", server);
+    }
+    roster.setSlow(slow);
     pulse();
     // At a fixed moment it could miss, every time, a server that runs for a part of each period.
     loop.schedule(loop.random().nextLong(PULSE_MS), () -> probe(timed));

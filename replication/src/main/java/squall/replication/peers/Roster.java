@@ -310,6 +310,10 @@ public final class Roster {
     return slow.contains(name);
   }
 
+  Set<String> slow() {
+    return slow;
+  }
+
   void setSlow(Set<String> names) {
     slow = names;
   }
