@@ -1,6 +1,6 @@
 """Measures how a loaded cluster gets over one fault, and prints a line of JSON. It needs root.
 
-python3 -m bench.healing.run FAULT [--checkout OTHER] [--keep]
+python3 -m bench.healing.run FAULT [--checkout OTHER] [--tls]
 
 The rig brings workers and Java clients and checks the promises, beside 100 Python clients. Times
 are in seconds from the fault, and latencies in milliseconds.
@@ -29,7 +29,6 @@ from faults.cluster import Json
 from faults.processes import PROJECT, SQUALL, Host, until
 
 HERE = Path(__file__).parent
-WARM_UP_S = 40
 MACHINES, USUALLY_RUNNING = 600, 3100
 
 
@@ -154,10 +153,10 @@ def describe_calls(fault: Fault, report: Json, python: list[tuple[float, float]]
     seconds = [(point["atS"] - since, point["submitP99Ms"]) for point in report["timeline"]]
     java = [ms for at, ms in seconds if ms and fault.settled_s + 1 <= at <= fault.for_s]
     return {
-        "javaBefore": max(ms for at, ms in seconds if ms and -10 < at < 0),
+        "javaBefore": max(ms for at, ms in seconds if ms and -5 < at < 0),
         "javaWorstP99": max(java, default=None),
-        "javaLongest": report["submitMs"]["max"],
-        "pythonBefore": p99(ms for at, ms in python if -10 < at < -1),
+        "javaWorstSecond": max(ms for at, ms in seconds if ms and at > 0),
+        "pythonBefore": p99(ms for at, ms in python if -5 < at < -1),
         "pythonP99": p99(ms for at, ms in python if fault.settled_s < at < fault.for_s),
         "pythonLongest": round(min(1e6, max(ms for at, ms in python if at > -1))),
         "violations": len(report["violations"]),
@@ -165,15 +164,16 @@ def describe_calls(fault: Fault, report: Json, python: list[tuple[float, float]]
     }
 
 
-def measure(fault: Fault, folder: Path) -> Json:
+def measure(fault: Fault, folder: Path, tls: bool) -> Json:
     host = Host(folder)
-    cloud = Cloud(host, "abc", "--partitions=12", *([] if fault.balanced else ["--tls"]))
+    cloud = Cloud(host, "abc", "--partitions=12", *(["--tls"] if tls else []))
+    warm_up_s = 40 if tls else 20
     cloud.start("abc")
     cloud.await_health()
     env = cloud.env()
     if fault.balanced:
         env["SQUALL_SERVERS"] = cloud.balancer()
-    total_s = WARM_UP_S + fault.for_s + fault.after_s
+    total_s = warm_up_s + fault.for_s + fault.after_s
     scenario = (HERE / "load.toml").read_text().replace("= 900", f"= {total_s}")
     faults = host.write("faults", "")
     rig = host.spawn(
@@ -183,7 +183,7 @@ def measure(fault: Fault, folder: Path) -> Json:
         name="rig",
     )
     until(lambda: workers(cloud.ok("/v1/cluster")), 60, "the rig begins")
-    since = time.time() + WARM_UP_S
+    since = time.time() + warm_up_s
     changes = (("down", since), ("up", since + fault.for_s))
     hit = "123" if fault.during is all_away else "1"
     faults.write_text("".join(f"{at:.3f} {way} {n}\n" for way, at in changes for n in hit))
@@ -207,13 +207,14 @@ def main() -> int:
     parser.add_argument("fault", choices=FAULTS)
     parser.add_argument("--checkout", type=Path, default=PROJECT, help="measure its build")
     parser.add_argument("--for-s", type=int, help="how long the fault lasts")
+    parser.add_argument("--tls", action="store_true")
     parser.add_argument("--keep", action="store_true", help="keep the logs and the rig's report")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.inside:
         fault = FAULTS[options.fault]
         fault = replace(fault, for_s=options.for_s or fault.for_s)
-        print(json.dumps({"fault": options.fault} | measure(fault, options.inside)))
+        print(json.dumps({"fault": options.fault} | measure(fault, options.inside, options.tls)))
         return 0
     squall = options.checkout.resolve() / "squall"
     subprocess.run([squall, "--version"], check=True, stdout=subprocess.DEVNULL)

@@ -14,6 +14,9 @@ from ._settings import Settings
 _BETWEEN_SEARCHES_S = 1
 _MOST_UNLISTED = 16
 
+# With so many URLs, asking each for the list would only add handshakes to a slow start.
+_ENOUGH_WAYS = 3
+
 # A server refuses this at once and by itself, and tells its list if it knows the token.
 _GREETING = Request("/v1/jobs/none", None, patience_s=1, limit_s=5)
 
@@ -58,7 +61,7 @@ class Spares:
         self._next_search_at = time.monotonic() + _BETWEEN_SEARCHES_S
         for url in self._settings.urls:
             _in_background(self._greet_addresses, url)
-            if not self._listed:
+            if not self._listed and len(self._settings.urls) < _ENOUGH_WAYS:
                 _in_background(self._ask_for_list, url)
         # Behind a proxy that ends TLS, the servers' own URLs would send the token unprotected.
         scheme = urlsplit(informant.url).scheme + "://"

@@ -26,6 +26,10 @@ import java.util.function.Predicate;
 final class Servers {
   private static final long BETWEEN_DIALS_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MOST_UNLISTED = 16;
+
+  /** With so many URLs, second connections would only add handshakes to a slow start. */
+  private static final int ENOUGH_WAYS = 3;
+
   private static final long LONGEST_USUAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int TIMINGS_AVERAGED = 8;
 
@@ -111,6 +115,9 @@ final class Servers {
 
   private Set<ServerUrl> wantedSpares() {
     Set<ServerUrl> given = Set.copyOf(channels.settings().servers());
+    if (listed.isEmpty() && given.size() >= ENOUGH_WAYS) {
+      return Set.of();
+    }
     return Sets.union(
         Sets.difference(everListed, given), Sets.difference(given, Set.copyOf(listed)));
   }

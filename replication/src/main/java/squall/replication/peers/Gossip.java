@@ -1,22 +1,22 @@
 package squall.replication.peers;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Set;
-import com.google.common.collect.Sets;
 
 import static java.util.Objects.requireNonNull;
 import static squall.replication.Tuning.PULSE_MS;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import squall.platform.Loop;
 import squall.platform.Network;
 import squall.platform.Network.Traffic;
