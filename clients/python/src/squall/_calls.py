@@ -112,7 +112,7 @@ class _Call:
                     server, outcome = self._outcomes.get(timeout=max(0, wait_s))
                 except Empty:
                     continue
-                took_s = time.monotonic() - self._open.pop(server).begun_at
+                took_s = time.monotonic() - self._open.pop(server).sent_at
                 self._early = None
                 self._cluster.spares.hear(server.listed)
                 if isinstance(outcome, dict):

@@ -31,6 +31,8 @@ _IN_USE_FOR_S = 1.5
 # An attempt with no thread of its own holds up the next, so it is given up sooner.
 _PATIENCES_INLINE = 5
 
+_LAST_PINNED: dict[str, ssl.SSLContext] = {}
+
 
 @dataclass(frozen=True)
 class Request:
@@ -126,14 +128,20 @@ class Server:
                 idle.close()
             return idle
         if self._pin and not self._tls:
-            self._tls = _tls.pinned(self._pin, self._address, _CONNECT_S)
+            # That saves a handshake, unless this server needs a newer certificate of the CA.
+            with contextlib.suppress(KeyError, ssl.SSLCertVerificationError):
+                return self._connect(_LAST_PINNED[self._pin])
+            self._tls = _LAST_PINNED[self._pin] = _tls.pinned(self._pin, self._address, _CONNECT_S)
+        return self._connect(self._tls)
+
+    def _connect(self, tls: ssl.SSLContext | None) -> http.client.HTTPConnection:
         connection = http.client.HTTPConnection(self._host, self._address[1])
         connection.auto_open = 0
         connection.sock = socket.create_connection(self._address, _CONNECT_S)
         try:
             connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            if self._tls:
-                connection.sock = self._tls.wrap_socket(connection.sock, server_hostname=self._host)
+            if tls:
+                connection.sock = tls.wrap_socket(connection.sock, server_hostname=self._host)
         except OSError:
             connection.close()
             raise
@@ -157,7 +165,7 @@ class Attempt:
     def __init__(
         self, server: Server, request: Request, outcomes: SimpleQueue[tuple[Server, Outcome]]
     ) -> None:
-        self.begun_at = time.monotonic()
+        self.begun_at = self.sent_at = time.monotonic()
         self._server = server
         self._request = request
         self._outcomes = outcomes
@@ -216,6 +224,7 @@ class Attempt:
 
     def _exchange(self, connection: http.client.HTTPConnection) -> Json | Refusal:
         request = self._request
+        self.sent_at = time.monotonic()
         connection.sock.settimeout(request.limit_s)
         method = "GET" if request.body is None else "POST"
         position = self._server.position
