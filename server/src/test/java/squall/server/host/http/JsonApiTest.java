@@ -2,6 +2,7 @@ package squall.server.host.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static squall.server.host.http.EchoServer.ADMIN;
 import static squall.server.host.http.EchoServer.READER;
@@ -13,6 +14,7 @@ import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpRequest;
@@ -268,6 +270,19 @@ class JsonApiTest {
     assertReply(poll.join(), 503, "stopping");
     assertReply(server.get(USER, "/v1/jobs/j1"), 503, "stopping");
     await().until(() -> server.events.contains("left"));
+  }
+
+  @Test
+  void aStoppingServerFirstAsksCallersToLeaveAndThenClosesItsPort() {
+    int port = server.api.port();
+    server.api.setAvoided(true);
+    var reply = server.get(USER, "/v1/jobs/j1");
+    server.api.drain(Duration.ZERO);
+
+    assertThat(reply.statusCode()).isEqualTo(200);
+    assertThat(reply.headers().firstValue("Squall-Avoid")).contains("true");
+    assertThatThrownBy(() -> new Socket("127.0.0.1", port).close())
+        .isInstanceOf(ConnectException.class);
   }
 
   @Test
