@@ -22,7 +22,8 @@ def lossy_link(hand: Hand) -> None:
 
 
 def narrow_link(hand: Hand) -> None:
-    _relieve(hand, lambda slow: _dropping(hand, slow, "narrow"))
+    """Its links cannot carry the log, so it could make no majority."""
+    _relieve(hand, lambda slow: _dropping(hand, slow, "narrow"), then_needed=False)
 
 
 def tenth_of_cpu(hand: Hand) -> None:
@@ -43,7 +44,9 @@ def _dropping(hand: Hand, slow: int, how: str) -> Iterator[None]:
     hand.network.heal()
 
 
-def _relieve(hand: Hand, slowed: Callable[[int], AbstractContextManager[None]]) -> None:
+def _relieve(
+    hand: Hand, slowed: Callable[[int], AbstractContextManager[None]], then_needed: bool = True
+) -> None:
     """Once the others have its partitions, the largest minority of them dies, so it is needed."""
     slow, witness, *others = hand.pick()
     name = hand.cluster.names[slow]
@@ -61,8 +64,8 @@ def _relieve(hand: Hand, slowed: Callable[[int], AbstractContextManager[None]]) 
         what = "a slow server is named, and leads nothing"
         hand.expect(what, relieved, "" if relieved else hand.status())
         hand.pause(8, 10)
-        victims = others[: hand.cluster.shape.minority]
+        victims = others[: hand.cluster.shape.minority if then_needed else 0]
         hand.kill(*victims)
         hand.pause(4, 6)
-        hand.expect_answers("a slow server makes a majority")
+        hand.expect_answers("a majority answers, with the slow server if need be")
         hand.start(*victims)

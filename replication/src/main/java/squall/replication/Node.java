@@ -195,7 +195,7 @@ public final class Node implements Cluster {
   /** How many members it has not heard from lately. */
   public long unreachableServers() {
     return members().stream()
-        .filter(member -> !member.reachable() && !roster.isSlow(member.name()))
+        .filter(member -> !member.name().equals(self()) && !roster.reachable(member.name()))
         .count();
   }
 

@@ -39,6 +39,23 @@ class BadLinkTest {
   }
 
   @Test
+  void aServerThatComesAndGoesIsNamedAndHandedNothing() {
+    var network = cluster.world.network();
+    long settled = 0;
+    for (int round = 0; round < 8; round++) {
+      settled = round == 3 ? elections() : settled;
+      network.isolate(slow.host);
+      cluster.world.runFor(11_000);
+      network.heal();
+      cluster.world.runFor(3_000);
+    }
+
+    assertThat(slow.node().isSlow()).isTrue();
+    assertThat(elections()).isEqualTo(settled);
+    cluster.within(40_000, this::leadsAgain);
+  }
+
+  @Test
   void aServerThatIsMerelyFartherOrPausesOnceIsNotNamed() {
     setLink(slow, new BadLink(0, 100_000_000, 15));
     cluster.world.runFor(15_000);

@@ -178,7 +178,9 @@ public final class ClusterHealth {
     RecoveryAdvice advice = new RecoveryAdvice(roster);
     problems.addAll(advice.problems());
     for (String name : roster.names()) {
-      if (roster.isSlow(name) && roster.pulse(name).getDiskFault().isEmpty()) {
+      if (roster.isSlow(name)
+          && roster.reachable(name)
+          && roster.pulse(name).getDiskFault().isEmpty()) {
         problems.add(
             "Server %s is slow, so the others take its partitions, workers and clients. Check its CPU, and its links for loss, delay and a lack of bandwidth. It is taken back once it is well."
                 .formatted(name));

@@ -74,6 +74,7 @@ public final class Gossip {
   public void tick() {
     roster.tick(loop.nowMs());
     SortedSet<String> timed = timed();
+    probes.forgetIf(name -> !roster.admitted(name) || roster.pulse(name).getStarting());
     probes.tick(timed, loop.nowMs());
     Set<String> slow = slowServers.tick(timed);
     for (String server : Sets.symmetricDifference(slow, roster.slow())) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Times the way to each peer. A probe goes as an entry does, through the stream that carries them
@@ -25,11 +26,11 @@ final class Probes {
   private static final class Timing {
     final ArrayDeque<Long> unanswered = new ArrayDeque<>();
     final long[] sumsMs = new long[SECONDS];
+    long ticks;
     long worstMs;
   }
 
   private final Map<String, Timing> timings = new TreeMap<>();
-  private long tick;
 
   void sent(String peer, long nowMs) {
     ArrayDeque<Long> unanswered = timings.computeIfAbsent(peer, _ -> new Timing()).unanswered;
@@ -48,22 +49,35 @@ final class Probes {
     }
   }
 
-  /** Takes a sample of the way to each peer that is being probed. */
+  /** Its past says nothing of a server that has started again. */
+  void forgetIf(Predicate<String> gone) {
+    timings.keySet().removeIf(gone);
+  }
+
+  /**
+   * Takes a sample of the way to each peer that is being probed. The others' seconds stand still,
+   * so that a link which comes and goes is judged by all its last moments.
+   */
   void tick(Collection<String> probed, long nowMs) {
-    int second = (int) (++tick / TICKS_IN_SECOND % SECONDS);
     timings.forEach(
         (peer, timing) -> {
-          if (tick % TICKS_IN_SECOND == 0) {
-            timing.sumsMs[second] = 0;
-          }
-          if (!probed.contains(peer)) {
+          if (probed.contains(peer)) {
+            sample(timing, nowMs);
+          } else {
             timing.unanswered.clear();
           }
-          Long oldest = timing.unanswered.peek();
-          long sampleMs = Math.max(timing.worstMs, oldest == null ? 0 : nowMs - oldest);
-          timing.sumsMs[second] += sampleMs > HARMLESS_MS ? Math.min(sampleMs, LONGEST_MS) : 0;
-          timing.worstMs = 0;
         });
+  }
+
+  private static void sample(Timing timing, long nowMs) {
+    int second = (int) (++timing.ticks / TICKS_IN_SECOND % SECONDS);
+    if (timing.ticks % TICKS_IN_SECOND == 0) {
+      timing.sumsMs[second] = 0;
+    }
+    Long oldest = timing.unanswered.peek();
+    long sampleMs = Math.max(timing.worstMs, oldest == null ? 0 : nowMs - oldest);
+    timing.sumsMs[second] += sampleMs > HARMLESS_MS ? Math.min(sampleMs, LONGEST_MS) : 0;
+    timing.worstMs = 0;
   }
 
   /** By peer, the mean round trip that several of the last seconds reached, unless that is 0. */

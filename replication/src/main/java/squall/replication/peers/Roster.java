@@ -299,7 +299,7 @@ public final class Roster {
 
   /**
    * Whether this server has for some time not reached one that its peers do. That one could send no
-   * call to a leader here.
+   * call to a leader here, which does not matter if it is slow.
    */
   public boolean linkCut() {
     return cutMs >= CUT_MS;
@@ -385,7 +385,7 @@ public final class Roster {
     boolean cut =
         reached().stream()
             .flatMap(peer -> pulse(peer).getReachedList().stream())
-            .anyMatch(name -> admitted(name) && !reachable(name));
+            .anyMatch(name -> admitted(name) && !reachable(name) && !isSlow(name));
     cutMs = cut ? cutMs + PULSE_MS : 0;
   }
 

@@ -73,9 +73,10 @@ final class SlowServers {
     accuse(servers);
     reviewProbations(servers);
     Set<String> slow = new TreeSet<>();
-    for (String server : servers) {
+    for (String server : roster.names()) {
       long votes = servers.stream().filter(voter -> votesAgainst(voter, server)).count();
-      if (2 * votes > servers.size() && isMajority(servers.size() - slow.size() - 1)) {
+      long rest = servers.stream().filter(it -> !it.equals(server) && !slow.contains(it)).count();
+      if (2 * votes > servers.size() && isMajority(rest)) {
         slow.add(server);
       }
     }
@@ -142,7 +143,10 @@ final class SlowServers {
     int barMs = TIMES_SLOWER / 2 * slowestAmong(rest, this::delayMs);
     for (String server : List.copyOf(vote)) {
       Probation probation = requireNonNull(probations.get(server));
-      if (servers.contains(server) && linksOf(server, rest, barMs) > 0) {
+      // A very bad link comes and goes.
+      if (roster.silentMs(server) < REMEMBERED_MS
+          && !roster.pulse(server).getStarting()
+          && linksOf(server, rest, barMs) > 0) {
         restartProbation(server, probation.lengthMs());
       } else if (nowMs >= probation.untilMs()) {
         vote.remove(server);
@@ -151,8 +155,8 @@ final class SlowServers {
     probations.values().removeIf(past -> nowMs - past.untilMs() > LONGEST_PROBATION_MS);
   }
 
-  private boolean isMajority(int count) {
-    return 2L * count
+  private boolean isMajority(long count) {
+    return 2 * count
         > roster.names().stream().filter(it -> roster.admitted(it) && !roster.replaced(it)).count();
   }
 
