@@ -62,6 +62,7 @@ final class LeaseRules {
   /** The exit codes of jobs with provisional failures, any of which a later lease may carry. */
   private final SetMultimap<JobId, Integer> underReview = HashMultimap.create();
 
+  private final Set<Held> secondRuns = new HashSet<>();
   private long calmMs;
   private boolean restored;
   private final Set<JobId> secondRunsOfOriginal = new HashSet<>();
@@ -171,7 +172,11 @@ final class LeaseRules {
       if (replies.getFinishes(i) != Ruling.RULING_ACCEPTED) {
         trace.count("stale reports refused", 1);
       } else if (end.getProvisional()) {
-        provisional.put(lease.job, end.getVerdict());
+        if (secondRuns.contains(lease) && end.getVerdict().getExitCode() == 0) {
+          underReview.put(lease.job, 0); // It is kept only if no failure is open any more.
+        } else {
+          provisional.put(lease.job, end.getVerdict());
+        }
         if (!live.containsKey(lease)) {
           stale("A provisional result", lease);
         }
@@ -197,6 +202,9 @@ final class LeaseRules {
     }
     if (restored && granted.getSecondRun() && !underReview.containsKey(lease.job)) {
       secondRunsOfOriginal.add(lease.job);
+    }
+    if (granted.getSecondRun()) {
+      secondRuns.add(lease);
     }
     Verdict earned = provisional.get(lease.job);
     boolean carried =
