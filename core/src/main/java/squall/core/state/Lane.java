@@ -39,6 +39,9 @@ public final class Lane {
   /** The entry in which it was last noted as changed. */
   long notedAt;
 
+  /** The entry that made it, or any later one. */
+  private final long madeAt;
+
   private final Store store;
   private final ArrayDeque<LaneEntry> near;
 
@@ -49,7 +52,8 @@ public final class Lane {
   private long farEnd;
   private final LaneBlock.Builder last;
 
-  Lane(Store store, StoredLane stored) {
+  Lane(Store store, StoredLane stored, long madeAt) {
+    this.madeAt = madeAt;
     this.store = store;
     id = stored.getId();
     key = stored.getKey();
@@ -148,14 +152,17 @@ public final class Lane {
     stretches.forEach(stretch -> delete(stretch.getLane(), stretch.getFirst(), stretch.getEnd()));
   }
 
-  LaneHint hint() {
+  /** For a server that has the hints of that version, or with 0 none. */
+  LaneHint hint(long since) {
     LaneEntry first = near.peekFirst();
     LaneHint.Builder hint = LaneHint.newBuilder();
     if (room != Integer.MAX_VALUE) {
       hint.setSweepRoom(room);
     }
+    if (since == 0 || since < madeAt) {
+      hint.setKey(key);
+    }
     return hint.setId(id)
-        .setKey(key)
         .setWaiting(waiting)
         .setLength(length)
         .setSliceTakers(sliceTakers)

@@ -217,7 +217,7 @@ public final class Queues {
     boolean known = queueChanges.reachesBackTo(since) && laneChanges.reachesBackTo(since);
     if (since == 0 || since > now.index || !known) {
       queues.values().forEach(queue -> hints.addQueues(queue.hint()));
-      lanes.values().forEach(lane -> hints.addLanes(lane.hint()));
+      lanes.values().forEach(lane -> hints.addLanes(lane.hint(0)));
       return hints.setFull(true).build();
     }
     queueChanges.forEachAfter(
@@ -231,13 +231,13 @@ public final class Queues {
         since,
         id -> {
           Lane lane = lane(id);
-          hints.addLanes(lane == null ? LaneHint.newBuilder().setId(id).build() : lane.hint());
+          hints.addLanes(lane == null ? LaneHint.newBuilder().setId(id).build() : lane.hint(since));
         });
     return hints.build();
   }
 
   private Lane add(StoredLane stored) {
-    Lane lane = new Lane(store, stored);
+    Lane lane = new Lane(store, stored, now.index);
     lanes.put(lane.id, lane);
     lanesByKey.put(lane.key, lane);
     lanesByQueue.computeIfAbsent(lane.key.getQueue(), _ -> new LinkedHashSet<>(2)).add(lane);

@@ -337,7 +337,7 @@ public final class Board implements HintListener {
     if (lane == null && hint.hasKey()) {
       lane = add(view, hint);
     }
-    if (lane != null && hint.hasKey()) {
+    if (lane != null && hint.getWaiting() > 0) {
       if (hint.getWaiting() < lane.waiting
           || (lane.waiting > 0 && hint.getOldestMs() > lane.oldestMs)) {
         lane.noteServed(view.heardMs);

@@ -74,7 +74,13 @@ final class BoardTest {
           LaneKey.newBuilder()
               .setQueue("q" + id)
               .setShape(Shape.newBuilder().setSlots(1).setPool("seats"));
-      hints.addLanes(LaneHint.newBuilder().setId(id).setKey(key).setStartable(3).setOldestMs(id));
+      hints.addLanes(
+          LaneHint.newBuilder()
+              .setId(id)
+              .setKey(key)
+              .setWaiting(3)
+              .setStartable(3)
+              .setOldestMs(id));
     }
     board.heard(0, hints.build());
     QueuePart permits = board.pools().iterator().next().parts().iterator().next();
