@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import squall.api.OtherSchedulers.Need;
 
@@ -56,10 +57,14 @@ public final class JobScripts {
 
   /** Every submitted job comes here, so each file is read once, and a plain command hardly. */
   public void check(JobSpec job) {
+    check(job, job.getCommandList(), job::containsEnv);
+  }
+
+  /** The same for a job whose command and variables are kept apart from its other settings. */
+  public void check(JobSpec job, List<String> command, Predicate<String> isSet) {
     List<Script> own = new ArrayList<>();
     addOwn("The setup script", job.getSetupScript(), true, own);
     addOwn("The finally script", job.getFinallyScript(), true, own);
-    List<String> command = job.getCommandList();
     int inline = findRuns(command);
     for (int i = 0; i < command.size(); i++) {
       addOwn("The command", command.get(i), i == inline, own);
@@ -71,8 +76,8 @@ public final class JobScripts {
       shippedWhenRead = shipped.size();
       needsOfShipped = OtherSchedulers.needs(shipped.values());
     }
-    checkMet(needsOfShipped, job, own);
-    checkMet(OtherSchedulers.needs(own), job, own);
+    checkMet(needsOfShipped, command, isSet, own);
+    checkMet(OtherSchedulers.needs(own), command, isSet, own);
   }
 
   private void addOwn(String name, String text, boolean isShell, List<Script> own) {
@@ -107,20 +112,21 @@ public final class JobScripts {
     }
   }
 
-  private static void checkMet(List<Need> needs, JobSpec job, List<Script> own) {
+  private static void checkMet(
+      List<Need> needs, List<String> command, Predicate<String> isSet, List<Script> own) {
     for (Need need : needs) {
       String variable = need.variable();
-      if (!job.containsEnv(variable)
-          && !(need.orArgument() && mayPassArguments(job, need.script()))
-          && job.getCommandList().stream().noneMatch(word -> word.matches(variable + "=\\w+"))
+      if (!isSet.test(variable)
+          && !(need.orArgument() && mayPassArguments(command, need.script()))
+          && command.stream().noneMatch(word -> word.matches(variable + "=\\w+"))
           && own.stream().noneMatch(script -> OtherSchedulers.isSetByCommand(script, variable))) {
         throw need.refusal();
       }
     }
   }
 
-  private static boolean mayPassArguments(JobSpec job, String script) {
-    return !String.join(" ", job.getCommandList()).strip().endsWith(script);
+  private static boolean mayPassArguments(List<String> command, String script) {
+    return !String.join(" ", command).strip().endsWith(script);
   }
 
   /** Notes the files that one command runs. Gives the place of the script of its "sh -c", or -1. */

@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import squall.api.ResultData;
-import squall.core.model.Codecs;
+import squall.server.call.LoneJobs;
 import squall.server.call.Refusal;
 import squall.server.host.transport.Parts;
 
@@ -76,8 +76,7 @@ final class JsonReader {
     try (JsonParser json = STRICT.createParser(body)) {
       JsonReader reader = new JsonReader(json, body.length, exactText);
       reader.request(prototype.getDescriptorForType());
-      return new Parsed(
-          Codecs.parse(prototype.getParserForType(), reader.wire.finish()), reader.nulls);
+      return new Parsed(LoneJobs.parseRequest(prototype, reader.wire.finish()), reader.nulls);
     } catch (IOException e) {
       throw JsonRequests.invalid(
           "The body is not valid JSON",

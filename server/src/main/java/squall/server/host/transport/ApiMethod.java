@@ -3,8 +3,8 @@ package squall.server.host.transport;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -13,6 +13,7 @@ import io.grpc.Status;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,7 @@ import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
 import squall.api.Methods;
 import squall.api.Role;
+import squall.server.call.LoneJobs;
 import squall.server.call.Refusal;
 import squall.server.host.security.Access;
 
@@ -117,8 +119,8 @@ public final class ApiMethod {
   Message parse(byte[] bytes) {
     Parts.check(prototype.getDescriptorForType(), bytes);
     try {
-      return prototype.getParserForType().parseFrom(bytes);
-    } catch (InvalidProtocolBufferException e) {
+      return LoneJobs.parseRequest(prototype, UnsafeByteOperations.unsafeWrap(bytes));
+    } catch (IOException e) {
       throw Refusal.Kind.INVALID.because(
           "The request is not a valid %s: %s"
               .formatted(prototype.getDescriptorForType().getName(), e.getMessage()));

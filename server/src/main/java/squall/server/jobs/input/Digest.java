@@ -10,7 +10,6 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import squall.core.model.FieldCursor;
 
 /**
@@ -41,32 +40,28 @@ public final class Digest {
   }
 
   /**
-   * Adds what {@link #add(MessageLite)} would for the merger of two {@linkplain #canonical
-   * canonical} messages. They may have only one field in common, a map with other keys in ASCII.
+   * Adds what {@link #add(MessageLite)} would for the merger of some {@linkplain #canonical
+   * canonical} messages, no two of which have a field in common.
    */
-  public Digest addMerged(byte[] one, byte[] other, int otherFrom) {
-    byte[] merged = new byte[one.length + other.length - otherFrom];
-    FieldCursor first = new FieldCursor(one, 0);
-    FieldCursor second = new FieldCursor(other, otherFrom);
-    for (int size = 0; size < merged.length; ) {
-      boolean fromFirst =
-          first.number() == second.number()
-              ? compareKeys(one, first, other, second) < 0
-              : first.number() < second.number();
-      FieldCursor field = fromFirst ? first : second;
-      int length = field.end() - field.start();
-      System.arraycopy(fromFirst ? one : other, field.start(), merged, size, length);
-      size += length;
-      field.next();
+  public Digest addMerged(byte[]... messages) {
+    FieldCursor[] fields = new FieldCursor[messages.length];
+    int left = 0;
+    for (int i = 0; i < messages.length; i++) {
+      fields[i] = new FieldCursor(messages[i], 0);
+      left += messages[i].length;
     }
-    return add(merged);
-  }
-
-  /** The key is the first field of a map's entry. */
-  private static int compareKeys(byte[] one, FieldCursor entry, byte[] other, FieldCursor others) {
-    FieldCursor key = new FieldCursor(one, entry.body());
-    FieldCursor otherKey = new FieldCursor(other, others.body());
-    return Arrays.compare(one, key.body(), key.end(), other, otherKey.body(), otherKey.end());
+    hasher.putInt(left);
+    while (left > 0) {
+      int next = 0;
+      for (int i = 1; i < fields.length; i++) {
+        next = fields[i].number() < fields[next].number() ? i : next;
+      }
+      int start = fields[next].start();
+      int length = fields[next].skipAll(fields[next].number()) - start;
+      hasher.putBytes(messages[next], start, length);
+      left -= length;
+    }
+    return this;
   }
 
   public ByteString finish() {

@@ -37,7 +37,7 @@ public final class Specs {
   /** Checks the part that differs from job to job. */
   public static void checkCommand(JobSpec job) {
     checkWords(job);
-    checkSize(job);
+    checkSize(job.getSerializedSize());
   }
 
   public static void checkWords(JobSpec job) {
@@ -53,9 +53,8 @@ public final class Specs {
     }
   }
 
-  public static void checkSize(JobSpec job) {
-    Checks.atMost(
-        "Bytes in a job's command and settings", job.getSerializedSize(), Limits.JOB_BYTES);
+  public static void checkSize(int jobBytes) {
+    Checks.atMost("Bytes in a job's command and settings", jobBytes, Limits.JOB_BYTES);
   }
 
   /** Checks all but the command, and gives the job with its defaults, in one standard form. */

@@ -28,10 +28,10 @@ public record SubmittedFiles(ByteString bytes, String digest) {
   private static final int MAX_PART_BYTES = 255;
 
   public static SubmittedFiles of(Files files) {
-    List<String> paths = ShippedPaths.of(files);
-    if (paths.isEmpty()) {
+    if (files.getFilesCount() + files.getFoldersCount() == 0) {
       return NONE;
     }
+    List<String> paths = ShippedPaths.of(files);
     Checks.atMost("Files in one submission", paths.size(), MAX_FILES);
     List<File> sorted = files.getFilesList().stream().sorted(comparing(File::getPath)).toList();
     long size = sorted.stream().mapToLong(file -> file.getData().size()).sum();

@@ -142,19 +142,22 @@ final class Admission {
     MemoryBudget memory = parts.memory();
     memory.checkCouldHold(load.rowLaneBytes());
     String shortage = memory.startedShortage();
-    // Queues' settings alone can fill the part that a sweep may use, and no wait would free that.
-    boolean isAlone =
-        comingBytes == 0 && parts.board().hasHeardAll() && parts.board().unfinished() == 0;
-    if (shortage == null && !isAlone) {
+    if (shortage == null) {
       double part = load.rowLaneBytes() > 0 ? MemoryBudget.FOR_MANY_LANES : 1;
       for (String queue : load.queues()) {
         part = Math.min(part, partOfRoom(queue));
       }
       shortage = memory.lanesShortage(comingBytes + load.rowLaneBytes(), part);
+      shortage = shortage != null && isAlone() ? null : shortage;
     }
     if (shortage != null) {
       throw memory.refusal(shortage);
     }
+  }
+
+  /** Queues' settings alone can fill the part that a sweep may use, and no wait would free that. */
+  private boolean isAlone() {
+    return comingBytes == 0 && parts.board().hasHeardAll() && parts.board().unfinished() == 0;
   }
 
   private double partOfRoom(String name) {

@@ -2,13 +2,15 @@ package squall.server.jobs.submit;
 
 import static squall.server.call.Refusal.Kind.INVALID;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
-import squall.api.After;
+import java.util.List;
+import java.util.function.Predicate;
+import squall.api.Files;
 import squall.api.JobScripts;
 import squall.api.JobSpec;
 import squall.api.Limits;
-import squall.api.StoreNeeds;
 import squall.api.SubmitRequest;
 import squall.api.Token;
 import squall.core.model.FieldCursor;
@@ -17,6 +19,7 @@ import squall.core.proto.NewBatch;
 import squall.core.proto.Order;
 import squall.core.proto.Page;
 import squall.core.proto.Submit;
+import squall.server.call.LoneJobs;
 import squall.server.call.Refusal;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
@@ -33,6 +36,7 @@ import squall.server.objects.FileSettings;
 final class PlainJobs {
   private final Token token;
   private final SubmittedFiles files;
+  private final JobScripts scripts;
   private final SharedSettings shared;
   private final Submit.Builder submit = Submit.newBuilder();
   private final Digest digest = new Digest();
@@ -41,46 +45,51 @@ final class PlainJobs {
   private JobSpec spec = JobSpec.getDefaultInstance();
   private RowPages commands = new RowPages();
 
-  private PlainJobs(SubmittedFiles files, Token token, SharedSettings shared) {
+  private PlainJobs(Files shipped, Token token, SharedSettings shared) {
     this.shared = shared;
-    this.files = files;
+    files = SubmittedFiles.of(shipped);
+    scripts = Checks.parsed(() -> new JobScripts(shipped, ""));
     this.token = token;
   }
 
   /** The order to save a submission, with its digest. */
   static Order.Builder order(SubmitRequest request, Token token, SharedSettings shared) {
-    if (request.getJobsCount() == 0) {
+    ByteString lone = LoneJobs.of(request).orElse(null);
+    if (lone == null && request.getJobsCount() == 0) {
       throw INVALID.because("The submission has no `jobs`.");
     }
     Checks.atMost(
         "Jobs in one submission (split it, or make it a sweep)",
         request.getJobsCount(),
         Limits.JOBS_IN_SUBMISSION);
-    PlainJobs jobs = new PlainJobs(SubmittedFiles.of(request.getFiles()), token, shared);
-    JobScripts scripts = Checks.parsed(() -> new JobScripts(request.getFiles(), ""));
-    boolean startsRun = true;
-    for (int i = 0; i < request.getJobsCount(); i++) {
-      try {
-        JobSpec job = request.getJobs(i);
-        Checks.passes(() -> scripts.check(job));
-        Specs.checkWords(job);
-        boolean endsRun = i + 1 == request.getJobsCount() || differ(job, request.getJobs(i + 1));
-        if (startsRun && endsRun && jobs.mayJoinOthers(job)) {
-          jobs.addSingle(job);
-        } else {
-          jobs.add(job);
-        }
-        startsRun = endsRun;
-      } catch (Refusal refusal) {
-        throw request.getJobsCount() == 1
-            ? refusal
-            : refusal.kind().because("In jobs[" + i + "]: " + refusal.getMessage());
-      }
+    PlainJobs jobs = new PlainJobs(request.getFiles(), token, shared);
+    if (lone == null) {
+      jobs.addAll(request.getJobsList());
+    } else if (!jobs.addSingle(lone.toByteArray())) {
+      jobs.add(JobParts.parse(lone));
     }
     jobs.endBatch();
     return Order.newBuilder()
         .setSubmit(jobs.submit.setFiles(jobs.files.bytes()))
         .setDigest(jobs.digest.finish());
+  }
+
+  private void addAll(List<JobSpec> jobs) {
+    boolean startsRun = true;
+    for (int i = 0; i < jobs.size(); i++) {
+      JobSpec job = jobs.get(i);
+      boolean endsRun = i + 1 == jobs.size() || differ(job, jobs.get(i + 1));
+      try {
+        if (!startsRun || !endsRun || !addSingle(job.toByteArray())) {
+          add(job);
+        }
+      } catch (Refusal refusal) {
+        throw jobs.size() == 1
+            ? refusal
+            : refusal.kind().because("In jobs[" + i + "]: " + refusal.getMessage());
+      }
+      startsRun = endsRun;
+    }
   }
 
   /** Checks all but its command, and gives those settings in their standard form. */
@@ -101,38 +110,52 @@ final class PlainJobs {
         || !one.getEnvMap().equals(other.getEnvMap());
   }
 
-  /** A partition frees dependants, files and objects by the batch. */
-  private boolean mayJoinOthers(JobSpec job) {
-    return files.digest().isEmpty()
-        && After.of(job).isEmpty()
-        && !job.getKeepCheckpoint()
-        && !StoreNeeds.any(job);
-  }
-
-  /** Its digest is that of a batch of one, however it is split. */
-  private void addSingle(JobSpec job) {
-    endBatch();
-    SharedSettings.Split split = shared.split(job, token);
-    Settings settings = split.settings();
-    byte[] own = Digest.canonical(split.own());
-    if (own.length + settings.canonical.length > Limits.JOB_BYTES / 2) {
-      Specs.checkSize(job); // To measure a map costs as much as to write it.
+  /**
+   * Returns false if the job needs a batch to itself. Its digest is that of such a batch, however
+   * it is split.
+   */
+  private boolean addSingle(byte[] job) {
+    if (!files.digest().isEmpty()) {
+      return false;
     }
-    int command = commandBytes(own);
+    Specs.checkSize(job.length);
+    JobParts parts = JobParts.of(job);
+    SharedSettings.Split split = shared.split(parts, token);
+    if (split == null) {
+      return false;
+    }
+    Settings settings = split.settings();
+    checkOwn(split.own(), settings);
+    endBatch();
+    byte[] own = Digest.canonical(split.own());
+    FieldCursor fields = new FieldCursor(own, 0);
+    int command = fields.skipAll(JobSpec.COMMAND_FIELD_NUMBER);
+    byte[] labels = Arrays.copyOfRange(own, fields.skipAll(JobSpec.ENV_FIELD_NUMBER), own.length);
     Page page = Page.newBuilder().addRows(UnsafeByteOperations.unsafeWrap(own, 0, command)).build();
-    digest.addMerged(settings.canonical, own, command).add(1).add(page.toByteArray());
+    digest.addMerged(settings.canonical, parts.variables().bytes, labels).add(1).add(page);
     submit.addBatches(
         NewBatch.newBuilder()
             .setHeader(settings.header)
             .setCount(1)
             .setSettingsId(settings.id)
             .setJob(UnsafeByteOperations.unsafeWrap(own)));
+    return true;
+  }
+
+  private void checkOwn(JobSpec own, Settings settings) {
+    JobSpec spec = settings.header.getSpec();
+    Predicate<String> isSet =
+        name -> own.containsEnv(name) || settings.variableNames.contains(name);
+    Checks.passes(() -> scripts.check(spec, own.getCommandList(), isSet));
+    Specs.checkWords(own);
+    Specs.checkOwn(own, spec.getSecretsList());
   }
 
   private void add(JobSpec job) {
-    Specs.checkSize(job);
+    Checks.passes(() -> scripts.check(job));
+    Specs.checkCommand(job);
     byte[] bytes = job.toByteArray();
-    int split = commandBytes(bytes);
+    int split = new FieldCursor(bytes, 0).skipAll(JobSpec.COMMAND_FIELD_NUMBER);
     if (commands.rows() == 0
         || !Arrays.equals(bytes, split, bytes.length, lastSettings, 0, lastSettings.length)) {
       lastSettings = Arrays.copyOfRange(bytes, split, bytes.length);
@@ -164,9 +187,5 @@ final class PlainJobs {
     }
     submit.addBatches(batch);
     commands = new RowPages();
-  }
-
-  private static int commandBytes(byte[] job) {
-    return new FieldCursor(job, 0).skipAll(JobSpec.COMMAND_FIELD_NUMBER);
   }
 }

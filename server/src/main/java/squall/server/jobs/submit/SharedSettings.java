@@ -1,19 +1,17 @@
 package squall.server.jobs.submit;
 
-import static java.util.Comparator.comparingLong;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import squall.api.After;
 import squall.api.JobSpec;
+import squall.api.StoreNeeds;
 import squall.api.Token;
 import squall.server.jobs.input.Specs;
 
@@ -36,7 +34,7 @@ final class SharedSettings {
   /** How many harnesses can take turns in one queue, with one token. */
   private static final int KEPT = 4;
 
-  /** {@code own} has been checked, but for its command. */
+  /** The settings have been checked, and what is the job's own has not. */
   record Split(Settings settings, JobSpec own) {}
 
   /** Jobs that differ only in what may be their own. */
@@ -48,18 +46,18 @@ final class SharedSettings {
    * @param bare shares no variables, and so suits them all
    * @param misfits the variables of jobs that shared too little
    */
-  private record Known(Settings bare, List<Settings> richer, List<Map<String, String>> misfits) {
+  private record Known(Settings bare, List<Settings> richer, List<Variables> misfits) {
     int weigh(Key key) {
       long bytes = (2L + richer.size()) * (key.rest.size() + HEAP_FOR_SETTINGS / HEAP_FOR_A_BYTE);
-      for (Map<String, String> variables : candidates()) {
-        bytes += Settings.bytes(variables);
+      for (Variables variables : candidates()) {
+        bytes += variables.size();
       }
       return Ints.saturatedCast(HEAP_FOR_A_BYTE * bytes);
     }
 
     /** Settings come first, so that a variable which changes now and then soon drops out. */
-    Iterable<Map<String, String>> candidates() {
-      return Iterables.concat(Lists.transform(richer, settings -> settings.env), misfits);
+    Iterable<Variables> candidates() {
+      return Iterables.concat(Lists.transform(richer, settings -> settings.variables), misfits);
     }
   }
 
@@ -70,54 +68,57 @@ final class SharedSettings {
           .<Key, Known>weigher((key, known) -> known.weigh(key))
           .build();
 
-  /** Refuses a job that is not valid, or that the token may not submit. */
-  Split split(JobSpec job, Token token) {
-    Map<String, String> env = job.getEnvMap();
-    JobSpec rest = job.toBuilder().clearCommand().clearName().clearTags().clearEnv().build();
-    Key key = new Key(token.getName(), rest.toByteString());
+  /**
+   * Null for a job that needs a batch to itself. Refuses settings that are not valid, or that the
+   * token may not use.
+   */
+  @Nullable Split split(JobParts job, Token token) {
+    Key key = new Key(token.getName(), job.rest());
     Known known = cache.getIfPresent(key);
     if (known == null) {
-      known = new Known(new Settings(rest, Map.of(), token), List.of(), List.of());
+      JobSpec rest = JobParts.parse(job.rest());
+      if (needsOwnBatch(rest)) {
+        return null;
+      }
+      JobSpec complete = PlainJobs.settings(rest, "", token).build();
+      known = new Known(new Settings(complete, Variables.NONE, token), List.of(), List.of());
       cache.put(key, known);
     }
-    Settings settings =
-        known.richer.stream()
-            .filter(it -> it.suit(env))
-            .max(comparingLong(it -> it.envBytes))
-            .orElse(known.bare);
-    Specs.checkRights(settings.header.getSpec(), token);
-    if (Settings.bytes(env) - settings.envBytes > WORTHWHILE_BYTES) {
-      settings = improve(key, known, settings, rest, env, token);
-    }
-    JobSpec.Builder own =
-        JobSpec.newBuilder()
-            .addAllCommand(job.getCommandList())
-            .setName(job.getName())
-            .putAllTags(job.getTagsMap());
-    for (var variable : env.entrySet()) {
-      if (!settings.env.containsKey(variable.getKey())) {
-        own.putEnv(variable.getKey(), variable.getValue());
+    Specs.checkRights(known.bare.header.getSpec(), token);
+    Variables all = job.variables();
+    Settings best = known.bare;
+    Variables own = all;
+    for (Settings settings : known.richer) {
+      int left = all.size() - settings.variables.size();
+      Variables others = left >= 0 && left < own.size() ? all.without(settings.variables) : own;
+      if (left < own.size() && others.size() == left) {
+        best = settings;
+        own = others;
       }
     }
-    Split split = new Split(settings, own.build());
-    Specs.checkOwn(split.own, settings.header.getSpec().getSecretsList());
-    return split;
+    if (own.size() > WORTHWHILE_BYTES) {
+      best = improve(key, known, best, all, token);
+      own = all.without(best.variables);
+    }
+    return new Split(best, JobParts.parse(job.own().concat(own.encoded())));
+  }
+
+  /** A partition frees dependants, checkpoints and objects by the batch. */
+  private static boolean needsOwnBatch(JobSpec job) {
+    return !After.of(job).isEmpty() || job.getKeepCheckpoint() || StoreNeeds.any(job);
   }
 
   /** New settings must share half as much again, or each run of like jobs would get its own. */
-  private Settings improve(
-      Key key, Known known, Settings best, JobSpec rest, Map<String, String> env, Token token) {
-    for (Map<String, String> other : known.candidates()) {
-      Map<String, String> common =
-          Maps.filterEntries(env, it -> it.getValue().equals(other.get(it.getKey())));
-      if (Settings.bytes(common) >= best.envBytes * 3 / 2 + WORTHWHILE_BYTES) {
-        Settings better = new Settings(rest, common, token);
+  private Settings improve(Key key, Known known, Settings best, Variables all, Token token) {
+    for (Variables other : known.candidates()) {
+      Variables common = all.inCommonWith(other);
+      if (common.size() >= best.variables.size() * 3L / 2 + WORTHWHILE_BYTES) {
+        Settings better = new Settings(best.header.getSpec(), common, token);
         cache.put(key, new Known(known.bare, withFirst(better, known.richer), List.of()));
         return better;
       }
     }
-    Map<String, String> misfit = new LinkedHashMap<>(env);
-    cache.put(key, new Known(known.bare, known.richer, withFirst(misfit, known.misfits)));
+    cache.put(key, new Known(known.bare, known.richer, withFirst(all, known.misfits)));
     return best;
   }
 

@@ -79,7 +79,9 @@ class JsonFormTest {
       Message.Builder expected = prototype.newBuilderForType();
       JsonFormat.parser().merge(json, expected);
 
-      assertThat(AsJson.request(prototype, json)).isEqualTo(expected.build());
+      // A lone job is left as bytes.
+      var read = AsJson.request(prototype, json).toByteString();
+      assertThat(prototype.getParserForType().parseFrom(read)).isEqualTo(expected.build());
     }
   }
 

@@ -3,13 +3,17 @@ package squall.server.jobs.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import squall.api.JobSpec;
 import squall.api.Row;
@@ -19,6 +23,8 @@ import squall.core.model.Codecs;
 import squall.core.proto.NewBatch;
 import squall.core.proto.Order;
 import squall.core.proto.Page;
+import squall.server.call.LoneJobs;
+import squall.server.call.Refusal;
 import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.Specs;
 
@@ -39,13 +45,7 @@ class PlainJobsTest {
       ByteString shared = single.getHeader().getSpec().toByteString();
       ByteString whole = shared.concat(single.getHeader().getSharedEnv()).concat(single.getJob());
       assertThat(Codecs.parse(JobSpec.parser(), whole)).isEqualTo(complete);
-      Row command = Row.newBuilder().addAllValues(job.getCommandList()).build();
-      Digest ofBatch =
-          new Digest()
-              .add(complete.toBuilder().clearCommand().build())
-              .add(1)
-              .add(Page.newBuilder().addRows(command.toByteString()).build().toByteArray());
-      assertThat(order.getDigest()).isEqualTo(ofBatch.finish());
+      assertThat(order.getDigest()).isEqualTo(digestOfBatch(complete));
     }
   }
 
@@ -67,8 +67,67 @@ class PlainJobsTest {
     assertThat(settings).hasSize(3);
   }
 
+  /** Other libraries may repeat a name, leave out an empty value, or write the value first. */
+  @Test
+  void aJobMeansWhatProtobufSaysHoweverItsBytesAreLaidOutOrDamaged() {
+    List<ByteString> oddVariables =
+        Stream.of("3a040a025631", "3a071201780a025632", "3a00", "3a87000a025633120178")
+            .map(ByteString::fromHex)
+            .toList();
+    int refused = 0;
+    for (int i = 0; i < 3_000; i++) {
+      ByteString odd = oddVariables.get(random.nextInt(oddVariables.size()));
+      ByteString more = i % 2 == 0 ? odd : anyJob().toByteString();
+      byte[] bytes = anyJob().toByteString().concat(more).toByteArray();
+      if (i % 3 == 0) {
+        bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+      }
+      ByteString job = ByteString.copyFrom(bytes);
+      ByteString expected = digestOrNothing(() -> digestOfBatch(checked(job)));
+
+      assertThat(digestOrNothing(() -> order(job).getDigest())).isEqualTo(expected);
+      refused += expected.isEmpty() ? 1 : 0;
+    }
+    assertThat(refused).isBetween(500, 1_500);
+  }
+
+  private static JobSpec checked(ByteString bytes) {
+    JobSpec job = JobParts.parse(bytes);
+    Specs.checkCommand(job);
+    return PlainJobs.settings(job, "", TOKEN).addAllCommand(job.getCommandList()).build();
+  }
+
+  private static ByteString digestOrNothing(Supplier<ByteString> digest) {
+    try {
+      return digest.get();
+    } catch (Refusal _) {
+      return ByteString.EMPTY;
+    }
+  }
+
+  private static ByteString digestOfBatch(JobSpec complete) {
+    Row command = Row.newBuilder().addAllValues(complete.getCommandList()).build();
+    return new Digest()
+        .add(complete.toBuilder().clearCommand().build())
+        .add(1)
+        .add(Page.newBuilder().addRows(command.toByteString()).build().toByteArray())
+        .finish();
+  }
+
   private Order.Builder order(JobSpec job) {
-    return PlainJobs.order(SubmitRequest.newBuilder().addJobs(job).build(), TOKEN, shared);
+    return order(job.toByteString());
+  }
+
+  private Order.Builder order(ByteString job) {
+    SubmitRequest keyed = SubmitRequest.newBuilder().setKey("key").build();
+    ByteString wire = Codecs.withField(keyed, SubmitRequest.JOBS_FIELD_NUMBER, job);
+    try {
+      SubmitRequest request = (SubmitRequest) LoneJobs.parseRequest(keyed, wire);
+      assertThat(request.getKey()).isEqualTo("key");
+      return PlainJobs.order(request, TOKEN, shared);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private JobSpec anyJob() {
