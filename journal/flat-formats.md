@@ -1,6 +1,6 @@
 # Flat formats for the hot path
 
-**A design on paper. None of it is built.** Figures are of 79278d3 where marked *measured*, and otherwise arithmetic or estimates.
+**A design on paper.** [Flat commands](flat-path.md) says what was built of the entry and its buffers. Figures are of 79278d3 where marked *measured*, and otherwise arithmetic or estimates.
 
 ## The problem
 
