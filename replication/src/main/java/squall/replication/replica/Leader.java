@@ -59,7 +59,7 @@ final class Leader implements Applier.Audience {
     term = log.term();
     firstIndex = log.lastIndex();
     feeds = new FollowerProgressTable(seat, applier);
-    proposals = new Proposals(seat, consensus, applier, this::wake);
+    proposals = new Proposals(seat, consensus, applier);
     reads = new ReadIndexQueue(seat, feeds, applier.machine());
     steering = new MembershipReconciler(seat, consensus, feeds);
     handover = new Handover(seat, consensus, feeds);

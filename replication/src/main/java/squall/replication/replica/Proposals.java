@@ -22,9 +22,6 @@ final class Proposals {
   /** A larger entry would save nothing more, and hold up its loop for longer. */
   private static final int JOINED_BYTES = 1 << 20;
 
-  /** How long a command waits for those that other servers sent on the same beat. */
-  private static final int GATHER_MS = 2;
-
   private static final int HEAP_BYTES_FOR_A_REQUEST = 256;
 
   private record Appended(long index, List<Consumer<Answer>> callbacks) {}
@@ -36,12 +33,9 @@ final class Proposals {
   private final Deque<Request> own = new ArrayDeque<>();
   private final Queue<Request> waiting = new ArrayDeque<>();
   private final Queue<Appended> appended = new ArrayDeque<>();
-  private final Runnable wake;
   private long waitingBytes;
-  private boolean gathering;
 
-  Proposals(ReplicaContext seat, Consensus consensus, Applier applier, Runnable wake) {
-    this.wake = wake;
+  Proposals(ReplicaContext seat, Consensus consensus, Applier applier) {
     this.seat = seat;
     this.log = seat.log;
     this.consensus = consensus;
@@ -54,10 +48,6 @@ final class Proposals {
     } else if (waitingBytes >= WAITING_BYTES) {
       request.answer(refusal("has more commands waiting than it can take"));
     } else {
-      if (waiting.isEmpty() && applier.machine().joinsCommands()) {
-        gathering = true;
-        seat.loop.schedule(GATHER_MS, this::gathered);
-      }
       waiting.add(request);
       waitingBytes += weight(request);
     }
@@ -76,7 +66,7 @@ final class Proposals {
       Request request = own.remove();
       append(request.body(), List.of(request.callback()));
     }
-    for (dropExpired(); !gathering && !waiting.isEmpty() && hasRoom(); dropExpired()) {
+    for (dropExpired(); !waiting.isEmpty() && hasRoom(); dropExpired()) {
       ByteString body = ByteString.EMPTY;
       List<Consumer<Answer>> callbacks = new ArrayList<>();
       do {
@@ -87,11 +77,6 @@ final class Proposals {
       } while (nextCanJoin(body));
       append(body, callbacks);
     }
-  }
-
-  private void gathered() {
-    gathering = false;
-    wake.run();
   }
 
   private boolean nextCanJoin(ByteString body) {
