@@ -30,6 +30,11 @@ final class Credits {
 
   private static final long IDLE_LEVEL = 16 << 20;
 
+  /**
+   * A spell that begins with less than this in use, as a cold start does, is not the saves' doing.
+   */
+  private static final long HARMLESS_USE = 2 << 20;
+
   /** One stall can touch two reviews. Pacing for it would cost more messages than it saved. */
   private static final int SLOW_REVIEWS = 3;
 
@@ -112,7 +117,7 @@ final class Credits {
     usedBytesPerSecond = (3 * usedBytesPerSecond + lately) / 4;
     slowReviews = wasBehindWithin.test(elapsedMs) ? slowReviews + 1 : 0;
     boolean behind = slowReviews >= SLOW_REVIEWS;
-    if (slowReviews == SLOW_REVIEWS) {
+    if (slowReviews == SLOW_REVIEWS && usedBytesPerSecond >= HARMLESS_USE) {
       safeLevel = Math.max(IDLE_LEVEL, usedBytesPerSecond * 5 / 4);
     }
     long raised = Math.max(level * 21 / 20, Math.min(level * 3 / 2, safeLevel));

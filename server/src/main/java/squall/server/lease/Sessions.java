@@ -38,8 +38,6 @@ public final class Sessions {
   /** Renewals are then most of what is left to shed, and the lease clock must keep time. */
   private static final int RENEWALS_IN_OVERLOAD = 3;
 
-  private static final int SLOW_SWEEPS_IN_OVERLOAD = 5;
-
   /** A small fleet renews this often, which is how soon a job hears that it was cancelled. */
   private static final int BRISK_RENEWAL_MS = 1_000;
 
@@ -75,6 +73,7 @@ public final class Sessions {
 
   private final Board board;
   private final Absentees absentees;
+  private final Overload overload;
   private final int leaseMs;
   private final Thresholds thresholds;
   private final Map<Long, Session> open = new LinkedHashMap<>();
@@ -82,8 +81,6 @@ public final class Sessions {
   private Consumer<Session> onJoin = _ -> {};
   private Predicate<Hello> drained = _ -> false;
   private volatile int count;
-  private int slowSweeps;
-  private long overloadedUntilMs = Long.MIN_VALUE;
   private long lastId;
   private long slots;
   private long joins;
@@ -96,6 +93,7 @@ public final class Sessions {
     mailbox = new Mailbox(loop, partitions.beat());
     leaseMs = parts.config().leaseMs();
     board = parts.board();
+    overload = new Overload(leaseMs);
     absentees = new Absentees(loop, parts.cluster(), leaseMs);
     singleLeases = new SingleLeases(loop, absentees);
     thresholds = parts.config().thresholds();
@@ -199,7 +197,7 @@ public final class Sessions {
   }
 
   int renewEveryMs() {
-    boolean overloaded = areMany() && loop.nowMs() < overloadedUntilMs;
+    boolean overloaded = areMany() && overload.holdsAt(loop.nowMs());
     int usual = leaseMs / (overloaded ? RENEWALS_IN_OVERLOAD : RENEWALS_IN_LEASE);
     return slots <= thresholds.smallFleetSlots() ? Math.min(usual, BRISK_RENEWAL_MS) : usual;
   }
@@ -272,10 +270,7 @@ public final class Sessions {
 
   private void sweep() {
     partitions.beat().review(count, slots);
-    slowSweeps = partitions.wasBehindWithin(SWEEP_MS) ? slowSweeps + 1 : 0;
-    if (slowSweeps >= SLOW_SWEEPS_IN_OVERLOAD) {
-      overloadedUntilMs = loop.nowMs() + leaseMs;
-    }
+    overload.review(partitions.wasBehindWithin(SWEEP_MS), loop.nowMs());
     absentees.review();
     singleLeases.forgetOld();
     if (board.anyStalled()) {

@@ -156,6 +156,19 @@ class CreditsTest {
   }
 
   @Test
+  void aSlowStartWithNoSavesLeavesNoFearOfThem() {
+    behind = true;
+    measure(20);
+    behind = false;
+    add(10_000, LIGHT, 25_000, 5_000);
+    measure(20);
+    measure(5);
+
+    assertThat(longestWaitMs(LIGHT)).isLessThan(5_000);
+    assertThat(bytes(LIGHT)).isGreaterThan(5 * 49_000_000L);
+  }
+
+  @Test
   void anOverloadThatNeverEndsStarvesNoWorker() {
     add(10_000, LIGHT, 50_000, 5_000);
     behind = true;
