@@ -60,6 +60,6 @@ was 174 ms, which misses its gate.
 
 The **level** is in bytes a second. A second is slow if an entry takes over 400 ms, or most partitions have no leader. From the third such second in a row,
 each halves the level, starting from what is used. Otherwise it
-grows by half, up to four times what is used, but only by a twentieth once it is a quarter above the use that last made entries slow.
+grows by half, up to four times what is used, but only by a twentieth once it is a quarter above the use that last made entries slow. Under 2 MiB/s, use is not blamed.
 Light saves that have waited are granted at an eighth of the level while most links hold an entry older than 120 ms.
 The level never falls so low that a worker's light saves wait over about five minutes. See `Credits`.

@@ -30,7 +30,24 @@ So flat commands could gain a tenth at most. Renewals and checkpoints are 98% of
 
 A checkpoint still has four small objects between the two threads.
 
-RESULTS
+## What it gained
+
+One run each, with TLS, on servers of 2 cores beside a busy machine, and without the compiler's CPU. A tenth means nothing.
+
+| At x1, with flat commands alone | Before | After |
+|---|---|---|
+| Garbage, MB/s | 310 to 337, on an idle machine | 212 and 222 |
+| Of that, parsing and encoding workers' commands | about 65 | about 35, of which 25 is the bytes themselves |
+| Workers' loops, the front and replicas, in cores | Not measured on these cores | 0.16, 0.10 and 0.24 |
+
+The breakdown before is twice that of x0.5, whose total was 145 MB/s. So some of the difference in the first row is the set-up: only 30 to 70 MB/s is ours for sure.
+With the other changes of this release, x0.5 took 0.70 core and 115 to 120 MB/s. The floor for the workers' loops is 0.09 core at x1, and over half of ours is the kernel and TLS.
+
+| Tried | Result | |
+|---|---|---|
+| All servers keep one beat, by the wall clock, and a leader joins what waits | 1.4 shipments in an entry, on `release-day-short.toml` at x0.4 | Kept. Its CPU was not measured by itself |
+| The leader also holds a command 2 ms for the others: "Try holding a command for those of other servers" | 1.8. But appending and receiving entries is only 3% of the CPU | Reverted |
+| The [tick](one-tick.md) from 500 workers, on `short-jobs.toml` at x0.7 | 1.15 cores against 1.23, for 5% fewer jobs | Not committed |
 
 ## Short jobs
 
@@ -50,7 +67,9 @@ It was 6.3 to 6.6 s on `zone-squeeze-short.toml` at any scale, and 5.0 s with no
 they waited one more for their next renewal, by a rule that spreads the workers of a server that closes its sockets. Those saves are 1.4% of the short file's, which puts the p99 at 6.7 s by arithmetic.
 Workers find silence at their own renewals, and so are spread already. They now move at once.
 
-GATE
+That was not enough on cores so small that the start is slow. At x0.5 on 2 cores the p99 was still 9.6 s, and at x1 with no fault 30 s. The log's growth showed why: after the start had ended, credit took 15 s to come back
+and then crept, for fear of saves that had never been sent. And workers renewed half as often for another 30 s. Now a spell that begins with few saves teaches credit nothing, and a first overload is held for 10 s: see `Overload`.
+Tests on simulated time show each rule. No real run has yet shown the gate met.
 
 ## Wrong guesses
 
