@@ -1,6 +1,7 @@
 // The dashboard of three real servers. The last tests freeze and kill some.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { browse, card, enter, page, row, sees, signIn, token } from "./browser.js";
 import { Cluster } from "./cluster.js";
@@ -32,6 +33,20 @@ test("only a good token signs in", async () => {
   await row("Servers", "server-3").waitFor();
   await page.reload();
   await row("Servers", "server-3").waitFor();
+});
+
+test("a job's files and its whole log can be downloaded", async () => {
+  const script = "echo hello; echo one > a.txt; echo two > b.txt; seq 400000 > large.txt";
+  const id = cluster.run(script, "--output=*.txt", "--keep-log=always");
+  await signIn(id);
+
+  const lines = Array.from({ length: 400_000 }, (_, i) => `${i + 1}\n`).join("");
+  const expected = { "b.txt": "two\n", "large.txt": lines, [`${id}.log`]: "hello\n" };
+  for (const [name, text] of Object.entries(expected)) {
+    const download = page.waitForEvent("download");
+    await card("Files").getByRole("button", { name }).click();
+    assert.ok(readFileSync(await (await download).path(), "utf8") === text, name);
+  }
 });
 
 test("a token in the address signs in, and leaves the address", async () => {
