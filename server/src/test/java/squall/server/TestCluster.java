@@ -45,6 +45,7 @@ public final class TestCluster {
   private final List<Front> fronts;
   private Token token = Token.newBuilder().setName("tester").build();
   private boolean diskShort;
+  private long storeMs;
 
   /** Three servers and four partitions. */
   public TestCluster() {
@@ -77,7 +78,9 @@ public final class TestCluster {
                         server,
                         configs.apply(servers.indexOf(server)),
                         new StoreAccess(
-                            "test " + seed, location -> bucket(location.getUrl()), Runnable::run)))
+                            "test " + seed,
+                            location -> bucket(location.getUrl()),
+                            this::reachStore)))
             .toList()
             .stream()
             .map(this::await)
@@ -102,6 +105,15 @@ public final class TestCluster {
   public void inherit(TestCluster original) {
     settings.putAll(original.settings);
     buckets.putAll(original.buckets);
+  }
+
+  /** How long each request to a store takes from now on. */
+  public void setStoreMs(long ms) {
+    storeMs = ms;
+  }
+
+  private void reachStore(Runnable request) {
+    world.after(storeMs, request);
   }
 
   /** What a store with this URL is. */

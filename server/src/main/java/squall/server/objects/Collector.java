@@ -14,6 +14,7 @@ import squall.core.proto.ObjectsOrder;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
+import squall.server.proto.BackupPin;
 
 /**
  * Says when and where the store is swept, at the server that leads partition 0. Partitions point to
@@ -29,12 +30,14 @@ final class Collector {
   /** The rests after sweeps, for each object that was left. */
   private static final double CHECKPOINT_REST_MS = 0.2;
 
-  private static final double WHOLE_REST_MS = 2;
+  private static final long WHOLE_REST_MS = 2;
 
   private final FrontParts parts;
   private final ObjectStore store;
   private final Sweeper sweeper;
   private final PartitionRecords records;
+  private long wholeDueMs = Long.MIN_VALUE;
+  private List<BackupPin> knownPins = List.of();
   private Census reported = Census.getDefaultInstance();
 
   Collector(FrontParts parts, Pins pins) {
@@ -82,11 +85,23 @@ final class Collector {
         .thenApply(left -> Censuses.sum(left, 0).getObjects() * CHECKPOINT_REST_MS);
   }
 
+  /** What only a backup needed is no partition's litter, so a pin that goes ends the rest. */
   private CompletableFuture<Double> sweepAll() {
+    List<BackupPin> pins = store.setting().getPinsList();
+    if (parts.loop().nowMs() < wholeDueMs && pins.containsAll(knownPins)) {
+      knownPins = pins;
+      return completedFuture(0.0);
+    }
     return store
-        .inOwnPlaces(place -> sweeper.sweep(place, ""))
+        .inOwnPlaces(sweeper::sweepAll)
         .thenCompose(this::report)
-        .thenApply(census -> 2 * EVERY_MS + census.getObjects() * WHOLE_REST_MS);
+        .thenApply(
+            census -> {
+              knownPins = pins;
+              wholeDueMs =
+                  parts.loop().nowMs() + 2L * EVERY_MS + census.getObjects() * WHOLE_REST_MS;
+              return 0.0;
+            });
   }
 
   /** An idle cluster writes nothing. */

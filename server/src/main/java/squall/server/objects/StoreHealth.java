@@ -2,7 +2,6 @@ package squall.server.objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -27,6 +26,8 @@ public final class StoreHealth {
   private static final int PROBE_EVERY_MS = 1_000;
   private static final int AGAIN_MS = 100;
   private static final int PATIENCE_MS = 8_000;
+  private static final int SLOW_MS = 2_000;
+  private static final String SLOW = "The store is slow to answer.";
   private static final int READERS_PATIENCE_MS = 1_000;
   private static final byte[] MARKER = "Squall keeps jobs' files here.\n".getBytes(UTF_8);
 
@@ -43,6 +44,9 @@ public final class StoreHealth {
 
   /** Done once the present row of probes has shown whether it works. Null while none is made. */
   private @Nullable CompletableFuture<Boolean> verdict;
+
+  /** Of the probe that is under way. */
+  private long sentMs = Long.MAX_VALUE;
 
   private boolean wanted;
   private int successes;
@@ -69,16 +73,19 @@ public final class StoreHealth {
   /** The same, after a try if there has been none lately. */
   public CompletableFuture<String> problem() {
     CompletableFuture<Boolean> tried = want();
-    return tried.isDone()
-        ? completedFuture(knownProblem())
-        : tried.applyToEither(
-            Calls.after(loop, READERS_PATIENCE_MS),
-            _ -> tried.isDone() ? knownProblem() : "The store is slow to answer.");
+    return (tried.isDone()
+            ? tried
+            : tried.applyToEither(Calls.after(loop, READERS_PATIENCE_MS), it -> it))
+        .thenApply(_ -> knownProblem().isEmpty() && isInDoubt() ? SLOW : knownProblem());
+  }
+
+  private boolean isInDoubt() {
+    return !want().isDone() || sentMs < loop.nowMs() - SLOW_MS;
   }
 
   /** Whether such a job might only take up a slot. */
   public boolean holdsBack(Shape shape) {
-    return needs(shape) && (!want().isDone() || failures >= FAILURES_TO_BE_DOWN);
+    return needs(shape) && (isInDoubt() || failures >= FAILURES_TO_BE_DOWN);
   }
 
   /** To record a verdict needs no store. */
@@ -102,6 +109,7 @@ public final class StoreHealth {
       return;
     }
     wanted = false;
+    sentMs = loop.nowMs();
     boolean writes = successes % PROBES_FOR_EACH_WRITE == 0;
     Calls.whenDone(
         store.current().thenCompose(place -> probe(store.link(place), place, writes)),
@@ -114,10 +122,10 @@ public final class StoreHealth {
       LOG.info("The store works again");
     }
     failures = 0;
+    successes++;
+    sentMs = Long.MAX_VALUE;
     requireNonNull(verdict).complete(true);
-    if (successes++ == 0) {
-      onWorking.run();
-    }
+    onWorking.run();
     loop.schedule(PROBE_EVERY_MS, this::probe);
   }
 

@@ -2,6 +2,7 @@ package squall.server.objects;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -23,6 +24,7 @@ import squall.platform.Bucket;
 import squall.platform.Bucket.Item;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
+import squall.server.call.Refusal;
 import squall.server.proto.Place;
 
 /**
@@ -46,12 +48,32 @@ final class Sweeper {
 
   /** Counts the objects that are left. */
   CompletableFuture<Census> sweep(Place place, String prefix) {
+    return sweep(place, prefix, page -> garbage(place, page));
+  }
+
+  /** It may take hours, so it passes over a page that cannot be judged just now. */
+  CompletableFuture<Census> sweepAll(Place place) {
+    return sweep(
+        place,
+        "",
+        page ->
+            garbage(place, page)
+                .exceptionallyCompose(
+                    failure ->
+                        Calls.cause(failure) instanceof Refusal
+                            ? completedFuture(List.of())
+                            : failedFuture(failure)));
+  }
+
+  private CompletableFuture<Census> sweep(
+      Place place, String prefix, Function<List<Item>, CompletableFuture<List<Item>>> judge) {
     Census.Builder left = Census.newBuilder();
     return eachPage(
             place,
             bucket -> bucket.list(place.getFolder() + "/" + prefix),
             page ->
-                garbage(place, page)
+                judge
+                    .apply(page)
                     .thenApply(
                         garbage -> {
                           Set<Item> going = Set.copyOf(garbage);

@@ -296,6 +296,20 @@ class ObjectsTest {
   }
 
   @Test
+  void aStoreThatHangsHoldsItsJobsBackLongBeforeItsRequestsTimeOut() {
+    String waiting = desk.submit(job("build").addOutputs("out"));
+    depot.pass(3_000);
+    depot.cluster.setStoreMs(60_000);
+    depot.pass(3_500);
+    assertThat(depot.leaseAll()).isEmpty();
+    assertThat(desk.call(JobsService::explain, Desk.request(waiting)).getText()).contains("slow");
+
+    depot.cluster.setStoreMs(0);
+    depot.pass(10_000);
+    assertThat(depot.lease().getJobId()).isEqualTo(waiting);
+  }
+
+  @Test
   void aStoreThatDoesNotWorkIsNotSet() {
     depot.cluster.bucket("s3://other").setDown(true);
     assertRefused(400, () -> depot.setStore("s3://other")).contains("Nothing was changed");

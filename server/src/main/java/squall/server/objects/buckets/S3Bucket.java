@@ -273,7 +273,7 @@ final class S3Bucket implements Bucket {
     return address.toBuilder().encodedPath(address.encodedPath() + name);
   }
 
-  /** The library's S3Presigner takes several times as long: see journal/object-store.md. */
+  /** The library's S3Presigner takes twice as long: see journal/object-store.md. */
   private String signed(SdkHttpRequest.Builder request) {
     return SIGNER
         .sign(

@@ -1,0 +1,65 @@
+# An object's name says who wrote it, and the collector asks that owner
+
+## The problem
+
+In a trial with a Verilator regression and LAMMPS, files took 27 lines of glue, uploads that were lost still passed the gate, and three jobs left 902 MiB of dead
+checkpoints. An expiry rule cannot tell which object is needed. The store must hold up to 147 million results' files, lose none that is named, and drop the rest in ten minutes.
+
+## Names
+
+| Option | Against it |
+|---|---|
+| By content, so that equal files are stored once | "It is there already" races with its collection, so every use needs a count or a lock. The hash is needed before the first byte goes. One token could spoil another's object |
+| By time of upload, so that each stretch is examined once | A delete must then search all stretches |
+| By writer: `outputs/BATCH/…/INDEX-EPOCH-label`, `checkpoints/…/INDEX-EPOCH-SEQUENCE`, `inputs/UPLOAD/label` | Taken. The same input is uploaded again for each submission, though a machine still caches it by digest |
+
+With such names, "not needed" is final: a stale epoch can report nothing, and a lapsed upload can be submitted no more. So collection needs no lock and no single collector, and a
+delete may come late. A result keeps all objects of its attempt, so the collector never reads a list of files.
+
+At first a batch had one folder. On a shared folder, each look for one job's litter then read the names of the whole sweep, so there is a folder for each 1,000 indexes.
+
+## Finding garbage
+
+Listing everything is simplest, but 147 million objects in ten minutes are 245,000 a second, for ever. Counting references would put work on every result.
+So a partition notes a prefix only when an attempt gives no result or a batch is deleted. Checkpoints are listed whole, since there are about as many as running jobs.
+A sweep of everything, at 500 objects a second, is only the backstop and the count. `CollectorTest` holds that beside 200,000 objects, two pieces of garbage go with under ten listed.
+
+The first rule also noted litter for a result that named nothing. That is every pass with `--output-on-failure`, and would have been a request to the store for each.
+
+## Outputs that outlive their job
+
+A test needs its build's outputs after the build is deleted, and they are in different partitions. Refusing the delete needs a hold across partitions, and makes
+`delete --queue` fail on a finished pipeline. Copying the list at submission fails while the build still runs. So a result's files have a table of their own, which a delete leaves.
+Two minutes later the collector asks every partition whether an input comes from that batch. Asking all, and not only homes, is what keeps inputs when one partition has gone back.
+
+This and the lapse of uploads rest on time: a submission must reach the log within two minutes of its check. Its wait is bounded by seconds. Ages are read from log positions
+against a steady clock. If that ever failed, the job would fail and name its input.
+
+## Backups
+
+"Keep all that is older than the newest pin" was the first design. With a backup each night it never frees anything, since every later pin holds the garbage of the earlier ones.
+So partition 0 notes the newest pin at the time that an object was first found unneeded, and only pins up to that one hold it. What is older than a pin is told by a marker in the
+store, so no two clocks are compared.
+
+On a real cluster, a backup that was taken while the store was down got its marker two minutes late, and pinned 200 MiB of later checkpoints. Its server now writes it as soon as it can.
+
+## While the store is down
+
+Jobs that wait for the store in their slots would crowd out those that need none, so they are not granted. Servers probe only while such jobs wait. At first an idle server took the
+store to be up, which would let a whole sweep into the slots before the first probe ended. Now the first jobs wait for one probe. Asking for a fresh probe before every grant was
+rejected: each slot that came free would go to a job without files meanwhile, whatever the priorities. The price is that jobs may still start for about a second after the store dies.
+
+## The library
+
+AWS's SDK, with the JDK's HTTP client, adds about 13 MB to the servers' jars and none to a worker's. It is loaded when an S3 store is first used. On a crowded machine:
+
+| One address | CPU | Garbage |
+|---|---|---|
+| `S3Presigner` | 41 to 44 µs | 46 KB |
+| Its `AwsV4HttpSigner` alone (taken) | 21 µs | 20 KB |
+
+We had guessed five times, not two. A signature is two hashes, so most of what is left is the library's objects.
+
+## Checks
+
+One simulated run in eight ends with `FilesTrial`. Three planted bugs were each caught within 16 seeds. It has found no fault in the collector. Only SeaweedFS has been tried, not Amazon's service or MinIO.
