@@ -31,3 +31,35 @@ The cache can also replay the compiler's profile from training. In `poll-storm.t
 against 45 to 56 ms without it, in three runs each. We suspect that JDK 25 puts off optimising whatever training found lukewarm. It is off.
 
 The cache costs the build about 15 s, and 100 MB unpacked.
+
+## A cold start under the full load
+
+In its first minute a server's optimising compiler takes 0.4 to 0.7 core, about 25 s in all, and its other threads run slower code. Each run below had three servers with different options under one load,
+on ten cores of a busy host that they shared with the rig.
+
+The suspicion above was right: `Tier0ProfileDelayFactor` and `Tier2ProfileDelayFactor` put off what training found lukewarm 100 and 250 times. Setting both to 1 mends that, but the gain is small, since
+only the profiles are cached and the compiler still has all its work to do.
+
+| Cores | No profiles | Profiles | Profiles, factors of 1 |
+|---|---|---|---|
+| `release-day-short.toml` at x0.35: the mean of the first minute | 1.67 | 1.60 | 1.60 |
+| The 20 s after it | 1.51 | 1.61 | 1.49 |
+| `zone-squeeze-short.toml` at x1: the first minute, with a profiler in the first server | 1.47 | | 1.30, 1.32 |
+| From 70 to 100 s | 1.32 | | 1.38, 1.31 |
+| The same at x0.5 | 0.85 | | 0.88, 0.88 |
+
+So it stays off. No job was refused in the cold start of `zone-squeeze-short.toml` at x1. `release-day.toml` at x1 does not fit on those cores, so whether its cold start refuses jobs was not measured there.
+
+| The collector, at x1, before saves became cheap | Its cores | Pauses in 40 s | Median, ms | Longest |
+|---|---|---|---|---|
+| **G1, a young generation of up to 512 MiB** | 0.109 | 53 | 27 | 84 |
+| G1 with 1,500 MiB | 0.047 | 9 | 62 | 111 |
+| Parallel, with 512 MiB | 0.099 | 34 | 44 | 522 |
+
+A larger young generation saves CPU, but one pause would use most of a submission's 100 ms. `GCTimeRatio=4`, to keep the heap small, changed nothing. Making less garbage did more: pauses are now 19 to 21 ms, every 1.5 s.
+
+## A restart under the full load
+
+One server was dead at x1, and another was killed and started at once, on those same ten cores. It listened after 2.5 s, of which the log took 0.2. Every partition had a leader after 6.6 s. But a count of
+all jobs, with a limit of a second, was first answered after **17.5 s**, and 46,000 submissions were refused. Of the new process's first 36 s of CPU the compilers took 13, applying 5.2 and opening the images 2.2.
+`ReplayBudget` was then halved, which cheap saves allow. The restart has not been measured since.

@@ -112,6 +112,8 @@ A checkpoint's bytes are copied from TLS to the section, and from there to TLS a
 
 ## A save
 
+This plan lost to [saves that write only what changed](saves-of-changes.md).
+
 A lease is already a row of numbers in a page of 64. Its worker's name becomes a number in a table, and its earlier attempts move to the store, so that a page has no pointers. A save is then each page's bytes under its number, with a checksum.
 
 Today a partition saves after about 125 ms of applying, and encodes every lease. That is 3.6, 13.4 and 41 MB/s at x0.5, x1 and x2 (*measured*). Raw pages every 30 s would be about 3 MB/s for each x1.

@@ -33,3 +33,15 @@ It took 1.87 cores against 1.92 and 1.87, with the same garbage. So it gains not
 
 Workers' names and short lists of attempts are still objects. They change only at a grant, so a table of names would buy little.
 `ReplayBudget` stays: with cheap saves there is no reason to make them rare.
+
+With flat renewals and checkpoints, open batches and the tick, a server took 1.31 to 1.38 cores at x1 and 0.85 to 0.88 at x0.5, so **0.9 for each further x1,** against an aim of 0.5. The host was far busier
+than in the runs above, and shares its cores' other threads. Garbage was 184 MB/s at x1, against an aim of 100.
+
+| Of that garbage | MB/s |
+|---|---|
+| Messages from peers | 43 |
+| Messages from workers | 22 |
+| Shipments | 20 |
+
+Those three are one array for each message, nearly all of it checkpoints. Pooling the first would save about 0.01 core, by the profile. Entries, answers and checkpoints on their way to the store all point into it, so each
+would need a count of references. It was not built.

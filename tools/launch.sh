@@ -126,9 +126,8 @@ use_cache() {
   # Adapters are machine code for one processor, and a release's caches move to others.
   flags+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching)
   # Compiling all that training found hot would cost a short command more than it saves, and a
-  # server would be slow to optimise what training did not: replaying warmed servers sooner, but
-  # left their worst p99 at 70 to 75 ms against 45 to 56. Turn it on only if a later JDK measures
-  # better. See journal/cold-start.md.
+  # server gains little: 4 to 11% of its first minute's CPU, for up to 4% more afterwards. Turn it
+  # on once a JDK caches compiled code too. See journal/cold-start.md.
   [[ ! -f $1 ]] || flags+=("-XX:AOTCache=$1" '-Xlog:aot*=off:stderr' -XX:-AOTReplayTraining)
 }
 

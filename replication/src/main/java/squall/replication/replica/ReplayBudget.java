@@ -11,7 +11,7 @@ final class ReplayBudget {
   /**
    * For all of a server's groups together: once for work not saved, and once for saves not flushed.
    */
-  private static final long BUDGET_MS = 1500;
+  private static final long BUDGET_MS = 750;
 
   /** An entry counts for at least this fraction of a millisecond, as it would in a cold process. */
   private static final int ENTRIES_IN_MS = 20;
