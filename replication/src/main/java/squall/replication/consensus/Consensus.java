@@ -46,6 +46,11 @@ public final class Consensus {
   /** What {@link #append} returns if the entries do not fit, or the leader's term is over. */
   public static final long REJECTED = -1;
 
+  /** What it returns if the leader's history is not this log's. */
+  public static final long IGNORED = -2;
+
+  private static final long PARTING_MS = 3_000;
+
   /** The replica around it. */
   public interface Owner {
     long nowMs();
@@ -82,6 +87,7 @@ public final class Consensus {
   private final LibraryTasks tasks;
   private final RaftNode node;
   private final List<Sent> sent = new ArrayList<>();
+  private long contradictedAtMs = Long.MAX_VALUE;
   private CompletableFuture<?> transfer = CompletableFuture.completedFuture(null);
 
   /** Starts as a follower that has already voted in the log's term. */
@@ -184,17 +190,30 @@ public final class Consensus {
         entries.add(LibraryLog.toLibrary(entry));
       }
     }
+    if (term >= log.term() && contradictsCommitted(previous, previousTerm)) {
+      awaitProofOfParting(from, previous);
+      return IGNORED;
+    }
+    contradictedAtMs = append.getPreviousIndex() > 0 ? Long.MAX_VALUE : contradictedAtMs;
+    LibraryMessages as = new LibraryMessages(group, new LibraryEndpoint(from), term);
+    // The library answers with its commit index, though nothing after the append was compared.
+    return Math.min(index, handle(as.append(previous, previousTerm, entries, append.getCommit())));
+  }
+
+  /**
+   * An append can come before the pulses that show both sides that their histories have parted. So
+   * the server stops only if those have not ended the appends in a while.
+   */
+  private void awaitProofOfParting(String from, long index) {
+    contradictedAtMs = Math.min(contradictedAtMs, owner.nowMs());
     checkState(
-        term < log.term() || !contradictsCommitted(previous, previousTerm),
+        owner.nowMs() - contradictedAtMs < PARTING_MS,
         "leader %s lacks committed entry %s of group %s. The others have gone on from old copies of"
             + " their disks. Keep this server's data folder, which has what they lost, and either"
             + " put their later disks back or start this server on an empty folder",
         from,
-        previous,
+        index,
         group);
-    LibraryMessages as = new LibraryMessages(group, new LibraryEndpoint(from), term);
-    // The library answers with its commit index, though nothing after the append was compared.
-    return Math.min(index, handle(as.append(previous, previousTerm, entries, append.getCommit())));
   }
 
   /** Of a trimmed entry it is known only that its term is no later than the base's. */

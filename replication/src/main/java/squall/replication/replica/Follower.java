@@ -73,6 +73,9 @@ final class Follower {
       return;
     }
     long index = consensus.append(from, message.getTerm(), append);
+    if (index == Consensus.IGNORED) {
+      return;
+    }
     follow(from);
     matched = Math.max(matched, index);
     if (index == Consensus.REJECTED) {
