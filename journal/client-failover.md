@@ -35,3 +35,37 @@ with SIGSTOP for about 7 s. The worst wait, from the moment a job was due, was 1
 most 46 ms. The servers held exactly the jobs whose IDs were returned.
 
 The price is up to three copies of a call while a cluster takes over a second to answer.
+
+## Under a second
+
+That left a silent leader costing 1.2 to 1.7 s. Each client that called seldom then spent a second of its own finding out, which kept the p99 high for 7 s.
+
+**Elections** now begin after 0.5 s, by both the replica's clock and the control loop's. Lowering the library's timeout would also have made leaders step down sooner, so the replica lets that timeout pass instead.
+One voter stands first, and the others 0.2 s later, since a split vote costs up to 0.3 s. Half a second is over twice what TCP takes to resend a pulse.
+
+**A small call is copied as soon as its whole server is silent,** and the client stays with the winner. How soon depends on what the client knows:
+
+| The server last answered | Patience | Why |
+|---|---|---|
+| Within 1.5 s | 250 ms | A client that calls often meets every pause, and must not copy each |
+| Before that | 40 ms | It may have died long ago. Such calls are few, so their copies are too |
+| Never, on this connection | 500 ms | A handshake, perhaps in a cold process |
+
+It is never under twice the client's usual latency. Heartbeats on idle connections would spare those 40 ms, but cost every server two messages a second for each client, and Python has no thread for them.
+A ping beside each call would tell a dead server from a slow one, but only in Java. Neither was built.
+
+In `bench/healing` with TLS, a server's links were cut at 300 submissions a second (one run). The longest call took 766 ms in Java and 491 ms in Python.
+From 2 s on, Java's worst p99 of a second was 97 ms. Python's p99 was 159 ms, before the last mend below.
+
+### What failed
+
+- **Dialling again until a server greets** got past a frozen server behind a load balancer. But on a crowded start every handshake took over a second, and was begun again. Only a spare connection does that now,
+  and a client with three URLs opens no spare before it has heard a list.
+- **Python took 130 to 190 ms to find out,** not 40 and a call. It had counted its first handshake as usual latency, and made two handshakes with each new server to fetch the same certificate.
+
+## After a long outage
+
+An idle worker's patience grows to 32 s, for the sake of handshakes on starved machines. TCP's own backoff then ran within it. A connection that nobody accepts is now given up after 3.5 s.
+
+Eight idle workers had work again within 1.6 s of the network's return, after 300 s in which their packets were dropped. Before, the last took 11.3 s (one run each).
+Where the servers' machines came back first and refused connections for 12 s, both took about 2 s, so our first trial showed nothing.
