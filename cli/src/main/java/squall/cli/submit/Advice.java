@@ -62,6 +62,11 @@ final class Advice {
         .limit(WORDS_CHECKED)
         .flatMap(word -> localFile(word).stream())
         .filter(path -> shipped.stream().noneMatch(file -> file.getPath().equals(path)))
+        .filter(
+            path ->
+                job.getInputsList().stream()
+                    .noneMatch(it -> Path.of(path).startsWith(it.getName())))
+        .filter(path -> !job.getOutputsList().contains(path))
         .map(
             path ->
                 ("%s is here, but jobs start in a fresh folder. Ship it with --file %s, or use"

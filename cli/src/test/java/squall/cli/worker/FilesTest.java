@@ -10,6 +10,8 @@ import static squall.cli.testing.TestCluster.eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import squall.api.Job;
 import squall.cli.testing.Launcher;
@@ -121,6 +123,24 @@ class FilesTest extends OnACluster {
 
     yard.worker("second");
     assertThat(yard.ended(id).getState()).isEqualTo(JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void badInputsAndGlobsAreRefusedWithoutACluster() {
+    assertThat(dryRun("--input=v=" + yard.dir + "/{index}", "--array=4").err())
+        .contains("/4 does not exist");
+    assertThat(dryRun("--input=../v=pom.xml").err()).contains("must be a plain path");
+    assertThat(dryRun("--input=v=job:").err()).contains("names no job");
+    assertThat(dryRun("--output=../x").err()).contains("must lie in the job's folder");
+    assertThat(dryRun("--output=[x").err()).contains("is no glob");
+    assertThat(dryRun("--input=pom.xml=pom.xml").err()).isEmpty();
+  }
+
+  private static Launcher.Result dryRun(String... options) {
+    List<String> command = new ArrayList<>(List.of("submit", "--dry-run"));
+    command.addAll(List.of(options));
+    command.addAll(List.of("--", "cat", "pom.xml"));
+    return Launcher.run(command.toArray(String[]::new));
   }
 
   private Path fetched(String id, String path) {

@@ -17,6 +17,7 @@ public final class Transfer {
 
   static final long TICK_MS = 100;
 
+  private static final Duration SILENCE = Duration.ofSeconds(5);
   private static final long FIRST_PAUSE_MS = 50;
   private static final long LONGEST_PAUSE_MS = 4_000;
 
@@ -31,6 +32,7 @@ public final class Transfer {
   private final AtomicLong done = new AtomicLong();
   private final AtomicLong successes = new AtomicLong();
   private volatile String waitsFor = "";
+  private volatile long movedAtNanos;
   private volatile boolean cancelled;
 
   /**
@@ -55,7 +57,8 @@ public final class Transfer {
 
   /** Why the store is unavailable, or "" while bytes move. */
   public String waitsFor() {
-    return waitsFor;
+    boolean silent = System.nanoTime() - movedAtNanos > SILENCE.toNanos();
+    return waitsFor.isEmpty() && silent && done.get() < total.get() ? "no byte moves" : waitsFor;
   }
 
   /** Soon makes it throw {@link InterruptedIOException}. */
@@ -65,11 +68,13 @@ public final class Transfer {
 
   void expect(long bytes) {
     total.addAndGet(bytes);
+    movedAtNanos = System.nanoTime();
   }
 
   /** A part that has failed takes its bytes back. */
   void advance(long bytes) {
     done.addAndGet(bytes);
+    movedAtNanos = System.nanoTime();
   }
 
   void onSuccess() {

@@ -127,6 +127,9 @@ public final class OutputFiles {
     if (byPath.containsKey(path)) {
       return;
     }
+    if (!Files.isReadable(real)) {
+      throw new Unfit(path + " may not be read");
+    }
     LocalFile file = inside(root, real, path);
     bytes += file.bytes();
     if (byPath.size() == Limits.STORED_FILES || bytes > Limits.STORED_BYTES) {

@@ -31,8 +31,6 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private static final ProcessTree.Result UNSTARTED =
       new ProcessTree.Result(Outcome.OUTCOME_LAUNCH_FAILED, NOT_STARTED, 0, 0, 0);
 
-  private static final long STALL_MS = 2_000;
-
   private static final OutputEnd NO_OUTPUT = new OutputEnd("", 0);
 
   private final JobSite site;
@@ -43,6 +41,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private final SaveChannel saves;
   private final ResultFile resultFile;
   private final JobOutputs outputs;
+  private final UploadWatch uploadWatch;
   private final FinallyScript finallyScript;
   private final Runner.Events events;
   private final Consumer<AttemptResult> onEnd;
@@ -52,7 +51,6 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private ProcessTree.Result end = UNSTARTED;
   private List<String> leftovers = List.of();
   private boolean finallyLostResult;
-  private boolean watching;
 
   /** Nobody has told it to stop. */
   private boolean wanted = true;
@@ -82,6 +80,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     saves = new SaveChannel(site, conditions, events, this);
     resultFile = new ResultFile(site, conditions);
     outputs = new JobOutputs(site);
+    uploadWatch = new UploadWatch(machine, this::isStoring, events::stalled);
     finallyScript = new FinallyScript(site);
   }
 
@@ -266,24 +265,6 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
         });
   }
 
-  /** For as long as an upload is left, looks whether that is only waiting. */
-  private void watchForStall() {
-    if (!watching) {
-      watching = true;
-      machine.loop().schedule(STALL_MS, this::lookForStall);
-    }
-  }
-
-  private void lookForStall() {
-    if (isStoring() && !machine.transfers().isUploading()) {
-      events.stalled();
-    } else if (isStoring()) {
-      machine.loop().schedule(STALL_MS, this::lookForStall);
-    } else {
-      watching = false;
-    }
-  }
-
   private void checkFiles() {
     if (decided) {
       conditions.checkFilesForExit(isPass(), this::storeOutputs);
@@ -328,7 +309,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       return;
     }
     announceStoring(decision);
-    watchForStall();
+    uploadWatch.start();
     outputs.store(
         passed,
         passed && decision.exitCode() != 0,
@@ -421,7 +402,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       announceStoring(decision);
     }
     if (saves.isStoring()) {
-      watchForStall();
+      uploadWatch.start();
     }
     saves.whenStored(
         () -> {
