@@ -21,14 +21,14 @@ def submit(client: Client) -> str:
         name="firmware",
         queue="firmware-nightly",
         setup_script="./fetch-image.sh",
-        finally_script="./upload-log.sh",
+        keep_log="failed",
         env={"LAB": os.environ["LAB"]},
         secrets=["LICENCE_KEY"],
         retry_on=[NOT_THE_TESTS_FAULT],
         memory_mib=128,
         timeout_column="limit",
     )
-    files = [File.read(HERE / name) for name in ("run_test.py", "fetch-image.sh", "upload-log.sh")]
+    files = [File.read(HERE / name) for name in ("run_test.py", "fetch-image.sh")]
     # The client is small enough to travel with the jobs, so the workers need only Python.
     package = Path(squall.__file__).parent
     files += [File(f"squall/{path.name}", path.read_bytes()) for path in package.glob("*.py")]
@@ -41,7 +41,7 @@ def main() -> int:
         sweep = submit(client)
         for job in client.as_ended(sweep):
             if job.state is State.FAILED and job.result:
-                print(job.id, job.params["test"], job.result.outcome, job.result.data.get("log"))
+                print(job.id, job.params["test"], job.result.outcome)
 
         candidate = "4.2"
         if not client.wait(Selection(sweep, where={"firmware": candidate})).all_succeeded:

@@ -5,8 +5,8 @@ set -eu
 here=$(dirname "$0")
 
 sweep=$(squall submit --name firmware --queue firmware-nightly --each "$here/tests.csv" \
-  --file "$here/run-test.sh" --file "$here/fetch-image.sh" --file "$here/upload-log.sh" \
-  --setup ./fetch-image.sh --finally ./upload-log.sh \
+  --file "$here/run-test.sh" --file "$here/fetch-image.sh" \
+  --setup ./fetch-image.sh --keep-log failed \
   --env LAB --secret LICENCE_KEY --retry-on 75 --memory 128M --timeout '{limit}' \
   -- ./run-test.sh '{test}' '{firmware}' '{steps}')
 

@@ -15,12 +15,11 @@ OUTAGE = range(4, 10)
 
 
 class Lab(ThreadingHTTPServer):
-    """Serves `/images/*`, `/licence` and `/logs/*`, and remembers what it was asked."""
+    """Serves `/images/*` and `/licence`, and remembers what it was asked."""
 
     def __init__(self, port: int = 0) -> None:
         super().__init__(("127.0.0.1", port), Handler)
         self.url = f"http://127.0.0.1:{self.server_port}"
-        self.logs: dict[str, bytes] = {}
         self.fetches_by_machine: Counter[str] = Counter()
         self._licence_requests = 0
         self._lock = threading.Lock()
@@ -44,22 +43,14 @@ class Lab(ThreadingHTTPServer):
 
 class Handler(BaseHTTPRequestHandler):
     server: Lab
-    # Under HTTP/1.0, curl would wait a second for leave to upload.
-    protocol_version = "HTTP/1.1"
 
     def do_GET(self) -> None:
         if self.path.startswith("/images/"):
             self.reply(HTTPStatus.OK, self.server.image(self.headers["User-Agent"]))
         elif self.path == "/licence":
             self.reply(self.server.licence(self.headers["Licence-Key"]))
-        elif self.path in self.server.logs:
-            self.reply(HTTPStatus.OK, self.server.logs[self.path])
         else:
             self.reply(HTTPStatus.NOT_FOUND)
-
-    def do_PUT(self) -> None:
-        self.server.logs[self.path] = self.rfile.read(int(self.headers["Content-Length"]))
-        self.reply(HTTPStatus.CREATED)
 
     def reply(self, status: HTTPStatus, body: bytes = b"") -> None:
         self.send_response_only(status)

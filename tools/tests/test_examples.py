@@ -154,24 +154,24 @@ class ExamplesTest(unittest.TestCase):
         self.assertEqual([job for job in jobs if job.raw.get("flaky")], [])
 
     def assert_each_refused_licence_was_logged(self, jobs: list[Job]) -> None:
-        """Only an attempt that a reclaim cut short may have failed to write or upload it."""
-        refused = {path for path, log in self.lab.logs.items() if b" 503" in log[:100]}
-        cut_short = {
-            f"/logs/{job.id}/{attempt['epoch']}"
-            for job in jobs
-            for attempt in job.raw["attempts"]
-            if attempt["worker"] in self.fleet.reclaimed
-            and attempt["outcome"] == "OUTCOME_RELEASED"
-        }
-        unheard = [path for path in cut_short if self.lab.logs.get(path, b"").count(b"\n") < 2]
+        """Only an attempt that a reclaim cut short may have failed to say so."""
+        attempts = [attempt for job in jobs for attempt in job.raw["attempts"]]
+        refused = [it for it in attempts if " 503" in it.get("detail", "")[:100]]
+        unheard = [
+            it
+            for it in attempts
+            if it["worker"] in self.fleet.reclaimed
+            and it["outcome"] == "OUTCOME_RELEASED"
+            and it.get("detail", "").count("\n") < 2
+        ]
         self.assertIn(len(refused), range(max(1, len(OUTAGE) - len(unheard)), len(OUTAGE) + 1))
 
     def assert_each_failure_has_its_whole_log(self, jobs: list[Job]) -> None:
         for job in jobs:
             if job.state is State.FAILED and job.result:
-                path = f"/logs/{job.id}/{job.result.epoch}"
-                self.assertEqual(job.result.data, {"log": self.lab.url + path})
-                start, *trace = self.lab.logs[path].decode().splitlines()
+                log = Path(self.folder, "whole.log")
+                self.admin.fetch_log(job.id, log)
+                start, *trace = log.read_text().splitlines()
                 steps = int(job.params["steps"]) - int(start.removeprefix("starting at step "))
                 self.assertEqual(sum(line.startswith("step ") for line in trace), 600 * steps)
 
