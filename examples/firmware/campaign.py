@@ -21,7 +21,7 @@ def submit(client: Client) -> str:
         name="firmware",
         queue="firmware-nightly",
         setup_script="./fetch-image.sh",
-        keep_log="failed",
+        keep_log="always",
         env={"LAB": os.environ["LAB"]},
         secrets=["LICENCE_KEY"],
         retry_on=[NOT_THE_TESTS_FAULT],

@@ -6,7 +6,7 @@ here=$(dirname "$0")
 
 sweep=$(squall submit --name firmware --queue firmware-nightly --each "$here/tests.csv" \
   --file "$here/run-test.sh" --file "$here/fetch-image.sh" \
-  --setup ./fetch-image.sh --keep-log failed \
+  --setup ./fetch-image.sh --keep-log always \
   --env LAB --secret LICENCE_KEY --retry-on 75 --memory 128M --timeout '{limit}' \
   -- ./run-test.sh '{test}' '{firmware}' '{steps}')
 

@@ -166,12 +166,15 @@ class ExamplesTest(unittest.TestCase):
         ]
         self.assertIn(len(refused), range(max(1, len(OUTAGE) - len(unheard)), len(OUTAGE) + 1))
 
+    def whole_log(self, job: Job) -> str:
+        log = Path(self.folder, "whole.log")
+        self.admin.fetch_log(job.id, log)
+        return log.read_text()
+
     def assert_each_failure_has_its_whole_log(self, jobs: list[Job]) -> None:
         for job in jobs:
             if job.state is State.FAILED and job.result:
-                log = Path(self.folder, "whole.log")
-                self.admin.fetch_log(job.id, log)
-                start, *trace = log.read_text().splitlines()
+                start, *trace = self.whole_log(job).splitlines()
                 steps = int(job.params["steps"]) - int(start.removeprefix("starting at step "))
                 self.assertEqual(sum(line.startswith("step ") for line in trace), 600 * steps)
 
@@ -185,6 +188,6 @@ class ExamplesTest(unittest.TestCase):
             job
             for job in jobs
             if any(attempt["outcome"] == "OUTCOME_RELEASED" for attempt in job.raw["attempts"])
-            and not self.lab.logs[f"/logs/{job.id}/{job.epoch}"].startswith(b"starting at step 0")
+            and not self.whole_log(job).startswith("starting at step 0")
         ]
         self.assertTrue(resumed)
