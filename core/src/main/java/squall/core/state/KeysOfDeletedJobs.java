@@ -13,7 +13,7 @@ import squall.core.proto.DeletedKeys;
  * many times what the delete does. {@link OrderKeys} sees without it that a key is free.
  */
 public final class KeysOfDeletedJobs {
-  private static final int KEYS_IN_TICK = 256;
+  private static final int KEYS_IN_TICK = 128;
 
   private final Store store;
   private final OrderKeys keys;
@@ -47,6 +47,9 @@ public final class KeysOfDeletedJobs {
   public void clearSome() {
     List<DeletedKeys> lists = behind ? nextLists() : List.of();
     behind = !lists.isEmpty();
+    if (behind) {
+      keys.forgetSomeFreed(count(lists));
+    }
     for (DeletedKeys list : lists) {
       for (int i = 0; i < list.getKeysCount(); i++) {
         JobId job = new JobId(list.getBatch(), list.getIndexes(i));
@@ -56,6 +59,10 @@ public final class KeysOfDeletedJobs {
     }
   }
 
+  private static int count(List<DeletedKeys> lists) {
+    return lists.stream().mapToInt(DeletedKeys::getKeysCount).sum();
+  }
+
   private List<DeletedKeys> nextLists() {
     List<DeletedKeys> lists = new ArrayList<>();
     store.scan(
@@ -63,7 +70,7 @@ public final class KeysOfDeletedJobs {
         TableKeys.after(TableKeys.DELETED_KEYS),
         (_, list) -> {
           lists.add(Codecs.parse(DeletedKeys.parser(), list));
-          return lists.stream().mapToInt(DeletedKeys::getKeysCount).sum() < KEYS_IN_TICK;
+          return count(lists) < KEYS_IN_TICK;
         });
     return lists;
   }

@@ -110,6 +110,9 @@ public final class OrderKeys {
     if (earlier != null) {
       KeyRecord record = earlier.toBuilder().setDeleted(earlier.getDeleted() + 1).build();
       store.put(TableKeys.orderKey(key), record.toByteArray());
+      if (record.getCall() != 0 && isFreed(record)) {
+        forgetSomeFreed(1);
+      }
       dropIfFreed(key, record, header.getSubmittedMs());
     }
   }
@@ -127,9 +130,6 @@ public final class OrderKeys {
     if (!isFreed(record)) {
       return;
     }
-    if (record.getCall() != 0) {
-      forgetSomeFreed();
-    }
     long lastCalledMs = Math.max(submittedMs, record.getRepeatedMs());
     if (record.getCall() != 0 && now.wallMs() - lastCalledMs < LATE_COPY_MS) {
       store.put(TableKeys.freedKey(now.wallMs(), key), Longs.toByteArray(record.getCall()));
@@ -138,14 +138,15 @@ public final class OrderKeys {
     }
   }
 
-  /** Forgets more than one delete adds, so that no more stay than were freed in an hour. */
-  private void forgetSomeFreed() {
+  /** Forgets more than so many deletes add, so that no more stay than were freed in an hour. */
+  void forgetSomeFreed(int deletes) {
     List<Map.Entry<byte[], Long>> old = new ArrayList<>();
     store.scan(
         TableKeys.freedKey(0, ByteString.EMPTY),
         TableKeys.freedKey(Math.max(0, now.wallMs() - LATE_COPY_MS), ByteString.EMPTY),
         (entry, call) ->
-            old.add(Map.entry(entry.clone(), Longs.fromByteArray(call))) && old.size() < 2);
+            old.add(Map.entry(entry.clone(), Longs.fromByteArray(call)))
+                && old.size() < 2 * deletes);
     for (Map.Entry<byte[], Long> entry : old) {
       ByteString key = TableKeys.hashInFreedKey(entry.getKey());
       KeyRecord record = find(key);
