@@ -61,39 +61,7 @@ At x1 a replica logs 3.2 MB/s of renewals, 34.8 of checkpoints, 1.7 of single jo
 
 ## A single job
 
-Three designs were weighed.
-
-| | Read | Delete a queue | Rules written twice |
-|---|---|---|---|
-| A batch for each job, as today | Header, page and record | Every batch in turn: 16 s for 500,000 (*measured*) | None |
-| A table of single jobs, by ID | One look-up | An index by queue, and then every job in turn | States, holds, priorities, lanes, counts, scans |
-| **The next index of an open batch** | One look-up, and cached settings | One range for each batch | None |
-
-A table cannot be ordered both by ID and by queue, unless the ID names the queue. An ID already names a batch, and a batch a queue. So the third is the one to try first.
-
-A partition keeps a bounded, replicated table of **open batches**, by queue, settings and token. A single job takes the next index of its batch: one bit in a set, and one record under (batch, index).
-The record is the log's bytes with the time, and its result later lies under the same prefix. A batch closes at 4,096 jobs, when it leaves the table, and at any action on its queue or new branch, since its header dates it against those.
-A job with `after` or files keeps a batch of its own.
-
-What must change, and could sink it:
-
-- A lane lists batches. It must list runs of indexes, or two interleaved harnesses in one queue lose their order.
-- A batch whose jobs have all ended may gain another. Whatever takes "all ended" as final must first close it.
-- The time of submission, the key and a delete belong to the job, and no longer to the batch.
-- With 100,000 queues few jobs find an open batch. They then cost a batch as today, less the settings.
-
-### Shared settings
-
-Protobuf merges messages that are laid end to end, and a map's last value wins. So a job's spec is its settings' bytes followed by its own fields' bytes, and a lease or a read is two copies with no parse.
-Lists append, so each list is wholly in one or the other. The command and the name are always the job's own. Whatever a partition decides by is always in the settings.
-
-A transport thread walks the request's fields without making objects (0.2 µs against 12 to parse and rewrite, *measured*), and compares them with the last few settings of that caller.
-Fields that match were validated before. With no match it takes the slow path, and makes new settings of what this job and the last have in common.
-
-- Settings are named by 16 bytes of SHA-256. A fast hash would let one team forge another's.
-- A partition that lacks them answers so, and the front sends them with the job. They commit together, so promise 1 holds.
-- Batches count their uses, and settings go with their last batch.
-- A key's digest must not depend on the split, so it is a sum of the fields' hashes, of which the settings' part is cached. A key from an earlier release has the old digest: the partition asks for that, and the slow path makes it.
+See `single-jobs.md`.
 
 ## Who owns a buffer
 
