@@ -33,7 +33,6 @@ Three TLS servers of 2 cores, with 1,500 machines, as in `bench/campaign/calls.s
 | 2ed85d7a | 772; 800 | 221 | 2,588 | 1,284; 1,282 | 282 |
 | Open batches and shared settings | 510; 510 | 65 | 375 | 1,011; 909 | 117 |
 | The same, later, with flat entries | 481; 520; 523 | 63 | 377 | 810; 811; 923 | 108 |
-RESULTS
 
 Shared settings and open batches were not measured apart, since the batch's header is the settings.
 
@@ -41,7 +40,6 @@ Shared settings and open batches were not measured apart, since the batch's head
 
 Deleting a batch's records is one range. Its keys lie all over the store, and freeing each at once made the delete of 500,000 jobs take **23.8 s**: no better than before.
 Now a key counts as free when its jobs are gone, which only a repeat has to look up, and ticks clear the records away, 640 a second in each partition.
-DELETE
 
 ## Many setups, many queues
 
