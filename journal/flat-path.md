@@ -41,7 +41,7 @@ One run each, with TLS, on servers of 2 cores beside a busy machine, and without
 | Workers' loops, the front and replicas, in cores | Not measured on these cores | 0.16, 0.10 and 0.24 |
 
 The breakdown before is twice that of x0.5, whose total was 145 MB/s. So some of the difference in the first row is the set-up: only 30 to 70 MB/s is ours for sure.
-With the other changes of this release, x0.5 took 0.70 core and 115 to 120 MB/s. The floor for the workers' loops is 0.09 core at x1, and over half of ours is the kernel and TLS.
+With the other changes of this release, x0.5 took 0.70 and 0.55 core in two runs, and 120 and 80 MB/s. The floor for the workers' loops is 0.09 core at x1, and over half of ours is the kernel and TLS.
 
 | Tried | Result | |
 |---|---|---|
@@ -69,7 +69,7 @@ Workers find silence at their own renewals, and so are spread already. They now 
 
 That was not enough on cores so small that the start is slow. At x0.5 on 2 cores the p99 was still 9.6 s, and at x1 with no fault 30 s. The log's growth showed why: after the start had ended, credit took 15 s to come back
 and then crept, for fear of saves that had never been sent. And workers renewed half as often for another 30 s. Now a spell that begins with few saves teaches credit nothing, and a first overload is held for 10 s: see `Overload`.
-Tests on simulated time show each rule. No real run has yet shown the gate met.
+The next run at x0.5 gave 5.4 s. It was one run on a quieter host, so we cannot say how much of that each rule gained.
 
 ## Wrong guesses
 
