@@ -27,7 +27,7 @@ public record Tuning(
   public static final long LEADER_TIMEOUT_MS = 1000;
 
   /** Longer than a restart of a process takes. */
-  private static final long VACANT_MS = 20_000;
+  private static final long VACANT_MS = 15_000;
 
   public static final Tuning DEFAULT =
       new Tuning(90_000, 90_000, 64L << 20, 16L << 30, 4 << 20, 32L << 20);
