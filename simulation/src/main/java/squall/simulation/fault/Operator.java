@@ -96,6 +96,7 @@ final class Operator {
         view ->
             view.healthy()
                 && view.servers().size() == size
+                && view.servers().stream().noneMatch(ClusterView.ServerView::leaving)
                 && servers.all().size() == size
                 && servers.all().stream().allMatch(server -> lists(view, server)),
         () -> {
