@@ -13,7 +13,7 @@ So the healer has no rule of its own about votes or disks, and two spares cannot
 | Question | Chosen | Tried or weighed |
 |---|---|---|
 | Where is the size? | On the token | A setting of the cluster needs another call, a default for older clusters, and a rule for what `add` and `remove` do to it |
-| How long a silence? | 20 s for a spare or a newly added server, and still 90 s otherwise | 20 s for all was built first. A reboot of a minute, in a cluster of five, then cost three snapshots where it had cost none (`RestartTest`) |
+| How long a silence? | 15 s for a spare or a newly added server, and still 90 s otherwise | 20 s for all was built first. A reboot of a minute, in a cluster of five, then cost three snapshots where it had cost none (`RestartTest`) |
 | What is silence? | Time in which no server reaches it, and the judge hears a majority | Plain silence was built first. After an outage of the whole network, a spare then took the place of whichever server reconnected last |
 | A spare at a dead server's address? | It is that server on an empty disk | As a new server it would wait for the old one to leave, which may need that very spare |
 
@@ -66,7 +66,18 @@ That the walks missed the last shows how little a clean search of this size prov
 
 ## Figures
 
-FIGURES
+Three servers with TLS, three real workers, 24 long jobs, and a Python and a Java client that submit 13 short jobs a second. Ten times, the oldest server was frozen for good, and a spare was started at that moment.
+The cores were shared, at a load of three to four times their number.
+
+| Silence | Death to rebuilding | To three copies, and the dead one gone | Slowest submission | Jobs, all passed | Long jobs restarted |
+|---|---|---|---|---|---|
+| 20 s | 24.1 to 26.6 s | 29.9 to 32.7 s | 1.3 s | 4,474 | 0 |
+| 20 s, a later build | 24.9 to 30.5 s | 30.1 to 38.1 s | 0.6 s | 4,636 | 0 |
+
+The rest of the wait is the spare's own start, and 1.5 s in which it must be steady. That left no margin under 30 s, so the silence is now 15 s.
+In the second run three short jobs had a first lease that ran out 30 s after its grant. No worker logged a lost lease, so we take them for grants that died with the frozen server. The first run did not count these.
+
+The audit's `die-in-turn` replaced four servers of four, and all 56 checks held. `scenarios/healing.toml` has run only at a fifth of its load, with four deaths: no lease was lost, and each spare served 23 to 26 s after the death.
 
 ## What it does not heal
 
