@@ -63,3 +63,6 @@ We had guessed five times, not two. A signature is two hashes, so most of what i
 ## Checks
 
 One simulated run in eight ends with `FilesTrial`. Three planted bugs were each caught within 16 seeds. It has found no fault in the collector. Only SeaweedFS has been tried, not Amazon's service or MinIO.
+
+The aim is that an output in every result costs the servers at most a tenth more CPU. That has not been measured: a scenario's `outputs = true` is there for it. Each result adds a
+call, a share of a read, a signature and a row on each replica. If that is too much, the first thing to try is to ask for the address on the worker's stream.

@@ -21,7 +21,7 @@ record Pace(Duration patience, Duration limit) {
   /** Megabytes travel one way or the other. */
   private static final Pace BULK = new Pace(Duration.ofSeconds(3), Duration.ofMinutes(1));
 
-  /** The server may have to read millions of jobs. */
+  /** The server may have to read millions of jobs, or wait for a store. */
   private static final Pace SCAN = new Pace(Duration.ofSeconds(10), Duration.ofMinutes(5));
 
   /** A second copy would be refused because of the first, so none is sent while that one lives. */
@@ -43,8 +43,8 @@ record Pace(Duration patience, Duration limit) {
       return BULK;
     }
     return switch (String.valueOf(method.getBareMethodName())) {
-      case "GetJobs", "StageRows", "GetLogs" -> BULK;
-      case "Count", "Failures", "Act", "Rerun" -> SCAN;
+      case "GetJobs", "StageRows", "GetLogs", "FinishUpload" -> BULK;
+      case "Count", "Failures", "Act", "Rerun", "SetStore" -> SCAN;
       case "AddServer",
           "Join",
           "RemoveServer",
