@@ -73,9 +73,10 @@ The cores were shared, at a load of three to four times their number.
 |---|---|---|---|---|---|
 | 20 s | 24.1 to 26.6 s | 29.9 to 32.7 s | 1.3 s | 4,474 | 0 |
 | 20 s, a later build | 24.9 to 30.5 s | 30.1 to 38.1 s | 0.6 s | 4,636 | 0 |
+| 15 s | 18.5 to 22.6 s | 23.7 to 29.6 s | 0.6 s | 3,841 | 0 |
 
 The rest of the wait is the spare's own start, and 1.5 s in which it must be steady. That left no margin under 30 s, so the silence is now 15 s.
-In the second run three short jobs had a first lease that ran out 30 s after its grant. No worker logged a lost lease, so we take them for grants that died with the frozen server. The first run did not count these.
+In the second run three short jobs had a first lease that ran out 30 s after its grant. No worker logged a lost lease, so we take them for grants that died with the frozen server. In the third, one had a second attempt, which we did not look into. The first run did not count these.
 
 The audit's `die-in-turn` replaced four servers of four, and all 56 checks held. `scenarios/healing.toml` has run only at a fifth of its load, with four deaths: no lease was lost, and each spare served 23 to 26 s after the death.
 
