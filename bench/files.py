@@ -85,6 +85,8 @@ class Bench:
         with subprocess.Popen(command, cwd=self.folder, stderr=subprocess.DEVNULL) as weed:
             try:
                 self.run("rclone", "--retries=60", "--retries-sleep=1s", "mkdir", ":s3:bench")
+                # Its first write may wait for a volume.
+                self.run("rclone", "copy", keys, ":s3:bench/first")
                 yield
             finally:
                 weed.kill()
@@ -159,15 +161,15 @@ def main() -> None:
         bench = Bench(options.squall.resolve(), Path(folder), options.port)
         with bench.store(), bench.cluster():
             bench.squall("submit", "--array=1-100", "--wait", "--", "true")
-            before_mib = bench.worker_mib("VmRSS")
+            sizes = [f"{bench.worker_mib('VmRSS')} before"]
             for _ in range(options.rounds if options.bytes else 0):
                 bench.large(options.bytes)
+            sizes.append(f"at most {bench.worker_mib('VmHWM')} with large files")
             if options.files:
                 bench.small(options.files, options.rounds)
+            sizes.append(f"{bench.worker_mib('VmHWM')} with small ones")
             bench.report()
-            print(
-                f"\nThe worker grew from {before_mib} MiB to at most {bench.worker_mib('VmHWM')}."
-            )
+            print(f"\nThe worker's MiB: {', '.join(sizes)}.")
 
 
 if __name__ == "__main__":

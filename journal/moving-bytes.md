@@ -32,7 +32,7 @@ A native provider would leave the compiler off, but adds a library for each proc
 |---|---|
 | `HttpURLConnection` | It is in `java.base`, and fills our own buffer. `HttpClient` needs another module and makes a buffer for every 16 KiB, in a worker whose young generation is 4 MiB. The two were not timed. Its writes have no time limit, so a second thread makes them |
 | Rounds | A round gets fresh addresses, and tries all that is left. Lapsed addresses, throttling and outages are then one case, and no stream sleeps |
-| Sixteen streams for a whole process, of 256 KiB each | Memory does not grow with files or jobs |
+| Sixteen streams for a whole process, of 128 KiB each | Memory does not grow with files or jobs |
 | Files of up to 1 MiB are packed | 10,000 outputs of one job are 10 objects. A range still gives any one |
 | Hashing beside the upload; on the way down, as parts join up | Hashing first or last would add a second for each GB |
 | A draft ends with a byte for each part | A download resumes with no second file. The digest still decides |

@@ -6,6 +6,9 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -24,8 +27,8 @@ final class Streams {
 
   private static final int STREAMS = 16;
   private static final Semaphore FREE = new Semaphore(STREAMS, true);
-  private static final ThreadLocal<byte[]> BUFFER =
-      ThreadLocal.withInitial(() -> new byte[256 << 10]);
+  private static final int BUFFER_BYTES = 128 << 10;
+  private static final Queue<byte[]> BUFFERS = new ConcurrentLinkedQueue<>();
 
   /** So many failures in a row end a round: the store is down, or the addresses have lapsed. */
   private static final int ENOUGH_FAILURES = 4;
@@ -91,6 +94,8 @@ final class Streams {
     Stream stream = new Stream();
     try {
       step.run(stream);
+      // After a failure, a thread that was given up may still use it.
+      BUFFERS.add(stream.buffer);
       failedInARow.set(0);
     } catch (StoreUnavailableException e) {
       transfer.advance(-stream.moved);
@@ -110,11 +115,12 @@ final class Streams {
 
   /** What a step works with. */
   final class Stream {
+    private final byte[] buffer =
+        Objects.requireNonNullElseGet(BUFFERS.poll(), () -> new byte[BUFFER_BYTES]);
     private long moved;
 
-    /** The calling thread's own. */
     byte[] buffer() {
-      return BUFFER.get();
+      return buffer;
     }
 
     /** Counts bytes, and throws if the step should stop. */

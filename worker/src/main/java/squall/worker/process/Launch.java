@@ -406,6 +406,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     }
     saves.whenStored(
         () -> {
+          uploadWatch.stop();
           AttemptResult result = result(decision, output.end());
           if (decided) {
             events.decided(result);

@@ -1,6 +1,8 @@
 package squall.worker.process;
 
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import squall.worker.linux.EventLoop;
 
 /**
  * Tells, once, if an attempt that has only uploads left is just waiting. Lives on the event loop.
@@ -11,7 +13,7 @@ final class UploadWatch {
   private final RunnerContext machine;
   private final BooleanSupplier isStoring;
   private final Runnable onStalled;
-  private boolean started;
+  private EventLoop.@Nullable Timer timer;
 
   UploadWatch(RunnerContext machine, BooleanSupplier isStoring, Runnable onStalled) {
     this.machine = machine;
@@ -21,17 +23,23 @@ final class UploadWatch {
 
   /** Looks for as long as an upload is left. */
   void start() {
-    if (!started) {
-      started = true;
-      machine.loop().schedule(LOOK_MS, this::look);
+    if (timer == null) {
+      timer = machine.loop().schedule(LOOK_MS, this::look);
+    }
+  }
+
+  /** Or its timer would keep the whole attempt in memory. */
+  void stop() {
+    if (timer != null) {
+      timer.cancel();
     }
   }
 
   private void look() {
     if (!isStoring.getAsBoolean()) {
-      started = false;
+      timer = null;
     } else if (machine.transfers().isUploading()) {
-      machine.loop().schedule(LOOK_MS, this::look);
+      timer = machine.loop().schedule(LOOK_MS, this::look);
     } else {
       onStalled.run();
     }
