@@ -52,6 +52,7 @@ A native provider would leave the compiler off, but adds a library for each proc
 |---|---|---|
 | A job that waits for the store may keep its slot | In an outage every slot would fill with ended jobs | After 2 s with no upload moving, they give up their slots. Jobs with devices, or that wait for an input, still keep theirs |
 | A lease has one provisional verdict at a time | The answer to the one without files cleared the newer one with them | An answer clears only what it answers |
+| Sixteen streams bound the worker's memory | 10,000 jobs with an output each took it from 83 MiB to 221. Buffers that belonged to threads held 10 MiB; pooling them, and dropping a timer that kept each attempt, gave 186. The rest was garbage: the serial collector lets the old generation grow to its limit first | A full collection whenever the heap has doubled gives 147. The last two were measured on crowded cores, with fewer jobs a second |
 | A store that fails says so | A frozen one left `logs` silent for a minute | After 5 s it says that no byte moves |
 
 ## Trials

@@ -88,6 +88,7 @@ final class WorkerProcess implements Observer {
       StopSignals.listen((mark, isInterrupt) -> onSignal(worker, runner, mark, isInterrupt));
       runner.onJobsSignalled(worker::onJobsSignalled);
       new StallWatch(scheduler, runner::onJobsThread, () -> onStall(worker)).start();
+      new HeapTrimmer(scheduler).start();
       greet(runner);
       if (notices != null) {
         NoticeWatcher.start(
