@@ -63,3 +63,6 @@ Credit, a fixed window and followers all shared one limit of 128 reads on a loop
 Now `Load` is the one signal, and each class's window is a function of it: wide while work waits under 60 ms (120 for changes), and falling as the square of the delay, to 32 reads and 96 changes.
 It has no state, so it cannot stay shut after a pause. Credit is gone: a call behind a stuck loop keeps its place, since the round's age counts as delay. Followers have a window of their own, and leave it once they have passed the loops.
 A flood's share of changes is what it was, and a connection with 96 in progress counts as one, since in a wide window its calls might never wait.
+
+`release-day-short.toml` at x0.5 on three servers of 2 cores, one run: of 823,387 reads none timed out, and their worst p99 was 82 ms. 42,146 were refused in the cold start, and 133 in the second after a server died.
+The election had narrowed the window, and a paused reader was refused after only 125 ms. Its first pause now lasts as long as a read may wait; `LastingOverloadTest` shows that, but the run was not repeated.

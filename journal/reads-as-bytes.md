@@ -18,6 +18,32 @@ Figures are from `bench/campaign/calls.sh`, on three servers of 2 cores, one run
 | Jobs cross the front as bytes | Callers' loops 83 to 58 µs, the front 25 to 16, the collector 19 to 13 |
 | `JsonPrinter` prints from those bytes | Callers' loops, for JSON: 192 to 123 µs, of which 25 are the row above |
 | A voter that passes a read on counts toward the leader's majority | Peers 24 to 20 µs |
+| Single jobs are stored flat, and their specs copied | Replicas 103 to 35 µs, and the collector 14 to 2. Other changes to entries and the log came in between |
+
+`JsonReader` was not measured alone.
+
+| µs | Before | After | Aim |
+|---|---|---|---|
+| A read | 278 | 119 | 100 |
+| As JSON | 401 | 168 | 130 |
+| A submission as JSON, beyond a framed one | 153 | 95 | 50 |
+| A followed result | 206 | 87; 36 in a run on the way | 40 |
+
+A followed result is a small difference of large figures, and a compaction fell into that last spell.
+Of a read's 119 µs, 55 are in callers' loops, mostly a `recv`, a `send` and a wake-up for each call. With 500 workers on a server, [no loop rests](one-tick.md).
+JSON's further 50 µs are Armeria's. A second HTTP stack on bare Netty was not built.
+
+## Downloads
+
+Three million ended jobs of a sweep, on ten cores with TLS. `results` ran twice, the second time under a profiler.
+
+| | `results`, s | `export`, s | Command's CPU, s | Servers' |
+|---|---|---|---|---|
+| Before | 20.2, 19.4 | 40.8 | 55 | 55 |
+| Printed from bytes; an export is laid out and compressed in chunks | 18.1, 15.8 | 15.9 | 32 | 57 |
+| Absent fields are copied from a blank message; a fourth thread; a sweep's settings are serialized once | 10.3, 9.3 | 9.6 | 24 | 30 |
+
+The aims were 6 and 8 s. A job is 1.5 KB of JSON, most of it zero values. At the servers a quarter is RocksDB, and half of that a look-up that misses at the start of each group of 64.
 
 ## Any replica, or the leader
 

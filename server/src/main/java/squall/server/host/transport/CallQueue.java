@@ -331,7 +331,8 @@ final class CallQueue {
       if (connection.mayPauseFor(callClass) && paused.add(this)) {
         long nowMs = nowMs();
         if (ration > 0 || nowMs - pausedMs > 2L * LONGEST_PAUSE_MS) {
-          longestPauseMs = FIRST_PAUSE_MS;
+          // A reader is refused when its pause runs out, so that must outlast an election.
+          longestPauseMs = isForReads() ? CallClass.READ.longestWaitMs : FIRST_PAUSE_MS;
         } else if (!isForReads() || rationedMs >= pausedMs) {
           longestPauseMs = Math.min(LONGEST_PAUSE_MS, 2 * longestPauseMs);
         }

@@ -62,6 +62,24 @@ class LastingOverloadTest {
   }
 
   @Test
+  void anElectionDelaysHeavyReadersAndRefusesNone() {
+    SimulatedPort port = new SimulatedPort(20_000);
+    Crowd readers = new Crowd(port, port.read, 3, 2_500);
+    port.beatMs = 20;
+    pass(port, 1, readers);
+
+    port.electionMs = 400;
+    for (int ms = 0; ms < 300; ms++) {
+      readers.callForOneMs();
+      port.passOneMs();
+    }
+    port.electionMs = 0;
+    pass(port, 2, readers);
+
+    assertThat(readers.hintsMs.getCount()).isZero();
+  }
+
+  @Test
   void aBurstIsWaitedOutWithNoRefusal() {
     SimulatedPort port = new SimulatedPort(1_000);
     Crowd submitters = new Crowd(port, port.submit, 500, 0);

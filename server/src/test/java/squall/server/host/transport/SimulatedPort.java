@@ -50,6 +50,9 @@ final class SimulatedPort {
   /** What each call takes beyond its work, as in waiting for beats and syncs. */
   int beatMs;
 
+  /** What an election of some partitions adds to the mean time of an entry. */
+  int electionMs;
+
   private final MockTicker clock = Ticker.newMockTicker();
   private final EmbeddedChannel thread = EmbeddedChannel.builder().ticker(clock).build();
   private final CallLoop loop;
@@ -60,7 +63,8 @@ final class SimulatedPort {
   SimulatedPort(int callsPerSecond) {
     microsPerCall = 1_000_000 / callsPerSecond;
     List<Executor> services = List.of(Runnable::run);
-    var guard = new CallGuard(new AnyToken(), services, () -> entryMs, 1 << 30, 1 << 30);
+    var guard =
+        new CallGuard(new AnyToken(), services, () -> entryMs + electionMs, 1 << 30, 1 << 30);
     loop = guard.attachTo(thread).loop;
   }
 
