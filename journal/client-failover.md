@@ -57,6 +57,9 @@ A ping beside each call would tell a dead server from a slow one, but only in Ja
 In `bench/healing` with TLS, a server's links were cut at 300 submissions a second (one run). The longest call took 766 ms in Java and 491 ms in Python.
 From 2 s on, Java's worst p99 of a second was 97 ms. Python's p99 was 159 ms, before the last mend below.
 
+At x0.25 of `release-day-short.toml`, with no zone lost, on three servers of 2 cores with TLS, the longest submission after a silent death took 765 ms (one run). From 2 s on each second's p99 was 42 to 62 ms,
+but for 100 and 103 ms in the sixth and seventh, probably as the dead server's workers moved. The 72 s before, with their cold start, had no false election and named no server. We have not run an hour.
+
 ### What failed
 
 - **Dialling again until a server greets** got past a frozen server behind a load balancer. But on a crowded start every handshake took over a second, and was begun again. Only a spare connection does that now,
