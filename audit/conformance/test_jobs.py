@@ -76,7 +76,7 @@ class JobsTest(CommandCase):
 
     def test_limits_and_retries(self) -> None:
         third_time = '[ "$SQUALL_EPOCH" = 3 ] || exit 75'
-        too_large = 'head -c 1048577 /dev/zero > c; mv c "$SQUALL_CHECKPOINT"; sleep 60'
+        too_large = 'truncate -s 68719476737 c; mv c "$SQUALL_CHECKPOINT"; sleep 60'
         cases = {
             self.script(third_time): ("failed", 1),
             self.script(third_time, "--retries", "1"): ("failed", 2),

@@ -56,6 +56,16 @@ class FilesTest extends OnACluster {
     assertThat(Path.of(here.ok()).resolveSibling("files/v")).hasContent("fail");
     assertThat(Path.of(here.ok()).resolveSibling("files/sim")).isExecutable();
 
+    String each =
+        yard.submit(
+            "cat c",
+            "--array=1-2",
+            "--after-any=" + tests,
+            "--input=c=job:" + tests + "/{index}/cov");
+    assertThat(yard.endedSweep(each))
+        .map(it -> it.getResult().getOutput())
+        .containsExactly("pass", "fail");
+
     Path mended = write("mended.txt", "pass at last");
     String rerun = cluster.squall("rerun", tests, "--input", "v=" + mended, "--wait").ok();
     String merge = yard.submit("find all -type f; cat all/*/cov", "--input=all=job:" + rerun);

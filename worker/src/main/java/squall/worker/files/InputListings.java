@@ -45,6 +45,14 @@ public final class InputListings {
   /** Waits for the servers and the store. Any thread may call this. */
   public InputFiles find(Lease lease, Input input, Transfer transfer) throws IOException {
     String path = InputFiles.path(input, lease.hasIndex(), lease.getIndex(), lease.getParamsMap());
+    String own = String.valueOf(lease.getIndex());
+    if (lease.hasIndex() && Ids.isSweep(input.getJob()) && (path + "/").startsWith(own + "/")) {
+      // One look-up, where each machine would otherwise list the whole sweep.
+      String job = Ids.ofSweepJob(input.getJob(), lease.getIndex());
+      Input ofJob = input.toBuilder().setJob(job).build();
+      String inside = path.substring(Math.min(path.length(), own.length() + 1));
+      return InputFiles.require(ofJob, list(lease, ofJob, transfer), inside);
+    }
     Key key = new Key(lease.hasIndex() ? Ids.sweepOf(lease.getJobId()) : lease.getJobId(), input);
     try (Turns.Turn _ = turns.take(key, transfer)) {
       // With --after-each, an older list may be from before the job that this one waited for.
@@ -77,8 +85,8 @@ public final class InputListings {
               page.set(
                   transfers.calls().call(ObjectsGrpc.getResolveInputMethod(), request.build())));
       for (SourceFiles source : page.get().getSourcesList()) {
-        files.addAll(
-            FileSets.below(source.getFolder(), downloads.list(source.getFiles(), transfer)));
+        String folder = Ids.isSweep(input.getJob()) ? source.getFolder() : "";
+        files.addAll(FileSets.below(folder, downloads.list(source.getFiles(), transfer)));
       }
       InputFiles.requireFew(input, files.size(), MOST_FILES);
       request.setCursor(page.get().getCursor());
