@@ -22,7 +22,7 @@ The design on paper was in `flat-formats.md`. The code taught four simplificatio
 | Lanes of runs of indexes | An entry for each job, as before, with the index that it ends at |
 | A new digest, and a second round for old keys | The old digest. It covers canonical bytes, which the sorted parts give without a parse |
 
-An ID has `_` in place of `-`, because released clients take IDs that are alike up to the dash for one submission, and delete them with one call.
+An ID has no dash, because released clients take IDs that are alike up to the dash for one submission, and delete them with one call. An underscore came first, but was new to IDs, and made them longer.
 
 ## What each step gained
 
@@ -34,12 +34,20 @@ Three TLS servers of 2 cores, with 1,500 machines, as in `bench/campaign/calls.s
 | Open batches and shared settings | 510; 510 | 65 | 375 | 1,011; 909 | 117 |
 | The same, later, with flat entries | 481; 520; 523 | 63 | 377 | 810; 811; 923 | 108 |
 
+The last step splits a job unparsed, and sends a lane's key only once. It was measured only on crowded cores, where a call costs less, and with the servers' new tick and saves in it too:
+
+| Crowded cores | Submission, µs | Garbage, KB | Lifecycle, µs | Garbage, KB |
+|---|---|---|---|---|
+| Before | 345; 390; 361 | 63 to 69 | 659; 684; 707 | 108 |
+| After | 289; 290 | 51 | 540; 488 | 100 |
+
 Shared settings and open batches were not measured apart, since the batch's header is the settings.
 
 ## Deleting
 
 Deleting a batch's records is one range. Its keys lie all over the store, and freeing each at once made the delete of 500,000 jobs take **23.8 s**: no better than before.
 Now a key counts as free when its jobs are gone, which only a repeat has to look up, and ticks clear the records away, 640 a second in each partition.
+On crowded cores that took 6.8 s, and 4.2 s once the ticks did half as much and no longer searched for old keys after each. The aim of 2 s is not shown.
 
 ## Many setups, many queues
 

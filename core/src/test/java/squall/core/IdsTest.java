@@ -15,6 +15,16 @@ import squall.core.model.JobId;
 
 class IdsTest {
   @Test
+  void noTwoSingleJobsLookLikeOneSubmission() {
+    for (int index = 0; index < 1_024; index++) {
+      JobId job = new JobId(BatchIds.ofSingles(BatchIds.SERIALS - 1, 3), index);
+      assertThat(job.toString()).matches("j[a-z0-9]{14}");
+      assertThat(JobId.parse(job.toString(), 4)).isEqualTo(job);
+      assertThat(JobId.parse(job + "-0", 4)).isNotEqualTo(job);
+    }
+  }
+
+  @Test
   void idsSurviveBeingWrittenDown() {
     JobId plain = new JobId(BatchIds.of(123_456, 7, false, false), 0);
     JobId inSweep = new JobId(BatchIds.of(9, 11, true, true), Integer.MAX_VALUE);

@@ -12,11 +12,13 @@ import squall.api.ActRequest;
 import squall.api.Counts;
 import squall.api.FollowReply;
 import squall.api.FollowRequest;
+import squall.api.JobSpec;
 import squall.api.Selector;
 import squall.api.Verb;
 import squall.platform.sim.Host.Crash;
 import squall.simulation.client.Follower;
 import squall.simulation.client.Script;
+import squall.simulation.client.Submission;
 import squall.simulation.cluster.Setup;
 
 /** Acts on a queue of so many submissions that its partition takes them in one step. */
@@ -93,10 +95,16 @@ final class LargeQueuesTest {
   }
 
   private static List<String> fill(Lab lab) {
-    IntStream.range(0, JOBS)
-        .forEach(_ -> lab.sim.submitter().submit(lab.submission(1, Script.lasting(100)), _ -> {}));
+    IntStream.range(0, JOBS).forEach(_ -> submitBatchOfOne(lab));
     lab.sim.await("the submissions", lab.sim.submitter()::isIdle);
     return lab.sim.submitter().receipts().stream().flatMap(each -> each.ids().stream()).toList();
+  }
+
+  /** A job that keeps its checkpoint joins no open batch. */
+  private static void submitBatchOfOne(Lab lab) {
+    int number = lab.sim.submitter().nextNumber();
+    JobSpec job = Script.lasting(100).job(number, "0").setKeepCheckpoint(true).build();
+    lab.sim.submitter().submit(Submission.plain(number, List.of(job)), _ -> {});
   }
 
   private static long act(Lab lab, Verb verb) {

@@ -34,7 +34,7 @@ class SingleJobsTest {
             .setSelector(id(ids.get(50)))
             .setPriority(0));
 
-    assertThat(ids.stream().map(id -> id.substring(0, id.indexOf('_'))).distinct().count())
+    assertThat(ids.stream().map(id -> id.substring(0, id.length() - 2)).distinct().count())
         .isLessThan(30);
     List<Lease> leases = desk.lease(60);
     assertThat(leases).hasSize(60);
