@@ -43,6 +43,7 @@ import squall.api.ListSweepsRequest;
 import squall.api.SetFleetRequest;
 import squall.api.Standout;
 import squall.api.Sweep;
+import squall.core.model.Codecs;
 import squall.server.call.Calls;
 
 class ReadTest {
@@ -69,7 +70,8 @@ class ReadTest {
     assertThat(
             desk.call(JobsService::listJobs, request.setEncoded(true).build()).getEncodedJobsList())
         .isNotEmpty()
-        .isEqualTo(plain.stream().map(Job::toByteString).toList());
+        .map(bytes -> Codecs.parse(Job.parser(), bytes))
+        .isEqualTo(plain);
   }
 
   @Test
