@@ -60,6 +60,8 @@ From 2 s on, Java's worst p99 of a second was 97 ms. Python's p99 was 159 ms, be
 At x0.25 of `release-day-short.toml`, with no zone lost, on three servers of 2 cores with TLS, the longest submission after a silent death took 765 ms (one run). From 2 s on each second's p99 was 42 to 62 ms,
 but for 100 and 103 ms in the sixth and seventh, probably as the dead server's workers moved. The 72 s before, with their cold start, had no false election and named no server. We have not run an hour.
 
+Behind a balancer with no health check, a frozen server cost at most 1.3 s, and from 2 s on the p99 was 31 ms (one run). Those clients could also reach the servers directly.
+
 ### What failed
 
 - **Dialling again until a server greets** got past a frozen server behind a load balancer. But on a crowded start every handshake took over a second, and was begun again. Only a spare connection does that now,

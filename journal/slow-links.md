@@ -38,9 +38,13 @@ That design saw only round trips over 400 ms. It missed 5% loss, a server short 
 | 5% loss, before | Never | Never | 7.1 | 520 | 397 | |
 | 5% loss | 5.5 | 5.5 | 8.4 | 60 | 45 | 17.4 |
 | Runs 10 ms in each 100 | 6.5 | 7.1 | 6.5 | 51 | 30 | 18.3 |
+| Without TLS: 600 ms of delay | 5.8 | 8.1 | 1.3 | 22 | 18 | 19.5 |
+| Links of 100 kB/s | 8.7 | 8.7 | 3.6 | 29 | 26 | 18.8 |
+| 200 ms to one peer only | 5.7 | 6.2 | 8.7 | 29 | 18 | 18.2 |
+| One core, shared with nine busy loops | **Never** | Never | Never | **161** | 92 | |
 
-On cores too crowded for latencies, 600 ms of delay was named after 7.0 s and links of 100 kB/s after 7.7 s. Where all three servers were starved as well, 5% loss and a slow pair were not named at all, as the rule intends.
-Until the verdict, calls still suffer: up to 4.3 s with a tenth of the CPU.
+The last row is a miss. Its probes probably stay under 50 ms, while a call takes more hops. Where all three servers were starved as well, 5% loss and a slow pair were not named at all, as the rule intends.
+Until the verdict, calls still suffer: up to 4.3 s with a quota, and 8.2 s on the narrow link.
 
 ### What failed
 
