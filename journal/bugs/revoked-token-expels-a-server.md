@@ -16,3 +16,5 @@ The majority is that of the directory's voters. At first it was that of the memb
 The status now prints the commands with `--config`, and the command finds the file of a local cluster by itself. Sparing a cluster with one admin token was rejected: its successor can be made during the cut.
 
 **Test.** `RepairTokensTest`, and `faults/test_joining.py` with a real cut.
+
+**Tried and taken back.** Refusing the oldest token too would close the case in which that one is revoked during a cut. It also broke every runbook for a lost majority, at the worst moment.

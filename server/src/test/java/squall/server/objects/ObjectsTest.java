@@ -125,7 +125,7 @@ class ObjectsTest {
     desk.submit(job("b").addOutputsOnFailure("out"));
     desk.submit(job("c").setKeepLog(KeepLog.KEEP_LOG_FAILED));
     desk.submit(job("d").addInputs(depot.input("vectors")));
-    desk.submit(job("e").setImage("registry/name@sha256:0"));
+    desk.submit(job("e").setImage("localhost/name@sha256:" + "0".repeat(64)));
     assertThat(desk.lease(5)).isEmpty();
     assertThat(depot.leaseAll()).hasSize(4);
   }
