@@ -64,5 +64,9 @@ We had guessed five times, not two. A signature is two hashes, so most of what i
 
 One simulated run in eight ends with `FilesTrial`. Three planted bugs were each caught within 16 seeds. It has found no fault in the collector. Only SeaweedFS has been tried, not Amazon's service or MinIO.
 
-The aim is that an output in every result costs the servers at most a tenth more CPU. That has not been measured: a scenario's `outputs = true` is there for it. Each result adds a
-call, a share of a read, a signature and a row on each replica. If that is too much, the first thing to try is to ask for the address on the worker's stream.
+## The cost of an output
+
+The aim is that an output in every result of `zone-squeeze.toml` costs the servers at most a tenth more CPU. That scenario has not been run so. A harsher one was, once each way:
+4,000 machines, 5,000 jobs of 5 to 20 s a second, and S3 addresses. Three servers on six cores used 1.67 cores without outputs, and 2.63 with them and with a profiler on one server.
+That is about 190 µs a result, or 57% more, so the aim is probably missed. Each result adds a call, a share of a read, a signature and a row on each replica.
+The first thing to try is to ask for the address on the worker's stream.
