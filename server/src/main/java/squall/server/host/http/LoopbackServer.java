@@ -18,7 +18,9 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Role;
+import squall.api.SubmitRequest;
 import squall.api.Token;
+import squall.core.model.Codecs;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.TokenCheck;
 import squall.server.host.security.Tokens;
@@ -93,6 +95,14 @@ public final class LoopbackServer implements AutoCloseable {
     }
   }
 
+  /** The port leaves a lone job as bytes, which only the real service can read. */
+  @SuppressWarnings("unchecked") // It keeps the request's type.
+  private static <Q> Q whollyParsed(Q request) {
+    return request instanceof SubmitRequest submit
+        ? (Q) Codecs.parse(SubmitRequest.parser(), submit.toByteString())
+        : request;
+  }
+
   /** Runs each call's events in order, away from the event loop. */
   private record RunOn(Executor executor) implements ServerInterceptor {
     @Override
@@ -103,7 +113,7 @@ public final class LoopbackServer implements AutoCloseable {
       return new ServerCall.Listener<>() {
         @Override
         public void onMessage(Q message) {
-          tell(service -> service.onMessage(message));
+          tell(service -> service.onMessage(whollyParsed(message)));
         }
 
         @Override
