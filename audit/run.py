@@ -23,6 +23,7 @@ from audit.load.large_queues import BulkWorker, Steerer
 from audit.load.outsiders import Outsider
 from audit.load.pipelines import Gater, Pooler, Rerunner
 from audit.load.real_workers import RealFleet
+from audit.load.stored_files import Builder, Wrecker
 from audit.load.suites import Reclaimer, SuiteRunner
 from audit.load.tenants import Tenant
 from audit.load.users import Canceller, Reader, Submitter, Sweeper
@@ -76,8 +77,9 @@ class Plan:
     seconds: float = 0
     deletes: bool = False
     pipelines: bool = False
-    # It needs `deletes`, since its jobs too are deleted.
+    # These need `deletes`, since their jobs too are deleted.
     fleet: bool = False
+    files: bool = False
 
 
 def run(folder: Path, plan: Plan) -> Path:
@@ -138,6 +140,8 @@ def _invite(crowd: Crowd, plan: Plan) -> list[Outsider]:
         kinds += [Rerunner] * _RERUNNERS
     if plan.fleet:
         kinds += [SuiteRunner, Reclaimer, Tester]
+    if plan.files:
+        kinds += [Builder, Wrecker]
     outsiders = [kind(crowd) for kind in kinds]
     for outsider in outsiders:
         crowd.repeat(outsider.step, crowd.winding_down)

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from audit.check import answers, backups, caps, cursors, fleet, leases, paces, queues, real_jobs
+from audit.check import answers, backups, caps, cursors, files, fleet, leases, paces, queues, real_jobs
 from audit.check.history import History, epoch_of, sequence_of
 from audit.check.requests import queue_of
 from audit.load.broken_machines import BROKEN
@@ -48,7 +48,7 @@ def _of_jobs(history: History) -> dict[str, float]:
 
 
 def _of_machines(history: History) -> dict[str, float]:
-    suites, tests = fleet.suites(history), fleet.tests(history)
+    suites, tests, builds = fleet.suites(history), fleet.tests(history), files.builds(history)
     return {
         "machines taken away": len(history.record.noted("machine gone")),
         "suites": len(suites),
@@ -56,6 +56,12 @@ def _of_machines(history: History) -> dict[str, float]:
         "answers to a signal": len(list(fleet.answers(history))),
         "tests": len(tests),
         "runs on a broken machine": sum(BROKEN in run for one in tests for run in one["ledger"]),
+        "builds": len(builds),
+        "builds with an input": sum(bool(files.logged(one, "given")) for one in builds),
+        "builds that wrote outputs twice": sum(
+            len({epoch for epoch, _, _ in files.logged(one, "wrote")}) > 1 for one in builds
+        ),
+        "builds' resumes": sum(len(files.resumes(one)) for one in builds),
     }
 
 

@@ -92,8 +92,11 @@ class Cluster(ABC):
         self._cleanup.callback(recorder.close)
         return recorder
 
-    def squall(self, *arguments: str, stdin: str = "") -> subprocess.CompletedProcess[str]:
-        return squall(*arguments, env=self._environment(self.admin_token), stdin=stdin)
+    def squall(
+        self, *arguments: str, stdin: str = "", secret: str = ""
+    ) -> subprocess.CompletedProcess[str]:
+        token = Token("other", secret) if secret else self.admin_token
+        return squall(*arguments, env=self._environment(token), stdin=stdin)
 
     def spawn(self, name: str, *arguments: str) -> Process:
         """Starts a command that runs on, and writes to FOLDER/NAME.log."""

@@ -72,7 +72,7 @@ class FoundedCluster(Cluster):
         self._joined: dict[str, Path] = {}
         self.network = network
         self.shape = shape
-        self._lease_s = lease_s
+        self.lease_s = lease_s
         self._new_names = (f"s{number}" for number in itertools.count())
         self.names = [next(self._new_names) for _ in range(shape.servers + 1)]
         super().__init__(folder)
@@ -80,7 +80,7 @@ class FoundedCluster(Cluster):
     def _start(self) -> None:
         founders, numbers = list(range(self.shape.servers)), range(len(self.names))
         squall(
-            *("cluster", "init", "--dir", str(self.home), "--lease", f"{self._lease_s}s"),
+            *("cluster", "init", "--dir", str(self.home), "--lease", f"{self.lease_s}s"),
             *("--replicas", str(self.shape.replicas), *(["--tls"] if self.shape.tls else [])),
             *(["--partitions", str(self.shape.partitions)] if self.shape.partitions else []),
             *(["--restore", str(self._backup)] if self._backup else []),

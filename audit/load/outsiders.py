@@ -50,15 +50,16 @@ class Outsider(User):
             "/v1/actions", {"verb": f"VERB_{verb}", "selector": selector, "key": self.mark()}
         )
 
-    def _command(self, *words: str) -> None:
-        """Repeats it through an outage."""
+    def _command(self, *words: str) -> str:
+        """Repeats it through an outage, and returns what it printed."""
         cluster, deadline = self.crowd.cluster, time.monotonic() + PATIENCE_S
         _, dot, pin = cluster.admin_token.secret.partition(".")
         while True:
-            done = cluster.squall(*words, "--token", self.token.secret + dot + pin)
+            done = cluster.squall(*words, secret=self.token.secret + dot + pin)
             if done.returncode != _UNREACHABLE or time.monotonic() > deadline:
                 break
         self._expect(f"'{words[0]}' succeeds", done.returncode == 0, done.returncode, done.stderr)
+        return done.stdout
 
     def _expect(self, what: str, met: bool, *seen: object) -> None:
         self.note("outcome", what=what, met=met, detail="" if met else " ".join(map(str, seen)))

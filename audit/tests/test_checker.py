@@ -8,6 +8,7 @@ from audit.faults.changes import is_even
 from audit.record import Json
 from audit.tests import (
     campaign_stories,
+    file_stories,
     fleet_stories,
     job_stories,
     operator_stories,
@@ -22,6 +23,7 @@ BOOKS = (
     operator_stories,
     pipeline_stories,
     fleet_stories,
+    file_stories,
 )
 PLANTED = [(check, stories) for book in BOOKS for check, stories in book.PLANTED.items()]
 LAWFUL = [named for book in BOOKS for named in book.LAWFUL.items()]
