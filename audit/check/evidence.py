@@ -3,7 +3,18 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from audit.check import answers, backups, caps, cursors, files, fleet, leases, paces, queues, real_jobs
+from audit.check import (
+    answers,
+    backups,
+    caps,
+    cursors,
+    files,
+    fleet,
+    leases,
+    paces,
+    queues,
+    real_jobs,
+)
 from audit.check.history import History, epoch_of, sequence_of
 from audit.check.requests import queue_of
 from audit.load.broken_machines import BROKEN
