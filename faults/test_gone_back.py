@@ -129,6 +129,32 @@ class GoneBackTest(FaultTest):
         waiting.wait()
         self.assertIn("cancelled", waiting.log)
 
+    def test_an_old_disk_is_found_out_by_the_store_and_deletes_nothing_there(self) -> None:
+        cluster = self.cluster("a")
+        store, fetched = self.host.new_folder("store"), self.host.new_folder("fetched")
+        cluster.squall("store", "set", store.as_uri())
+        cluster.stop("a", signal.SIGTERM)
+        old_disk = snapshot(cluster, cluster.data("a"))
+        cluster.start("a")
+        worker = cluster.worker("--slots", 1)
+        job = cluster.submitted("--output", "image", "--", "sh", "-c", "echo firmware > image")
+        cluster.await_state(job, "succeeded")
+        worker.stop()
+        until(lambda: any(store.glob("*/position")), 60, "the store has a position")
+        cluster.stop("a", signal.SIGTERM)
+        true_disk = snapshot(cluster, cluster.data("a"))
+
+        old_disk()
+        cluster.start("a", {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
+        until(lambda: is_found_out(cluster, "a"), 60, "the status names the loss")
+        cluster.stop("a")
+        true_disk()
+        cluster.start("a", {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
+
+        cluster.await_health()
+        cluster.squall("fetch", job, "--out", fetched)
+        self.assertEqual((fetched / "image").read_text(), "firmware\n")
+
     def test_a_single_server_on_an_old_disk_is_found_out_by_a_command_that_waits(self) -> None:
         cluster = self.cluster("a")
         cluster.stop("a", signal.SIGTERM)

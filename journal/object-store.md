@@ -35,6 +35,20 @@ Two minutes later the collector asks every partition whether an input comes from
 This and the lapse of uploads rest on time: a submission must reach the log within two minutes of its check. Its wait is bounded by seconds. Ages are read from log positions
 against a steady clock. If that ever failed, the job would fail and name its input.
 
+## Servers that have gone back in time
+
+"Not needed is final" holds only within one history. Three real servers were booted on old disks, with no caller. They knew nothing of a later job, and 20 s on they deleted its output.
+When the true disks returned the job had passed, and its file was gone for good.
+
+| Option | Why not |
+|---|---|
+| Keep what belongs to a batch that was never given out | It misses jobs that were submitted before the copy and ran after it, and uploads |
+| A new folder or a pin with each branch | Every reboot of most servers would keep all older garbage |
+| The store holds a [signed position](gone-back.md), which the collector shows as a caller would | Taken |
+
+It costs a read and a write every 20 s, and also finds out such servers where no caller does. It is replaced only after every group has answered, or old disks would leave a position that stops the true ones.
+What is left: disks that are newer than the position are not found out, so they can delete what the last 20 s stored, and then the true disks wait for `--accept-loss`. While a partition is down, the position ages.
+
 ## Backups
 
 "Keep all that is older than the newest pin" was the first design. With a backup each night it never frees anything, since every later pin holds the garbage of the earlier ones.

@@ -21,6 +21,7 @@ import squall.replication.Receipt;
 import squall.replication.ReplicatedStateMachine;
 import squall.server.call.Caller;
 import squall.server.host.Divergences;
+import squall.server.host.transport.Positions;
 import squall.server.objects.StoreAccess;
 
 /**
@@ -80,7 +81,8 @@ public final class TestCluster {
                         new StoreAccess(
                             "test " + seed,
                             location -> bucket(location.getUrl()),
-                            this::reachStore)))
+                            this::reachStore,
+                            Positions.NONE)))
             .toList()
             .stream()
             .map(this::await)

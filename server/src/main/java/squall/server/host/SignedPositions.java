@@ -27,7 +27,7 @@ final class SignedPositions implements Positions {
   private static final int SIGNATURE_BYTES = 16;
 
   /** As text it stays under 1 KiB, past which servers of any release drop a connection. */
-  private static final int MAX_BODY_BYTES = 700;
+  static final int FOR_CALLERS_BYTES = 700;
 
   /** However busy the server, it issues 500 a second. One holder is enough to show a loss. */
   private static final long GAP_MS = 2;
@@ -35,6 +35,7 @@ final class SignedPositions implements Positions {
   private static final long BURST_MS = 1_000;
 
   private final HashFunction signer;
+  private final int maxBodyBytes;
   private final LongSupplier clockMs;
   private final Supplier<List<CommitPosition>> seen;
   private final Consumer<CommitPosition> required;
@@ -42,10 +43,12 @@ final class SignedPositions implements Positions {
 
   SignedPositions(
       String secret,
+      int maxBodyBytes,
       LongSupplier clockMs,
       Supplier<List<CommitPosition>> seen,
       Consumer<CommitPosition> required) {
     this.signer = Hashing.hmacSha256(("positions " + secret).getBytes(UTF_8));
+    this.maxBodyBytes = maxBodyBytes;
     this.clockMs = clockMs;
     this.seen = seen;
     this.required = required;
@@ -62,7 +65,7 @@ final class SignedPositions implements Positions {
     int bytes = 0;
     for (CommitPosition position : seen.get()) {
       bytes += 2 + position.getSerializedSize();
-      if (bytes > MAX_BODY_BYTES) {
+      if (bytes > maxBodyBytes) {
         break;
       }
       some.addPositions(position);

@@ -74,14 +74,14 @@ public final class SquallServer {
                 config.cluster().partitions(), frontConfig.leaseMs(), () -> diskLow, divergences));
     node.setDiskReserve(config.diskReserveBytes());
     platform.setDiskReserve(config.diskReserveBytes());
+    loop = platform.newLoop("host");
     front =
         Front.start(
                 platform.newLoop("front"),
                 node,
                 frontConfig,
-                StoreAccess.real(config.cluster().id()))
+                StoreAccess.real(config.cluster().id(), positions(config, Integer.MAX_VALUE)))
             .join();
-    loop = platform.newLoop("host");
     tokens = new Tokens(node, loop);
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     api = new ApiServer(apiOptions(config, tls, platform.cores()), threads(), tokens, registry);
@@ -101,12 +101,19 @@ public final class SquallServer {
             .bindService());
     new Metrics(registry).addAll(platform, node, front.fleets(), divergences, tls);
     api.drive(platform.tick());
-    api.checkPositions(
-        new SignedPositions(
-            config.cluster().secret(), loop::nowMs, node::seenPositions, node::requirePosition));
+    api.checkPositions(positions(config, SignedPositions.FOR_CALLERS_BYTES));
     api.start(services, () -> node.caughtUp() && !shouldBeAvoided());
     // Last, since on a starved server catching up would leave this thread little of the processor.
     node.join();
+  }
+
+  private SignedPositions positions(ServerConfig config, int maxBytes) {
+    return new SignedPositions(
+        config.cluster().secret(),
+        maxBytes,
+        loop::nowMs,
+        node::seenPositions,
+        node::requirePosition);
   }
 
   /** Returns once the server listens, which is before it has caught up. */

@@ -36,6 +36,7 @@ final class Collector {
   private final ObjectStore store;
   private final Sweeper sweeper;
   private final PartitionRecords records;
+  private final StoredPosition position;
   private long wholeDueMs = Long.MIN_VALUE;
   private List<BackupPin> knownPins = List.of();
   private Census reported = Census.getDefaultInstance();
@@ -45,6 +46,7 @@ final class Collector {
     store = parts.store();
     sweeper = new Sweeper(parts, pins);
     records = new PartitionRecords(parts.partitions());
+    position = new StoredPosition(parts);
   }
 
   void start() {
@@ -53,6 +55,7 @@ final class Collector {
         .forEach(chores -> repeat(EVERY_MS, () -> chores.run().thenApply(_ -> 0.0)));
     repeat(EVERY_MS, this::sweepCheckpoints);
     repeat(EVERY_MS, this::sweepAll);
+    repeat(EVERY_MS, () -> position.advance().thenApply(_ -> 0.0));
   }
 
   /** A task gives the time for which it is to rest, beyond the usual. */
@@ -64,7 +67,7 @@ final class Collector {
             () ->
                 Calls.whenDone(
                     parts.cluster().leadsHere(0) && !store.ownPlaces().isEmpty()
-                        ? task.get()
+                        ? position.show().thenCompose(_ -> task.get())
                         : completedFuture(0.0),
                     restMs -> repeat(EVERY_MS + restMs, task),
                     failure -> {

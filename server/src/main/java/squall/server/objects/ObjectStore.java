@@ -25,6 +25,7 @@ import squall.replication.Answer;
 import squall.replication.Cluster;
 import squall.replication.Receipt;
 import squall.server.call.Calls;
+import squall.server.host.transport.Positions;
 import squall.server.proto.Location;
 import squall.server.proto.Place;
 import squall.server.proto.StoreSetting;
@@ -57,6 +58,10 @@ public final class ObjectStore {
 
   public StoreHealth health() {
     return health;
+  }
+
+  Positions positions() {
+    return access.positions();
   }
 
   /** As last heard. */

@@ -170,7 +170,7 @@ public final class StoreHealth {
     bucket.write(marker(folder), MARKER);
   }
 
-  private static String marker(String folder) {
+  static String marker(String folder) {
     return folder + "/README";
   }
 }

@@ -55,7 +55,12 @@ class SignedPositionsTest {
   }
 
   private SignedPositions server(String secret, int groups) {
-    return new SignedPositions(secret, () -> nowMs, () -> positions(groups), required::add);
+    return new SignedPositions(
+        secret,
+        SignedPositions.FOR_CALLERS_BYTES,
+        () -> nowMs,
+        () -> positions(groups),
+        required::add);
   }
 
   private static List<CommitPosition> positions(int groups) {

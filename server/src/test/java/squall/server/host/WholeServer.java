@@ -41,6 +41,7 @@ import squall.server.host.config.ClusterConfig;
 import squall.server.host.http.AsJson;
 import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
+import squall.server.host.transport.Positions;
 import squall.server.objects.StoreAccess;
 
 /**
@@ -126,7 +127,7 @@ final class WholeServer {
             platform.newLoop("front"),
             node,
             TestCluster.DEFAULTS,
-            new StoreAccess("test", _ -> bucket, platform.newLoop("store")));
+            new StoreAccess("test", _ -> bucket, platform.newLoop("store"), Positions.NONE));
     await(() -> front.isDone() && node.caughtUp());
     world.runFor(3_000);
     Loop loop = platform.newLoop("host");

@@ -13,6 +13,7 @@ import squall.replication.Node;
 import squall.replication.NodeConfig;
 import squall.replication.ReplicatedStateMachine;
 import squall.server.Front;
+import squall.server.host.transport.Positions;
 import squall.server.objects.StoreAccess;
 import squall.simulation.check.Check;
 
@@ -46,7 +47,8 @@ public final class ServerProcess {
     node.setDiskReserve(RESERVE_BYTES);
     Loop loop = platform.newLoop("front");
     transport = platform.newLoop("transport");
-    StoreAccess stores = new StoreAccess(config.clusterId(), _ -> stage.bucket(), transport);
+    StoreAccess stores =
+        new StoreAccess(config.clusterId(), _ -> stage.bucket(), transport, Positions.NONE);
     front = Front.start(loop, node, setup.front(), stores);
   }
 

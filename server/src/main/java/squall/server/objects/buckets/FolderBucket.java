@@ -15,12 +15,15 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.UUID;
 import squall.platform.Bucket;
 
 /**
@@ -45,9 +48,12 @@ record FolderBucket(Path root) implements Bucket {
   public void write(String name, byte[] data) throws IOException {
     Path file = root.resolve(name);
     Files.createDirectories(file.getParent());
-    Files.write(file, data);
-    try (FileChannel written = FileChannel.open(file)) {
-      written.force(true);
+    Path draft = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID());
+    try {
+      Files.write(draft, data, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
     }
   }
 
