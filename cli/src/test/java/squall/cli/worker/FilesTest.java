@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import squall.api.Job;
+import squall.api.JobState;
 import squall.cli.testing.Launcher;
 
 /** Files between users, real workers and the store of `squall up`. */
@@ -70,6 +71,27 @@ class FilesTest extends OnACluster {
     String rerun = cluster.squall("rerun", tests, "--input", "v=" + mended, "--wait").ok();
     String merge = yard.submit("find all -type f; cat all/*/cov", "--input=all=job:" + rerun);
     assertThat(yard.ended(merge).getResult().getOutput()).isEqualTo("all/2/cov\npass at last");
+  }
+
+  @Test
+  void aJobThatTakesOnlyItsPartnersOutputsWaitsForNoOtherJob() throws Exception {
+    yard.worker("w", "--slots", "2");
+    String tests =
+        yard.submit(
+            "echo {index} > cov; [ {index} = 1 ] && exit; " + AWAIT + "exit 1",
+            "--array=1-2",
+            "--output=cov");
+    String each = "--after-each=" + tests;
+    String own =
+        yard.submit("cat c", "--array=1-2", each, "--input=c=job:" + tests + "/{index}/cov");
+    String all = yard.submit("ls c", "--array=1-2", each, "--input=c=job:" + tests);
+
+    assertThat(yard.ended(own + ":1").getResult().getOutput()).isEqualTo("1\n");
+    write("go", "");
+    assertThat(yard.endedSweep(own))
+        .map(Job::getState)
+        .containsExactly(JobState.JOB_STATE_SUCCEEDED, JobState.JOB_STATE_CANCELLED);
+    assertThat(yard.endedSweep(all)).map(Job::getState).containsOnly(JobState.JOB_STATE_CANCELLED);
   }
 
   @Test

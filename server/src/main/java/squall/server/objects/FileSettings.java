@@ -84,11 +84,18 @@ public final class FileSettings {
     }
   }
 
-  /** A source that the job only waits to end stays so, as for a report on a sweep's failures. */
+  /**
+   * A source that the job only waits to end stays so, as for a report on a sweep's failures. So
+   * does one in which it waits for, and reads, only the job with its own index.
+   */
   public static JobSpec.Builder awaitSources(JobSpec.Builder job, List<Input> inputs) {
     for (Input input : inputs) {
       String source = input.getJob();
-      if (!source.isEmpty() && After.of(job).stream().noneMatch(it -> it.id().equals(source))) {
+      boolean isPartners =
+          source.equals(job.getAfterEach()) && (input.getPath() + "/").startsWith("{index}/");
+      if (!source.isEmpty()
+          && !isPartners
+          && After.of(job).stream().noneMatch(it -> it.id().equals(source))) {
         job.addAfterAll(source);
       }
     }
