@@ -6,8 +6,8 @@ image=$1
 here=$(dirname "$0")
 
 build=$(squall submit --name build --input "rtl=$here/rtl" --output obj/bench -- \
-  sh -c 'verilator --cc --exe --build --trace --coverage -LDFLAGS -static \
-    --Mdir obj -o bench rtl/fifo.sv "$PWD/rtl/bench.cpp"')
+  verilator --cc --exe --build --trace --coverage -LDFLAGS -static \
+  --Mdir obj -o bench rtl/fifo.sv rtl/bench.cpp)
 tests=$(squall submit --name tests --product seed=1..300 --image "$image" \
   --input "bench=job:$build/obj/bench" --output coverage.dat --output-on-failure waves.vcd \
   -- ./bench '{seed}')
