@@ -36,6 +36,11 @@ public final class Shapes {
     return !spec.getSetupScript().isEmpty() || !spec.getImage().isEmpty();
   }
 
+  /** One of 256 keys that each stand for many. A machine avoids a group if it avoids any of it. */
+  public static String setupGroup(String setupKey) {
+    return setupKey.substring(0, Math.min(2, setupKey.length()));
+  }
+
   /** Jobs share one run of a setup script only if it would see the same inputs for each. */
   public static String setupKey(JobSpec spec) {
     if (!hasSetup(spec)) {

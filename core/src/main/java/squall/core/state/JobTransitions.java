@@ -13,7 +13,6 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.Attempt;
 import squall.api.Cause;
 import squall.api.Durations;
-import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.RunTime;
 import squall.core.model.FlatCheckpoints;
@@ -348,8 +347,8 @@ public final class JobTransitions {
     } else {
       boolean setupFailed = job.batch.holdsSingles() && hasFailedSetup(job);
       Bucket.Kind kind = setupLanes.place(job.batch, job.index, job.bucketKind(), setupFailed);
-      // At the head of a lane that bars no machine, it would keep all others from starting.
-      boolean atHead = !setupFailed || !kind.setupKey().equals(Limits.ANY_SETUP);
+      // At the head of its group's lane, it would bar each machine before the others had a turn.
+      boolean atHead = !setupFailed || !kind.setupKey().equals(Shapes.setupGroup(kind.setupKey()));
       addToBucket(job.batch, kind, RoaringBitmap.bitmapOf(job.index), atHead);
     }
     if (job.review() != null) {

@@ -1,12 +1,14 @@
 package squall.core.state;
 
 import squall.api.Limits;
+import squall.core.model.Shapes;
 
 /**
  * Chooses the lanes of single jobs that have a setup. A setup gets its job's variables, so each
  * seed makes another, and a machine on which one has failed is kept from it by its lane. A lane for
  * each would fill the memory. So a queue with many lanes puts the rest in one, that of any setup,
- * which a job leaves once its own has failed.
+ * which a job leaves for good once its own has failed: that lane bars no machine, so the job would
+ * be granted again at once, ahead of the rest. If very many have failed, it goes to its group's.
  */
 final class SetupLanes {
   private static final int FOR_UNTRIED = 16;
@@ -27,7 +29,8 @@ final class SetupLanes {
         own.setupKey().isEmpty()
             || queues.countLanes(batch.queue()) < (hasFailed ? FOR_FAILED : FOR_UNTRIED)
             || queues.hasLane(batch.laneKey(own));
-    return fits ? own : kind.withSetupKey(Limits.ANY_SETUP);
+    String shared = hasFailed ? Shapes.setupGroup(own.setupKey()) : Limits.ANY_SETUP;
+    return fits ? own : kind.withSetupKey(shared);
   }
 
   Bucket.Kind withOwnKey(Batch batch, int index, Bucket.Kind kind) {

@@ -124,7 +124,7 @@ public final class Pull {
   }
 
   public void avoidSetups(Set<String> setupKeys) {
-    failedSetups = setupKeys;
+    failedSetups = Fit.withGroups(setupKeys);
   }
 
   /** Takes in what its worker says of its own failures. */

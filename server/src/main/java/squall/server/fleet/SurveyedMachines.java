@@ -166,7 +166,7 @@ public final class SurveyedMachines implements Machines {
       case PLACEMENT -> "may not give it a second run";
       case SETUP ->
           session.status().getFailedSetupsList().stream()
-              .filter(failure -> Fit.bars(Set.of(failure.getSetupKey()), shape.getSetupKey()))
+              .filter(it -> Fit.bars(Fit.withGroups(Set.of(it.getSetupKey())), shape.getSetupKey()))
               .map(SetupFailure::getOutput)
               .collect(joining("", SETUP_FAILED, ""));
     };

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.LeaseRequest;
+import squall.api.Outcome;
+import squall.api.ReleaseRequest;
 import squall.api.SetFleetRequest;
 import squall.api.SetQueueRequest;
 import squall.server.TestCluster;
@@ -322,6 +324,42 @@ class DispatchTest {
     assertThat(fleet.running())
         .map(it -> it.getJobId() + " " + it.getLosses())
         .containsExactly(wide + " 3");
+  }
+
+  @Test
+  void jobsWhoseSetupsFailedOnAMachineDoNotReturnToItHoweverManyTheyAre() {
+    JobSpec.Builder job = job("q", FOR_EVER_MS).setSetupScript("fetch");
+    List<String> ids =
+        fleet.submit(
+            IntStream.range(0, 350).mapToObj(i -> job.putEnv("SEED", "" + i).build()).toList());
+    var leases = cluster.front(0).leases();
+    var pull = LeaseRequest.newBuilder().setWorker("m").setSlots(300).build();
+    List<Lease> failed = cluster.call(leases::acquire, pull).getLeasesList();
+    assertThat(failed).hasSize(300);
+    cluster.call(cluster.front(0).fleets()::setFleet, brake(true));
+    ToyMachine machine = fleet.add(hello("m", 400));
+    for (Lease lease : failed) {
+      var release = ReleaseRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
+      cluster.call(leases::release, release.setOutcome(Outcome.OUTCOME_SETUP_FAILED).build());
+      machine.status.addFailedSetupsBuilder().setSetupKey(lease.getSetupKey());
+    }
+    cluster.advance(2_000);
+    cluster.call(cluster.front(0).fleets()::setFleet, brake(false));
+    cluster.advance(2_000);
+
+    List<String> failedIds = failed.stream().map(Lease::getJobId).toList();
+    assertThat(machine.granted)
+        .map(Lease::getJobId)
+        .containsExactlyInAnyOrderElementsOf(
+            ids.stream().filter(id -> !failedIds.contains(id)).toList());
+
+    ToyMachine other = fleet.add(hello("other", 400));
+    cluster.advance(2_000);
+    assertThat(other.granted).map(Lease::getJobId).containsExactlyInAnyOrderElementsOf(failedIds);
+  }
+
+  private static SetFleetRequest brake(boolean on) {
+    return SetFleetRequest.newBuilder().setBraked(on).build();
   }
 
   @Test
