@@ -102,6 +102,21 @@ class JoiningTest(FaultTest):
         cluster.stop("a")
         becomes(cluster, "bcd")
 
+    def test_a_spare_with_a_short_disk_leaves_the_vacancy_to_another(self) -> None:
+        cluster = self.quick_cluster("ab")
+        token = cluster.join_token("--max-servers", 3)
+        disk = cluster.home / "c"
+        disk.mkdir()
+        self.host.run("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", disk)
+        short = cluster.join("c", token)
+        until(lambda: "MiB" in short.log, 90, "the spare names its disk")
+        self.assertEqual(cluster.listed(), "ab")
+
+        cluster.join("d", token)
+        becomes(cluster, "abd")
+        self.host.run("mount", "-o", "remount,size=4g", disk)
+        awaits_vacancy(short)
+
     def test_a_blank_disk_at_a_dead_servers_address_takes_its_name(self) -> None:
         cluster = self.quick_cluster("abc", "--tls")
         token = cluster.join_token()

@@ -11,6 +11,8 @@ import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.UnknownHostException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.security.KeyPair;
 import java.security.PublicKey;
@@ -94,6 +96,7 @@ final class Spare {
     KeyPair keys = Authority.newKeys();
     String logged = "";
     while (true) {
+      awaitRoom(trial.diskReserveBytes(), log);
       JoinRequest request =
           JoinRequest.newBuilder()
               .setUrl(self.url())
@@ -124,6 +127,20 @@ final class Spare {
         }
         Thread.sleep(ASK_EVERY);
       }
+    }
+  }
+
+  /** Below its reserve it would take no replica, and keep the place from a spare that could. */
+  private void awaitRoom(long reserveBytes, Logger log) throws IOException, InterruptedException {
+    FileStore disk = Files.getFileStore(folder.root());
+    if (disk.getUsableSpace() < reserveBytes) {
+      log.warn(
+          "Asking for no vacancy until the disk of {} has its reserve of {} MiB free.",
+          folder.root(),
+          reserveBytes >> 20);
+    }
+    while (disk.getUsableSpace() < reserveBytes) {
+      Thread.sleep(ASK_EVERY);
     }
   }
 
