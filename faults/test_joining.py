@@ -9,6 +9,7 @@ from pathlib import Path
 from faults.case import FaultTest
 from faults.cluster import Cluster
 from faults.processes import PROJECT, SQUALL, Process, until
+from faults.verdicts import KnownIssue
 
 QUICK = {"SQUALL_SERVER_REPLACE_AFTER": "4s"}
 
@@ -101,6 +102,19 @@ class JoiningTest(FaultTest):
         self.assertFalse((cluster.home / "c/data").exists())
         cluster.stop("a")
         becomes(cluster, "bcd")
+
+    @KnownIssue("replaced-server-knows-nobody", "it becomes a spare")
+    def test_a_replaced_server_whose_peers_are_all_gone_is_the_next_spare(self) -> None:
+        cluster = self.quick_cluster()
+        token = cluster.join_token()
+        cluster.stop("a")
+        cluster.join("d", token, env=QUICK)
+        becomes(cluster, "bcd")
+
+        cluster.cut("a", "bc")
+        late = cluster.join("a", token)
+        until(lambda: "listens on" in late.log or "no vacancy" in late.log, 90, "it starts")
+        until(lambda: "no vacancy" in late.log, 15, "it becomes a spare")
 
     def test_a_spare_with_a_short_disk_leaves_the_vacancy_to_another(self) -> None:
         cluster = self.quick_cluster("ab")

@@ -1,0 +1,12 @@
+# A replaced server that knows no live peer never becomes a spare
+
+Found by a tester, a model, who had spares replace all three servers, and then started the first again with `--join`.
+
+**How it shows.** It logs that it listens, and then nothing. It is no member and no spare, though its `--join` URLs answer. Nothing is lost.
+Once a later server of its time returned, which knew a present one, it learnt of its replacement and became a spare.
+
+**Cause.** A folder that has joined asks only the peers in its own directory, and the cluster does not call servers that have left.
+
+**Open.** While it hears no peer, it could ask at its `--join` URLs how its key stands.
+
+**Test.** `test_joining`: `test_a_replaced_server_whose_peers_are_all_gone_is_the_next_spare` is expected to fail.
