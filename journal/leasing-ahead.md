@@ -34,6 +34,17 @@ We first read the last row against the first, as a doubling. Most of that was th
 
 The wrong guess was that the idle slot limited no-ops. The cores were full already, and leasing ahead gained nothing there until it let messages wait.
 
+## At scale
+
+`short-jobs.toml` at x1, with TLS, on three servers of 4 idle cores. Old and new ran in turn. The new code also had the first flat commands, which did not touch grants.
+
+| | Goodput | Jobs ended | A server's cores | Gates |
+|---|---|---|---|---|
+| Before | 95.58, 95.74, 95.52% | 7.68, 7.74, 7.74 million | 1.62 to 1.69 | Goodput missed |
+| After | 98.73, 98.74, 98.70% | 7.99, 7.99, 7.98 million | 1.55 to 1.66 | All met |
+
+One later run at x2 had a goodput of 96.6%, with the rig's busiest thread full. So that scale is not shown.
+
 ## What is left
 
 A job now takes 1.35 ms itself, with its namespaces, 1.6 in the worker and 1.2 in the servers, of which a third is compiling. To pass Parsl by a fifth, all three must fit in 2.6.
