@@ -111,7 +111,18 @@ export class TlsCluster extends Cluster {
     this.variables = { SQUALL_SERVERS: this.url, SQUALL_TOKEN: this.read("c/admin.token") };
     this.start("server", `--config=${this.dir}/c/a/server.toml`);
     this.start("worker", "--slots=4", `--work-dir=${this.work}/only`);
+    this.awaitServer();
     this.run("true");
+  }
+
+  /** On busy cores, a server takes longer to start than a command waits. */
+  awaitServer(tries = 6) {
+    try {
+      this.squall("fleet");
+    } catch (error) {
+      if (tries === 1) throw error;
+      this.awaitServer(tries - 1);
+    }
   }
 
   /** @override */
