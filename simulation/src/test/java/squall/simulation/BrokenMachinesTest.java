@@ -55,7 +55,7 @@ final class BrokenMachinesTest {
     awaitRightVerdicts();
     assertThat(fleet.jobs().getFirst().getAttemptsList())
         .filteredOn(Attempt::getErased)
-        .isNotEmpty();
+        .hasSize(10);
   }
 
   @Test
@@ -67,7 +67,9 @@ final class BrokenMachinesTest {
     fleet.runOtherWork(10);
 
     awaitRightVerdicts();
-    assertThat(fleet.jobs().getFirst().getAttemptsList()).anyMatch(Attempt::getErased);
+    assertThat(fleet.jobs().getFirst().getAttemptsList())
+        .filteredOn(Attempt::getErased)
+        .hasSizeGreaterThan(8);
   }
 
   @Test

@@ -6,9 +6,11 @@ import static squall.simulation.Lab.PROMISED_MS;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Lease;
 import squall.platform.sim.Host.Crash;
@@ -54,11 +56,15 @@ final class SlowMajorityTest {
     onSlowDisks(seed, 2, 1_500);
   }
 
-  /** With an election's wait left out of the lease, or cut short, these took 68 to 84 s. */
+  /** With an election's wait left out of the lease, or cut short, five of these took 68 to 84 s. */
   @ParameterizedTest
-  @ValueSource(longs = {2, 17, 27, 28, 41})
+  @MethodSource("sixtySeeds")
   void whenAnElectionTakesMostOfALease(long seed) {
     onSlowProcessors(seed, 2, 3_000);
+  }
+
+  static LongStream sixtySeeds() {
+    return LongStream.rangeClosed(1, 60);
   }
 
   @Test
