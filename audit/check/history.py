@@ -127,10 +127,16 @@ def epoch_of(fields: Json) -> int:
 def epochs_that_ran(view: Json, epoch: int) -> list[int]:
     """The runs whose verdict an attempt may have recorded. Any provisional failure may stand."""
     ran = [_last_that_ran(view, epoch)]
-    for attempt in reversed([one for one in view.get("attempts", []) if epoch_of(one) < epoch]):
-        if attempt.get("outcome") == "OUTCOME_FAILED":
-            break
-        if attempt.get("failedInDoubt"):
+    earlier = [one for one in view.get("attempts", []) if epoch_of(one) < epoch]
+    stood = [one for one in earlier if one.get("outcome") == "OUTCOME_FAILED"]
+    for attempt in earlier:
+        unrecorded = attempt.get("outcome") == "OUTCOME_MACHINE_IN_DOUBT"
+        is_later = all(epoch_of(one) < epoch_of(attempt) for one in stood)
+        if attempt.get("failedInDoubt") and (unrecorded or is_later):
+            ran.append(epoch_of(attempt))
+        # Once a provisional failure has used a retry, the second run is that retry.
+        is_retry = is_later and any(one.get("failedInDoubt") for one in stood)
+        if is_retry and "passed, as a second run" in attempt.get("detail", ""):
             ran.append(epoch_of(attempt))
     return ran
 
