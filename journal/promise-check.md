@@ -85,6 +85,37 @@ A server on a slow link led nothing after 7 to 8 s, five times of five. As a con
 Only 23 of the audit's faults were run. Those of failing disk calls, long absences and starved starts were not, nor the `narrow` cluster, nor most of `conformance/`.
 So of the earlier promises, these were not judged: power cuts, speed and fairness, spares, slices, preemption, the brake, the commands' gates and reports, and confinement.
 
+## With files, healing and a rebuilt log
+
+The promises were listed anew. These are new, and the audit gained `--files` for the first three:
+
+| Promise | Check |
+|---|---|
+| A result has the files and the log of the run that it records, and a pass always has them | `outputs` |
+| A run is given just what was uploaded, or the recorded files of its source | `inputs` |
+| A resume has the latest accepted checkpoint, whole, also where large and small saves alternate | `stored-resumption` |
+| Nothing that is needed is deleted from the store | `outputs`, which reads every file after the last fault |
+| Blank machines take dead servers' places, and a slow server is named, relieved and taken back | `outcomes` |
+| Leases run through elections, and no healthy worker loses one | `requeue`, `full-term`, `calm-workers` |
+| A failing store fails no job; garbage goes in ten minutes; pins; a lease's rights to objects; images | Not checked here |
+
+Each run had `three` and a lease of 15 s, at a load average of 30 to 90 on 22 cores.
+
+| Seed | Options | Faults | Calls | Jobs with files | Broken |
+|---|---|---|---|---|---|
+| 211 | `--fleet --pipelines` | 10 | 197,165 | | `blame`, 7 times in 900 tests |
+| 213 | `--files` too | 10 | 152,795 | 209 | `blame`, 4 times in 600. Two checks, by the audit's own fault |
+| 214 | `--files`, on SeaweedFS | 14 | 74,907 | 52 | None |
+
+No run lost acknowledged work or passed a job wrongly, and no requeue took over 17 s. Of the jobs with files, 66 wrote their outputs in more than one run, and there were 59 resumes.
+
+    python3 -m audit run --seed 215 --files --fleet --pipelines --lease-seconds 15 \
+      --faults freeze empty-disk cut-off slow-link tenth-of-cpu gone-back replace-all die-in-turn
+
+- **Servers on old disks deleted later jobs' files.** No run showed it, since the audit's callers stop such servers at once. It was found by reading, repeated with no caller, and [mended](object-store.md#servers-that-have-gone-back-in-time).
+- **All 11 breaches of `blame`** are the stated limit: a sound test with a retry, in a capped sweep, resumed from a broken machine's false save. That is 11 in 1,500 tests, against 1 in 1,200 above. They come in bunches, three sweeps in all, so it may be chance.
+- **The audit's own fault.** It did not know that a second run's pass stands for the retry, nor that an older provisional failure may be recorded after a later one. Both verdicts were right, and it now allows just those cases.
+
 ## What the fixes before 0.3.0 cost in speed
 
 `./squall rig bench --server-cpus 0-7 --driver-cpus 8-15 --measure 15s`, in turn, on an idle machine of 32 AMD EPYC cores:
