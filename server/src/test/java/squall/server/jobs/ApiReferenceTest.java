@@ -103,7 +103,9 @@ class ApiReferenceTest {
         + row("A waiver's reason", bytes(Limits.REASON_BYTES))
         + row("Dependencies in one submission", number(Limits.DEPENDENCIES))
         + row("The files of a submission", bytes(Limits.FILES_BYTES))
-        + row("A checkpoint", bytes(Limits.CHECKPOINT_BYTES))
+        + row(
+            "A checkpoint",
+            bytes(Limits.CHECKPOINT_BYTES) + ", or 64 GiB [in the store](files.md#checkpoints)")
         + row("A result's output", bytes(Limits.OUTPUT_BYTES))
         + row("A result's data", bytes(Limits.RESULT_DATA_BYTES))
         + row(
