@@ -106,14 +106,16 @@ Each run had `three` and a lease of 15 s, at a load average of 30 to 90 on 22 co
 | 211 | `--fleet --pipelines` | 10 | 197,165 | | `blame`, 7 times in 900 tests |
 | 213 | `--files` too | 10 | 152,795 | 209 | `blame`, 4 times in 600. Two checks, by the audit's own fault |
 | 214 | `--files`, on SeaweedFS | 14 | 74,907 | 52 | None |
+| 215 | The command below, at `24849c6c` | 8 | 168,669 | 202 | `blame`, once in 780 |
 
-No run lost acknowledged work or passed a job wrongly, and no requeue took over 17 s. Of the jobs with files, 66 wrote their outputs in more than one run, and there were 59 resumes.
+No run lost acknowledged work or passed a job wrongly, and no requeue took over 17 s. Of the jobs with files, 114 wrote their outputs in more than one run, and there were 104 resumes.
 
     python3 -m audit run --seed 215 --files --fleet --pipelines --lease-seconds 15 \
       --faults freeze empty-disk cut-off slow-link tenth-of-cpu gone-back replace-all die-in-turn
 
 - **Servers on old disks deleted later jobs' files.** No run showed it, since the audit's callers stop such servers at once. It was found by reading, repeated with no caller, and [mended](object-store.md#servers-that-have-gone-back-in-time).
-- **All 11 breaches of `blame`** are the stated limit: a sound test with a retry, in a capped sweep, resumed from a broken machine's false save. That is 11 in 1,500 tests, against 1 in 1,200 above. They come in bunches, three sweeps in all, so it may be chance.
+- **All 12 breaches of `blame`** are the stated limit: a failure with a retry left stood at once on a broken machine. Eleven retries resumed from its false save, in capped sweeps, and one met a flaky failure.
+  That is 12 in 2,280 tests, against 1 in 1,200 above. They come in bunches, four sweeps in all, so it may be chance.
 - **The audit's own fault.** It did not know that a second run's pass stands for the retry, nor that an older provisional failure may be recorded after a later one. Both verdicts were right, and it now allows just those cases.
 
 ## What the fixes before 0.3.0 cost in speed
