@@ -31,7 +31,7 @@ def run(cluster: Cluster, count: int) -> None:
 
 
 def remove_lost(cluster: Cluster, server: str) -> None:
-    remove = ("cluster", "remove", server, "--lost", "--config", cluster.home / "cluster.toml")
+    remove = ("cluster", "remove", server, "--lost")
     until(lambda: cluster.squall(*remove, check=False).code == 0, 120, f"{server} is removed")
 
 

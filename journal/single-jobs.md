@@ -54,7 +54,7 @@ On crowded cores that took 6.8 s, and 4.2 s once the ticks did half as much and 
 A setup gets its job's variables, so each seed is another setup, and was another lane. One lane for all would let a job whose setup fails everywhere block the rest.
 So a queue's seventeenth lane in a partition is that of "any setup", and a job moves to its own once its setup has failed. All 300,000 seeds are accepted, in 13 s on busy cores, and leave 16 MB in the heap.
 
-A queue with one job takes 3.6 KB, of which two thirds are on the board. The estimate of 4.8 KB is not far off, so the share of the heap rose from 15 to 25%, which is no saving.
+A queue with one job takes 3.6 KB, of which two thirds are on the board. The estimate of 4.8 KB is not far off, so they fitted only with the share of the heap raised from 15 to 25%. That is no saving, and four cases of `MemoryShortageTest` failed with it. The share is 15% again, so **100,000 queues do not fit in 2 GiB.**
 100,000 queues leave a live heap of 442 MB. New queues are refused a twentieth earlier than those with jobs.
 
 ## Wrong guesses

@@ -83,10 +83,9 @@ class ThreeReplicasTest(CallCase):
         self.stop(lost)
         self.start(behind)
         self.cluster.addresses.members = behind
-        proof = ("--config", str(self.cluster.home / "cluster.toml"))
         for name in (self.cluster.names[server] for server in lost):
             self.assertTrue(self.is_advised(f"cluster remove {name} --lost"))
-            done = self.cluster.squall("cluster", "remove", name, "--lost", *proof)
+            done = self.cluster.squall("cluster", "remove", name, "--lost")
             self.assertEqual(0, done.returncode, done.stderr)
         self.live_a_history()
 

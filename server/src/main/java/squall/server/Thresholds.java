@@ -22,5 +22,5 @@ public record Thresholds(
     int smallQueueSlices,
     double startedShare,
     double lanesShare) {
-  public static final Thresholds DEFAULT = new Thresholds(500, 2_000, 20_000, 1, 0.4, 0.25);
+  public static final Thresholds DEFAULT = new Thresholds(500, 2_000, 20_000, 1, 0.4, 0.15);
 }

@@ -39,7 +39,7 @@ final class MemoryShortageTest {
 
   /** Only the last server is small. It leads no partition, so it stands for a follower. */
   private final Desk desk =
-      new Desk(new TestCluster(1, 3, 2, server -> server < 2 ? withHeap(Long.MAX_VALUE) : small()));
+      new Desk(new TestCluster(1, 3, 2, server -> server < 2 ? TestCluster.DEFAULTS : small()));
 
   @Test
   void grantsAndSubmissionsWaitUntilJobsEnd() {
@@ -265,18 +265,13 @@ final class MemoryShortageTest {
   }
 
   static FrontConfig small() {
-    return withHeap(HEAP_BYTES);
-  }
-
-  /** Each server judges all heaps by its own shares. */
-  private static FrontConfig withHeap(long bytes) {
     return new FrontConfig(
         30_000,
         0,
         256 << 20,
-        bytes,
+        HEAP_BYTES,
         FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND,
-        new Thresholds(500, 2_000, 20_000, 1, 0.4, 0.15));
+        Thresholds.DEFAULT);
   }
 
   private static SubmitRequest.Builder priorities(int first, int count) {
