@@ -41,3 +41,24 @@ no promise broke, and no healthy machine lost a lease.
 
 Two figures got worse, and these runs do not say why: the median submission at x0.2, and the reads that got neither an answer nor a refusal.
 The new code kept up with the submissions at x0.5, so these runs do not show how it bears 2.5 times its own capacity.
+
+## A call's cost
+
+    bench/capacity.py calls --runs 1
+
+The CPU of all three servers, in µs.
+
+| | Old | New |
+|---|---|---|
+| A submission from Java | 813; 876; 881 | 417; 430; 427 |
+| By gRPC | 844; 922; 909 | 456; 464; 464 |
+| As JSON | 916; 1,016; 945 | 489; 537; 574 |
+| A read from Java | 278; 302; 310 | 130; 152; 136 |
+| By gRPC | 329; 352; 355 | 171; 192; 193 |
+| As JSON | 382; 377; 383 | 184; 215; 215 |
+| A followed result, from Java | 107; 135; 144 | 78; 63; 75 |
+| Followed results a second | 7,091; 7,587; 7,449 | 13,123; 13,061; 13,062 |
+| The VM's cores waited for their host, s | 1.1; 0.4; 0.4 | 8.7; 0.2; 0.2 |
+
+Of 5,000 submissions a second the old code took 4,721 to 4,994, and the new 4,992 to 4,996. Both answered at least 9,972 of 10,000 reads.
+Results were followed at different rates, so that row does not compare equal loads.
