@@ -6,63 +6,36 @@ from __future__ import annotations
 import argparse
 import json
 import os
-import re
 import subprocess
 import sys
-import tempfile
 from collections.abc import Iterator
-from dataclasses import dataclass
-from itertools import pairwise
 from pathlib import Path
 from statistics import mean
 from typing import Any
 
+from digest import digest
+from rehearsal import Rehearsal, rehearse
+
 ROOT = Path(__file__).resolve().parents[1]
 PARTS = ["release-day:1", "zone-squeeze:3", "short-jobs:2", "cores", "calls", "lifecycles"]
 CALLS = {"submit": "A single submission", "read": "A read", "follow": "A followed result"}
-PAUSE = re.compile(r"\[([\d.]+)s\].* Pause .* (\d+)M->(\d+)M")
 
 Rows = Iterator[tuple[str, str]]
 
 
-@dataclass(frozen=True)
-class Rehearsal:
-    report: dict[str, Any]
-    garbage_mb_per_s: float
-
-
-def garbage_mb_per_s(gc_log: str, from_s: float, to_s: float) -> float:
-    """What the heap gained between the collections of a spell, by the server's uptime."""
-    pauses = [(float(at), int(before), int(after)) for at, before, after in PAUSE.findall(gc_log)]
-    steps = [(last, this) for last, this in pairwise(pauses) if from_s <= this[0] <= to_s]
-    seconds = sum(this[0] - last[0] for last, this in steps)
-    mib = sum(this[1] - last[2] for last, this in steps)
-    return mib * 2**20 / 1e6 / seconds if steps else float("nan")
-
-
-def rehearse(scenario: str, scale: str, options: argparse.Namespace) -> Rehearsal:
-    with tempfile.TemporaryDirectory() as name:
-        folder = Path(name)
-        command = [
-            *(f"{ROOT}/squall", "rig", "run", f"{ROOT}/scenarios/{scenario}.toml", "--tls"),
-            *(f"--scale={scale}", f"--dir={folder}/run", f"--report={folder}/report.json"),
-            *(f"--server-cpus={options.server_cpus}", f"--driver-cpus={options.driver_cpus}"),
-            f"--server-java-opts=-Xlog:gc:file={folder}/gc-%p.log",
-        ]
-        # A broken promise is an exit code too, and is in the report.
-        subprocess.run(command, stdout=sys.stderr, check=False)
-        report = json.loads((folder / "report.json").read_text())
-        calm_until_s = min((fault["atS"] for fault in report["faults"]), default=report["endedS"])
-        garbage = mean(
-            garbage_mb_per_s(log.read_text(), report["warmupS"], calm_until_s)
-            for log in folder.glob("gc-*.log")
-        )
-    return Rehearsal(report, garbage)
+def run_at(scenario: str, scale: str, options: argparse.Namespace) -> Rehearsal:
+    arguments = [
+        *(f"{ROOT}/scenarios/{scenario}.toml", f"--scale={scale}", *options.rig_option),
+        *(f"--server-cpus={options.server_cpus}", f"--driver-cpus={options.driver_cpus}"),
+    ]
+    return rehearse(options.checkout, arguments, options.server_java_opts)
 
 
 def capacity(scenario: str, scale: str, options: argparse.Namespace) -> Rows:
-    report = rehearse(scenario, scale, options).report
-    misses = [gate["name"] for gate in report["gates"] if gate["verdict"] == "MISSED"]
+    run = run_at(scenario, scale, options)
+    print(*digest(run), sep="\n", flush=True)
+    report = run.report
+    misses = [miss.partition(", ")[0] for miss in report["gatesMissed"]]
     if report["violations"]:
         misses.insert(0, "**promises**")
     if not report["rig"]["keptUp"]:
@@ -73,13 +46,13 @@ def capacity(scenario: str, scale: str, options: argparse.Namespace) -> Rows:
 
 
 def cores(options: argparse.Namespace) -> Rows:
-    half, whole = (rehearse("zone-squeeze-short", scale, options) for scale in ("0.5", "1"))
+    half, whole = (run_at("zone-squeeze-short", scale, options) for scale in ("0.5", "1"))
     at_half, at_whole = (
         run.report["scale"] * mean(server["coresPerScale"] for server in run.report["servers"])
         for run in (half, whole)
     )
     yield "A server's cores for each further x1", f"{2 * (at_whole - at_half):.2f}"
-    yield "A server's garbage at x1, MB/s", f"{whole.garbage_mb_per_s:.0f}"
+    yield "A server's garbage at x1, MB/s", f"{whole.garbage_mb_per_s():.0f}"
 
 
 def json_lines(*command: str) -> list[dict[str, Any]]:
@@ -88,15 +61,15 @@ def json_lines(*command: str) -> list[dict[str, Any]]:
 
 
 def calls(options: argparse.Namespace) -> Rows:
-    for figure in json_lines(f"{ROOT}/bench/campaign/calls.sh", str(options.port)):
+    for figure in json_lines(f"{options.checkout}/bench/campaign/calls.sh", str(options.port)):
         title = f"{CALLS[figure['call']]} ({figure['protocol']}), microseconds"
         yield title, f"{figure['micros']} at {figure['per_s']:,}/s"
 
 
-def lifecycles() -> Rows:
+def lifecycles(options: argparse.Namespace) -> Rows:
     for checkpoints in 0, 4:
         figure = json_lines(
-            *(f"{ROOT}/squall", "rig", "bench", f"--checkpoints={checkpoints}"),
+            *(f"{options.checkout}/squall", "rig", "bench", f"--checkpoints={checkpoints}"),
             *("--server-cpus=0-7", "--driver-cpus=8-11"),
         )[-1]
         title = f"Lifecycles a second, with {checkpoints} checkpoints"
@@ -113,7 +86,7 @@ def measure(part: str, options: argparse.Namespace) -> Rows:
         case ["calls"]:
             return calls(options)
         case _:
-            return lifecycles()
+            return lifecycles(options)
 
 
 def part_name(text: str) -> str:
@@ -133,6 +106,9 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3, help="of each part")
     parser.add_argument("--server-cpus", default="0-3/4-7/8-11", help="for scenarios")
     parser.add_argument("--driver-cpus", default="12-31", help="for scenarios")
+    parser.add_argument("--server-java-opts", default="", help="for scenarios")
+    parser.add_argument("--rig-option", action="append", default=[], help="for `rig run`")
+    parser.add_argument("--checkout", type=Path, default=ROOT, help="the one to measure")
     parser.add_argument("--port", type=int, default=22300, help="the first of 6, for calls")
     options = parser.parse_args()
 

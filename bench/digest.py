@@ -1,0 +1,66 @@
+"""Tells in a few lines why a run missed its gates."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from math import ceil
+from statistics import mean
+
+from rehearsal import Rehearsal
+
+COLUMNS = 17
+
+
+def column(run: Rehearsal, from_s: int, to_s: int) -> dict[str, float]:
+    """A p99 is that of the window's worst point in the timeline."""
+    points = [point for point in run.report["timeline"] if from_s < point["atS"] <= to_s]
+    cores = [used for point in points for used in point["serverCores"] if used]
+
+    def most(name: str) -> float:
+        return max(run.between(name, from_s, to_s), default=0)
+
+    def rate(name: str) -> float:
+        return sum(run.between(name, from_s, to_s)) / (to_s - from_s)
+
+    return {
+        "until s": to_s,
+        "refused": sum(run.between("refused", from_s, to_s)),
+        "submit p99": max(point["submitP99Ms"] or 0 for point in points),
+        "read p99": max(point["statusP99Ms"] or 0 for point in points),
+        "server CPU%": 100 * mean(cores or [0]),
+        "JIT%": 100 * rate("JIT s") / len(run.report["servers"]),
+        "top thread%": 100 * rate("busiest thread s"),
+        "GC ms": most("pause ms"),
+        "sync ms": most("sync ms"),
+        "disk MB/s": rate("written MB"),
+        "I/O stall%": 100 * rate("I/O stall s"),
+        "CPU stall%": 100 * rate("CPU stall s"),
+        "steal%": 100 * rate("steal s"),
+    }
+
+
+def short(value: float) -> str:
+    return f"{value:.0f}" if value < 9999.5 else f"{value / 1000:.0f}k"
+
+
+def digest(run: Rehearsal) -> Iterator[str]:
+    report, rig = run.report, run.report["rig"]
+    end_s = max(int(point["atS"]) for point in report["timeline"] if point["submitP99Ms"])
+    step = 10 * ceil(end_s / 10 / COLUMNS)
+    columns = [column(run, from_s, from_s + step) for from_s in range(0, end_s, step)]
+    for name in columns[0]:
+        yield f"{name}: " + " ".join(short(each[name]) for each in columns)
+    for name in "pause ms", "sync ms":
+        during = [(ms, at) for at, ms in run.samples.get(name, []) if 0 < at <= end_s]
+        longest = sorted(during, reverse=True)[:3]
+        yield f"longest {name}: " + ", ".join(f"{ms:.0f} at {at:.0f} s" for ms, at in longest)
+    for name in "submitMs", "statusMs", "checkpointMs":
+        yield f"{name}: " + " ".join(f"{key} {short(ms or 0)}" for key, ms in report[name].items())
+    yield f"goodput {report['goodput']}, garbage {run.garbage_mb_per_s():.0f} MB/s"
+    busiest = max(rig["parts"], key=lambda part: part["busiestThread"])
+    yield (
+        f"rig.keptUp {rig['keptUp']}: late p99 {rig['timerLateMs']['p99']} ms,"
+        f" checker {rig['checkerLagMs']} ms, {busiest['name']} {busiest['busiestThread']},"
+        f" {rig['cpuSeconds']:.0f} CPU s"
+    )
+    yield f"{len(report['violations'])} violations, {len(report['troubles'])} troubles"

@@ -1,0 +1,141 @@
+"""Runs a scenario, and records beside the rig's report what the servers and the machine did."""
+
+from __future__ import annotations
+
+import json
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from itertools import pairwise
+from pathlib import Path
+from threading import Event, Thread
+from typing import Any
+
+PAUSE = re.compile(r"\[(\d+)ms\].* Pause .* (\d+)M->(\d+)M.* ([\d.]+)ms")
+PROGRESS = re.compile(r" *(\d+):(\d\d)  \d.* ended(?:, ([\d,]+) refused)?")
+TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+
+# By what was sampled: when, and the value.
+Samples = dict[str, list[tuple[float, float]]]
+
+
+@dataclass(frozen=True)
+class Rehearsal:
+    report: dict[str, Any]
+    samples: Samples
+
+    def between(self, name: str, from_s: float, to_s: float) -> list[float]:
+        return [value for at, value in self.samples.get(name, []) if from_s < at <= to_s]
+
+    def garbage_mb_per_s(self) -> float:
+        """Of one server, from the warm-up's end to the first fault."""
+        report = self.report
+        to_s = min((fault["atS"] for fault in report["faults"]), default=report["endedS"])
+        total = sum(self.between("garbage MB", report["warmupS"], to_s))
+        return float(total / max(to_s - report["warmupS"], 1) / len(report["servers"]))
+
+
+def machine_counters() -> dict[str, float]:
+    def stalled_s(resource: str) -> float:
+        some = Path("/proc/pressure", resource).read_text().splitlines()[0]
+        return int(some.rpartition("=")[2]) / 1e6
+
+    memory = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    return {
+        "I/O stall s": stalled_s("io"),
+        "CPU stall s": stalled_s("cpu"),
+        "steal s": int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_S,
+        "written MB": int(memory["pgpgout"]) * 1024 / 1e6,
+    }
+
+
+def server_threads(folder: Path) -> dict[tuple[Path, str], float]:
+    """CPU seconds, by each thread's file and name."""
+    threads = {}
+    for log in folder.glob("gc-*.log"):
+        with suppress(OSError):  # Servers and threads end at any time.
+            for stat in Path("/proc", log.stem[3:]).glob("task/*/stat"):
+                name, _, rest = stat.read_text().partition("(")[2].rpartition(")")
+                threads[stat, name] = sum(map(int, rest.split()[11:13])) / TICKS_PER_S
+    return threads
+
+
+def watch_counters(folder: Path, samples: Samples, done: Event) -> None:
+    counters, threads = machine_counters(), server_threads(folder)
+    while not done.wait(1 - time.time() % 1):
+        now, last_counters, last_threads = time.time(), counters, threads
+        counters, threads = machine_counters(), server_threads(folder)
+        for name, total in counters.items():
+            samples[name].append((now, total - last_counters[name]))
+        used = [(key[1], total - last_threads.get(key, total)) for key, total in threads.items()]
+        samples["JIT s"].append((now, sum(s for name, s in used if "Compiler" in name)))
+        others = [s for name, s in used if "Compiler" not in name]
+        samples["busiest thread s"].append((now, max(others, default=0)))
+
+
+def probe_disk(folder: Path, samples: Samples, done: Event) -> None:
+    """Times the sync of one block beside the servers' logs."""
+    with (folder / "probe").open("wb") as file:
+        while not done.wait(0.1):
+            began = time.time()
+            os.pwrite(file.fileno(), bytes(4096), 0)
+            os.fdatasync(file)
+            samples["sync ms"].append((began, (time.time() - began) * 1000))
+
+
+def read_gc_log(text: str, samples: Samples) -> None:
+    pauses = [[float(field) for field in pause] for pause in PAUSE.findall(text)]
+    for (_, _, left, _), (at_ms, grown, _, pause_ms) in pairwise(pauses):
+        samples["pause ms"].append((at_ms / 1000, pause_ms))
+        samples["garbage MB"].append((at_ms / 1000, (grown - left) * 2**20 / 1e6))
+
+
+def follow(command: Sequence[str]) -> tuple[float, list[tuple[float, float]]]:
+    """Runs the rig. Returns when its clock began, and the jobs refused since each line before."""
+    starts, refused = [], [(0, 0)]
+    with subprocess.Popen(command, stdout=sys.stderr, stderr=subprocess.PIPE, text=True) as rig:
+        for line in rig.stderr or ():
+            sys.stderr.write(line)
+            if progress := PROGRESS.match(line):
+                minutes, seconds, jobs = (int(it.replace(",", "")) for it in progress.groups("0"))
+                refused.append((60 * minutes + seconds, jobs))
+                starts.append(time.time() - refused[-1][0])
+    return min(starts), [(this[0], this[1] - last[1]) for last, this in pairwise(refused)]
+
+
+def rehearse(checkout: Path, arguments: Sequence[str], java_options: str = "") -> Rehearsal:
+    """Calls a checkout's `rig run`, with TLS."""
+    samples: Samples = defaultdict(list)
+    done = Event()
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        command = [
+            *(f"{checkout}/squall", "rig", "run", *arguments, "--tls"),
+            *(f"--dir={folder}/run", f"--report={folder}/report.json"),
+            f"--server-java-opts=-Xlog:gc:file={folder}/gc-%p.log:timemillis {java_options}",
+        ]
+        watchers = [
+            Thread(target=watch, args=(folder, samples, done))
+            for watch in (watch_counters, probe_disk)
+        ]
+        for watcher in watchers:
+            watcher.start()
+        try:
+            # A broken promise is an exit code too, and is in the report.
+            start, refused = follow(command)
+        finally:
+            done.set()
+            for watcher in watchers:
+                watcher.join()
+        for log in folder.glob("gc-*.log"):
+            read_gc_log(log.read_text(), samples)
+        report = json.loads((folder / "report.json").read_text())
+    timed = {name: [(at - start, value) for at, value in each] for name, each in samples.items()}
+    return Rehearsal(report, {**timed, "refused": refused})
