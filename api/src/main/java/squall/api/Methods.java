@@ -25,6 +25,8 @@ public final class Methods {
           "Fit",
           "ListQueues",
           "ListPools",
+          "ListTeams",
+          "GetUsage",
           "GetTimeline",
           "Download",
           "ReadObject",

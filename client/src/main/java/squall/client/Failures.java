@@ -14,7 +14,15 @@ final class Failures {
   private static final Set<String> ADMINS_READS = Set.of("ListTokens", "Backup");
   private static final Set<String> ON_JOBS = Set.of("Act", "CancelJob", "Rerun");
   private static final Set<String> CONFLICT_ONLY_BY_KEY =
-      Set.of("Submit", "SubmitSweep", "Rerun", "SetFleet", "SetQueue", "SetPool");
+      Set.of(
+          "Submit",
+          "SubmitSweep",
+          "Rerun",
+          "SetFleet",
+          "SetQueue",
+          "SetPool",
+          "SetTeam",
+          "RemoveTeam");
 
   private Failures() {}
 

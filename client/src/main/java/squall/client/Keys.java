@@ -5,12 +5,14 @@ import java.util.Base64;
 import squall.api.ActRequest;
 import squall.api.AddServerRequest;
 import squall.api.RemoveServerRequest;
+import squall.api.RemoveTeamRequest;
 import squall.api.RerunRequest;
 import squall.api.RevokeTokenRequest;
 import squall.api.Secrets;
 import squall.api.SetFleetRequest;
 import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
+import squall.api.SetTeamRequest;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Token;
@@ -73,6 +75,12 @@ public final class Keys {
     }
     if (request instanceof SetPoolRequest pool && pool.getKey().isEmpty()) {
       return (Q) pool.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof SetTeamRequest team && team.getKey().isEmpty()) {
+      return (Q) team.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof RemoveTeamRequest team && team.getKey().isEmpty()) {
+      return (Q) team.toBuilder().setKey(random()).build();
     }
     if (request instanceof AddServerRequest add && add.getKey().isEmpty()) {
       return (Q) add.toBuilder().setKey(random()).build();

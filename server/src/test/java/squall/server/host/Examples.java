@@ -61,6 +61,8 @@ final class Examples {
       case "Fit" -> List.of(JOB);
       case "SetQueue" -> List.of("{'name':'default','weight':2}");
       case "SetPool" -> List.of("{'name':'seats','size':2}");
+      case "SetTeam" -> List.of("{'name':'fw','queuePrefix':'fw-','weight':2,'maxSlots':8}");
+      case "RemoveTeam" -> List.of("{'name':'fw'}");
       case "CreateToken" -> List.of("{'name':'t$N','role':'ROLE_ADMIN'}");
       case "RevokeToken" -> List.of("{'name':'t$N'}");
       case "AddServer" -> List.of("{'name':'b','url':'http://b:2','peerAddress':'b:1'}");

@@ -77,7 +77,9 @@ class TokenTableTest {
             "SetFleet",
             "Retire",
             "SetQueue",
-            "SetPool");
+            "SetPool",
+            "SetTeam",
+            "RemoveTeam");
   }
 
   @Test
