@@ -57,8 +57,8 @@ export function browse(cluster) {
 }
 
 /** @param {string} [path] Where to go then, such as a sweep's ID. */
-export async function signIn(path) {
-  await page.goto(`/#token=${token}`);
+export async function signIn(path, as = token) {
+  await page.goto(`/#token=${as}`);
   if (path) {
     await page.goto(`/#/${path}`);
   }

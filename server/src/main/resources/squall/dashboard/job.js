@@ -1,3 +1,4 @@
+import { actionBar } from "./actions.js";
 import { call } from "./api.js";
 import { badge, card, element, fill, link, muted, table } from "./dom.js";
 import { filesCard } from "./files.js";
@@ -51,7 +52,7 @@ export function ran({ attempts = [] }) {
 export function jobPage(id) {
   const path = `jobs/${encodeURIComponent(id)}`;
   const [summary, output] = [element("div.stack"), element("pre")];
-  const files = filesCard();
+  const [files, actions] = [filesCard(), actionBar()];
   async function update() {
     /** @type {Job} */
     const job = await call(path);
@@ -59,6 +60,7 @@ export function jobPage(id) {
     const why = word(job.state) === "queued" ? await call(`${path}/explain`) : {};
     fill(summary, ...describe(job, why.text ?? job.cancelReason ?? ""));
     files.show(job);
+    actions.offer(job.spec?.queue, { id });
     /** @type {{ output?: string, live?: boolean }} */
     const logs = await call(`${path}/logs`);
     if (isSelected(output)) {
@@ -71,7 +73,12 @@ export function jobPage(id) {
     }
   }
   return {
-    elements: [summary, files.element, card("The end of its output", tail(output))],
+    elements: [
+      summary,
+      actions.element,
+      files.element,
+      card("The end of its output", tail(output)),
+    ],
     updates: [[3000, update]],
   };
 }

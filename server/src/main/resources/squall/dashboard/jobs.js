@@ -1,5 +1,6 @@
 // A sweep's jobs, or a queue's, with the filters of `squall list`.
 
+import { actionBar } from "./actions.js";
 import { call, Refused, readPage } from "./api.js";
 import { choiceField, filters, paced, pager, textField } from "./controls.js";
 import { element, fill, link, listing, showRefusal, table } from "./dom.js";
@@ -41,6 +42,7 @@ export function jobsPage(choices) {
           Show: choiceField("show", { "": "all", single: "outside sweeps" }),
         }),
   });
+  const actions = actionBar();
   async function update() {
     const selector = selectorOf(choices);
     const request = { selector, outsideSweeps: show === "single" };
@@ -50,18 +52,29 @@ export function jobsPage(choices) {
       return [reply.jobs, reply.nextPageToken];
     });
     fill(found, jobTable(items, next ? "None so far." : "No job matches."), pager(choices, next));
+    // No action can leave out a queue's sweeps, as this list may.
+    actions.offer(
+      request.outsideSweeps ? "" : id ? items[0]?.spec?.queue : choices.queue,
+      selector,
+    );
     if (id) {
       fill(counts, tally(await call("query/count", selector)));
     }
   }
   return {
-    elements: listing(id ? element("span", "Jobs of ", link(id)) : "Jobs", form, counts, found),
+    elements: listing(
+      id ? element("span", "Jobs of ", link(id)) : "Jobs",
+      form,
+      counts,
+      actions.element,
+      found,
+    ),
     updates: [[5000, showRefusal(found, paced(update))]],
   };
 }
 
 /** `where` is words such as K=V and K!=V, quoted as for a shell. @param {Choices} choices */
-function selectorOf({ id, queue, indexes, state, show, where = "" }) {
+function selectorOf({ id = "", queue = "", indexes = "", state, show, where = "" }) {
   const equal = new Map(state ? [["state", state]] : []);
   const whereNot = [];
   for (const word of where.match(/(?:"[^"]*"|'[^']*'|\S)+/g) ?? []) {

@@ -11,6 +11,7 @@ import { keepingFocus, restoreScroll } from "./place.js";
 import { queuesPage } from "./queues.js";
 import { sweepPage } from "./sweep.js";
 import { sweepsPage } from "./sweeps.js";
+import { setViewer } from "./viewer.js";
 
 /** @import { Content } from "./dom.js" */
 /** @import { Cluster, Page, Update } from "./types.js" */
@@ -110,6 +111,7 @@ async function readCluster(page) {
     const heard = await call("cluster");
     cluster = heard;
     setClock(number(heard.nowMs));
+    setViewer(heard.caller);
     fill(problems, ...alerts(heard.problems ?? []));
     page.onCluster?.(heard);
   } finally {

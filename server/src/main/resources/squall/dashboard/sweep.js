@@ -1,3 +1,4 @@
+import { actionBar } from "./actions.js";
 import { call } from "./api.js";
 import { now } from "./clock.js";
 import {
@@ -23,12 +24,14 @@ import { jobsAddress, judged, outlook, progress, standing } from "./outlook.js";
 /** @param {string} id @param {Choices} choices @returns {Page} */
 export function sweepPage(id, choices) {
   const [summary, oldest, usage] = [element("div.stack"), element("div"), element("div")];
+  const actions = actionBar();
   const failures = new Failures(id, choices);
   const { promise: described, resolve: onDescribed } = Promise.withResolvers();
   const longest = { selector: { id }, oldestRunning: true, pageSize: 8 };
   return {
     elements: [
       summary,
+      actions.element,
       failures.element,
       element(
         "div.columns",
@@ -45,6 +48,7 @@ export function sweepPage(id, choices) {
           fill(summary, ...describe(sweep));
           fill(usage, usageTable(sweep));
           failures.count(sweep);
+          actions.offer(sweep.job?.queue, { id, withReruns: Boolean(sweep.withReruns) }, { id });
           onDescribed(undefined);
         },
       ],

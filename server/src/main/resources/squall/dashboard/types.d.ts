@@ -156,6 +156,35 @@ export interface Cluster extends Numbers<"nowMs"> {
   servers?: Server[];
   partitions?: { catchingUp?: string[] }[];
   problems?: string[];
+  caller?: Token;
+}
+
+export interface Token {
+  role?: string;
+  queuePrefix?: string;
+}
+
+export interface Selector {
+  id?: string;
+  queue?: string;
+  indexes?: string;
+  where?: Record<string, string>;
+  whereNot?: { key: string; value: string }[];
+  withReruns?: boolean;
+}
+
+export interface Action {
+  name: string;
+  /** What it takes of a page's jobs, if it applies to them. */
+  select: (selector: Selector) => Selector | undefined;
+  /** How many of those it would change. */
+  touches: (counts: Counts) => number;
+  /** It may be taken even if it changes no job that is there now. */
+  reversible?: boolean;
+  /** It needs a reason, and is asked anew if more jobs have come under it. */
+  changesVerdict?: boolean;
+  effect: (selector: Selector) => Promise<(Node | string)[]>;
+  send: (request: { key: string; selector: Selector }) => Promise<(Node | string)[]>;
 }
 
 /** After costly work it gives the number of periods to wait. */

@@ -80,6 +80,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   @Override
   public void getCluster(ClusterStatusRequest request, StreamObserver<ClusterStatus> caller) {
     String leaving = request.getLeaving();
+    Token token = Caller.TOKEN.get();
     Calls.answerOnLoop(
         loop,
         caller,
@@ -90,7 +91,8 @@ final class AdminService extends AdminGrpc.AdminImplBase {
                     status ->
                         mayWronglyOmit(status, leaving)
                             ? refreshDirectory().thenCompose(_ -> statuses.read())
-                            : completedFuture(status)));
+                            : completedFuture(status))
+                .thenApply(status -> status.toBuilder().setCaller(token).build()));
   }
 
   /** A server that is cut off may never have heard of another. It does know when it has left. */

@@ -1,0 +1,190 @@
+// What whoever is on duty can do from the dashboard.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { test } from "node:test";
+import { browse, enter, page, sees, signIn } from "./browser.js";
+import { Cluster } from "./cluster.js";
+
+const cluster = new Cluster();
+browse(cluster);
+
+/** Jobs with this wait, since no machine fits them. */
+const UNFIT = "--slots=64";
+
+let tokens = 0;
+
+/** @param {string} path @param {string[]} limits */
+const onDuty = (path, ...limits) =>
+  signIn(path, cluster.squall("token", "create", `duty-${++tokens}`, "--role=user", ...limits));
+
+const dialog = () => page.getByRole("dialog");
+
+/** @param {string} name */
+const button = (name) => page.getByRole("button", { name, exact: true });
+
+/** @param {string} id */
+const status = (id) => JSON.parse(cluster.squall("status", id, "--json"));
+
+/** @param {string} action @param {string} jobs */
+async function begin(action, jobs) {
+  await button(`${action}…`).click();
+  await sees(dialog(), `${action} ${jobs}?`);
+}
+
+/** @param {string} action @param {string} outcome */
+async function finish(action, outcome) {
+  await button(action).click();
+  await sees(dialog(), outcome);
+  await button("Close").click();
+}
+
+test("a sweep is held, released and cancelled, each only once that is confirmed", async () => {
+  const sweep = cluster.submit("true", "--array=1-3000", UNFIT);
+  await onDuty(sweep);
+
+  await begin("Cancel", "3,000 jobs");
+  await page.keyboard.press("Enter");
+  await begin("Hold", "3,000 jobs");
+  assert.ok(!status(sweep).held);
+  await finish("Hold", "Held 3,000 jobs.");
+  assert.equal(status(sweep).held, 3000);
+
+  await begin("Release", "3,000 jobs");
+  await finish("Release", "Released 3,000 jobs.");
+  await begin("Cancel", "3,000 jobs");
+  await finish("Cancel", "Cancelled 3,000 jobs.");
+
+  assert.equal(status(sweep).cancelled, 3000);
+  await begin("Cancel", "0 jobs");
+  assert.ok(await button("Cancel").isDisabled());
+});
+
+test("an action on a list takes all that its filter selects, and nothing else", async () => {
+  const axes = ["--product=firmware=4.1,4.2", "--product=seed=1..40"];
+  const sweep = cluster.submit("true", ...axes, "--queue=listed", UNFIT);
+  await onDuty("list/jobs?queue=listed");
+
+  await enter("Where", "firmware=4.2 seed!=1");
+  await page.getByText("firmware=4.1").first().waitFor({ state: "detached" });
+  await begin("Cancel", "39 jobs");
+  await sees(dialog(), "--queue listed --where firmware=4.2 --where 'seed!=1'");
+  await finish("Cancel", "Cancelled 39 jobs.");
+
+  assert.equal(status(sweep).queued, 41);
+});
+
+test("a list that no selector describes offers no action", async () => {
+  const job = cluster.submit("true", "--queue=mixed", UNFIT);
+
+  for (const list of ["list/jobs?queue=mixed&show=single", "list/jobs?show=single"]) {
+    await onDuty(list);
+    await page.getByRole("link", { name: job }).waitFor();
+    assert.equal(await button("Cancel…").count(), 0, list);
+  }
+});
+
+test("a rerun whose answer is lost is made once, and leaves out waived jobs", async () => {
+  const sweep = cluster.run("[ {index} -gt 3 ]", "--array=1-5");
+  cluster.squall("waive", `${sweep}:1`, "--reason=known");
+  await onDuty(sweep);
+  await page.route("**/reruns", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+
+  await begin("Rerun", "2 jobs");
+  await button("Rerun").click();
+  await sees(dialog(), "did not answer");
+  await button("Rerun").click();
+  await sees(dialog(), "Rerunning 2 jobs as");
+
+  assert.deepEqual(status(sweep).reruns, [await dialog().getByRole("link").textContent()]);
+  await dialog().getByRole("link").click();
+  await sees(page.locator("main"), `a rerun of ${sweep}`);
+  assert.equal(await dialog().count(), 0);
+});
+
+test("a waiver asks again if more jobs have failed than were shown", async () => {
+  const script = `until [ -e ${cluster.work}/fail-{index} ]; do sleep 0.1; done; exit 1`;
+  const sweep = cluster.submit(script, "--array=1-2");
+  /** @param {number} index */
+  function fail(index) {
+    writeFileSync(`${cluster.work}/fail-${index}`, "");
+    assert.throws(() => cluster.squall("wait", `${sweep}:${index}`, "--timeout=1m"), { status: 1 });
+  }
+  fail(1);
+  await onDuty(sweep);
+  await begin("Waive", "1 job");
+  await page.getByLabel("Reason").fill("<b>bug</b> 4711");
+  fail(2);
+
+  await button("Waive").click();
+
+  await sees(dialog(), "Waive 2 jobs?");
+  assert.ok(!status(sweep).waived);
+  await finish("Waive", "Waived 2 jobs.");
+  await page.goto(`/#/${sweep}:2`);
+  await sees(page.locator("main"), /by duty-\d+ at .*: <b>bug<\/b> 4711/);
+});
+
+test("one job of a sweep is rerun and waived from its own page", async () => {
+  const sweep = cluster.run("false", "--array=1-3");
+  await onDuty(`${sweep}:2`);
+
+  await begin("Waive", "1 job");
+  await page.getByLabel("Reason").fill("known");
+  await finish("Waive", "Waived 1 job.");
+  await page.goto(`/#/${sweep}:3`);
+  await page.getByRole("heading", { name: `${sweep}:3` }).waitFor();
+  await begin("Rerun", "1 job");
+  await finish("Rerun", "Rerunning 1 job as");
+
+  const { waived, reruns } = status(sweep);
+  assert.equal(waived, 1);
+  assert.equal(status(`${reruns[0]}:3`).index, 3);
+});
+
+test("a token is offered only what it may do", async () => {
+  const own = cluster.submit("true", "--queue=usb-nightly", UNFIT);
+  const foreign = cluster.submit("true", "--queue=radio", UNFIT);
+  const output = page.getByText("None.").nth(1);
+
+  await signIn(own);
+  await output.waitFor();
+  assert.equal(await button("Cancel…").count(), 0);
+
+  await onDuty(own, "--queue-prefix=usb-");
+  await begin("Cancel", "1 job");
+  await finish("Cancel", "Cancelled 1 job.");
+  await page.goto(`/#/${foreign}`);
+  await sees(page.locator("main"), "radio");
+  assert.equal(await button("Cancel…").count(), 0);
+});
+
+test("a token that is revoked while its dialog is open changes nothing", async () => {
+  const sweep = cluster.submit("true", "--array=1-2", UNFIT);
+  await onDuty(sweep);
+  await begin("Cancel", "2 jobs");
+  // Otherwise the page's next refresh would find out first, and sign out.
+  await page.route(/\/v1\/(?!actions)/, (route) => route.abort());
+
+  cluster.squall("token", "revoke", `duty-${tokens}`);
+  await button("Cancel").click();
+
+  await dialog().locator(".alert").waitFor();
+  assert.equal(status(sweep).queued, 2);
+});
+
+test("another site gets no cookie to ride on, no leave to call, and no frame", async () => {
+  await onDuty(cluster.submit("true", UNFIT));
+  await button("Cancel…").waitFor();
+  const headers = { Origin: "https://other.example", "Access-Control-Request-Method": "POST" };
+  const data = JSON.stringify({ verb: "VERB_CANCEL", selector: { queue: "default" } });
+
+  const posted = await page.request.post("/v1/actions", { headers, data });
+  const asked = await page.request.fetch("/v1/actions", { method: "OPTIONS", headers });
+  const framed = await page.request.get("/");
+
+  assert.deepEqual(await page.context().cookies(), []);
+  assert.equal(posted.status(), 401);
+  assert.equal(asked.headers()["access-control-allow-origin"], undefined);
+  assert.match(framed.headers()["content-security-policy"] ?? "", /frame-ancestors 'none'/);
+});
