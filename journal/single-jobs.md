@@ -22,7 +22,7 @@ The design on paper was in `flat-formats.md`. The code taught four simplificatio
 | Lanes of runs of indexes | An entry for each job, as before, with the index that it ends at |
 | A new digest, and a second round for old keys | The old digest. It covers canonical bytes, which the sorted parts give without a parse |
 
-An ID has no dash, because released clients take IDs that are alike up to the dash for one submission, and delete them with one call. An underscore came first, but was new to IDs, and made them longer.
+Released clients take IDs that are alike up to the dash for one submission: they delete them with one call, and ask for only one before they overwrite an export. So the ID first had no dash, [which the command of 0.3.0 could not parse](bugs/old-command-and-single-ids.md). Now each job has its own number before the dash.
 
 ## What each step gained
 

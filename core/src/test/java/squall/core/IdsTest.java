@@ -3,30 +3,43 @@ package squall.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.Ids;
+import squall.api.Limits;
 import squall.core.model.BatchIds;
 import squall.core.model.IndexRanges;
 import squall.core.model.JobId;
 
 class IdsTest {
-  @Test
-  void noTwoSingleJobsLookLikeOneSubmission() {
-    for (int index = 0; index < 1_024; index++) {
-      JobId job = new JobId(BatchIds.ofSingles(BatchIds.SERIALS - 1, 3), index);
-      assertThat(job.toString()).matches("j[a-z0-9]{14}");
-      assertThat(JobId.parse(job.toString(), 4)).isEqualTo(job);
-      assertThat(JobId.parse(job + "-0", 4)).isNotEqualTo(job);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 987_654_321, BatchIds.SERIALS - 2})
+  void eachSingleJobLooksLikeASubmissionOfItsOwnToReleasedClients(long serial) {
+    Set<String> submissions = new HashSet<>();
+    for (long batch : List.of(BatchIds.ofSingles(serial, 3), BatchIds.ofSingles(serial + 1, 3))) {
+      for (int index = 0; index < BatchIds.MOST_SINGLES; index++) {
+        JobId job = new JobId(batch, index);
+        String id = job.toString();
+
+        assertThat(id).matches("j[1-9a-z][0-9a-z]{0,11}-[1-9][0-9]*");
+        long number = Long.parseLong(id.substring(1, id.indexOf('-')), 36);
+        assertThat(number & 0xfff).as("no sweep, not spread, in partition 3").isEqualTo(3);
+        assertThat(submissions.add(Ids.batchOf(id))).isTrue();
+        assertThat(JobId.parse(id, 4)).isEqualTo(job);
+      }
     }
   }
 
   @Test
   void idsSurviveBeingWrittenDown() {
-    JobId plain = new JobId(BatchIds.of(123_456, 7, false, false), 0);
+    JobId plain = new JobId(BatchIds.of(123_456, 7, false, false), Limits.JOBS_IN_SUBMISSION - 1);
     JobId inSweep = new JobId(BatchIds.of(9, 11, true, true), Integer.MAX_VALUE);
 
     assertThat(JobId.parse(plain.toString(), 12)).isEqualTo(plain);
@@ -45,6 +58,7 @@ class IdsTest {
         "j35s",
         "j35s-",
         "j35s-01",
+        "j35s-11024",
         "j035s-0",
         "J35S-0",
         "j35s:0",

@@ -14,6 +14,9 @@ public final class BatchIds {
   /** Serial numbers stay below this, so that an ID has at most 12 digits. */
   public static final long SERIALS = 1L << 50;
 
+  /** In one batch. A filter or a delete reads all their records in one step. */
+  public static final int MOST_SINGLES = 1 << 10;
+
   private static final long SPREAD = 1 << 10;
   private static final long SWEEP = 1 << 11;
 
@@ -58,6 +61,11 @@ public final class BatchIds {
   /** Whether its jobs were submitted one by one, and are deleted so. */
   public static boolean holdsSingles(long batch) {
     return (batch & KIND) == SINGLES;
+  }
+
+  /** The number in a single job's ID, from its batch's, and the other way round. */
+  static long alias(long batch, int index) {
+    return batch ^ SINGLES ^ (index * (SERIALS / MOST_SINGLES)) << SERIAL_SHIFT;
   }
 
   /** The ID of a sweep as users see it. */

@@ -1,18 +1,19 @@
 package squall.core.model;
 
-import com.google.common.base.Strings;
 import org.jspecify.annotations.Nullable;
 import squall.api.Ids;
 import squall.api.Limits;
 import squall.core.proto.JobRef;
 
 /**
- * One job: its batch, and its index there. Written as j4ab-0, or in a sweep as s4ab:17. A single
- * job is j4ab0h, with its index in the last two digits, since clients take IDs that are alike up to
- * a dash for one submission.
+ * One job: its batch, and its index there. Written as j4ab-0, or in a sweep as s4ab:17.
+ *
+ * <p>Released clients parse that form, and take IDs that are alike up to the dash for one
+ * submission. So a single job is written like a submission of its own: its index is mixed into its
+ * batch's number, and follows the dash on top of a number that no submission reaches.
  */
 public record JobId(long batch, int index) {
-  private static final int SINGLE_DIGITS = 2;
+  private static final int FIRST_SINGLE = 10_000;
 
   /** Null if no job of a cluster with this many partitions could have that ID. */
   public static @Nullable JobId parse(String text, int partitions) {
@@ -25,9 +26,6 @@ public record JobId(long batch, int index) {
     while (separator > from && text[separator] >= '0' && text[separator] <= '9') {
       separator--;
     }
-    if (to - from > SINGLE_DIGITS && text[separator] != ':' && text[separator] != '-') {
-      return parseSingle(text, from, to, partitions);
-    }
     long batch = BatchIds.parseNumber(text, from + 1, separator, Character.MAX_RADIX);
     long index = BatchIds.parseNumber(text, separator + 1, to, 10);
     boolean valid =
@@ -37,20 +35,14 @@ public record JobId(long batch, int index) {
             && !BatchIds.holdsSingles(batch)
             && index >= 0
             && index <= Integer.MAX_VALUE;
-    return valid ? new JobId(batch, (int) index) : null;
-  }
-
-  private static @Nullable JobId parseSingle(byte[] text, int from, int to, int partitions) {
-    int end = to - SINGLE_DIGITS;
-    long batch = BatchIds.parseNumber(text, from + 1, end, Character.MAX_RADIX);
-    long index =
-        BatchIds.parseNumber(text, text[end] == '0' ? end + 1 : end, to, Character.MAX_RADIX);
-    boolean valid =
-        text[from] == 'j'
-            && BatchIds.couldExist(batch, partitions)
-            && BatchIds.holdsSingles(batch)
-            && index >= 0;
-    return valid ? new JobId(batch, (int) index) : null;
+    if (!valid) {
+      return null;
+    }
+    if (BatchIds.isSweep(batch) || index < FIRST_SINGLE) {
+      return new JobId(batch, (int) index);
+    }
+    int single = (int) index - FIRST_SINGLE;
+    return single < BatchIds.MOST_SINGLES ? new JobId(BatchIds.alias(batch, single), single) : null;
   }
 
   public static JobId of(JobRef ref) {
@@ -86,9 +78,12 @@ public record JobId(long batch, int index) {
     if (BatchIds.isSweep(batch)) {
       return Ids.ofSweepJob(BatchIds.sweepText(batch), index);
     }
-    String prefix = "j" + Long.toString(batch, Character.MAX_RADIX);
     return BatchIds.holdsSingles(batch)
-        ? prefix + Strings.padStart(Long.toString(index, Character.MAX_RADIX), SINGLE_DIGITS, '0')
-        : prefix + "-" + index;
+        ? text(BatchIds.alias(batch, index), FIRST_SINGLE + index)
+        : text(batch, index);
+  }
+
+  private static String text(long batch, int index) {
+    return "j" + Long.toString(batch, Character.MAX_RADIX) + "-" + index;
   }
 }

@@ -12,9 +12,6 @@ import squall.core.model.Store;
  * each set of settings, so a batch's header is their only copy, and they go with it.
  */
 public final class OpenBatches {
-  /** A filter or a delete reads a whole batch's records in one step. An ID has room for 1,296. */
-  private static final int JOBS_IN_BATCH = 1_024;
-
   private static final int CACHED = 1_024;
 
   private final Store store;
@@ -37,7 +34,7 @@ public final class OpenBatches {
   }
 
   public boolean isOpen(Batch batch) {
-    return batch.id >= closedBelow && batch.nextIndex() < JOBS_IN_BATCH;
+    return batch.id >= closedBelow && batch.nextIndex() < BatchIds.MOST_SINGLES;
   }
 
   public void opened(Batch batch) {
