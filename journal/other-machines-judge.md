@@ -123,3 +123,19 @@ Each of three machines holds its exit for a second. On simulated time the verdic
 | Two workers of one name failed 48 of 60 sound jobs | Placements went by name | They go by a number that each worker draws, too |
 | A broken machine used retries, so 4 of 30 skips failed | A failure with a retry left stood at once | It is provisional too, but gets a second run only as one of several |
 | The fifth `false` in a row took 29 s, or got no answer | Its machine counted as failing everything | A lone job waits only if like failures are open, or like work gets on elsewhere |
+
+## A retry that came too soon
+
+After conviction came to need 16 relapses, the audit saw 12 of 2,280 sound tests fail, against 1 of 1,200. The new rule was not the cause. In all twelve a failure with a retry left stood at once, before any second run, by code that had not changed.
+The retry then resumed from the broken machine's false save, or met a flaky failure. The first needs a broken machine, a retry, a cap and a save, which one sweep in 18 draws, and it then takes up to four tests.
+The earlier 20 sweeps had a chance of 32% of drawing none. The later 38 could expect two.
+
+| Option | |
+|---|---|
+| Drop the last save of each failure that stands unvouched | Fails a job that saves, exits with 1 and counts on its retry to go on, even on one machine. The flaky case stays |
+| A second run in place of every first retry | Fails that job on two machines |
+| **A second run, if the job's sweep gets on elsewhere and not on this machine** | Built. Such a failure first waits 2 to 5 s for that to show |
+
+Conviction needs what it needed, so the odds above hold. A test on simulated time failed sound jobs under caps of 2 and 4, and now fails none.
+What is left: a failure still stands at once if nothing of its sweep has passed or outlasted it by then, and so do single jobs' first four.
+The price: in a sweep whose other jobs get on, one that needs its last second's save to pass its retry can now fail, as it already did from the fifth in a row. `--retry-on` is for that, and keeps the save.

@@ -115,7 +115,7 @@ No run lost acknowledged work or passed a job wrongly, and no requeue took over 
 
 - **Servers on old disks deleted later jobs' files.** No run showed it, since the audit's callers stop such servers at once. It was found by reading, repeated with no caller, and [mended](object-store.md#servers-that-have-gone-back-in-time).
 - **All 12 breaches of `blame`** are the stated limit: a failure with a retry left stood at once on a broken machine. Eleven retries resumed from its false save, in capped sweeps, and one met a flaky failure.
-  That is 12 in 2,280 tests, against 1 in 1,200 above. They come in bunches, four sweeps in all, so it may be chance.
+  That is 12 in 2,280 tests, against 1 in 1,200 above. They come in bunches, four sweeps in all, and [it was chance](other-machines-judge.md#a-retry-that-came-too-soon).
 - **The audit's own fault.** It did not know that a second run's pass stands for the retry, nor that an older provisional failure may be recorded after a later one. Both verdicts were right, and it now allows just those cases.
 
 ## What the fixes before 0.3.0 cost in speed

@@ -14,6 +14,7 @@ import squall.api.Job;
 import squall.api.JobState;
 import squall.api.SubmitReply;
 import squall.api.Verb;
+import squall.simulation.client.Fate;
 import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
 import squall.simulation.client.Submission;
@@ -71,6 +72,23 @@ final class TrueFailuresTest {
     assertThat(fleet.jobs())
         .extracting(Job::getState)
         .containsOnly(retries == 1 ? JobState.JOB_STATE_FAILED : JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void retriesOfASmallSweepThatFailsEverywhereResumeFromTheirLastSaves() {
+    for (int i = 0; i < 2; i++) {
+      fleet
+          .sound(2)
+          .decideFates(
+              lease ->
+                  lease.getCheckpoint().getSequence() > 0
+                      ? new Fate(10, 0)
+                      : new Fate(10, 1, true));
+    }
+    fleet.submit(4, sweep -> sweep.getJobBuilder().setRetries(1));
+    var _ = fleet.awaitVerdicts(60_000);
+
+    assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_SUCCEEDED);
   }
 
   @ParameterizedTest

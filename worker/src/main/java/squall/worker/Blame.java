@@ -422,11 +422,12 @@ final class Blame {
         failure.rounds > 0
             && nowMs - failure.endedAtMs < COMPANY_MS
             && Evidence.weigh(open().toList(), ProvisionalFailure::refutations) >= Evidence.ENOUGH;
-    // One that uses a retry gets no second run until there are several, so it lets them come.
-    boolean severalMayCome =
+    // One that uses a retry gets no second run until there are several, or its sweep gets on
+    // elsewhere.
+    boolean doubtMayCome =
         failure.lease.hasRetryLeft
             && failedInARow < SEVERAL
-            && hasOthersLike(failure)
+            && (hasOthersLike(failure) || (failure.lease.kind.isSweep() && !looksSound(failure)))
             && nowMs - failure.endedAtMs < Math.min(failure.outlastMs(), 5_000);
     boolean moreMayCome =
         room.busySlots() > 0
@@ -435,7 +436,7 @@ final class Blame {
             && nowMs - failure.endedAtMs < Math.min(2 * failure.ranMs, QUICK_MS / 2);
     return !isDoubtful(failure)
         || relapsesMayCome
-        || severalMayCome
+        || doubtMayCome
         || moreMayCome
         || runs(failure::isVouchedForBy);
   }
