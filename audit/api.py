@@ -26,15 +26,6 @@ def is_idle(counts: Call) -> bool:
     return counts.ok and not counts.reply.get("queued") and not counts.reply.get("running")
 
 
-def eventually(condition: Callable[[], object], within_s: float) -> bool:
-    deadline = time.monotonic() + within_s
-    while not condition():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.1)
-    return True
-
-
 @dataclass(frozen=True)
 class Token:
     name: str

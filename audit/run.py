@@ -8,9 +8,11 @@ from contextlib import closing
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
-from audit.api import eventually, is_idle
+from driver.network import Network
+from driver.waiting import eventually
+
+from audit.api import is_idle
 from audit.clusters.founded import FoundedCluster, Shape
-from audit.clusters.network import Network
 from audit.faults.catalogue import inflict, needs_network, needs_relay
 from audit.faults.hand import Hand
 from audit.load.broken_machines import Tester
@@ -86,7 +88,7 @@ def run(folder: Path, plan: Plan) -> Path:
     """Returns the record."""
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    network = Network() if any(map(needs_network, plan.faults)) else None
+    network = Network.apart() if any(map(needs_network, plan.faults)) else None
     relayed = any(map(needs_relay, plan.faults))
     cluster = FoundedCluster(folder, plan.shape, plan.lease_s, network, relayed=relayed)
     with closing(cluster):

@@ -14,7 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from queue import SimpleQueue
 
-from faults.processes import PROJECT, SQUALL
+from driver.processes import PROJECT, SQUALL
+
 from faults.verdicts import Verdict
 
 CORES_FOR_A_TEST = 4

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import ClassVar
 
 from faults.cluster import Cluster
-from faults.processes import Host
+from faults.host import Host
 
 
 class FaultTest(unittest.TestCase):

@@ -14,7 +14,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from faults.cluster import Cluster
-from faults.processes import Host
+from faults.host import Host
 
 CLIENTS = "0"
 """The host of all that is no server. It is the test's own namespace."""
@@ -89,7 +89,7 @@ class Cloud(Cluster):
         thread.join()
 
     def _ip(self, name: str) -> str:
-        return f"10.77.0.{self.hosts.index(name) + 1}"
+        return f"10.20.0.{self.hosts.index(name) + 1}"
 
     def _make_host(self, name: str) -> int:
         """Returns the descriptor of its network device."""

@@ -1,20 +1,25 @@
 """Servers of `squall cluster init`, reached through the JSON API and the command alone."""
 
 import contextlib
+import functools
 import itertools
 import json
 import signal
-import ssl
 import string
 import sys
 import uuid
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any
 
-from faults.processes import SQUALL, Ended, Env, Host, Process, until
+from driver.folders import InitFolder, server_command, spare_command
+from driver.network import Network, peer_host
+from driver.processes import SQUALL, Ended, Env, Process
+from driver.waiting import until
+
+from faults.host import Host
 
 Json = dict[str, Any]
 NO_ANSWER = 0
@@ -30,9 +35,13 @@ class Reply:
         return self.status not in (NO_ANSWER, 429, 503, 504)
 
 
+def number(server: str) -> int:
+    """A server's name is one letter."""
+    return 1 + ord(server) - ord("a")
+
+
 def ip(server: str) -> str:
-    """A server's name is one letter. Each has an address of its own; clients use 127.0.0.1."""
-    return f"127.0.0.{11 + ord(server) - ord('a')}"
+    return peer_host(number(server))
 
 
 def port(server: str) -> int:
@@ -54,19 +63,17 @@ class Cluster:
         self.home = host.new_path("cluster")
         self.servers: dict[str, Process] = {}
         self._turns = itertools.count()
-        self._cuts: list[tuple[str, ...]] = []
-        founders = [f"--server={name}={self.address(name)}" for name in names]
-        self.scheme = "https" if "--tls" in options else "http"
+        founders = {name: self.address(name) for name in names}
         plain = [] if "--tls" in options else ["--no-tls"]
-        host.run(SQUALL, "cluster", "init", "--dir", self.home, *plain, *founders, *options)
-        self.token = (self.home / "admin.token").read_text().strip()
-        self.worker_token = (self.home / "worker.token").read_text().strip()
+        self._folder = InitFolder(self.home, founders, *plain, *options, env=host.env)
+        self.scheme = self._folder.scheme
+        self.token, self.worker_token = self._folder.token, self._folder.worker_token
 
     def address(self, server: str) -> str:
         return address(server)
 
     def server_command(self, server: str) -> list[object]:
-        return [SQUALL, "server", "--config", self.config(server)]
+        return [*server_command(self.home / server)]
 
     def config(self, server: str) -> Path:
         return self.home / server / "server.toml"
@@ -80,9 +87,7 @@ class Cluster:
             self.servers[name] = self.host.spawn(*command, env=env, name=name, to=to)
 
     def add(self, server: str) -> None:
-        self.squall(
-            "cluster", "add", "--dir", self.home, f"--server={server}={self.address(server)}"
-        )
+        self.squall(*self._folder.adding(server, self.address(server)))
         self.names += server
         self.start(server)
 
@@ -90,13 +95,15 @@ class Cluster:
         made = self.squall(
             "token", "create", "spares", "--role", "join", "--dir", self.home, *options
         )
-        return self.host.write("join.token", made.out)
+        return self.host.write("join.token", made.stdout)
 
     def join(self, server: str, token: Path, *options: object, env: Env | None = None) -> Process:
         """Starts a spare. The cluster will know it by another name."""
         self.servers[server] = self.host.spawn(
-            *(SQUALL, "server", "--join", self.env()["SQUALL_SERVERS"], "--token-file", token),
-            *("--listen", address(server), "--data", self.home / server, *options),
+            *spare_command(
+                self.home / server, address(server), self.env()["SQUALL_SERVERS"], token
+            ),
+            *options,
             env=env,
             name=server,
         )
@@ -107,9 +114,9 @@ class Cluster:
         urls = "".join(server["url"] for server in self.ok("/v1/cluster")["servers"])
         return "".join(name for name in string.ascii_lowercase if address(name) in urls)
 
-    def stop(self, servers: Iterable[str], number: signal.Signals = signal.SIGKILL) -> None:
+    def stop(self, servers: Iterable[str], how: signal.Signals = signal.SIGKILL) -> None:
         for name in servers:
-            self.servers[name].stop(number)
+            self.servers[name].stop(how)
 
     def await_health(self) -> None:
         def healthy(server: str) -> bool:
@@ -118,26 +125,17 @@ class Cluster:
 
         until(lambda: all(map(healthy, self.names)), 180, "the cluster is healthy")
 
+    @functools.cached_property
+    def _network(self) -> Network:
+        return Network()
+
     def cut(self, some: Iterable[str], others: Iterable[str]) -> None:
         """Drops the packets between these servers, both ways."""
-        if not self._cuts:
-            # Or local addresses would be routed before any rule is read.
-            self.host.run("ip", "rule", "add", "pref", 1000, "lookup", "local", check=False)
-            self.host.run("ip", "rule", "del", "pref", 0, check=False)
-        for one, other in itertools.product(some, others):
-            for source, target in ((one, other), (other, one)):
-                self._cuts.append(("pref", "10", "from", ip(source), "to", ip(target), "blackhole"))
-                self.host.run("ip", "rule", "add", *self._cuts[-1])
+        self._network.cut([*map(number, some)], [*map(number, others)])
 
-    @contextlib.contextmanager
-    def hidden(self, servers: str) -> Iterator[None]:
-        """Keeps clients from these servers, which they learn of from any other. Needs a cut."""
-        rules = [("pref", 10, "to", ip(it), "dport", port(it), "blackhole") for it in servers]
-        for rule in rules:
-            self.host.run("ip", "rule", "add", *rule)
-        yield
-        for rule in rules:
-            self.host.run("ip", "rule", "del", *rule)
+    def hidden(self, servers: str) -> contextlib.AbstractContextManager[None]:
+        """Keeps clients from these servers, which they learn of from any other."""
+        return self._network.closed([(ip(server), port(server)) for server in servers])
 
     def balancer(self) -> str:
         """Starts a load balancer with no health check, and returns its URL."""
@@ -146,8 +144,7 @@ class Cluster:
         return f"{self.scheme}://127.0.0.1:7000"
 
     def heal(self) -> None:
-        while self._cuts:
-            self.host.run("ip", "rule", "del", *self._cuts.pop())
+        self._network.heal()
 
     def call(
         self,
@@ -161,8 +158,7 @@ class Cluster:
         link = HTTPConnection(
             self.address(server), timeout=within_s, source_address=(self.client_ip, 0)
         )
-        if self.scheme == "https":
-            trust = ssl.create_default_context(cafile=self.home / "ca.pem")
+        if trust := self._folder.trust():
             link = HTTPSConnection(
                 self.address(server),
                 timeout=within_s,
@@ -221,7 +217,7 @@ class Cluster:
 
     def submitted(self, *words: object) -> str:
         """The ID that `squall submit` prints."""
-        return self.squall("submit", *words).out.strip()
+        return self.squall("submit", *words).stdout.strip()
 
     def worker(self, *options: object, env: Env | None = None, to: int | None = None) -> Process:
         command = (SQUALL, "worker", "--work-dir", self.host.new_folder("work"), *options)

@@ -6,7 +6,10 @@ import shutil
 import socket
 from pathlib import Path
 
-from faults.processes import Host, Process, until
+from driver.processes import Process
+from driver.waiting import until
+
+from faults.host import Host
 
 PROGRAMS = ("skopeo", "umoci", "busybox", "docker-registry")
 ADDRESS = "127.0.0.1:5000"

@@ -6,9 +6,10 @@ import stat
 import time
 from pathlib import Path
 
+from driver.waiting import until
+
 from faults.case import FaultTest
 from faults.cluster import Cluster
-from faults.processes import until
 
 # A file with the sticky bit stands for one on bad sectors.
 BAD_SECTORS = r"""

@@ -6,9 +6,11 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+from driver.processes import PROJECT, SQUALL
+from driver.waiting import until
+
 from faults.case import FaultTest
 from faults.cluster import Cluster
-from faults.processes import PROJECT, SQUALL, until
 
 CLIENT = """
 import time, squall
@@ -169,5 +171,5 @@ class GoneBackTest(FaultTest):
         cluster.start("a", {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
 
         until(lambda: is_found_out(cluster, "a"), 60, "the status names the loss")
-        self.assertIn("--accept-loss", cluster.squall("cluster", "status", check=False).out)
+        self.assertIn("--accept-loss", cluster.squall("cluster", "status", check=False).stdout)
         self.assertTrue(waiting.running, waiting.log)

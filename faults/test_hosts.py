@@ -4,9 +4,11 @@ import fcntl
 import os
 import signal
 
+from driver.processes import SQUALL
+from driver.waiting import until
+
 from faults.case import FaultTest
 from faults.cluster import Cluster, port
-from faults.processes import SQUALL, until
 
 
 def full_pipe() -> int:
@@ -48,8 +50,8 @@ class HostTest(FaultTest):
         full = cluster.squall("worker", "--work-dir", disk, check=False)
         mistyped = cluster.squall("worker", "--work-dir", disk / "file", check=False)
 
-        self.assertIn("No space left", full.err)
-        self.assertEqual((full.code, mistyped.code), (1, 2), mistyped.err)
+        self.assertIn("No space left", full.stderr)
+        self.assertEqual((full.returncode, mistyped.returncode), (1, 2), mistyped.stderr)
 
     def test_a_worker_has_room_for_a_large_checkpoint_from_every_slot(self) -> None:
         slots = 1400

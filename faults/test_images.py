@@ -5,8 +5,10 @@ import signal
 import sys
 from collections.abc import Sequence
 
+from driver.processes import PROJECT, Process
+from driver.waiting import until
+
 from faults.images import PROGRAMS, Registry, build
-from faults.processes import PROJECT, Process, until
 from faults.workers import WorkerTest
 
 NOBODY = ("setpriv", "--reuid", 65534, "--regid", 65534, "--clear-groups")
@@ -44,7 +46,7 @@ class ImagesTest(WorkerTest):
 
     def submit(self, *words: object) -> str:
         ended = self.one.squall("submit", "--image", self.image, *words, env=self.registry.env)
-        return ended.out.strip()
+        return ended.stdout.strip()
 
     def test_every_kind_of_worker_shows_a_job_its_image_and_nothing_else(self) -> None:
         for options, under in (((), ()), (("--job-user=nobody",), ()), ((), NOBODY)):
@@ -65,7 +67,9 @@ class ImagesTest(WorkerTest):
         self.registry.push(build(self.host, "two"))
         self.worker("--no-confine")
         until(
-            lambda: "cannot run images" in self.one.squall("explain", f"{sweep}:1").out, 60, "why"
+            lambda: "cannot run images" in self.one.squall("explain", f"{sweep}:1").stdout,
+            60,
+            "why",
         )
         self.keyed_worker("--slots=4")
         self.one.squall("wait", sweep)
@@ -77,7 +81,9 @@ class ImagesTest(WorkerTest):
     def test_a_job_waits_for_a_worker_that_can_fetch_its_image(self) -> None:
         self.worker()
         job = self.submit("--", "tool")
-        until(lambda: "auth" in self.one.squall("explain", job).out, 60, "explain names the cause")
+        until(
+            lambda: "auth" in self.one.squall("explain", job).stdout, 60, "explain names the cause"
+        )
         self.keyed_worker()
         self.assertEqual(self.output(job), "tool of one\n")
 
@@ -88,7 +94,7 @@ class ImagesTest(WorkerTest):
         absent = self.submit("--", "python3")
         self.output(slow, "failed")
         self.assertIn("no such program", self.output(absent, "failed"))
-        until(lambda: "ready" in self.one.squall("logs", saver).out, 60, "the job is ready")
+        until(lambda: "ready" in self.one.squall("logs", saver).stdout, 60, "the job is ready")
         worker.stop(signal.SIGTERM)
         self.keyed_worker()
         self.assertEqual(self.output(saver), "saved\n")
@@ -123,7 +129,7 @@ class ImagesTest(WorkerTest):
             " print(Client().submit(JobSpec(['tool'], image=pin_image(sys.argv[1]))))"
         )
         env = {**self.one.env(), **self.registry.env, "PYTHONPATH": f"{PROJECT}/clients/python/src"}
-        job = self.host.run(sys.executable, "-Bc", program, self.image, env=env).out.strip()
+        job = self.host.run(sys.executable, "-Bc", program, self.image, env=env).stdout.strip()
         self.keyed_worker()
         self.assertEqual(self.output(job), "tool of one\n")
 
@@ -131,5 +137,5 @@ class ImagesTest(WorkerTest):
         for image, cause in (("debian", "HOST/NAME:TAG"), (self.image + "-x", "manifest unknown")):
             words = ("submit", "--image", image, "--", "true")
             ended = self.one.squall(*words, check=False, env=self.registry.env)
-            self.assertEqual((ended.code, ended.out), (2, ""))
-            self.assertIn(cause, ended.err)
+            self.assertEqual((ended.returncode, ended.stdout), (2, ""))
+            self.assertIn(cause, ended.stderr)

@@ -6,9 +6,11 @@ import sys
 import time
 from pathlib import Path
 
+from driver.processes import PROJECT, SQUALL, Process
+from driver.waiting import until
+
 from faults.case import FaultTest
 from faults.cluster import Cluster
-from faults.processes import PROJECT, SQUALL, Process, until
 from faults.verdicts import KnownIssue
 
 QUICK = {"SQUALL_SERVER_REPLACE_AFTER": "4s"}

@@ -2,9 +2,10 @@
 
 import xml.etree.ElementTree as ET
 
+from driver.processes import SQUALL
+
 from faults.case import FaultTest
 from faults.cluster import Cluster
-from faults.processes import SQUALL
 
 JOBS = 1500
 DATA = {"samples": [{"t": t, "v": 3} for t in range(1000)]}
@@ -42,4 +43,4 @@ class LargeResultsTest(FaultTest):
 
         report = self.host.run(SQUALL, *words, env=cluster.env() | {"SQUALL_JAVA_OPTS": "-Xmx256m"})
 
-        self.assertEqual(len(ET.fromstring(report.out).findall(".//testcase")), JOBS)
+        self.assertEqual(len(ET.fromstring(report.stdout).findall(".//testcase")), JOBS)

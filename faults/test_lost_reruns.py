@@ -2,9 +2,10 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+from driver.waiting import until
+
 from faults.case import FaultTest
 from faults.cluster import Cluster, Json
-from faults.processes import until
 
 JOBS = 1100
 
@@ -32,7 +33,7 @@ def run(cluster: Cluster, count: int) -> None:
 
 def remove_lost(cluster: Cluster, server: str) -> None:
     remove = ("cluster", "remove", server, "--lost")
-    until(lambda: cluster.squall(*remove, check=False).code == 0, 120, f"{server} is removed")
+    until(lambda: cluster.squall(*remove, check=False).returncode == 0, 120, f"{server} is removed")
 
 
 def partition_of(sweep: str, index: int, partitions: int) -> int:
@@ -52,11 +53,13 @@ class LostRerunsTest(FaultTest):
         cluster.squall("wait", sweep)
         cluster.stop(behind)
         cluster.names = fourth + "".join(lost)
-        rerun = cluster.squall("rerun", f"{sweep}:1,65,129,193", "--state", "succeeded").out.strip()
+        rerun = cluster.squall(
+            "rerun", f"{sweep}:1,65,129,193", "--state", "succeeded"
+        ).stdout.strip()
         for held in lease(cluster, 4):
             complete(cluster, held, int(held["index"] == 65))
         gate = ("wait", sweep, "--with-reruns")
-        self.assertEqual(1, cluster.squall(*gate, check=False).code)
+        self.assertEqual(1, cluster.squall(*gate, check=False).returncode)
 
         cluster.stop(lost)
         cluster.start(behind)
@@ -65,17 +68,17 @@ class LostRerunsTest(FaultTest):
             waiting = pool.submit(cluster.squall, *gate, check=False, within_s=300)
             for name in lost:
                 remove_lost(cluster, name)
-            self.assertEqual(1, waiting.result().code, waiting.result())
+            self.assertEqual(1, waiting.result().returncode, waiting.result())
 
-        self.assertEqual(1, cluster.squall(*gate, check=False).code)
+        self.assertEqual(1, cluster.squall(*gate, check=False).returncode)
         export = self.host.new_path("export")
         cluster.squall("export", sweep, "--out", export)
         report = ("results", sweep, "--with-reruns", "--state", "cancelled", "--from", export)
-        self.assertIn(":65", cluster.squall(*report).out)
+        self.assertIn(":65", cluster.squall(*report).stdout)
         cluster.squall("rerun", rerun, "--state", "cancelled")
         counts = cluster.ok("/v1/query/count", {"id": sweep, "withReruns": True})
         run(cluster, int(counts["queued"]))
-        self.assertEqual(2, cluster.squall(*gate, check=False).code)
+        self.assertEqual(2, cluster.squall(*gate, check=False).returncode)
         cluster.squall("waive", sweep, "--loss", "--reason", "It was run again")
         cluster.squall(*gate)
 
@@ -97,14 +100,14 @@ class LostRerunsTest(FaultTest):
 
         gate = ("wait", sweep, "--with-reruns")
         refused = cluster.squall(*gate, check=False)
-        self.assertEqual(2, refused.code, refused)
-        self.assertIn(f"squall waive {sweep} --loss", refused.err)
+        self.assertEqual(2, refused.returncode, refused)
+        self.assertIn(f"squall waive {sweep} --loss", refused.stderr)
         export = self.host.new_path("export")
         cluster.squall("export", sweep, "--out", export)
         report = ("results", sweep, "--with-reruns", "--format", "junit")
-        self.assertEqual(2, cluster.squall(*report, check=False).code)
-        self.assertEqual(2, cluster.squall(*report, "--from", export, check=False).code)
+        self.assertEqual(2, cluster.squall(*report, check=False).returncode)
+        self.assertEqual(2, cluster.squall(*report, "--from", export, check=False).returncode)
 
         cluster.squall("waive", "--queue", "default", "--loss", "--reason", "Checked by hand")
         cluster.squall(*gate)
-        self.assertIn("Checked by hand", cluster.squall("export", sweep).out)
+        self.assertIn("Checked by hand", cluster.squall("export", sweep).stdout)

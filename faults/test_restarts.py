@@ -2,9 +2,10 @@
 
 import shutil
 
+from driver.waiting import until
+
 from faults.case import FaultTest
 from faults.cluster import Cluster, address
-from faults.processes import until
 
 JOB = {"command": ["true"]}
 
@@ -26,8 +27,8 @@ class RestartsTest(FaultTest):
 
         ended = cluster.squall("server", "--config", cluster.config("b"), check=False)
 
-        self.assertEqual(2, ended.code, ended)
-        self.assertIn("partitions = 4", ended.out + ended.err)
+        self.assertEqual(2, ended.returncode, ended)
+        self.assertIn("partitions = 4", ended.stdout + ended.stderr)
         cluster.config("b").write_text(right)
         cluster.names += "b"
         cluster.start("b")
@@ -74,8 +75,8 @@ class RestartsTest(FaultTest):
         with cluster.hidden("bcd"):
             unsure = cluster.squall(*add, env=cluster.env(via="a"), check=False)
 
-        self.assertEqual(3, unsure.code, unsure)
-        self.assertIn("could not confirm", unsure.err)
+        self.assertEqual(3, unsure.returncode, unsure)
+        self.assertIn("could not confirm", unsure.stderr)
         shutil.rmtree(cluster.home / "e")
         cluster.squall(*add, env=cluster.env(via="abcd"))
         cluster.heal()
@@ -106,8 +107,8 @@ class RestartsTest(FaultTest):
 
         ended = old.squall("server", "--config", old.config("a"), check=False, within_s=60)
 
-        self.assertEqual(2, ended.code, ended)
-        self.assertIn("copied over an old one", ended.out + ended.err)
+        self.assertEqual(2, ended.returncode, ended)
+        self.assertIn("copied over an old one", ended.stdout + ended.stderr)
 
     def test_a_disk_whose_mark_lies_elsewhere_is_trusted_only_once_that_is_gone(self) -> None:
         cluster = Cluster(self.host, "abc")
@@ -122,8 +123,8 @@ class RestartsTest(FaultTest):
 
         refused = cluster.squall("cluster", "trust", "a", check=False)
 
-        self.assertEqual(2, refused.code, refused)
-        self.assertIn("--moved", refused.err)
+        self.assertEqual(2, refused.returncode, refused)
+        self.assertIn("--moved", refused.stderr)
         cluster.squall("cluster", "trust", "a", "--moved")
         cluster.stop("b")
         shutil.rmtree(first)

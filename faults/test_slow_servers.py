@@ -2,10 +2,11 @@
 
 import signal
 
+from driver.waiting import until
+
 from faults.case import FaultTest
 from faults.cloud import Cloud
 from faults.cluster import Cluster, port
-from faults.processes import until
 
 _DROP = "table ip t {{ chain c {{ type filter hook input priority 0; tcp dport {} drop; }}; }}"
 

@@ -8,7 +8,8 @@ from datetime import datetime, timedelta, timezone
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from faults.processes import PROJECT
+from driver.processes import PROJECT
+
 from faults.workers import WorkerTest
 
 MOCK = "127.0.0.2"

@@ -1,6 +1,7 @@
 """Where jobs work when nobody says, and what keeps them from a local cluster's tokens."""
 
-from faults.processes import SQUALL, Ended
+from driver.processes import SQUALL, Ended
+
 from faults.workers import WorkerTest
 
 WITHOUT_NAMESPACES = (
@@ -35,10 +36,10 @@ class DefaultsTest(WorkerTest):
 
     def test_up_needs_leave_to_run_unconfined_and_keeps_work_out_of_tmp(self) -> None:
         refused = self.up()
-        self.assertNotEqual(refused.code, 0)
-        self.assertRegex(refused.err, "could read its token.*'squall up'.*--no-confine")
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertRegex(refused.stderr, "could read its token.*'squall up'.*--no-confine")
 
-        self.assertEqual(self.up("--no-confine").code, 0)
+        self.assertEqual(self.up("--no-confine").returncode, 0)
         job = self.host.script('pwd > "$T/where"')
         self.host.run(SQUALL, "submit", f"--cluster={self.local}", "--wait", "--", *job)
         self.assertRegex(self.host.lines("where")[0], "^/var/lib/squall-worker/")

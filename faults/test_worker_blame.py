@@ -2,7 +2,8 @@
 
 import signal
 
-from faults.processes import until
+from driver.waiting import until
+
 from faults.workers import WorkerTest
 
 SAVES_ITS_FINDING = """
@@ -72,7 +73,9 @@ class BlameTest(WorkerTest):
         fleet = "/v1/query/fleet"
         until(lambda: self.one.ok(fleet, {})["total"].get("quarantined"), 120, "a quarantine")
         named = "failed on broken, which was later found broken"
-        until(lambda: named in self.one.squall("failures", sweep).out, 60, "its victims are named")
+        until(
+            lambda: named in self.one.squall("failures", sweep).stdout, 60, "its victims are named"
+        )
 
     def test_a_second_run_resumes_even_from_a_false_finding(self) -> None:
         """Promise 3 forbids a run from before an accepted checkpoint."""

@@ -1,6 +1,8 @@
 """What a job printed reaches its user."""
 
-from faults.processes import SQUALL, until
+from driver.processes import SQUALL
+from driver.waiting import until
+
 from faults.workers import WorkerTest
 
 
@@ -10,7 +12,7 @@ class OutputTest(WorkerTest):
         job = self.script("echo waiting for the board; await never")
 
         def shown(*options: object) -> bool:
-            return "the board" in self.one.squall("logs", job, *options).out
+            return "the board" in self.one.squall("logs", job, *options).stdout
 
         until(shown, 90, "the job prints")
         self.one.squall("cancel", job)

@@ -5,7 +5,9 @@ import sys
 import time
 from pathlib import Path
 
-from faults.processes import Process, until
+from driver.processes import Process
+from driver.waiting import until
+
 from faults.workers import IN_A_CONTAINER, WorkerTest
 
 # Answers the worker as NFS does: no leases, and no sight of another machine's lock on a folder.

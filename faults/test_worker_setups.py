@@ -1,6 +1,7 @@
 """Jobs that share a setup folder."""
 
-from faults.processes import until
+from driver.waiting import until
+
 from faults.workers import WorkerTest
 
 

@@ -5,7 +5,9 @@ import signal
 from contextlib import suppress
 from pathlib import Path
 
-from faults.processes import Process, until
+from driver.processes import Process
+from driver.waiting import until
+
 from faults.workers import WorkerTest
 
 HOG = """
@@ -138,7 +140,7 @@ class SignalsTest(WorkerTest):
         (attempt,) = self.one.job(job)["attempts"]
         self.assertEqual(attempt["cause"], "CAUSE_SIGNAL_UNANSWERED")
         self.assertRegex(attempt["detail"], r"(?s)^miscompare.*SQUALL_SAVER.*machine was leaving$")
-        self.assertRegex(self.one.squall("status", sweep).out, f"last save: 1.*{job}")
+        self.assertRegex(self.one.squall("status", sweep).stdout, f"last save: 1.*{job}")
 
     def descendants(self, worker: Process) -> list[int]:
         found = self.children(worker)

@@ -4,8 +4,9 @@ import os
 import subprocess
 from pathlib import Path
 
+from driver.waiting import until
+
 from faults.cluster import Json
-from faults.processes import until
 from faults.workers import IN_A_CONTAINER, WorkerTest
 
 PYTHON = "/usr/bin/python3"

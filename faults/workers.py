@@ -3,8 +3,10 @@
 from collections.abc import Sequence
 from pathlib import Path
 
+from driver.processes import SQUALL, Env, Process
+from driver.waiting import until
+
 from faults.case import FaultTest
-from faults.processes import SQUALL, Env, Process, until
 
 # Docker's default capabilities, which lack those to lease a file and to look into a process.
 IN_A_CONTAINER = (

@@ -28,7 +28,7 @@ on_linux() {
 
 with_python() {
   if python3 -c 'import sys; sys.exit(sys.version_info < (3, 10))' 2>/dev/null; then
-    PYTHONPATH=$PWD/clients/python/src:$PWD/clients/python/tests:$PWD/deploy:$PWD/examples/firmware \
+    PYTHONPATH=$PWD:$PWD/clients/python/src:$PWD/clients/python/tests:$PWD/deploy:$PWD/examples/firmware \
       "$@"
   else
     skip "this part, which needs Python 3.10 or later"

@@ -1,52 +1,21 @@
 """What the audit needs of a cluster, however it was made."""
 
 import os
-import random
-import socket
-import subprocess
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from pathlib import Path
 
-from audit.api import Addresses, Api, Token, eventually
-from audit.clusters.process import Process
+from driver.ports import free_ports
+from driver.processes import SQUALL, Ended, Process, run
+from driver.waiting import eventually
+
+from audit.api import Addresses, Api, Token
 from audit.record import Recorder
 
-LAUNCHER = os.environ.get("AUDIT_SQUALL", str(Path(__file__).resolve().parents[2] / "squall"))
 
-# By default, below the range from which Linux picks the ports of outgoing connections.
-_FIRST_PORT = int(os.environ.get("AUDIT_PORT", "25100"))
-_PORT_BLOCKS = range(_FIRST_PORT, _FIRST_PORT + 400, 20)
-
-
-def squall(
-    *arguments: str, env: dict[str, str] | None = None, stdin: str = ""
-) -> subprocess.CompletedProcess[str]:
-    return subprocess.run(
-        [LAUNCHER, *arguments],
-        env=os.environ | (env or {}),
-        input=stdin,
-        capture_output=True,
-        text=True,
-        timeout=600,
-    )
-
-
-@contextmanager
-def free_ports() -> Iterator[int]:
-    """Yields the first of 19 free ports, and holds the 20th so that other audits keep away."""
-    for first in random.sample(_PORT_BLOCKS, len(_PORT_BLOCKS)):
-        with ExitStack() as held:
-            try:
-                held.enter_context(socket.create_server(("127.0.0.1", first + 19)))
-                for port in range(first, first + 19):
-                    socket.create_server(("127.0.0.1", port)).close()
-            except OSError:
-                continue
-            yield first
-            return
-    raise OSError(f"No 20 ports in a row are free in {_PORT_BLOCKS}")
+def squall(*arguments: str, env: dict[str, str] | None = None, stdin: str = "") -> Ended:
+    variables = os.environ | (env or {})
+    return run(SQUALL, *arguments, check=False, env=variables, stdin=stdin, within_s=600)
 
 
 class Cluster(ABC):
@@ -92,21 +61,19 @@ class Cluster(ABC):
         self._cleanup.callback(recorder.close)
         return recorder
 
-    def squall(
-        self, *arguments: str, stdin: str = "", secret: str = ""
-    ) -> subprocess.CompletedProcess[str]:
+    def squall(self, *arguments: str, stdin: str = "", secret: str = "") -> Ended:
         token = Token("other", secret) if secret else self.admin_token
         return squall(*arguments, env=self._environment(token), stdin=stdin)
 
     def spawn(self, name: str, *arguments: str) -> Process:
         """Starts a command that runs on, and writes to FOLDER/NAME.log."""
-        process = Process([LAUNCHER, *arguments], self.folder / f"{name}.log")
+        process = Process([SQUALL, *arguments], self.folder / f"{name}.log")
         self._cleanup.callback(process.stop)
         process.start(self._environment(self.admin_token))
         return process
 
     def add_worker(self, name: str, *options: str, env: dict[str, str] | None = None) -> Process:
-        command = [LAUNCHER, "worker", "--name", name, "--work-dir", str(self.folder / name)]
+        command = [SQUALL, "worker", "--name", name, "--work-dir", str(self.folder / name)]
         worker = Process([*command, *options], self.folder / f"{name}.log")
         self.workers.append(worker)
         self.start_worker(worker, env)

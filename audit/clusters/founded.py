@@ -3,7 +3,6 @@
 import itertools
 import re
 import shutil
-import ssl
 import subprocess
 import sys
 import tempfile
@@ -11,11 +10,13 @@ from dataclasses import dataclass
 from ipaddress import IPv4Network
 from pathlib import Path
 
+from driver.folders import InitFolder, server_command, spare_command
+from driver.network import Network, peer_host
+from driver.processes import Process
+
 from audit.api import Addresses, Token
 from audit.clusters import relay
-from audit.clusters.base import LAUNCHER, Cluster, squall
-from audit.clusters.network import Network, peer_host
-from audit.clusters.process import Process
+from audit.clusters.base import Cluster
 
 _START_S = 120
 # Of the cluster's ports, the one on which each server listens behind the relay.
@@ -79,17 +80,19 @@ class FoundedCluster(Cluster):
 
     def _start(self) -> None:
         founders, numbers = list(range(self.shape.servers)), range(len(self.names))
-        squall(
-            *("cluster", "init", "--dir", str(self.home), "--lease", f"{self.lease_s}s"),
-            *("--replicas", str(self.shape.replicas), *(["--tls"] if self.shape.tls else [])),
-            *(["--partitions", str(self.shape.partitions)] if self.shape.partitions else []),
-            *(["--restore", str(self._backup)] if self._backup else []),
-            *(word for server in founders for word in self._option(server)),
-        ).check_returncode()
-        tls = ssl.create_default_context(cafile=self.home / "ca.pem") if self.shape.tls else None
-        urls = [f"{'https' if tls else 'http'}://{self._address(server)}" for server in numbers]
-        self.addresses = Addresses(urls, founders, tls)
-        self.admin_token, self.worker_token = self._token("admin"), self._token("worker")
+        made = self._made = InitFolder(
+            self.home,
+            {self.names[server]: self._address(server) for server in founders},
+            *("--lease", f"{self.lease_s}s", "--replicas", self.shape.replicas),
+            *(["--tls"] if self.shape.tls else []),
+            *(["--partitions", self.shape.partitions] if self.shape.partitions else []),
+            *(["--restore", self._backup] if self._backup else []),
+            *(word for server in founders for word in self._peer_option(server)),
+        )
+        urls = [f"{made.scheme}://{self._address(server)}" for server in numbers]
+        self.addresses = Addresses(urls, founders, made.trust())
+        self.admin_token = Token("admin", made.token)
+        self.worker_token = Token("worker", made.worker_token)
         self.servers = [self._process(server) for server in numbers]
         if self._relayed:
             self._start_relay()
@@ -107,18 +110,16 @@ class FoundedCluster(Cluster):
 
     def add(self, server: int) -> subprocess.CompletedProcess[str]:
         """Admits the server and writes its folder. It is not started."""
-        return self.squall("cluster", "add", "--dir", str(self.home), *self._option(server))
+        adding = self._made.adding(self.names[server], self._address(server))
+        return self.squall(*adding, *self._peer_option(server))
 
     def boot_spare(self, server: int, token: Path) -> None:
         """Starts it on an empty folder. It has no name until `has_joined`."""
         folder = self._joined[self.names[server]] = self._folder(server)
         urls = ",".join(self.urls[member] for member in self.addresses.members)
-        self.servers[server] = self._process(
-            server,
-            *("--join", urls, "--token-file", str(token), "--data", str(folder)),
-            *("--listen", self._address(server)),
-            *(["--peer", self._peer_address(server)] if self.network else []),
-        )
+        peer = ["--peer", self._peer_address(server)] if self.network else []
+        spare = spare_command(folder, self._address(server), urls, token)
+        self.servers[server] = self._process(server, *spare, *peer)
         self.servers[server].start()
 
     def has_joined(self, server: int) -> bool:
@@ -143,7 +144,7 @@ class FoundedCluster(Cluster):
 
     def move(self, server: int) -> None:
         """Its next process runs as on another machine, and the first keeps its memory."""
-        self.servers[server].env = self._memory()
+        self.servers[server].env |= self._memory()
 
     def erase(self, server: int) -> None:
         shutil.rmtree(self._folder(server))
@@ -170,16 +171,11 @@ class FoundedCluster(Cluster):
         self._cleanup.callback(process.stop)
         process.start()
 
-    def _token(self, name: str) -> Token:
-        return Token(name, (self.home / f"{name}.token").read_text().strip())
-
     def _address(self, server: int) -> str:
         return f"{self._hosts[server]}:{self.port + 2 * server}"
 
-    def _option(self, server: int) -> list[str]:
-        name = self.names[server]
-        peer = ["--peer", f"{name}={self._peer_address(server)}"] if self.network else []
-        return ["--server", f"{name}={self._address(server)}", *peer]
+    def _peer_option(self, server: int) -> list[str]:
+        return [f"--peer={self.names[server]}={self._peer_address(server)}"] if self.network else []
 
     def _peer_address(self, server: int) -> str:
         return f"{peer_host(server)}:{self.port + 2 * server + 1}"
@@ -189,14 +185,13 @@ class FoundedCluster(Cluster):
 
     def _process(self, server: int, *joining: str) -> Process:
         name = self.names[server]
-        config = ("--config", str(self._folder(server) / "server.toml"))
-        command = [LAUNCHER, "server", *(joining or config)]
+        command = [*joining] or server_command(self._folder(server))
         if self._relayed:
             command += ["--peer-listen", f"{peer_host(server)}:{self.port + _RELAYED_PORT}"]
         elif self.network:
             command += ["--peer-listen", self._peer_address(server)]
         process = Process(command, self.folder / f"{name}.log")
-        process.env = self._memory()
+        process.env |= self._memory()
         return process
 
     def _memory(self) -> dict[str, str]:

@@ -1,12 +1,11 @@
-"""A cluster of `squall up`, known only through its cluster.json."""
+"""A cluster of `squall up`."""
 
-import json
 from pathlib import Path
 
+from driver.folders import UpFolder
+
 from audit.api import Addresses, Token
-from audit.clusters.base import Cluster, squall
-from audit.clusters.process import Process
-from audit.record import Json
+from audit.clusters.base import Cluster
 
 
 class LocalCluster(Cluster):
@@ -18,21 +17,11 @@ class LocalCluster(Cluster):
         self.up("--port", str(self.port), *self._options)
 
     def up(self, *options: str) -> None:
-        done = squall("up", "--dir", str(self.home), *options)
-        if done.returncode != 0:
-            squall("down", "--dir", str(self.home))
-            raise RuntimeError(f"squall up failed: {done.stderr}")
-        self.layout: Json = json.loads((self.home / "cluster.json").read_text())
-        urls = [str(server["url"]) for server in self.layout["servers"]]
-        self.addresses = Addresses(urls, list(range(len(urls))))
-        self.admin_token = Token("admin", self.layout["token"])
-        self.worker_token = Token("worker", self.layout["workerToken"])
+        made = UpFolder(self.home, *options)
+        self.layout = made.layout
+        self.addresses = Addresses(made.urls, list(range(len(made.urls))))
+        self.admin_token = Token("admin", made.token)
+        self.worker_token = Token("worker", made.worker_token)
         self.disks = [Path(server["data"]) for server in self.layout["servers"]]
-        self.servers = self._adopt("servers")
-        self.workers = self._adopt("workers")
-
-    def _adopt(self, kind: str) -> list[Process]:
-        return [
-            Process(part["command"], self.folder / f"{kind}-{number}.log", part["pid"])
-            for number, part in enumerate(self.layout.get(kind, []))
-        ]
+        self.servers = made.adopt("servers", self.folder)
+        self.workers = made.adopt("workers", self.folder)

@@ -4,7 +4,9 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from audit.api import eventually, state_of
+from driver.waiting import eventually
+
+from audit.api import state_of
 from audit.conformance.command_case import CommandCase
 
 

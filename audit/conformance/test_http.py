@@ -5,7 +5,9 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from audit.api import eventually, state_of
+from driver.waiting import eventually
+
+from audit.api import state_of
 from audit.record import Json
 from audit.tests.case import ClusterCase
 

@@ -5,8 +5,10 @@ import signal
 import time
 from pathlib import Path
 
-from audit.api import eventually, state_of
-from audit.clusters.process import Process, is_running
+from driver.processes import Process, is_running
+from driver.waiting import eventually
+
+from audit.api import state_of
 from audit.conformance.command_case import CommandCase
 
 SAVE = (

@@ -4,9 +4,11 @@ import signal
 import stat
 from pathlib import Path
 
-from audit.api import eventually, state_of
+from driver.processes import is_running
+from driver.waiting import eventually
+
+from audit.api import state_of
 from audit.clusters.base import squall
-from audit.clusters.process import is_running
 from audit.conformance.command_case import CommandCase
 
 

@@ -5,7 +5,8 @@ import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 
-from audit.api import eventually
+from driver.waiting import eventually
+
 from audit.clusters.founded import SHAPES, FoundedCluster
 from audit.record import Json
 from audit.tests.case import CallCase

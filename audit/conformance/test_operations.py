@@ -6,7 +6,9 @@ import unittest
 from pathlib import Path
 from typing import ClassVar
 
-from audit.api import Addresses, Api, eventually
+from driver.waiting import eventually
+
+from audit.api import Addresses, Api
 from audit.clusters.base import squall
 from audit.clusters.founded import FoundedCluster, Shape
 

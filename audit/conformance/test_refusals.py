@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from audit.api import eventually
+from driver.waiting import eventually
+
 from audit.record import Call, Json
 from audit.tests.case import ClusterCase
 

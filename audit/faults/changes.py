@@ -5,7 +5,8 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit.api import eventually
+from driver.waiting import eventually
+
 from audit.faults.hand import RECOVERY_S, Hand
 from audit.load.bystanders import Commander, PatientSubmitter
 from audit.load.real_workers import STEADY_WORKER

@@ -7,7 +7,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from audit.api import eventually
+from driver.waiting import eventually
+
 from audit.faults.hand import RECOVERY_S, Hand
 
 

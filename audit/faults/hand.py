@@ -6,8 +6,9 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from audit.api import eventually
-from audit.clusters.network import Network
+from driver.network import Network
+from driver.waiting import eventually
+
 from audit.faults import disks
 from audit.load.crowd import Crowd
 from audit.record import NO_ANSWER

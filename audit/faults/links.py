@@ -4,7 +4,8 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 
-from audit.api import eventually
+from driver.waiting import eventually
+
 from audit.faults.hand import Hand
 from audit.faults.slowness import rationed
 

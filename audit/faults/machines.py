@@ -3,7 +3,9 @@
 import time
 from pathlib import Path
 
-from audit.api import FINAL, eventually, state_of
+from driver.waiting import eventually
+
+from audit.api import FINAL, state_of
 from audit.faults import crashes
 from audit.faults.hand import RECOVERY_S, Hand
 from audit.load.users import User

@@ -3,7 +3,8 @@
 import time
 from collections.abc import Sequence
 
-from audit.api import eventually
+from driver.waiting import eventually
+
 from audit.faults import disks
 from audit.faults.hand import RECOVERY_S, Hand
 

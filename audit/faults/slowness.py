@@ -7,7 +7,8 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
-from audit.clusters.process import Process
+from driver.processes import Process
+
 from audit.faults.hand import RECOVERY_S, Hand
 from audit.load.json_workers import HeavySaver
 from audit.load.orphans import Orphans
@@ -89,7 +90,7 @@ def _start_starved(hand: Hand, share: float) -> None:
 @contextmanager
 def rationed(process: Process, share: float) -> Iterator[None]:
     times = (f"{part * _PERIOD_S:.3f}" for part in (1 - share, share))
-    quota = Process(["sh", "-c", _QUOTA, str(process.pid), *times], process.log)
+    quota = Process(["sh", "-c", _QUOTA, str(process.pid), *times], process.log_path)
     quota.start()
     try:
         yield

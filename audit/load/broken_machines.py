@@ -2,8 +2,10 @@
 
 import signal
 
-from audit.api import eventually, is_idle
-from audit.clusters.process import Process
+from driver.processes import Process
+from driver.waiting import eventually
+
+from audit.api import is_idle
 from audit.load.crowd import Crowd
 from audit.load.outsiders import PATIENCE_S, Outsider
 

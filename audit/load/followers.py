@@ -3,7 +3,8 @@
 import json
 import time
 
-from audit.api import eventually
+from driver.waiting import eventually
+
 from audit.load.crowd import Crowd
 from audit.load.users import User
 from audit.record import Json
@@ -52,5 +53,5 @@ class CommandFollower(User):
         self.crowd.cluster.recorder.note("followed", selector=self._selector, jobs=self._printed())
 
     def _printed(self) -> list[str]:
-        *lines, _unfinished = self._process.log.read_text().split("\n")
+        *lines, _unfinished = self._process.log.split("\n")
         return [json.loads(line)["id"] for line in lines if line.startswith("{")]

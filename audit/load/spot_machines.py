@@ -10,7 +10,8 @@ from datetime import datetime, timedelta, timezone
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from audit.api import eventually
+from driver.waiting import eventually
+
 from audit.clusters.base import Cluster
 
 _NOTICE_S = 16
@@ -60,7 +61,7 @@ class SpotMachine:
 
     def shut_down(self, pause_s: float) -> float:
         """TERM reaches the tests, then the rest of the jobs, then all else. Returns the seconds."""
-        family = _descendants(self.worker.pid or 0)
+        family = _descendants(self.worker.pid)
         jobs = [pid for pid in family if b"SQUALL_JOB_ID=" in _read(pid, "environ")]
         tests = [pid for pid in jobs if _read(pid, "comm") == b"sleep\n"]
         began = time.monotonic()

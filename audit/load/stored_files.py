@@ -8,7 +8,9 @@ import time
 from collections import defaultdict
 from urllib.request import urlopen
 
-from audit.api import FINAL, eventually, state_of
+from driver.waiting import eventually
+
+from audit.api import FINAL, state_of
 from audit.load.crowd import Crowd
 from audit.load.outsiders import PATIENCE_S, Outsider
 from audit.record import Json

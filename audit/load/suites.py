@@ -6,7 +6,9 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 
-from audit.api import FINAL, eventually, state_of
+from driver.waiting import eventually
+
+from audit.api import FINAL, state_of
 from audit.load.crowd import Crowd
 from audit.load.outsiders import PATIENCE_S, Outsider
 from audit.load.spot_machines import SpotMachine

@@ -2,7 +2,9 @@
 
 import time
 
-from audit.api import eventually, state_of
+from driver.waiting import eventually
+
+from audit.api import state_of
 from audit.record import Json
 from audit.tests.case import ClusterCase
 

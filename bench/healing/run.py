@@ -23,10 +23,12 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from driver.processes import PROJECT, SQUALL
+from driver.waiting import until
 from faults.__main__ import ISOLATED
 from faults.cloud import Cloud
 from faults.cluster import Json
-from faults.processes import PROJECT, SQUALL, Host, until
+from faults.host import Host
 
 HERE = Path(__file__).parent
 MACHINES, USUALLY_RUNNING = 600, 3100
@@ -187,7 +189,7 @@ def measure(fault: Fault, folder: Path, tls: bool) -> Json:
     changes = (("down", since), ("up", since + fault.for_s))
     hit = "123" if fault.during is all_away else "1"
     faults.write_text("".join(f"{at:.3f} {way} {n}\n" for way, at in changes for n in hit))
-    library = {"PYTHONPATH": str(SQUALL.parent / "clients/python/src")}
+    library = {"PYTHONPATH": str(PROJECT / "clients/python/src")}
     clients = host.spawn(sys.executable, HERE / "submitters.py", env=env | library)
     time.sleep(since - time.time())
     seen: list[tuple[float, Json]] = []
@@ -220,7 +222,7 @@ def main() -> int:
     subprocess.run([squall, "--version"], check=True, stdout=subprocess.DEVNULL)
     folder = tempfile.mkdtemp(prefix="healing-")
     command = [*ISOLATED, sys.executable, "-m", "bench.healing.run", *sys.argv[1:], "--inside"]
-    env = os.environ | {"FAULTS_SQUALL": str(squall)}
+    env = os.environ | {"TESTED_SQUALL": str(squall)}
     code = subprocess.run([*command, folder], cwd=PROJECT, env=env).returncode
     if code or options.keep:
         print(f"Its files are in {folder}.", file=sys.stderr)

@@ -9,12 +9,13 @@ import unittest
 from pathlib import Path
 from xml.etree import ElementTree
 
+from driver.processes import PROJECT
 from test_examples import GIVE_UP_AFTER_S, Fleet, environment
 
-from clusters import LAUNCHER, free_ports, local_cluster
+from clusters import free_ports, local_cluster
 from squall import Client, Selection, State
 
-EXAMPLE = LAUNCHER.parent / "examples" / "cpython"
+EXAMPLE = PROJECT / "examples" / "cpython"
 MODULES = (EXAMPLE / "modules.csv").read_text().split()[1:]
 TESTS = Selection(queue="cpython", where={"name": "tests"})
 KILLS = 2

@@ -14,11 +14,13 @@ from collections.abc import Iterator
 from pathlib import Path
 from xml.etree import ElementTree
 
-from clusters import LAUNCHER, Cluster, local_cluster
+from driver.processes import PROJECT, SQUALL
+
+from clusters import Cluster, local_cluster
 from lab import LICENCE_KEY, OUTAGE, Lab
 from squall import Client, DeniedError, Job, JobSpec, Selection, State
 
-EXAMPLE = LAUNCHER.parent / "examples" / "firmware"
+EXAMPLE = PROJECT / "examples" / "firmware"
 CAMPAIGN = Selection(queue="firmware-nightly")
 RECLAIMS = 2
 GIVE_UP_AFTER_S = 180
@@ -36,7 +38,7 @@ class Fleet:
         name = f"machine-{len(self._workers)}"
         options = [f"--name={name}", f"--work-dir={self._cluster.folder / name}", "--slots=3"]
         self._workers[name] = subprocess.Popen(
-            [LAUNCHER, "worker", *options, "--memory=1G", "--secret=LICENCE_KEY"],
+            [SQUALL, "worker", *options, "--memory=1G", "--secret=LICENCE_KEY"],
             env=environment(self._cluster, self._cluster.worker_token, LICENCE_KEY=LICENCE_KEY),
             stderr=subprocess.DEVNULL,
         )
@@ -54,7 +56,7 @@ class Fleet:
 
 
 def environment(cluster: Cluster, token: str, **more: str) -> dict[str, str]:
-    path = f"{LAUNCHER.parent}{os.pathsep}{os.environ['PATH']}"
+    path = f"{SQUALL.parent}{os.pathsep}{os.environ['PATH']}"
     servers = ",".join(cluster.urls)
     return {**os.environ, "PATH": path, "SQUALL_SERVERS": servers, "SQUALL_TOKEN": token, **more}
 
@@ -116,7 +118,7 @@ class ExamplesTest(unittest.TestCase):
 
     def limited_token(self) -> str:
         limits = ["--queue-prefix=firmware-", "--max-priority=5"]
-        command = [str(LAUNCHER), "token", "create", "engineer", *limits]
+        command = [str(SQUALL), "token", "create", "engineer", *limits]
         admin = environment(self.cluster, self.cluster.token)
         token = subprocess.check_output(command, env=admin, stderr=subprocess.DEVNULL, text=True)
         with Client(self.cluster.urls, token.strip()) as engineer, self.assertRaises(DeniedError):

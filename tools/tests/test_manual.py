@@ -18,13 +18,15 @@ import threading
 import unittest
 from pathlib import Path
 
-from clusters import LAUNCHER, Cluster, local_cluster
+from driver.processes import PROJECT, SQUALL
+
+from clusters import Cluster, local_cluster
 from squall import File, JobSpec, Selection, State
 
 
 def examples(page: str, heading: str = "", language: str = "sh") -> str:
     """The code blocks of a page, or of the part between one heading and the next."""
-    text = (LAUNCHER.parent / "docs" / page).read_text()
+    text = (PROJECT / "docs" / page).read_text()
     if heading:
         text = re.split(r"\n##+ ", text.split(f"# {heading}\n")[1])[0]
     blocks = re.findall(rf"^```{language}\n(.*?)^```$", text, re.DOTALL | re.MULTILINE)
@@ -39,7 +41,7 @@ class InAFolder(unittest.TestCase):
 
     def shell(self, *parts: str, **variables: str) -> str:
         """Runs the parts as one script, in which every command must succeed."""
-        path = f"{LAUNCHER.parent}{os.pathsep}{os.environ['PATH']}"
+        path = f"{SQUALL.parent}{os.pathsep}{os.environ['PATH']}"
         done = subprocess.run(
             ["bash", "-eu", "-o", "pipefail", "-c", "\n".join(parts)],
             cwd=self.folder,
@@ -139,7 +141,7 @@ class PagesTest(InAFolder):
 
 class AdviceTest(unittest.TestCase):
     def test_no_page_tells_a_browser_to_trust_an_authority_that_can_sign_for_any_site(self) -> None:
-        for page in (LAUNCHER.parent / "docs").glob("*.md"):
+        for page in (PROJECT / "docs").glob("*.md"):
             for sentence in re.split(r"\.\W*\s", page.read_text()):
                 if "browser" in sentence and "ca.pem" in sentence:
                     self.assertIn("Do not", sentence, page.name)
@@ -152,7 +154,7 @@ class SetupRecipeTest(InAFolder):
             def do_GET(self) -> None:
                 self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n" % length + sent)
 
-        [recipe] = re.findall(r"--setup '(curl.*)'", (LAUNCHER.parent / "docs/jobs.md").read_text())
+        [recipe] = re.findall(r"--setup '(curl.*)'", (PROJECT / "docs/jobs.md").read_text())
         with http.server.HTTPServer(("127.0.0.1", 0), Store) as store:
             threading.Thread(target=store.handle_request, daemon=True).start()
             recipe = re.sub(r"https://\S+", f"http://127.0.0.1:{store.server_port}/", recipe)

@@ -11,10 +11,12 @@ from pathlib import Path
 from ssl import create_default_context
 from urllib.request import Request, urlopen
 
-from clusters import LAUNCHER, tls_server
+from driver.processes import PROJECT
+
+from clusters import tls_server
 from squall import JobSpec
 
-MONITORING = LAUNCHER.parent / "deploy" / "monitoring"
+MONITORING = PROJECT / "deploy" / "monitoring"
 METRIC = re.compile(r"\b(?:squall|process|jvm)_[a-z_]+")
 needs_promtool = unittest.skipUnless(shutil.which("promtool"), "needs promtool")
 
@@ -51,7 +53,7 @@ class MonitoringTest(unittest.TestCase):
 
     def test_every_metric_that_is_named_exists(self) -> None:
         served = set(re.findall(r"^\w+", self.metrics, re.MULTILINE))
-        manual = LAUNCHER.parent / "docs" / "monitoring.md"
+        manual = PROJECT / "docs" / "monitoring.md"
         for path in (MONITORING / "alerts.yml", MONITORING / "grafana.json", manual):
             with self.subTest(path.name):
                 named = set(METRIC.findall(path.read_text()))

@@ -2,19 +2,19 @@
 
 import atexit
 import contextlib
-import json
 import os
 import signal
-import socket
-import subprocess
 import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from driver import ports
+from driver.folders import InitFolder, UpFolder, server_command
+from driver.processes import SQUALL, Process, run
+
 from squall import Client
 
-LAUNCHER = Path(__file__).resolve().parents[3] / "squall"
 _CLAIMS = contextlib.ExitStack()
 atexit.register(_CLAIMS.close)
 
@@ -31,8 +31,13 @@ class Cluster:
         return Client(self.urls, self.token, give_up_after_s=give_up_after_s)
 
     def export(self, sweep: str, file: Path) -> None:
-        _squall(
-            "export", sweep, f"--out={file}", f"--servers={self.urls[0]}", f"--token={self.token}"
+        run(
+            SQUALL,
+            "export",
+            sweep,
+            f"--out={file}",
+            f"--servers={self.urls[0]}",
+            f"--token={self.token}",
         )
 
     @contextlib.contextmanager
@@ -49,31 +54,22 @@ class Cluster:
 def local_cluster(*options: str) -> Iterator[Cluster]:
     """What `squall up` starts, in the default place under a new home folder."""
     with tempfile.TemporaryDirectory() as home:
-        folder = Path(home, ".squall", "local")
+        made = UpFolder(Path(home, ".squall", "local"), f"--port={free_ports()}", *options)
         try:
-            _squall("up", f"--dir={folder}", f"--port={free_ports()}", *options)
-            made = json.loads((folder / "cluster.json").read_bytes())
-            urls = [server["url"] for server in made["servers"]]
-            pids = [server["pid"] for server in made["servers"]]
-            yield Cluster(folder, urls, made["token"], made["workerToken"], pids)
+            pids = [server["pid"] for server in made.layout["servers"]]
+            yield Cluster(made.path, made.urls, made.token, made.worker_token, pids)
         finally:
-            subprocess.run([LAUNCHER, "down", f"--dir={folder}"], capture_output=True, check=False)
+            made.down()
 
 
 @contextlib.contextmanager
 def tls_server() -> Iterator[Cluster]:
     """A cluster of one server, whose token pins its CA."""
     with tempfile.TemporaryDirectory() as parent:
-        folder = Path(parent, "cluster")
         address = f"127.0.0.1:{free_ports()}"
-        _squall("cluster", "init", f"--dir={folder}", f"--server=a={address}", "--tls")
-        tokens = [(folder / f"{name}.token").read_text().strip() for name in ("admin", "worker")]
-        command = [str(LAUNCHER), "server", f"--config={folder}/a/server.toml"]
-        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
-            try:
-                yield Cluster(folder, [f"https://{address}"], tokens[0], tokens[1], [server.pid])
-            finally:
-                server.kill()
+        made = InitFolder(Path(parent, "cluster"), {"a": address}, "--tls")
+        with _serving(made.path / "a") as pid:
+            yield Cluster(made.path, [f"https://{address}"], made.token, made.worker_token, [pid])
 
 
 @contextlib.contextmanager
@@ -81,28 +77,21 @@ def added_server(cluster: Cluster, host: str) -> Iterator[str]:
     """A second server, which is listed under that host. Yields its real URL, on loopback."""
     port = free_ports()
     names = (f"--server=b={host}:{port}", f"--peer=127.0.0.1:{port + 1}")
-    _squall("cluster", "add", f"--dir={cluster.folder}", *names)
-    config = f"--config={cluster.folder}/b/server.toml"
-    command = [str(LAUNCHER), "server", config, f"--listen=127.0.0.1:{port}"]
-    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
-        try:
-            yield f"https://127.0.0.1:{port}"
-        finally:
-            server.kill()
+    run(SQUALL, "cluster", "add", f"--dir={cluster.folder}", *names)
+    with _serving(cluster.folder / "b", f"--listen=127.0.0.1:{port}"):
+        yield f"https://127.0.0.1:{port}"
 
 
 def free_ports() -> int:
-    """The first of 19 in a row. Holding the 20th keeps other tests away, as Ports.java explains."""
-    for first in range(30_000, 32_760, 20):
-        with contextlib.suppress(OSError):
-            _CLAIMS.enter_context(socket.create_server(("127.0.0.1", first + 19)))
-            for port in range(first, first + 19):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first
-    raise OSError("No block of ports is free.")
+    """The first of 19 in a row, which stay this process's until it exits."""
+    return _CLAIMS.enter_context(ports.free_ports())
 
 
-def _squall(*arguments: str) -> None:
-    done = subprocess.run([LAUNCHER, *arguments], capture_output=True, text=True, check=False)
-    if done.returncode != 0:
-        raise RuntimeError(done.stderr)
+@contextlib.contextmanager
+def _serving(folder: Path, *options: str) -> Iterator[int]:
+    server = Process([*server_command(folder), *options], Path(os.devnull))
+    server.start()
+    try:
+        yield server.pid
+    finally:
+        server.stop()

@@ -9,10 +9,12 @@ import time
 import unittest
 from collections.abc import Callable
 
-from clusters import LAUNCHER, local_cluster
+from driver.processes import PROJECT, SQUALL
+
+from clusters import local_cluster
 from squall import JobSpec
 
-AUTOSCALE = LAUNCHER.parent / "deploy" / "autoscale.py"
+AUTOSCALE = PROJECT / "deploy" / "autoscale.py"
 
 # A machine is a file that holds its worker's process ID, or nothing if it has no worker.
 CLOUD = """#!/usr/bin/env bash
@@ -24,7 +26,7 @@ case $2 in
     echo "grow $3" >>../orders
     while (($(ls | wc -l) < $3)); do
       name=m$RANDOM$RANDOM
-      SQUALL_TOKEN=$WORKER_TOKEN "$LAUNCHER" worker --name "$name" --slots 4 --memory 1G \\
+      SQUALL_TOKEN=$WORKER_TOKEN "$SQUALL" worker --name "$name" --slots 4 --memory 1G \\
         --label "group=$1" --work-dir "$PWD/../work" &>/dev/null &
       echo $! >"$name"
     done
@@ -59,7 +61,7 @@ class AutoscaleTest(unittest.TestCase):
             "SQUALL_SERVERS": ",".join(self.cluster.urls),
             "SQUALL_TOKEN": made["secret"],
             "WORKER_TOKEN": self.cluster.worker_token,
-            "LAUNCHER": str(LAUNCHER),
+            "SQUALL": str(SQUALL),
             "XDG_STATE_HOME": str(self.cluster.folder),
         }
 

@@ -7,9 +7,9 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from clusters import LAUNCHER
+from driver.processes import PROJECT
 
-DEPLOY = LAUNCHER.parent / "deploy"
+DEPLOY = PROJECT / "deploy"
 PROGRAMS = ("aws", "az", "gcloud", "systemctl", "journalctl", "useradd", "sleep", "nft", "chown")
 
 # It records its call, and prints the file that is named as one of its arguments ends.

@@ -1,0 +1,1 @@
+"""Drives real clusters from outside, for the audit, the fault tests and the clients' tests."""
