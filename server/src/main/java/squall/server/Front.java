@@ -59,7 +59,7 @@ public final class Front {
     SurveyedMachines machines = new SurveyedMachines(parts, sessions);
     sessions.onInquiry(new Inquiries(parts, sessions, machines)::answer);
     jobs = new JobsService(parts, courier, machines);
-    objects = new ObjectsService(parts);
+    objects = new ObjectsService(parts, courier);
     leases = new LeasesService(parts, sessions);
     fleets = new FleetsService(parts, sessions, machines, new QueueSettings(parts, courier));
   }

@@ -18,6 +18,7 @@ import squall.core.proto.ObjectsQuery;
 import squall.core.proto.ObjectsReply;
 import squall.core.proto.OutputsQuery;
 import squall.core.proto.ResultFiles;
+import squall.core.proto.SourceInQueues;
 import squall.core.state.Batch;
 import squall.core.state.ObjectRecords;
 import squall.core.state.PartitionView;
@@ -29,6 +30,7 @@ final class ObjectReads {
   private static final int RESULTS_IN_PAGE = 512;
 
   private static final int CHORES_IN_PAGE = 500;
+  private static final int USERS_EXAMINED = 1_000;
 
   private final PartitionView state;
   private final ObjectRecords.Reader records;
@@ -47,6 +49,7 @@ final class ObjectReads {
       case NEEDED -> query.getNeeded().getNamesList().forEach(it -> reply.addYes(isNeeded(it)));
       case OPEN -> query.getOpen().getNamesList().forEach(it -> reply.addYes(records.isOpen(it)));
       case USED -> query.getUsed().getNamesList().forEach(it -> reply.addYes(records.isUsed(it)));
+      case USED_IN -> reply.addYes(isUsed(query.getUsedIn()));
       case ORIGINALS ->
           records
               .originalsOf(query.getOriginals())
@@ -80,6 +83,15 @@ final class ObjectReads {
         .setFileBytes(stored.getFiles().getBytes())
         .setLacksFiles(stored.getLacksFiles())
         .putAllInputDigests(stored.getInputDigestsMap());
+  }
+
+  private boolean isUsed(SourceInQueues use) {
+    return records.usersOf(use.getSource(), USERS_EXAMINED).stream()
+        .anyMatch(
+            id -> {
+              Batch batch = state.batch(id);
+              return batch != null && batch.spec().getQueue().startsWith(use.getQueuePrefix());
+            });
   }
 
   private @Nullable Started holder(LeaseKey lease) {

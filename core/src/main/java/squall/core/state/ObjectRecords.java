@@ -232,6 +232,15 @@ public final class ObjectRecords {
       return !first.isEmpty();
     }
 
+    /** The first batches that have an input from a source. */
+    public List<Long> usersOf(String source, int limit) {
+      List<Long> users = new ArrayList<>();
+      scan(
+          key(USES, source),
+          (key, _) -> users.add(TableKeys.lastNumber(key)) && users.size() < limit);
+      return users;
+    }
+
     /** The sweeps that a rerun stands for. */
     public List<Long> originalsOf(long rerun) {
       return originals(rerun);

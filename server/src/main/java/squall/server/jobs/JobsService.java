@@ -1,5 +1,6 @@
 package squall.server.jobs;
 
+import com.google.protobuf.Message;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -27,6 +28,7 @@ import squall.api.ListSweepsReply;
 import squall.api.ListSweepsRequest;
 import squall.api.LogsReply;
 import squall.api.RerunRequest;
+import squall.api.Role;
 import squall.api.Selector;
 import squall.api.StageRowsReply;
 import squall.api.StageRowsRequest;
@@ -35,6 +37,7 @@ import squall.api.SubmitRequest;
 import squall.api.SubmitSweepReply;
 import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
+import squall.api.Token;
 import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.call.Caller;
@@ -49,8 +52,10 @@ import squall.server.jobs.failures.Failures;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.follow.Following;
 import squall.server.jobs.read.Counting;
+import squall.server.jobs.read.HiddenValues;
 import squall.server.jobs.read.JobReads;
 import squall.server.jobs.read.Listing;
+import squall.server.jobs.read.Privacy;
 import squall.server.jobs.read.SweepListing;
 import squall.server.jobs.read.SweepReads;
 import squall.server.jobs.submit.SubmitCalls;
@@ -74,6 +79,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   private final Acts acts;
   private final Downloads downloads;
   private final ActionLog actionLog;
+  private final Privacy privacy;
 
   /** Call it on the front's loop. */
   public JobsService(FrontParts parts, OutboxRelay courier, Machines machines) {
@@ -89,7 +95,8 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     following = new Following(parts, finder);
     failures = new Failures(parts, finder);
     explainer = new Explainer(parts, finder, obstacles);
-    downloads = new Downloads(parts);
+    privacy = new Privacy(finder);
+    downloads = new Downloads(parts, privacy);
     acts = new Acts(parts, finder, courier);
     actionLog = new ActionLog(finder);
   }
@@ -116,12 +123,12 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
 
   @Override
   public void getJob(JobRequest request, StreamObserver<Job> caller) {
-    answer(caller, () -> downloads.withListedFiles(jobs.job(request.getId())));
+    answerWithJobs(caller, () -> downloads.withListedFiles(jobs.job(request.getId())));
   }
 
   @Override
   public void getJobs(GetJobsRequest request, StreamObserver<GetJobsReply> caller) {
-    answer(caller, () -> jobs.jobs(request));
+    answerWithJobs(caller, () -> jobs.jobs(request));
   }
 
   @Override
@@ -131,12 +138,18 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
 
   @Override
   public void getCheckpoint(JobRequest request, StreamObserver<Checkpoint> caller) {
-    answer(caller, () -> jobs.checkpoint(request.getId()));
+    answer(
+        caller,
+        () -> privacy.guard(Caller.TOKEN.get(), request.getId(), jobs.checkpoint(request.getId())));
   }
 
   @Override
   public void getFiles(JobRequest request, StreamObserver<Files> caller) {
-    answer(caller, () -> jobs.files(request.getId()));
+    Token token = Caller.TOKEN.get();
+    String id = request.getId();
+    // A worker asks for its jobs' files by ID, and could lease any job.
+    boolean isWorker = token.getRole() == Role.ROLE_WORKER;
+    answer(caller, () -> isWorker ? jobs.files(id) : privacy.guard(token, id, jobs.files(id)));
   }
 
   @Override
@@ -146,17 +159,17 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
 
   @Override
   public void getSweep(GetSweepRequest request, StreamObserver<Sweep> caller) {
-    answer(caller, () -> sweeps.get(request));
+    answerWithJobs(caller, () -> sweeps.get(request));
   }
 
   @Override
   public void listSweeps(ListSweepsRequest request, StreamObserver<ListSweepsReply> caller) {
-    answer(caller, () -> sweepListing.list(request));
+    answerWithJobs(caller, () -> sweepListing.list(request));
   }
 
   @Override
   public void listJobs(ListJobsRequest request, StreamObserver<ListJobsReply> caller) {
-    answer(caller, () -> listing.list(request));
+    answerWithJobs(caller, () -> listing.list(request));
   }
 
   @Override
@@ -166,7 +179,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
 
   @Override
   public void follow(FollowRequest request, StreamObserver<FollowReply> caller) {
-    answer(caller, () -> following.follow(request));
+    answerWithJobs(caller, () -> following.follow(request));
   }
 
   @Override
@@ -187,6 +200,11 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   @Override
   public void listActions(ListActionsRequest request, StreamObserver<ListActionsReply> caller) {
     answer(caller, () -> actionLog.list(request));
+  }
+
+  private <T extends Message> void answerWithJobs(
+      StreamObserver<T> caller, Supplier<Supplier<CompletableFuture<T>>> prepare) {
+    answer(caller, () -> new HiddenValues(Caller.TOKEN.get()).in(prepare.get()));
   }
 
   private <T> void answer(

@@ -42,14 +42,15 @@ import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.read.Encoded;
+import squall.server.jobs.read.Privacy;
 import squall.server.proto.Place;
 
 /**
- * Gives addresses to download from. Whoever may read jobs may read their files, and a lease only
+ * Gives addresses to download from. A token reads what {@link Privacy} lets it, and a lease only
  * what its job needs. Each call checks its request on any thread, and returns what the loop is to
  * do.
  */
-public record Downloads(FrontParts parts) {
+public record Downloads(FrontParts parts, Privacy privacy) {
   /** With the rest of the job, it fits a stock client's limit. */
   private static final int LIST_BYTES_IN_JOB = 3 << 20;
 
@@ -65,11 +66,16 @@ public record Downloads(FrontParts parts) {
     return () ->
         (request.getJobId().isEmpty() ? completedFuture(true) : check(request, names))
             .thenCompose(
+                _ ->
+                    token.getRole() == Role.ROLE_WORKER
+                        ? completedFuture(true)
+                        : privacy.checkObjects(token, names).thenApply(_ -> true))
+            .thenCompose(
                 _ -> parts.store().places(names.stream().map(ObjectName::cluster).toList()))
             .thenCompose(places -> addresses(request, names, places));
   }
 
-  Supplier<CompletableFuture<ReadObjectReply>> read(ReadObjectRequest request) {
+  Supplier<CompletableFuture<ReadObjectReply>> read(ReadObjectRequest request, Token token) {
     ObjectName name = References.parse(request.getName());
     Checks.inRange("offset", request.getOffset(), Limits.STORED_BYTES);
     Checks.inRange("bytes", request.getBytes(), Limits.OBJECT_READ_BYTES);
@@ -77,9 +83,9 @@ public record Downloads(FrontParts parts) {
       throw INVALID.because("Say how many `bytes` to read.");
     }
     return () ->
-        parts
-            .store()
-            .link(name.cluster())
+        privacy
+            .checkObjects(token, List.of(name))
+            .thenCompose(_ -> parts.store().link(name.cluster()))
             .thenCompose(
                 link ->
                     link.send(

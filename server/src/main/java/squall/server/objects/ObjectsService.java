@@ -25,7 +25,10 @@ import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.call.Caller;
 import squall.server.call.Calls;
+import squall.server.chores.OutboxRelay;
+import squall.server.jobs.find.Finder;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.read.Privacy;
 import squall.server.objects.buckets.Buckets;
 import squall.server.proto.Location;
 import squall.server.proto.Place;
@@ -44,11 +47,11 @@ public final class ObjectsService extends ObjectsGrpc.ObjectsImplBase {
   private final Censuses censuses;
 
   /** Call it on the front's loop. */
-  public ObjectsService(FrontParts parts) {
+  public ObjectsService(FrontParts parts, OutboxRelay courier) {
     loop = parts.loop();
     store = parts.store();
     uploads = new Uploads(parts);
-    downloads = new Downloads(parts);
+    downloads = new Downloads(parts, new Privacy(new Finder(parts.partitions(), courier)));
     inputs = new JobInputs(new PartitionRecords(parts.partitions()));
     changes = new StoreChanges(parts);
     pins = new Pins(parts);
@@ -77,7 +80,7 @@ public final class ObjectsService extends ObjectsGrpc.ObjectsImplBase {
 
   @Override
   public void readObject(ReadObjectRequest request, StreamObserver<ReadObjectReply> caller) {
-    Calls.answer(loop, caller, () -> downloads.read(request));
+    Calls.answer(loop, caller, () -> downloads.read(request, Caller.TOKEN.get()));
   }
 
   @Override

@@ -2,6 +2,7 @@ package squall.server.jobs.read;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
@@ -19,10 +20,17 @@ public final class Encoded {
 
   /** On the wire it is a job like any other. Only its outermost fields are told apart. */
   public static Job asReply(EncodedJob job) {
+    return as(Job.getDefaultInstance(), job.getJob());
+  }
+
+  /** The same for a message of any type. */
+  @SuppressWarnings("unchecked") // A message's builder makes its own type.
+  static <T extends Message> T as(T type, ByteString message) {
     try {
-      CodedInputStream bytes = job.getJob().newCodedInput();
+      CodedInputStream bytes = message.newCodedInput();
       bytes.enableAliasing(true);
-      return Job.newBuilder().setUnknownFields(UnknownFieldSet.parseFrom(bytes)).build();
+      return (T)
+          type.newBuilderForType().setUnknownFields(UnknownFieldSet.parseFrom(bytes)).build();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

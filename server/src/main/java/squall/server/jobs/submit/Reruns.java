@@ -35,6 +35,7 @@ import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.Rights;
 import squall.server.jobs.input.Specs;
 import squall.server.jobs.input.SubmittedFiles;
+import squall.server.jobs.read.Privacy;
 import squall.server.objects.FileSettings;
 
 /**
@@ -70,8 +71,9 @@ record Reruns(Finder finder, Intake intake) {
             BatchIds.home(target.batch()),
             order,
             () ->
-                finder
-                    .header(target)
+                new Privacy(finder)
+                    .checkInputs(token, request.getInputsList())
+                    .thenCompose(_ -> finder.header(target))
                     .thenCombine(
                         filesToCheck(request, target),
                         (original, shipped) ->

@@ -25,6 +25,7 @@ import squall.server.jobs.find.Finder;
 import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.SubmittedFiles;
+import squall.server.jobs.read.Privacy;
 import squall.server.objects.FileSettings;
 
 /**
@@ -36,6 +37,7 @@ public final class SubmitCalls {
   private final Intake intake;
   private final Staging staging;
   private final Reruns reruns;
+  private final Privacy privacy;
   private final SharedSettings shared = new SharedSettings();
 
   public SubmitCalls(FrontParts parts, Finder finder, OutboxRelay courier) {
@@ -44,6 +46,7 @@ public final class SubmitCalls {
     intake = new Intake(parts, finder, courier, admission);
     staging = new Staging(finder, courier, admission);
     reruns = new Reruns(finder, intake);
+    privacy = new Privacy(finder);
   }
 
   public Supplier<CompletableFuture<SubmitReply>> submit(SubmitRequest request, Token token) {
@@ -56,7 +59,7 @@ public final class SubmitCalls {
     Submit submit = order.getSubmit();
     return () ->
         intake
-            .save(intake.home(order.getKey()), order, () -> completedFuture(submit))
+            .save(intake.home(order.getKey()), order, () -> privacy.checkInputs(token, submit))
             .thenApply(reply -> ids(submit, reply));
   }
 
@@ -79,7 +82,11 @@ public final class SubmitCalls {
         request.hasRows()
             ? withRows(request, header, files, token)
             : () -> completedFuture(sweep(header, files).build());
-    return () -> intake.saveSweep(intake.home(order.getKey()), order, contents);
+    return () ->
+        intake.saveSweep(
+            intake.home(order.getKey()),
+            order,
+            () -> contents.get().thenCompose(submit -> privacy.checkInputs(token, submit)));
   }
 
   public Supplier<CompletableFuture<SubmitSweepReply>> rerun(RerunRequest request, Token token) {
