@@ -324,6 +324,7 @@ public final class Leases {
           OUTCOME_CHECKPOINT_TOO_LARGE,
           OUTCOME_LAUNCH_FAILED,
           OUTCOME_KILLS_MACHINES,
+          OUTCOME_INTERRUPTED,
           OUTCOME_CANCELLED,
           OUTCOME_LOST,
           UNRECOGNIZED ->
