@@ -40,6 +40,7 @@ class JobSpec:
         retry_on: Exit codes that are tried again without using `retries`.
         skip_on: Exit codes that mean skipped. Such a job has succeeded, with `result.skipped`.
             After an attempt that failed, such a code is one more failure.
+        at_most_once: Never starts it again if it may have started. If its machine goes, it fails.
         checkpoint_signal: The signal that asks the job to save on a reclaim warning, as "USR1".
         save_time_s: How long the job needs between that signal and its save. 0 means 8.
         slice_s: In a sweep, a job that has run this long saves and goes to the back, while others
@@ -79,6 +80,7 @@ class JobSpec:
     retries: int = 0
     retry_on: Sequence[int] = ()
     skip_on: Sequence[int] = ()
+    at_most_once: bool = False
     checkpoint_signal: str = ""
     save_time_s: float = 0
     slice_s: float = 0
@@ -129,6 +131,7 @@ class JobSpec:
             retries=self.retries,
             retryOn=list(self.retry_on),
             skipOn=list(self.skip_on),
+            atMostOnce=self.at_most_once,
             checkpointSignal=self.checkpoint_signal,
             saveTimeMs=math.ceil(self.save_time_s * 1000),
             sliceMs=math.ceil(self.slice_s * 1000),

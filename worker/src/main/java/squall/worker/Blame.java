@@ -191,7 +191,7 @@ final class Blame {
   }
 
   void onFailure(HeldLease lease, AttemptResult ending) {
-    if (!mayComeOfMachine(lease, ending)) {
+    if (lease.atMostOnce || !mayComeOfMachine(lease, ending)) {
       reports.complete(lease, ending);
       return;
     }

@@ -49,8 +49,10 @@ final class HeldLease {
   /** It began with a checkpoint. */
   final boolean resumed;
 
-  /** It has a checkpoint signal. */
+  /** It can save on request, and carry on elsewhere. */
   final boolean signalled;
+
+  final boolean atMostOnce;
 
   /** It takes the machine's one place for a job that may kill machines. */
   boolean suspect;
@@ -164,7 +166,8 @@ final class HeldLease {
     saveTimeMs = Limits.saveTimeMs(lease.getSpec());
     hasFinally = !lease.getSpec().getFinallyScript().isEmpty();
     skipOn = List.copyOf(lease.getSpec().getSkipOnList());
-    signalled = !lease.getSpec().getCheckpointSignal().isEmpty();
+    atMostOnce = lease.getSpec().getAtMostOnce();
+    signalled = !atMostOnce && !lease.getSpec().getCheckpointSignal().isEmpty();
     priority = lease.getSpec().getPriority();
     signals = new TermLimits(lease);
     unstarted = lease;

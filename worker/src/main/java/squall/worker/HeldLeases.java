@@ -146,7 +146,7 @@ final class HeldLeases {
   /** Whether it runs jobs, and each of them has a checkpoint and is not being tidied up. */
   boolean movable() {
     for (HeldLease claim : byJob.values()) {
-      if (claim.run != null && (!claim.hasSaved() || claim.verdict != null)) {
+      if (claim.run != null && (!claim.hasSaved() || claim.atMostOnce || claim.verdict != null)) {
         return false;
       }
     }

@@ -101,6 +101,11 @@ final class Troubles {
       return;
     }
     throttle.onTrouble(trouble, busySlots.getAsInt());
+    if (lease.atMostOnce) {
+      String output = Texts.detail(ending.output()) + "\nsquall: it met trouble: " + trouble.what();
+      report.accept(lease, lease.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, output, ending));
+      return;
+    }
     if (!trouble.mayBeJobsDoing() || past.troubles() < ENOUGH_DOUBTS) {
       handBack(lease, ending, trouble);
       return;

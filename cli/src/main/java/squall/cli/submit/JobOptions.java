@@ -190,6 +190,17 @@ final class JobOptions {
   private List<Integer> skipOn = new ArrayList<>();
 
   /**
+   * Keeps a second attempt from taking the first one's half-written files for finished work. Off,
+   * since each lost machine then fails its jobs. Use it under a workflow engine that retries by
+   * itself. See journal/at-most-once.md.
+   */
+  @Option(
+      names = "--at-most-once",
+      order = 135,
+      description = "Never start a job again that may have started. If its machine goes, it fails.")
+  private boolean atMostOnce;
+
+  /**
    * Lets a job save just before a planned stop, and so lose almost no work; the gain was not
    * measured. Off, since only the job's author knows which signal it saves on. Give it to every job
    * that can save on request. See journal/whole-warning.md.
@@ -267,6 +278,7 @@ final class JobOptions {
             .addAllRetryOn(retryOn)
             .setRetryOnLimit(retryOnLimit)
             .addAllSkipOn(skipOn)
+            .setAtMostOnce(atMostOnce)
             .setCheckpointSignal(checkpointSignal.toUpperCase(Locale.ROOT).replaceFirst("^SIG", ""))
             .setKeepCheckpoint(keepCheckpoint);
     if (secrets.stream().anyMatch(secret -> secret.contains("="))) {

@@ -32,6 +32,7 @@ public final class Grants {
   private final Queues queues;
   private final JobTransitions ledger;
   private final JobViews views;
+  private final AtMostOnce atMostOnce;
   private Consumer<RuntimeException> onFailure =
       failure -> {
         throw failure;
@@ -47,6 +48,7 @@ public final class Grants {
     this.queues = queues;
     this.ledger = ledger;
     this.views = views;
+    atMostOnce = new AtMostOnce(ledger);
   }
 
   public void onFailure(Consumer<RuntimeException> listener) {
@@ -86,6 +88,7 @@ public final class Grants {
       bytesLeft -= bytesToHold(batch, bucket);
       Started job = ledger.start(lane, batch, bucket, grant.getWorker());
       left--;
+      atMostOnce.onGrant(job, now.branch());
       bytesLeft -= views.leaseBytesAtMost(job);
       if (answer != null) {
         describe(job, answer);

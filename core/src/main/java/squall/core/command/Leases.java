@@ -51,6 +51,7 @@ public final class Leases {
   private final Checkpoints checkpoints;
   private final Records records;
   private final FailureLimits failureLimits;
+  private final AtMostOnce atMostOnce;
   final Reviews reviews;
 
   public Leases(State state) {
@@ -62,6 +63,7 @@ public final class Leases {
     records = state.records;
     failureLimits = state.failureLimits;
     reviews = new Reviews(state);
+    atMostOnce = new AtMostOnce(ledger);
   }
 
   /** The fence. Returns the job if that is its lease, and otherwise null. */
@@ -116,7 +118,12 @@ public final class Leases {
       reviews.onProvisional(job, kept, passed(job, kept), wouldFail(job, kept));
       return Ruling.RULING_ACCEPTED;
     }
-    Verdict verdict = withSkip(job, finish.getVerdict());
+    if (job.batch.spec().getAtMostOnce() && isRelease(finish.getVerdict())) {
+      atMostOnce.onRelease(job, finish);
+      ledger.requeue(job, attempt(job, finish.getVerdict()), 0);
+      return Ruling.RULING_ACCEPTED;
+    }
+    Verdict verdict = withSkip(job, AtMostOnce.limit(job, finish.getVerdict()));
     boolean inDoubt = verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT;
     if (finish.hasForReview() && inDoubt) {
       reviews.onFailure(job, machine(job, finish), finish.getForReview());
@@ -264,6 +271,7 @@ public final class Leases {
     jobs.removeIf(job -> !job.isRunning());
     jobs.sort(Started.BY_ID);
     for (Started job : jobs) {
+      atMostOnce.onLoss(job, "Its lease was taken back. " + why);
       ledger.requeue(job, job.attempt().setOutcome(Outcome.OUTCOME_RELEASED).setDetail(why), 0);
     }
   }
@@ -300,6 +308,7 @@ public final class Leases {
     if (job.hasProvisionalResult()) {
       attempt.setDetail(describe(ledger.provisionalResult(job)));
     }
+    atMostOnce.onLoss(job, "Its machine was lost.");
     ledger.requeue(job, attempt, 0);
   }
 
@@ -388,7 +397,7 @@ public final class Leases {
         .setDetail(tail(JobViews.output(verdict)));
   }
 
-  private static String tail(ByteString text) {
+  static String tail(ByteString text) {
     int from = Math.max(0, text.size() - DETAIL_BYTES);
     while (from < text.size() && (text.byteAt(from) & 0xc0) == 0x80) {
       from++; // The middle of a character.

@@ -45,6 +45,12 @@ public final class JobViews {
   private static final int RECENT_BATCHES = 64;
   private static final int SMALL_LEASE_BYTES = 4 << 10;
 
+  /**
+   * Stands for a command that must not run again, in case its holder ignores the lease's verdict.
+   */
+  private static final List<String> NOT_AGAIN =
+      List.of("sh", "-c", "echo 'squall: not run again, as it has --at-most-once.'; exit 1");
+
   private final PartitionView state;
 
   /** Of recent leases, by their batch. Only the first place takes large ones. */
@@ -99,6 +105,9 @@ public final class JobViews {
     }
     if (job.hasProvisionalResult()) {
       own.setProvisional(completion(state.provisionalResult(job)));
+      if (batch.spec().getAtMostOnce()) {
+        own.clearCommand().addAllCommand(NOT_AGAIN);
+      }
     } else if (job.review() != null) {
       own.setSecondRun(true);
     }

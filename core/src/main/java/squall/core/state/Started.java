@@ -324,7 +324,7 @@ public final class Started {
     } else if (!hasProvisionalResult() || review.getDecided()) {
       placement.setOnlyOn(review.getNextOn());
     }
-    return placement.build();
+    return placement.setAnyWorker(review.getInterrupted()).build();
   }
 
   void setSize(int slots, int memoryMib) {

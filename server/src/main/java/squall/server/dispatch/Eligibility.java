@@ -51,7 +51,7 @@ final class Eligibility implements Predicate<Line> {
   }
 
   boolean isAmong(Placement placement) {
-    return !oneOff
+    return (!oneOff || placement.getAnyWorker())
         && (placement.getRecords() || knowsSecondRuns)
         && !placement.getNotOnList().contains(worker)
         && (placement.getOnlyOn().isEmpty() || placement.getOnlyOn().equals(worker));

@@ -167,6 +167,7 @@ final class Reports {
             .setId(lease.getJobId())
             .setEpoch(lease.getEpoch())
             .setDetail("The worker left before the lease reached it.")
+            .setUnstarted(lease.getSpec().getAtMostOnce())
             .build();
     send(release(request, 0), Reply.ignored());
   }
@@ -198,7 +199,8 @@ final class Reports {
           OUTCOME_OUT_OF_MEMORY,
           OUTCOME_CHECKPOINT_TOO_LARGE,
           OUTCOME_LAUNCH_FAILED,
-          OUTCOME_KILLS_MACHINES ->
+          OUTCOME_KILLS_MACHINES,
+          OUTCOME_INTERRUPTED ->
           request.getOutcome();
       default -> throw INVALID.because("A result cannot have " + request.getOutcome() + ".");
     };

@@ -25,6 +25,8 @@ public enum Check {
   MAY_START,
   /** A job is tried again as often as it asked, and no more. */
   RETRIES,
+  /** A job with `at_most_once` starts no second time, even in a restored cluster. */
+  AT_MOST_ONCE,
   /** A job that failed on a sound machine, and has no retries, does not pass. */
   VERDICTS,
   /** No job is timed out, as none runs for its limit, whatever its slices and wall clocks do. */

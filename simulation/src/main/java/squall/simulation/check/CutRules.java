@@ -22,6 +22,7 @@ public final class CutRules {
   /** A restored cluster shares it with the original, and so with the other restores. */
   private Set<String> leases = new HashSet<>();
 
+  private Set<String> startedOnce = new HashSet<>();
   private boolean restored;
 
   CutRules(World world, Trace trace, int partitions) {
@@ -50,6 +51,7 @@ public final class CutRules {
 
   void restoredFrom(CutRules original) {
     leases = original.leases;
+    startedOnce = original.startedOnce;
     restored = true;
   }
 
@@ -59,6 +61,15 @@ public final class CutRules {
 
   void answered(int partition, long index) {
     answered.get(partition).putIfAbsent(index, world.steps());
+  }
+
+  /** A worker has begun to run the job's own command. */
+  public void started(Lease lease) {
+    if (lease.getSpec().getAtMostOnce()) {
+      trace.count("jobs started at most once", 1);
+      String job = lease.getJobId();
+      trace.require(startedOnce.add(job), Check.AT_MOST_ONCE, "%s started again.", job);
+    }
   }
 
   void granted(Lease lease) {

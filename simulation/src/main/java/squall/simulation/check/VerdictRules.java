@@ -5,6 +5,7 @@ import java.util.Set;
 import squall.api.Attempt;
 import squall.api.Job;
 import squall.api.JobState;
+import squall.api.Outcome;
 
 /** Knows which machines are broken, as no server does, and holds verdicts against that. */
 public final class VerdictRules {
@@ -20,6 +21,8 @@ public final class VerdictRules {
   }
 
   public void ended(Job job) {
+    trace.count(
+        "jobs interrupted", job.getResult().getOutcome() == Outcome.OUTCOME_INTERRUPTED ? 1 : 0);
     for (Attempt attempt : job.getAttemptsList()) {
       trace.count("failures erased", attempt.getErased() ? 1 : 0);
       boolean failedByItself =

@@ -130,7 +130,7 @@ public final class Campaign {
         SubmitSweepRequest.newBuilder()
             .setJob(script.job(number, hasRows ? "{row}" : "{index}").mergeFrom(settings))
             .setOptions(options.setMaxFailures(stage.oneIn(3) ? stage.between(1, 4) : 0));
-    if (!sweep.getJob().getCheckpointSignal().isEmpty() && !stage.oneIn(4)) {
+    if (!settings.getCheckpointSignal().isEmpty() && !settings.getAtMostOnce() && !stage.oneIn(4)) {
       sweep.getJobBuilder().setSliceMs(stage.anyScale(10, 1_000));
     }
     if (total >= SPREAD) {
@@ -232,6 +232,7 @@ public final class Campaign {
     if (stage.oneIn(2)) {
       spec.setCheckpointSignal("USR1").setSaveTimeMs(stage.anyScale(100, 2_000));
     }
+    spec.setAtMostOnce(spec.getRetries() == 0 && stage.oneIn(5));
     return spec.setPreempt(stage.oneIn(3)).build();
   }
 }

@@ -2,9 +2,11 @@ package squall.simulation.client;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.rig.history.Granted;
+import squall.simulation.check.Truth;
 
 /**
  * What a simulated job does. It is written in the job's command, so a worker learns it only from
@@ -59,7 +61,21 @@ public record Script(int runMs, int saveEveryMs, int failPercent, int checkpoint
     return (long) submission << Integer.SIZE | index;
   }
 
-  static Granted.Builder describe(Lease lease) {
+  /** False for a lease that only lets its holder fail a job with {@code at_most_once}. */
+  static boolean isIn(Lease lease) {
+    return !lease.getSpec().getAtMostOnce() || lease.getCommand(0).equals(PROGRAM);
+  }
+
+  /** Null if the lease has no script, and its job has since been deleted. */
+  static Granted.@Nullable Builder describe(Lease lease, Truth truth) {
+    if (isIn(lease)) {
+      return describe(lease);
+    }
+    List<String> own = truth.job(lease.getJobId()).getSpec().getCommandList();
+    return own.isEmpty() ? null : describe(Lease.newBuilder().addAllCommand(own).build());
+  }
+
+  private static Granted.Builder describe(Lease lease) {
     return Granted.newBuilder().setToken(tokenOf(lease)).setRunMs(of(lease).runMs).setSlots(1);
   }
 

@@ -12,7 +12,9 @@ import squall.api.Lease;
 import squall.api.Outcome;
 import squall.rig.check.Evidence;
 import squall.simulation.check.Check;
+import squall.simulation.check.CutRules;
 import squall.simulation.check.Trace;
+import squall.simulation.cluster.Stage;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
@@ -26,21 +28,24 @@ final class ScriptRunner implements Runner {
 
   private final Scheduler scheduler;
   private final Trace trace;
+  private final CutRules cuts;
   private final Set<String> devicesInUse = new HashSet<>();
   private final List<Lease> started = new ArrayList<>();
   private int running;
   Function<Lease, @Nullable Fate> fates = _ -> null;
   private int freeSlots;
 
-  ScriptRunner(Scheduler scheduler, Trace trace, int slots) {
+  ScriptRunner(Scheduler scheduler, Stage stage, int slots) {
     freeSlots = slots;
-    this.trace = trace;
+    trace = stage.trace();
+    cuts = stage.audit().cuts();
     this.scheduler = scheduler;
   }
 
   @Override
   public Run start(Lease lease, Events events) {
     started.add(lease);
+    cuts.started(lease);
     running++;
     freeSlots -= lease.getSpec().getSlots();
     trace.require(freeSlots >= 0, Check.MAY_START, "%s began on a full machine.", lease.getJobId());

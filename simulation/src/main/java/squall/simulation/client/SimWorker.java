@@ -45,9 +45,13 @@ public final class SimWorker {
     number = stage.history().machineJoined(slots);
     this.name = name == null ? "w" + number : name;
     wire = new Wire(stage, servers);
-    WorkerTap tap = new WorkerTap(number, Script::describe, stage.history()::workerHeard);
+    WorkerTap tap =
+        new WorkerTap(
+            number,
+            lease -> Script.describe(lease, stage.audit().truth()),
+            stage.history()::workerHeard);
     link = new SimLink(stage, servers, wire, scheduler, tap);
-    runner = new ScriptRunner(scheduler, stage.trace(), slots);
+    runner = new ScriptRunner(scheduler, stage, slots);
     List<String> devices = IntStream.rangeClosed(0, slots / 2).mapToObj(Integer::toString).toList();
     WorkerConfig settings =
         new WorkerConfig(

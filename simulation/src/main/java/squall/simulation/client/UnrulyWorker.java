@@ -48,7 +48,11 @@ public final class UnrulyWorker {
     wire.setMishapChance(mishapChance);
     int number = stage.history().machineJoined(SLOTS);
     name = "w" + number;
-    tap = new WorkerTap(number, Script::describe, stage.history()::workerHeard);
+    tap =
+        new WorkerTap(
+            number,
+            lease -> Script.describe(lease, stage.audit().truth()),
+            stage.history()::workerHeard);
     // It deserves to lose leases, so it must never count as a healthy machine.
     stage.history().machineChanged(number, Mark.MARK_CUT_OFF);
     stage.repeat(stage.setup().leaseMs() / 5, () -> !isIdle(), this::renew);
@@ -81,10 +85,21 @@ public final class UnrulyWorker {
           if (reply.isOk()) {
             List<Lease> leases = reply.value().getLeasesList();
             hear(ServerMessage.newBuilder().addAllLeases(leases));
-            leases.forEach(lease -> new Holding(lease).begin());
+            leases.forEach(this::take);
           }
           stage.after(stage.between(10, 500) * (1L + held.size()), this::acquire);
         });
+  }
+
+  /** It runs whatever command it is given. */
+  private void take(Lease lease) {
+    if (Script.isIn(lease)) {
+      stage.audit().cuts().started(lease);
+      new Holding(lease).begin();
+    } else {
+      var failure = CompleteRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
+      report(Report.newBuilder().setComplete(failure.setExitCode(1)), _ -> {});
+    }
   }
 
   private void renew() {

@@ -152,6 +152,12 @@ public final class Specs {
       throw INVALID.because(
           "`slice_ms` needs `checkpoint_signal`, the signal that asks the job to save.");
     }
+    if (job.getAtMostOnce()
+        && (job.getRetries() != 0 || job.getRetryOnCount() > 0 || job.getSliceMs() != 0)) {
+      throw INVALID.because(
+          "A job with `at_most_once` never starts again, so it cannot have `retries`, `retry_on` or"
+              + " `slice_ms`.");
+    }
     Checks.inRange("retries", job.getRetries(), MAX_RETRIES);
     Checks.inRange("retry_on_limit", job.getRetryOnLimit(), MAX_RETRIES);
     Checks.atMost("Required labels", job.getRequireCount(), MAX_NEEDS);

@@ -1,0 +1,92 @@
+package squall.core.command;
+
+import com.google.protobuf.ByteString;
+import squall.api.Outcome;
+import squall.core.model.Shapes;
+import squall.core.proto.Branch;
+import squall.core.proto.Finish;
+import squall.core.proto.Review;
+import squall.core.proto.Verdict;
+import squall.core.state.JobTransitions;
+import squall.core.state.Started;
+
+/**
+ * Keeps a job with {@code at_most_once} from starting twice, whatever its workers know of that.
+ * Once an attempt that may have started is over, the job is <i>sealed</i>: its later leases lack
+ * its command, and carry a verdict for their holder to record. Other jobs are left alone.
+ */
+final class AtMostOnce {
+  private final JobTransitions ledger;
+
+  AtMostOnce(JobTransitions ledger) {
+    this.ledger = ledger;
+  }
+
+  /** A partition that has gone back to an older copy cannot tell what had started since. */
+  void onGrant(Started job, Branch branch) {
+    if (branch.getLastLoss() > 0 && job.batch.header().getBranch() < branch.getLastLoss()) {
+      onLoss(job, "The cluster has gone back to an older copy of its data.");
+    }
+  }
+
+  /** Its lease ends with no word from the holder. */
+  void onLoss(Started job, String why) {
+    if (isUnsealed(job)) {
+      seal(job, job.hasProvisionalResult() ? ledger.provisionalResult(job) : interrupted(why));
+    }
+  }
+
+  void onRelease(Started job, Finish release) {
+    if (!isUnsealed(job) || cannotHaveStarted(job, release.getVerdict())) {
+      return;
+    }
+    String detail = release.getVerdict().getOutput().toStringUtf8().strip();
+    String why = detail.isEmpty() ? "Its worker handed it back." : detail;
+    if (release.hasForReview()) {
+      seal(job, release.getForReview());
+    } else if (release.getVerdict().getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
+      seal(job, interrupted(why));
+    } else {
+      onLoss(job, why);
+    }
+  }
+
+  /** A holder that was given nothing to run cannot pass the job. */
+  static Verdict limit(Started job, Verdict result) {
+    Review review = job.batch.spec().getAtMostOnce() ? job.review() : null;
+    return review != null && review.getInterrupted()
+        ? result.toBuilder().setOutcome(Outcome.OUTCOME_INTERRUPTED).build()
+        : result;
+  }
+
+  private static boolean isUnsealed(Started job) {
+    if (!job.batch.spec().getAtMostOnce()) {
+      return false;
+    }
+    Review review = job.review();
+    return review == null || !review.getDecided();
+  }
+
+  /** A command follows its setup at once, and its worker may hear of that only later. */
+  private static boolean cannotHaveStarted(Started job, Verdict release) {
+    return release.getOutcome() == Outcome.OUTCOME_SETUP_FAILED
+        || (release.getUnstarted() && !Shapes.hasSetup(job.batch.spec()));
+  }
+
+  private void seal(Started job, Verdict verdict) {
+    boolean interrupted = verdict.getOutcome() == Outcome.OUTCOME_INTERRUPTED;
+    ledger.keepProvisionalResult(job, verdict);
+    ledger.setReview(job, Review.newBuilder().setDecided(true).setInterrupted(interrupted).build());
+  }
+
+  private static Verdict interrupted(String why) {
+    String output =
+        Leases.tail(ByteString.copyFromUtf8(why))
+            + "\nsquall: not run again, as it may have started and has --at-most-once.\n";
+    return Verdict.newBuilder()
+        .setOutcome(Outcome.OUTCOME_INTERRUPTED)
+        .setExitCode(-1)
+        .setOutput(ByteString.copyFromUtf8(output))
+        .build();
+  }
+}
