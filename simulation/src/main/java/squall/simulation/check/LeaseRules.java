@@ -207,10 +207,13 @@ final class LeaseRules {
       secondRuns.add(lease);
     }
     Verdict earned = provisional.get(lease.job);
+    boolean mayHaveStartedOnce = granted.getSpec().getAtMostOnce() && before > 0 && earned == null;
     boolean carried =
         granted.hasProvisional()
             ? underReview.containsEntry(lease.job, granted.getProvisional().getExitCode())
                 || secondRunsOfOriginal.contains(lease.job)
+                || (mayHaveStartedOnce
+                    && granted.getProvisional().getOutcome() == Outcome.OUTCOME_INTERRUPTED)
                 || (earned != null
                     && granted.getProvisional().getExitCode() == earned.getExitCode())
             : earned == null || granted.getSecondRun();
