@@ -94,10 +94,13 @@ final class OtherSchedulers {
         Matcher array = ARRAY.matcher(line);
         if (!array.matches() || !array.group(1).equals(indexes)) {
           throw new IllegalArgumentException(
-              ("%s has the line '%s', and Squall obeys no other scheduler's directives. Give what"
-                      + " they ask for as options (docs/from-slurm.md), and remove them.")
+              "%s has the line '%s', which a plain submission would not obey. %s (docs/from-slurm.md)."
                   .formatted(
-                      script.name(), line.substring(0, Math.min(line.length(), QUOTED_CHARS))));
+                      script.name(),
+                      line.substring(0, Math.min(line.length(), QUOTED_CHARS)),
+                      line.startsWith("#SBATCH")
+                          ? "Use 'squall submit --sbatch FILE'"
+                          : "Give what such lines ask for as options, and remove them"));
         }
       }
     }

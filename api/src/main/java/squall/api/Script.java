@@ -44,6 +44,17 @@ public record Script(String name, String text, boolean isShell) {
         : Optional.empty();
   }
 
+  /** For a file that Linux is to run. Throws IllegalArgumentException if it could not. */
+  public static Script ofProgram(File file) {
+    Script script = of(file).orElseGet(() -> read(file, true));
+    script.checkEncoding(true);
+    if (!script.text.startsWith("#!")) {
+      throw new IllegalArgumentException(
+          file.getPath() + " must begin with a line such as #!/bin/bash.");
+    }
+    return script;
+  }
+
   static Script read(File file, boolean isShell) {
     return new Script(file.getPath(), file.getData().toString(ISO_8859_1), isShell);
   }

@@ -42,6 +42,7 @@ public final class Facts {
         .addIf(spec.getRetries() > 0, "Retries", Text.count(spec.getRetries()))
         .add("Retry on", Joiner.on(", ").join(spec.getRetryOnList()))
         .add("Skip on", Joiner.on(", ").join(spec.getSkipOnList()))
+        .addIf(spec.getAtMostOnce(), "Starts", "at most once")
         .add("Save signal", spec.getCheckpointSignal())
         .addIf(spec.getSaveTimeMs() > 0, "Save time", Text.duration(spec.getSaveTimeMs()))
         .addIf(spec.getSliceMs() > 0, "Slice", Text.duration(spec.getSliceMs()))

@@ -22,6 +22,8 @@ import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
+import squall.cli.slurm.SbatchOption;
+import squall.cli.slurm.SlurmScript;
 import squall.client.SquallClient;
 
 @Command(
@@ -55,6 +57,7 @@ final class SubmitCommand implements Callable<Integer> {
   @Parameters(paramLabel = "COMMAND", description = "The program and its arguments.")
   private List<String> command = new ArrayList<>();
 
+  @Mixin private SbatchOption sbatch = new SbatchOption();
   @Mixin private SweepChoice sweep = new SweepChoice();
   @Mixin private JobOptions job = new JobOptions();
 
@@ -79,7 +82,8 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (command.isEmpty()) {
+    Optional<SlurmScript> script = sbatch.read();
+    if (command.isEmpty() && script.isEmpty()) {
       throw CliException.usage("No command is given. Try: squall submit -- echo hello");
     }
     Files shipped = files.read();
@@ -88,6 +92,11 @@ final class SubmitCommand implements Callable<Integer> {
             .setImage(image.resolve(inputs))
             .addAllInputs(inputs.draft())
             .build();
+    if (script.isPresent()) {
+      shipped = script.get().addTo(shipped);
+      spec = script.get().wrap(spec, sweep.isChosen(), sweep.array());
+      script.get().warnings().forEach(terminal::warn);
+    }
     try (Plan plan = sweep.plan(terminal, spec, job.columns(), shipped)) {
       if (plan instanceof Plan.OfSweep) {
         Placeholders.check(spec, plan.columns());

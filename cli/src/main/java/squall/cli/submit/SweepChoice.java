@@ -76,6 +76,14 @@ final class SweepChoice {
 
   @Mixin private EstimateOptions estimates = new EstimateOptions();
 
+  boolean isChosen() {
+    return array != null || each != null || !product.isEmpty();
+  }
+
+  @Nullable String array() {
+    return array;
+  }
+
   /** Reads whatever the options name, and checks all that can be checked here. */
   Plan plan(Terminal terminal, JobSpec job, SweepOptions byRow, Files files) throws IOException {
     long kinds = Stream.of(array != null, each != null, !product.isEmpty()).filter(b -> b).count();

@@ -1,0 +1,67 @@
+package squall.cli.slurm;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.Spec;
+
+/** The options of submit that take a Slurm script. */
+public final class SbatchOption {
+  @Option(
+      names = "--sbatch",
+      paramLabel = "FILE",
+      order = 5,
+      description =
+          "Ship and run this Slurm script, with COMMAND as its arguments. Its #SBATCH lines become"
+              + " options, unless those are given here.")
+  private @Nullable Path file;
+
+  @Option(
+      names = "--sbatch-ignore",
+      paramLabel = "NAME",
+      split = ",",
+      order = 6,
+      description = "Directives of that script to pass over, such as mail-type,qos.")
+  private List<String> ignored = new ArrayList<>();
+
+  @Spec(Spec.Target.MIXEE)
+  private @Nullable CommandSpec submit;
+
+  /** Reads the script, if there is one, and sets the command's other options from it. */
+  public Optional<SlurmScript> read() throws IOException {
+    if (file == null || submit == null) {
+      return Optional.empty();
+    }
+    CommandLine parser = submit.commandLine();
+    ParseResult typed = parser.getParseResult();
+    SlurmScript script = new SlurmScript(file, ignored, typed.hasMatchedOption("--cwd"));
+    Set<String> given = new HashSet<>();
+    for (OptionSpec option : typed.matchedOptions()) {
+      option.stringValues().forEach(value -> given.add(setting(option, value)));
+    }
+    List<String> arguments = new ArrayList<>();
+    for (var option : script.options().entries()) {
+      if (given.add(setting(submit.findOption(option.getKey()), option.getValue()))) {
+        arguments.add(option.getKey() + "=" + option.getValue());
+      }
+    }
+    arguments.addAll(typed.originalArgs());
+    parser.parseArgs(arguments.toArray(String[]::new));
+    return Optional.of(script);
+  }
+
+  /** What a value sets: its option, or one name of an option such as --env. */
+  private static String setting(OptionSpec option, String value) {
+    return option.longestName() + (option.isMultiValue() ? " " + value.split("=", 2)[0] : "");
+  }
+}
