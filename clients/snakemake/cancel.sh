@@ -1,0 +1,2 @@
+#!/bin/sh
+PYTHONPATH=$(dirname "$0")/../python/src exec python3 -m squall.snakemake cancel "$@"
