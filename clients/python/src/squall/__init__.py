@@ -8,11 +8,13 @@ from .errors import (
     DamagedError,
     DeniedError,
     InvalidError,
+    JobError,
     NotFoundError,
     OverloadedError,
     SquallError,
     UnavailableError,
 )
+from .executor import Executor
 from .images import pin_image
 from .replies import Counts, Job, Page, Result, State, Waiver
 from .requests import File, JobSpec, Selection, SweepOptions
@@ -23,9 +25,11 @@ __all__ = [
     "Counts",
     "DamagedError",
     "DeniedError",
+    "Executor",
     "File",
     "InvalidError",
     "Job",
+    "JobError",
     "JobSpec",
     "NotFoundError",
     "OverloadedError",

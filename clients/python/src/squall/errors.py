@@ -29,5 +29,9 @@ class UnavailableError(SquallError):
     """No server answered in time. The call may have taken effect: repeat it with the same key."""
 
 
+class JobError(SquallError):
+    """The job of an `Executor`'s call failed or was cancelled. The message has its output."""
+
+
 class DamagedError(SquallError):
     """An object is missing from the store, or is not what its digest says."""
