@@ -132,6 +132,7 @@ class GoneBackTest(FaultTest):
         self.assertIn("cancelled", waiting.log)
 
     def test_an_old_disk_is_found_out_by_the_store_and_deletes_nothing_there(self) -> None:
+        """The disk is only seconds old, and the server dies before any round of its collector."""
         cluster = self.cluster("a")
         store, fetched = self.host.new_folder("store"), self.host.new_folder("fetched")
         cluster.squall("store", "set", store.as_uri())
@@ -141,9 +142,8 @@ class GoneBackTest(FaultTest):
         worker = cluster.worker("--slots", 1)
         job = cluster.submitted("--output", "image", "--", "sh", "-c", "echo firmware > image")
         cluster.await_state(job, "succeeded")
-        worker.stop()
-        until(lambda: any(store.glob("*/position")), 60, "the store has a position")
-        cluster.stop("a", signal.SIGTERM)
+        worker.stop(signal.SIGTERM)  # It waits until its report is acknowledged.
+        cluster.stop("a")
         true_disk = snapshot(cluster, cluster.data("a"))
 
         old_disk()

@@ -47,7 +47,17 @@ When the true disks returned the job had passed, and its file was gone for good.
 | The store holds a [signed position](gone-back.md), which the collector shows as a caller would | Taken |
 
 It costs a read and a write every 20 s, and also finds out such servers where no caller does. It is replaced only after every group has answered, or old disks would leave a position that stops the true ones.
-What is left: disks that are newer than the position are not found out, so they can delete what the last 20 s stored, and then the true disks wait for `--accept-loss`. While a partition is down, the position ages.
+
+That alone left a hole: disks newer than the position were not found out, and deleted what the last 20 s had stored.
+
+| Option | Why not |
+|---|---|
+| Delete nothing that is younger than the stored position | The old disks soon write a later one. And a file may be uploaded before the position, and named after it |
+| Keep for good what was written around each branch | An upload may precede its report by any time, so there is no bound to "around" |
+| A report or submission that names an object is acknowledged only after a position that covers it is in the store | Taken |
+
+Each server writes under a name of its own, at most ten times a second, and the collector shows them all. Such an answer waits for the store, so while that is down it is "try again".
+A reader can see the result one write earlier than its worker hears of it.
 
 ## Backups
 

@@ -90,7 +90,7 @@ final class Delivery implements WorkerMessageReader.Visitor {
   void handOver(WorkerMessage kept) {
     for (Sound each : sound) {
       to.answers.expect();
-      sessions.partitions.report(each.report, to.answers, each.id);
+      sessions.reports.send(each.report, to.answers, each.id);
     }
     for (Refused each : refused) {
       to.answers.expect();

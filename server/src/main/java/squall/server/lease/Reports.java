@@ -5,6 +5,7 @@ import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.call.Refusal.Kind.TOO_LARGE;
 
 import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.Durations;
@@ -20,7 +21,9 @@ import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Ruling;
 import squall.core.proto.Verdict;
+import squall.server.call.Calls;
 import squall.server.call.Refusal;
+import squall.server.objects.ObjectStore;
 import squall.server.objects.References;
 import squall.server.route.CheckedReport;
 import squall.server.route.Partitions;
@@ -33,14 +36,33 @@ import squall.server.route.ReportListener;
  */
 final class Reports {
   private final Partitions partitions;
+  private final ObjectStore store;
 
-  Reports(Partitions partitions) {
+  Reports(Partitions partitions, ObjectStore store) {
+    this.store = store;
     this.partitions = partitions;
   }
 
   /** On the front's loop. */
   void send(CheckedReport report, Reply<Ruling> reply) {
-    partitions.report(report, ReportListener.of(reply), 0);
+    send(report, ReportListener.of(reply), 0);
+  }
+
+  void send(CheckedReport report, ReportListener listener, long reportId) {
+    if (!report.byReference()) {
+      partitions.report(report, listener, reportId);
+      return;
+    }
+    CompletableFuture<Ruling> ruled = new CompletableFuture<>();
+    partitions.report(report, ReportListener.of(Reply.completing(ruled)), reportId);
+    Calls.whenDone(
+        ruled.thenCompose(
+            ruling ->
+                ruling == Ruling.RULING_ACCEPTED
+                    ? store.writePosition().thenApply(_ -> ruling)
+                    : ruled),
+        ruling -> listener.ruled(reportId, ruling),
+        failure -> listener.failed(reportId, (Refusal) failure));
   }
 
   CheckedReport checkpoint(CheckpointRequest request) {
@@ -212,7 +234,9 @@ final class Reports {
     References.check(job, epoch, finish.getVerdict());
     References.check(job, epoch, finish.getForReview());
     return new CheckedReport.Finish(
-        job, Commands.newBuilder().addFinishes(finish).build().toByteString());
+        job,
+        Commands.newBuilder().addFinishes(finish).build().toByteString(),
+        References.anyIn(finish.getVerdict()) || References.anyIn(finish.getForReview()));
   }
 
   private JobId job(String id) {

@@ -99,7 +99,7 @@ public final class Sessions {
     thresholds = parts.config().thresholds();
     inboxLimitBytes = parts.config().bufferBytes() / 8;
     dispatcher = new Dispatcher(parts, open::size, this::pullOf);
-    reports = new Reports(parts.partitions());
+    reports = new Reports(parts.partitions(), parts.store());
     renewer = new Renewer(parts.partitions(), loop, Math.min(2_500, leaseMs / 5));
     tails = new Tails(loop);
     sliceEnds = new SliceEnds(parts);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -92,6 +93,16 @@ public final class BucketLink {
           startSome();
           answer.run();
         });
+  }
+
+  CompletableFuture<Boolean> delete(List<Bucket.Item> items) {
+    return items.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : send(
+            bucket -> {
+              bucket.delete(items);
+              return true;
+            });
   }
 
   /** For work that only makes so many addresses. */

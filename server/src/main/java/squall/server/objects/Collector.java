@@ -36,7 +36,7 @@ final class Collector {
   private final ObjectStore store;
   private final Sweeper sweeper;
   private final PartitionRecords records;
-  private final StoredPosition position;
+  private final StoredPositions position;
   private long wholeDueMs = Long.MIN_VALUE;
   private List<BackupPin> knownPins = List.of();
   private Census reported = Census.getDefaultInstance();
@@ -46,7 +46,7 @@ final class Collector {
     store = parts.store();
     sweeper = new Sweeper(parts, pins);
     records = new PartitionRecords(parts.partitions());
-    position = new StoredPosition(parts);
+    position = new StoredPositions(parts);
   }
 
   void start() {

@@ -17,9 +17,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.Codecs;
-import squall.core.proto.Census;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
@@ -45,6 +45,7 @@ public final class ObjectStore {
   private final StoreAccess access;
   private final Map<Location, BucketLink> links = new HashMap<>();
   private final StoreHealth health;
+  private final PositionWriter positionWriter;
 
   private @Nullable ByteString encoded;
   private StoreSetting setting = StoreSetting.getDefaultInstance();
@@ -54,10 +55,16 @@ public final class ObjectStore {
     this.cluster = cluster;
     this.access = access;
     health = new StoreHealth(loop, this);
+    positionWriter = new PositionWriter(loop, this);
   }
 
   public StoreHealth health() {
     return health;
+  }
+
+  /** Comes between saving what names an object and acknowledging that. */
+  public CompletableFuture<Boolean> writePosition() {
+    return positionWriter.write();
   }
 
   Positions positions() {
@@ -161,16 +168,19 @@ public final class ObjectStore {
   }
 
   /** An earlier store may be gone for good, so only a failure of the current one counts. */
-  CompletableFuture<List<Census>> inOwnPlaces(Function<Place, CompletableFuture<Census>> work) {
+  <T> CompletableFuture<List<T>> inOwnPlaces(Function<Place, CompletableFuture<T>> work) {
     List<Place> places = ownPlaces();
     return Calls.all(
-        places.stream()
-            .map(
-                place ->
-                    place.equals(places.getLast())
-                        ? work.apply(place)
-                        : work.apply(place).exceptionally(_ -> Census.getDefaultInstance()))
-            .toList());
+            places.stream()
+                .map(
+                    place -> {
+                      CompletableFuture<Stream<T>> done = work.apply(place).thenApply(Stream::of);
+                      return place.equals(places.getLast())
+                          ? done
+                          : done.exceptionally(_ -> Stream.empty());
+                    })
+                .toList())
+        .thenApply(each -> each.stream().flatMap(Function.identity()).toList());
   }
 
   /** The places of some objects, by folder. */

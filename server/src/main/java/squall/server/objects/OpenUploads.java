@@ -8,6 +8,7 @@ import static squall.server.call.Refusal.Kind.FORBIDDEN;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import squall.api.Input;
 import squall.api.StoreNeeds;
 import squall.core.model.BatchIds;
@@ -30,7 +31,8 @@ public record OpenUploads(FrontParts parts) {
    * Refuses a submission that needs a store if there is none, and one whose inputs may have been
    * collected. Otherwise they stay for minutes, which is far longer than it may wait for the log.
    */
-  public CompletableFuture<Submit> check(Submit submit, String by) {
+  public <T> CompletableFuture<T> around(
+      Submit submit, String by, Supplier<CompletableFuture<T>> save) {
     List<BatchHeader> headers = new ArrayList<>(0);
     for (NewBatch batch : submit.getBatchesList()) {
       if (StoreNeeds.any(batch.getHeader().getSpec())) {
@@ -38,7 +40,7 @@ public record OpenUploads(FrontParts parts) {
       }
     }
     if (headers.isEmpty()) {
-      return completedFuture(submit);
+      return save.get();
     }
     List<ObjectName.Uploaded> objects =
         headers.stream()
@@ -62,7 +64,12 @@ public record OpenUploads(FrontParts parts) {
                             upload ->
                                 rerunOf == 0 ? keep(upload, by) : keepForRerun(upload, by, rerunOf))
                         .toList()))
-        .thenApply(_ -> submit);
+        .thenCompose(
+            kept ->
+                kept.contains(true)
+                    ? save.get()
+                        .thenCompose(reply -> parts.store().writePosition().thenApply(_ -> reply))
+                    : save.get());
   }
 
   CompletableFuture<Boolean> keep(String upload, String by) {
@@ -83,13 +90,16 @@ public record OpenUploads(FrontParts parts) {
             });
   }
 
-  /** Its original keeps those that it has. The partition refuses a rerun once that has gone. */
+  /**
+   * Gives false if its original has it, and so keeps it. The partition refuses a rerun once that
+   * has gone.
+   */
   private CompletableFuture<Boolean> keepForRerun(String upload, String by, long original) {
     return new PartitionRecords(parts.partitions())
         .select(
             List.of(ObjectName.inputsOf(upload)),
             _ -> BatchIds.home(original),
             ObjectsQuery.Builder::setUsed)
-        .thenCompose(used -> used.isEmpty() ? keep(upload, by) : completedFuture(true));
+        .thenCompose(used -> used.isEmpty() ? keep(upload, by) : completedFuture(false));
   }
 }

@@ -53,6 +53,12 @@ public final class References {
         .toByteString();
   }
 
+  public static boolean anyIn(Verdict verdict) {
+    return verdict.hasStored()
+        && (verdict.getStored().hasLog()
+            || !ObjectName.in(verdict.getStored().getFiles()).isEmpty());
+  }
+
   public static void check(JobId job, int epoch, Verdict verdict) {
     if (!verdict.hasStored()) {
       return;

@@ -128,20 +128,8 @@ final class Sweeper {
                                     page ->
                                         page.isEmpty()
                                             ? completedFuture(false)
-                                            : choose
-                                                .apply(page)
-                                                .thenCompose(garbage -> delete(link, garbage))))
+                                            : choose.apply(page).thenCompose(link::delete)))
                     .whenComplete((_, _) -> link.close(listing)));
-  }
-
-  private static CompletableFuture<Boolean> delete(BucketLink link, List<Item> garbage) {
-    return garbage.isEmpty()
-        ? completedFuture(true)
-        : link.send(
-            bucket -> {
-              bucket.delete(garbage);
-              return true;
-            });
   }
 
   private CompletableFuture<List<Item>> garbage(Place place, List<Item> page) {

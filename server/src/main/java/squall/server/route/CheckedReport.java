@@ -9,6 +9,9 @@ public sealed interface CheckedReport {
 
   Traffic traffic();
 
+  /** Whether it names objects in the store. */
+  boolean byReference();
+
   /** A checkpoint. Its data may be part of the worker's message. */
   record Checkpoint(
       JobId job, int epoch, long sequence, ByteString data, int crc32c, boolean byReference)
@@ -22,7 +25,7 @@ public sealed interface CheckedReport {
   }
 
   /** The end of an attempt, as a serialized Commands that holds only its Finish. */
-  record Finish(JobId job, ByteString commands) implements CheckedReport {
+  record Finish(JobId job, ByteString commands, boolean byReference) implements CheckedReport {
     @Override
     public Traffic traffic() {
       return Traffic.RESULTS;

@@ -88,12 +88,16 @@ final class Intake {
     return contents
         .get()
         .thenCompose(new Dependencies(finder)::check)
-        .thenCompose(submit -> new OpenUploads(parts).check(submit, order.getBy()))
         .thenCompose(
             submit -> {
               ByteString key = IdempotencyKeys.orDraw(order.getKey(), parts.loop());
-              return admission.submit(
-                  home, order.toBuilder().setKey(key).setSubmit(submit).build());
+              return new OpenUploads(parts)
+                  .around(
+                      submit,
+                      order.getBy(),
+                      () ->
+                          admission.submit(
+                              home, order.toBuilder().setKey(key).setSubmit(submit).build()));
             });
   }
 
