@@ -54,6 +54,15 @@ enum CallClass {
     return this == CHANGE || this == READ;
   }
 
+  /** How many may begin on one loop while a round of the {@link Load} has yet to return. */
+  int mostInRound() {
+    return switch (this) {
+      case READ -> 192;
+      case CHANGE -> 256;
+      case WORKER, ADMINISTRATION, FOLLOW, PAGE -> Integer.MAX_VALUE;
+    };
+  }
+
   /** Whether its calls often wait for a job, and cost nothing meanwhile. */
   boolean parks() {
     return this == WORKER || this == FOLLOW;

@@ -16,7 +16,9 @@ import java.util.SequencedSet;
  *
  * <p>Even a refusal costs something. So a connection that sends more than its share is left unread
  * until the queue is short again, unless it also carries calls that matter more. The calls that it
- * sent meanwhile are then refused, up to a ration, or they would pause it again and again.
+ * sent meanwhile are then refused, up to a ration, or they would pause it again and again. A reader
+ * that stays within its ration keeps it while the overload lasts, and so hears of each call at
+ * once.
  *
  * <p>A caller who hears nothing for a second sends a copy to another server. If all waited their
  * turn for that long, each call would be carried out several times. So one that is no longer fresh
@@ -42,6 +44,10 @@ final class CallQueue {
 
   /** Below this length, paused connections are read again. */
   private static final int SHORT = 128;
+
+  // A ration is not spent on reads that a queue below this length begins within this time.
+  private static final int LONG = 512;
+  private static final int BURST_MS = 100;
 
   /** The refusals that each second of a pause earns, shared by all that are paused. */
   private static final int RATION_FOR_ALL = 4_000;
@@ -121,7 +127,7 @@ final class CallQueue {
     }
     if (flow.calls.size() >= CALLS_TO_PAUSE - 1) {
       flow.crowdedMs = call.queuedMs;
-      if (!wouldResume() && flow.useRation(call.queuedMs)) {
+      if (!wouldResume() && !isBurstOfReads(flow, call.queuedMs) && flow.useRation(call.queuedMs)) {
         call.fail(callClass.tooMany.pick());
         return;
       }
@@ -135,9 +141,17 @@ final class CallQueue {
       enlist(flow, call.queuedMs);
     }
     flow.calls.add(call);
-    if (flow.calls.size() >= CALLS_TO_PAUSE) {
+    if (flow.calls.size() >= CALLS_TO_PAUSE && !isReadOn(flow, call.queuedMs)) {
       flow.pause();
     }
+  }
+
+  private boolean isBurstOfReads(Flow crowded, long nowMs) {
+    return isForReads() && waiting < LONG && !hasWaited(crowded.calls, BURST_MS, nowMs);
+  }
+
+  private boolean isReadOn(Flow crowded, long nowMs) {
+    return isForReads() && (crowded.hasRation(nowMs) || (paused.isEmpty() && wouldResume()));
   }
 
   /** Refuses a call for want of memory. Its connection's next would fare no better at once. */
@@ -246,8 +260,7 @@ final class CallQueue {
     refuseOverdue(nowMs);
     flows.removeIf(flow -> flow.calls.isEmpty());
     heavyFlows.removeIf(flow -> flow.calls.isEmpty());
-    int forAll = isForReads() ? RATION_FOR_ALL_READERS : RATION_FOR_ALL;
-    int perSecond = Math.max(LEAST_RATION, forAll / Math.max(1, paused.size()));
+    int perSecond = rationPerSecond();
     for (Flow flow : List.copyOf(paused)) {
       long pauseMs = nowMs - flow.pausedMs;
       // Changes may wait out a burst. Left for longer, all would be answered too late.
@@ -257,6 +270,14 @@ final class CallQueue {
         flow.resumeWithRation(refuses ? pauseMs * perSecond / 1_000 : 0, nowMs);
       }
     }
+  }
+
+  private int rationPerSecond() {
+    int each =
+        isForReads()
+            ? RATION_FOR_ALL_READERS / Math.max(1, Math.max(paused.size(), heavyFlows.size()))
+            : RATION_FOR_ALL / Math.max(1, paused.size());
+    return Math.max(LEAST_RATION, each);
   }
 
   private void refuseOverdue(long nowMs) {
@@ -317,6 +338,7 @@ final class CallQueue {
     private long ration;
 
     private long rationedMs = NEVER;
+    private long refusedMs = NEVER;
 
     private Flow(ClientConnection connection) {
       this.connection = connection;
@@ -336,11 +358,12 @@ final class CallQueue {
         } else if (!isForReads() || rationedMs >= pausedMs) {
           longestPauseMs = Math.min(LONGEST_PAUSE_MS, 2 * longestPauseMs);
         }
-        ration = 0;
-        pausedMs = nowMs;
-        if (nowMs - emptyMs > LASTING_MS) {
+        boolean spentRation = ration == 0 && rationedMs >= pausedMs && rationedMs != NEVER;
+        if (nowMs - emptyMs > LASTING_MS && (spentRation || !isForReads())) {
           streams.lower();
         }
+        ration = 0;
+        pausedMs = nowMs;
         connection.input.pause();
         connection.loop.wake();
       }
@@ -352,9 +375,21 @@ final class CallQueue {
       resume();
     }
 
+    private boolean hasRation(long nowMs) {
+      boolean lasts = isForReads() && nowMs - refusedMs < LASTING_MS;
+      if (lasts && ration > 0 && nowMs - rationedMs >= LASTING_MS) {
+        ration = rationPerSecond();
+        rationedMs = nowMs;
+      }
+      return ration > 0 && nowMs - rationedMs < LASTING_MS;
+    }
+
     private boolean useRation(long nowMs) {
-      boolean has = ration > 0 && nowMs - rationedMs < LASTING_MS;
-      ration -= has ? 1 : 0;
+      boolean has = hasRation(nowMs);
+      if (has) {
+        ration--;
+        refusedMs = nowMs;
+      }
       return has;
     }
 

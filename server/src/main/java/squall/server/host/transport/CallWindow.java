@@ -8,6 +8,9 @@ import java.util.ArrayDeque;
  *
  * <p>A call that takes far longer than the partitions do is waiting for something else, such as a
  * leader or a job. It gives up its place, or a few such calls would shut out all others.
+ *
+ * <p>The load shows a stuck loop only after a while. So only so many calls begin during one round,
+ * and the rest stay where they can still be refused.
  */
 final class CallWindow {
   private static final int SHORTEST_STAY_MS = 200;
@@ -29,13 +32,15 @@ final class CallWindow {
   private int size;
   private int calls;
   private int heavyCalls;
+  private long round;
+  private int callsInRound;
 
   CallWindow(CallClass callClass) {
     this.callClass = callClass;
   }
 
   boolean hasRoom() {
-    return calls < size;
+    return calls < size && callsInRound < callClass.mostInRound();
   }
 
   /** Whether heavy connections have less than one part in so many of their share. */
@@ -50,6 +55,7 @@ final class CallWindow {
     call.begunMs = nowMs;
     call.connection.changesInProgress += callClass == CallClass.CHANGE ? 1 : 0;
     calls++;
+    callsInRound += round == 0 ? 0 : 1;
     heavyCalls += heavy ? 1 : 0;
     begun.add(call);
   }
@@ -67,6 +73,9 @@ final class CallWindow {
   void adapt(Load load, long nowMs) {
     long delayMs = load.delayMs();
     size = callClass.window(delayMs);
+    long open = load.openRound();
+    callsInRound = open == round ? callsInRound : 0;
+    round = open;
     long stayMs;
     if (callClass == CallClass.PAGE) {
       stayMs = Long.MAX_VALUE; // A page holds megabytes for as long as it takes.

@@ -18,6 +18,7 @@ final class Load {
   private final AtomicInteger loopsToPass = new AtomicInteger();
   private volatile long roundBeganMs = CallLoop.nowMs() - BETWEEN_ROUNDS_MS;
   private volatile long lastRoundMs;
+  private volatile long rounds;
 
   Load(List<? extends Executor> loops, LongSupplier entryMs) {
     this.loops = loops;
@@ -31,15 +32,21 @@ final class Load {
   /** Of the last round or the present one. Asking keeps rounds going. */
   long roundMs() {
     long nowMs = CallLoop.nowMs();
-    if (nowMs - roundBeganMs >= BETWEEN_ROUNDS_MS && loopsToPass.get() == 0) {
+    if (nowMs - roundBeganMs >= lastRoundMs + BETWEEN_ROUNDS_MS && loopsToPass.get() == 0) {
       beginRound(nowMs);
     }
     return loopsToPass.get() == 0 ? lastRoundMs : Math.max(lastRoundMs, nowMs - roundBeganMs);
   }
 
+  /** The number of the round that is under way, or 0 between rounds. */
+  long openRound() {
+    return loopsToPass.get() == 0 ? 0 : rounds;
+  }
+
   private synchronized void beginRound(long nowMs) {
     if (loopsToPass.get() == 0) {
       roundBeganMs = nowMs;
+      rounds++;
       loopsToPass.set(loops.size());
       loops.forEach(loop -> loop.execute(this::passed));
     }

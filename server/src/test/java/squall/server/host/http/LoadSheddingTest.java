@@ -49,16 +49,17 @@ class LoadSheddingTest {
     try (FrameClient poller = caller();
         FrameClient submitter = caller();
         FrameClient worker = new FrameClient(server, WORKER_PROTOCOL, WORKER)) {
-      ask(poller, SLOW_READ, 1_200);
+      List<FrameClient.Answer> answers = poll(poller, 400);
 
-      assertThat(answers(poller, 600))
+      assertThat(answers).filteredOn(answer -> answer.status().isOk()).hasSizeBetween(1, 200);
+      assertThat(answers)
+          .filteredOn(answer -> !answer.status().isOk())
           .allMatch(answer -> answer.status().getCode() == Status.Code.RESOURCE_EXHAUSTED)
           .allMatch(answer -> answer.hintMs() > 0);
       assertThat(submitter.call(JobsGrpc.getSubmitMethod(), SUBMISSION).status().isOk()).isTrue();
       assertThat(worker.call(LeasesGrpc.getWorkMethod(), RENEWAL).status().isOk()).isTrue();
 
       server.release.complete(true);
-      assertThat(answers(poller, 600)).anyMatch(answer -> answer.status().isOk());
       assertThat(poll(poller, 50)).allMatch(answer -> answer.status().isOk());
     }
   }
@@ -66,20 +67,11 @@ class LoadSheddingTest {
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aReaderThatWasPausedIsAnsweredOrRefusedThoughSubmissionsKeepWaiting() throws Exception {
-    List<FrameClient> others = new ArrayList<>();
     server.loop.execute(server.release::join);
     try (FrameClient submitter = caller();
         FrameClient reader = caller();
         var threads = Executors.newSingleThreadExecutor()) {
-      // Light callers fill the window. From then on one is always waiting.
-      for (int i = 0; i < 16; i++) {
-        FrameClient light = caller();
-        others.add(light);
-        for (int calls = 0; calls < 25; calls++) {
-          var _ = light.open(JobsGrpc.getSubmitMethod(), SLOW_SUBMISSION);
-        }
-        light.flush();
-      }
+      // One at a time, they use up their credit. From then on one is always waiting.
       while (submitter.call(JobsGrpc.getSubmitMethod(), SUBMISSION).status().isOk()) {}
       var reads = threads.submit(() -> poll(reader, 1_000));
       while (!reads.isDone()) {
@@ -91,9 +83,6 @@ class LoadSheddingTest {
       assertThat(reads.get()).allMatch(answer -> answer.status().isOk() || answer.hintMs() > 0);
     } finally {
       server.release.complete(true);
-      for (FrameClient other : others) {
-        other.close();
-      }
     }
   }
 
@@ -103,9 +92,38 @@ class LoadSheddingTest {
     server.loop.execute(server.release::join);
     try (FrameClient submitter = caller()) {
       for (int i = 0; i < 3_000; i++) {
+        var _ = submitter.open(JobsGrpc.getSubmitMethod(), SUBMISSION);
+      }
+      for (int i = 0; i < 3_000; i++) {
+        assertThat(submitter.read()).matches(it -> it.status().isOk() || it.hintMs() > 0);
+      }
+    } finally {
+      server.release.complete(true);
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aStuckLoopSwallowsFewSubmissions() throws Exception {
+    server.loop.execute(server.release::join);
+    try (FrameClient submitter = caller()) {
+      for (int i = 0; i < 3_000; i++) {
         var _ = submitter.open(JobsGrpc.getSubmitMethod(), SLOW_SUBMISSION);
       }
       assertThat(answers(submitter, 2_850)).allMatch(answer -> answer.hintMs() > 0);
+    } finally {
+      server.release.complete(true);
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aStuckLoopSwallowsFewReads() throws IOException {
+    server.loop.execute(server.release::join);
+    try (FrameClient poller = caller()) {
+      ask(poller, SLOW_READ, 1_200);
+
+      assertThat(answers(poller, 1_000)).allMatch(answer -> answer.hintMs() > 0);
     } finally {
       server.release.complete(true);
     }
@@ -165,7 +183,9 @@ class LoadSheddingTest {
     server.loop.execute(server.release::join);
     try (FrameClient mixed = caller()) {
       var _ = mixed.call(JobsGrpc.getSubmitMethod(), SUBMISSION);
-      ask(mixed, SLOW_READ, 1_500);
+      for (int i = 0; i < 1_000; i++) {
+        var _ = mixed.open(JobsGrpc.getGetJobMethod(), READ);
+      }
       int submission = mixed.open(JobsGrpc.getSubmitMethod(), SUBMISSION);
 
       int readsAhead = 0;

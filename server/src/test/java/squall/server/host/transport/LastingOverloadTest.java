@@ -117,10 +117,33 @@ class LastingOverloadTest {
     assertThat(readers.answered).isPositive();
   }
 
+  @Test
+  void theReadersOfABusyDayAreRefusedRatherThanLeftUnread() {
+    SimulatedPort port = new SimulatedPort(1_000);
+    Crowd submitters = new Crowd(port, port.submit, 400, 1_200);
+    Crowd readers = new Crowd(port, port.read, 2, 2_500);
+
+    run(port, submitters, readers);
+
+    assertThat(readers.madeWhileUnread).isZero();
+    assertThat(readers.hintsMs.getCount()).isPositive();
+  }
+
+  @Test
+  void aFloodOfReadsIsMostlyLeftUnread() {
+    SimulatedPort port = new SimulatedPort(1_000);
+    Crowd flood = new Crowd(port, port.read, 2, 30_000);
+
+    run(port, flood);
+
+    assertThat(flood.madeWhileUnread / MEASURE_S).isGreaterThan(15_000);
+  }
+
   private static void run(SimulatedPort port, Crowd... crowds) {
     pass(port, SETTLE_S, crowds);
     for (Crowd crowd : crowds) {
       crowd.answered = 0;
+      crowd.madeWhileUnread = 0;
     }
     pass(port, MEASURE_S, crowds);
   }
@@ -136,6 +159,7 @@ class LastingOverloadTest {
   private static final class Crowd {
     final IntSummaryStatistics hintsMs = new IntSummaryStatistics();
     int answered;
+    int madeWhileUnread;
 
     private final SimulatedPort port;
     private final ApiMethod method;
@@ -167,6 +191,7 @@ class LastingOverloadTest {
 
       void attempt(int copiesLeft) {
         if (!ended) {
+          madeWhileUnread += SimulatedPort.isRead(from) ? 0 : 1;
           port.call(from, method, this::onAnswer, this::onRefusal);
           if (copiesLeft > 0) {
             port.after(1_000, () -> attempt(copiesLeft - 1));

@@ -69,7 +69,14 @@ final class SimulatedPort {
   }
 
   ClientConnection connect() {
-    return new ClientConnection(new EmbeddedChannel(), loop);
+    ClientConnection connection = new ClientConnection(new EmbeddedChannel(), loop);
+    connection.channel.pipeline().addLast(connection.input());
+    return connection;
+  }
+
+  static boolean isRead(ClientConnection connection) {
+    ((EmbeddedChannel) connection.channel).runPendingTasks();
+    return connection.channel.config().isAutoRead();
   }
 
   /** Makes a call. A refusal gives its hint. */
