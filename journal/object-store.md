@@ -56,7 +56,7 @@ That alone left a hole: disks newer than the position were not found out, and de
 | Keep for good what was written around each branch | An upload may precede its report by any time, so there is no bound to "around" |
 | A report or submission that names an object is acknowledged only after a position that covers it is in the store | Taken |
 
-Each server writes under a name of its own, at most ten times a second, and the collector shows them all. Such an answer waits for the store, so while that is down it is "try again".
+Each server writes under a name of its own, ten times a second when busy, and the collector shows them all. Such an answer waits for the store, so while that is down it is "try again".
 A reader can see the result one write earlier than its worker hears of it.
 
 ## Backups

@@ -18,7 +18,10 @@ final class PositionWriter {
   /** A name is one process's, and for no longer than this, so that old ones can be deleted. */
   static final int NAME_LIFE_MS = 300_000;
 
-  private static final int GAP_MS = 100;
+  /** A write is followed by a rest for each call that shared it, so a busy server writes seldom. */
+  private static final int REST_MS = 3;
+
+  private static final int LONGEST_REST_MS = 100;
   private static final int PATIENCE_MS = 30_000;
   private static final String SUFFIX = ".signed";
 
@@ -26,6 +29,8 @@ final class PositionWriter {
   private final ObjectStore store;
   private CompletableFuture<Boolean> rested = completedFuture(true);
   private @Nullable CompletableFuture<Boolean> next;
+  private long waiting;
+  private long restMs;
   private String name = "";
   private long nameEndsMs = Long.MIN_VALUE;
 
@@ -45,6 +50,7 @@ final class PositionWriter {
 
   /** Stores one that covers every answer that this server has had. */
   CompletableFuture<Boolean> write() {
+    waiting++;
     if (next == null) {
       next = rested.thenComposeAsync(_ -> writeNow(), loop);
       rested = next.handle((_, failure) -> failure == null).thenCompose(this::rest);
@@ -57,11 +63,13 @@ final class PositionWriter {
       // It may still arrive, and must not replace a later one.
       nameEndsMs = Long.MIN_VALUE;
     }
-    return Calls.after(loop, GAP_MS);
+    return Calls.after(loop, restMs);
   }
 
   private CompletableFuture<Boolean> writeNow() {
     next = null;
+    restMs = Math.min(LONGEST_REST_MS, waiting * REST_MS);
+    waiting = 0;
     return store
         .positions()
         .issue()

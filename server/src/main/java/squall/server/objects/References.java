@@ -56,6 +56,7 @@ public final class References {
   public static boolean anyIn(Verdict verdict) {
     return verdict.hasStored()
         && (verdict.getStored().hasLog()
+            || verdict.getStored().getReport().hasList()
             || !ObjectName.in(verdict.getStored().getFiles()).isEmpty());
   }
 
