@@ -44,6 +44,11 @@ public interface Cluster {
   /** Whether this server is far slower than the others, which should do its work. */
   boolean isSlow();
 
+  /** Whether a server has yet to catch up since it started. */
+  default boolean isStarting(String server) {
+    return false;
+  }
+
   /** Whether this server was shown to lack acknowledged work, and waits for an operator. */
   boolean hasGoneBack();
 

@@ -393,6 +393,11 @@ public final class Node implements Cluster {
   }
 
   @Override
+  public boolean isStarting(String server) {
+    return roster.pulse(server).getStarting();
+  }
+
+  @Override
   public boolean hearsMostOfTheDirectory() {
     return roster.hearsMostOfTheDirectory();
   }

@@ -61,6 +61,7 @@ public final class Gossip {
   private final AtomicBoolean pulseDue = new AtomicBoolean();
   private final Map<String, Long> informedAtMs = new HashMap<>();
   private final List<Spread> spreads = new ArrayList<>();
+  private final WarmUp warmUp = new WarmUp();
   private boolean starting = true;
 
   public Gossip(Loop loop, Network network, Roster roster, Owner owner) {
@@ -73,6 +74,7 @@ public final class Gossip {
 
   public void tick() {
     roster.tick(loop.nowMs());
+    warmUp.advance(PULSE_MS, starting);
     SortedSet<String> timed = timed();
     probes.forgetIf(name -> !roster.admitted(name) || roster.pulse(name).getStarting());
     probes.tick(timed, loop.nowMs());
@@ -274,7 +276,8 @@ public final class Gossip {
             .addAllUnheard(roster.unheard())
             .addAllReached(roster.reached());
     starting &= !pulse.getCaughtUp();
-    return roster.sign(Frame.newBuilder()).setPulse(pulse.setStarting(starting));
+    pulse.setStarting(starting).setColdPercent(warmUp.coldPercent());
+    return roster.sign(Frame.newBuilder()).setPulse(pulse);
   }
 
   private void checkSpreads() {

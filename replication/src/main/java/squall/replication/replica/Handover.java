@@ -11,8 +11,8 @@ import squall.replication.log.GroupLog;
 /**
  * Passes leadership on: to the preferred leader, or to anyone fit if this server is stopping,
  * leaving, or has a stalled disk, a cut link or a copy that is outvoted, or is slow. A server below
- * its reserve of disk passes it to one with room. New commands wait while those in the log are
- * answered, so that no caller is left in doubt.
+ * its reserve of disk passes it to one with room, and one that is starting to one that is warm. New
+ * commands wait while those in the log are answered, so that no caller is left in doubt.
  */
 final class Handover {
   /** How long to wait for answers alone, and then for the successor's log. */
@@ -27,6 +27,9 @@ final class Handover {
 
   /** A full disk is more pressing, and waits only for the others' next measure of their own. */
   private static final long FULL_MS = 500;
+
+  private static final int RETURN_STEPS = 5;
+  private static final int RETURN_STEP_PERCENT = 10;
 
   private final ReplicaContext seat;
   private final GroupLog log;
@@ -111,7 +114,22 @@ final class Handover {
     } else if (!placed.contains(seat.site.self)) {
       return anyOf(roomy.isEmpty() ? fit : roomy);
     }
-    return preferred(crampedMs >= CRAMPED_MS ? fit : roomy);
+    List<FollowerProgress> warm =
+        roomy.stream().filter(feed -> coldPercent(feed.server()) == 0).toList();
+    if (seat.site.roster.pulse(seat.site.self).getStarting() && !warm.isEmpty()) {
+      return anyOf(warm);
+    }
+    return preferred(crampedMs >= CRAMPED_MS ? fit : roomy).filter(this::isWarmEnough);
+  }
+
+  /** Groups go back a few at a time, so that few calls meet code that has never run. */
+  private boolean isWarmEnough(FollowerProgress heir) {
+    return coldPercent(heir.server()) <= seat.group % RETURN_STEPS * RETURN_STEP_PERCENT
+        || coldPercent(seat.site.self) > 0;
+  }
+
+  private int coldPercent(String server) {
+    return seat.site.roster.pulse(server).getColdPercent();
   }
 
   /** A reserve is no part of fitness: disks fill alike, and handovers must go on when all have. */

@@ -37,7 +37,7 @@ final class Historian {
   private volatile Sample latest = Sample.getDefaultInstance();
   private volatile ClusterTotals tally = ClusterTotals.NOTHING;
 
-  /** {@code onCensus} is told how many machines each server has. */
+  /** {@code onCensus} is told how many machines each server has, once it has caught up. */
   Historian(
       FrontParts parts,
       Sessions sessions,
@@ -154,8 +154,9 @@ final class Historian {
             .setEnded(totals.getEnded() - before.getEnded())
             .build();
     remember(latest);
-    onCensus.accept(
-        Maps.transformValues(results.answers(), census -> census.getCounts().getMachines()));
+    Map<String, Census> serving =
+        Maps.filterKeys(results.answers(), server -> !parts.cluster().isStarting(server));
+    onCensus.accept(Maps.transformValues(serving, census -> census.getCounts().getMachines()));
   }
 
   private void remember(Sample sample) {
