@@ -1,5 +1,6 @@
 package squall.client;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
@@ -8,6 +9,8 @@ import java.security.MessageDigest;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -20,6 +23,9 @@ import javax.net.ssl.X509TrustManager;
 final class PinnedTrust extends X509ExtendedTrustManager {
   private final String pin;
 
+  /** Servers' certificates that the CA is known to have signed, by their bytes. */
+  private final Map<ByteString, X509Certificate> signed = new ConcurrentHashMap<>();
+
   PinnedTrust(String pin) {
     this.pin = pin;
   }
@@ -28,8 +34,16 @@ final class PinnedTrust extends X509ExtendedTrustManager {
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
     try {
+      X509Certificate authority = pinnedIn(chain);
+      ByteString bytes = ByteString.copyFrom(chain[0].getEncoded());
+      X509Certificate known = signed.get(bytes);
+      if (known != null) {
+        known.checkValidity();
+        return;
+      }
       // Anyone can show the CA's certificate. The JDK checks that it really signed the server's.
-      trustingOnly(pinnedIn(chain)).checkServerTrusted(chain, authType);
+      trustingOnly(authority).checkServerTrusted(chain, authType);
+      signed.put(bytes, chain[0]);
     } catch (GeneralSecurityException | IOException e) {
       throw new CertificateException(e.getMessage(), e);
     }

@@ -1,6 +1,7 @@
 package squall.rig.load;
 
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslProvider;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -49,8 +50,8 @@ public final class Clients implements Actor {
   public void start(Consumer<Event> history) {
     Loops loops = new Loops(1, script.clock(), history);
     EventLoop loop = loops.all().getFirst();
-    Desk opened =
-        new Desk(script, new Channels(script.cluster(), NETWORK_THREADS), loops, loop, history);
+    Channels channels = new Channels(script.cluster(), NETWORK_THREADS, SslProvider.OPENSSL);
+    Desk opened = new Desk(script, channels, loops, loop, history);
     desk = opened;
     loops.watch(part.toString(), () -> 0);
     senders.start(history);

@@ -1,5 +1,6 @@
 package squall.rig.load;
 
+import io.netty.handler.ssl.SslProvider;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +47,7 @@ final class Followers implements Actor {
                 source -> IntStream.range(0, source.queues().size()).mapToObj(source::queueName))
             .limit(followers)
             .toList();
-    Channels shared = new Channels(script.cluster(), NETWORK_THREADS);
+    Channels shared = new Channels(script.cluster(), NETWORK_THREADS, SslProvider.OPENSSL);
     channels = shared;
     for (int number : IntStream.range(0, followers).filter(part::owns).toArray()) {
       var options = ClientOptions.defaults().withFirstServer(number).withCallbacks(Runnable::run);
