@@ -18,6 +18,7 @@ from .executor import Executor
 from .images import pin_image
 from .replies import Counts, Job, Page, Result, State, Waiver
 from .requests import File, JobSpec, Selection, SweepOptions
+from .teams import Team, UsageRow
 
 __all__ = [
     "Client",
@@ -40,7 +41,9 @@ __all__ = [
     "State",
     "StoredFile",
     "SweepOptions",
+    "Team",
     "UnavailableError",
+    "UsageRow",
     "Waiver",
     "load_checkpoint",
     "pin_image",

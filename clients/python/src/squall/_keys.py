@@ -8,7 +8,8 @@ from urllib.parse import urlsplit
 from ._json import Json
 
 _SUBMISSIONS = {"/v1/jobs", "/v1/sweeps", "/v1/reruns"}
-_CONFLICT_ONLY_BY_KEY = _SUBMISSIONS | {"/v1/fleet", "/v1/queues", "/v1/pools"}
+_SETTINGS = {"/v1/fleet", "/v1/queues", "/v1/pools", "/v1/teams", "/v1/teams/remove"}
+_CONFLICT_ONLY_BY_KEY = _SUBMISSIONS | _SETTINGS
 _KEYED = _CONFLICT_ONLY_BY_KEY | {
     "/v1/actions",
     "/v1/tokens/revoke",

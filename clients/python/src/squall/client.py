@@ -12,6 +12,7 @@ import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from pathlib import Path
+from typing import Literal
 from urllib.parse import quote, urlencode
 
 from . import (
@@ -35,6 +36,7 @@ from ._store import Progress, Store
 from .errors import NotFoundError
 from .replies import Counts, Job, Page
 from .requests import File, Indexes, JobSpec, Selection, SweepOptions, indexes_text, values_text
+from .teams import Team, UsageRow
 
 Target = str | Selection
 """The ID of a job or a sweep, or a selection."""
@@ -351,6 +353,35 @@ class Client:
     def set_pool(self, name: str, size: int) -> None:
         """Makes or resizes a pool, whose size binds once this returns. 0 removes it."""
         self._post("/v1/pools", {"name": name, "size": size}, _BULK_S)
+
+    def set_team(
+        self,
+        name: str,
+        *,
+        queue_prefix: str | None = None,
+        weight: int | None = None,
+        max_slots: int | None = None,
+    ) -> Team:
+        """Makes a team, or changes the settings that are given. A limit binds once this returns."""
+        settings = {"queuePrefix": queue_prefix, "weight": weight, "maxSlots": max_slots}
+        given = {field: value for field, value in settings.items() if value is not None}
+        return Team.from_json(self._post("/v1/teams", {"name": name, **given}, _BULK_S))
+
+    def remove_team(self, name: str) -> None:
+        """Removes a team, if there is one. Its queues, jobs and usage stay."""
+        self._post("/v1/teams/remove", {"name": name}, _BULK_S)
+
+    def teams(self) -> list[Team]:
+        """All teams, by name."""
+        return [Team.from_json(team) for team in self.call("/v1/teams").get("teams", [])]
+
+    def usage(
+        self, by: Literal["team", "queue"] = "team", since_s: float = 30 * 86_400
+    ) -> list[UsageRow]:
+        """Slot time, largest first, from the start of the hour or day that was so long ago."""
+        query = {"by": f"USAGE_BY_{by.upper()}", "sinceMs": max(1, round(since_s * 1000))}
+        reply = self._cluster.call(_request(f"/v1/usage?{urlencode(query)}", None, _SCAN_S))
+        return [UsageRow.from_json(row) for row in reply.get("rows", [])]
 
     def back_up(self, file: str | os.PathLike[str]) -> int:
         """Saves the whole cluster, as of one instant, and returns the file's size.

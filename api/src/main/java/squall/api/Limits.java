@@ -96,6 +96,14 @@ public final class Limits {
 
   public static final int PROCESS_NAME_BYTES = 64;
 
+  public static final int TEAMS = 1_000;
+
+  /** Usage is kept by the hour for so long, and by the day for {@link #USAGE_DAYS}. */
+  public static final int USAGE_HOURS = 7 * 24;
+
+  public static final int USAGE_DAYS = 400;
+  public static final int USAGE_ROWS = 10_000;
+
   private Limits() {}
 
   /**

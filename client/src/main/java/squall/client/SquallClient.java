@@ -6,6 +6,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -20,13 +21,20 @@ import squall.api.JobRequest;
 import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.api.ListJobsRequest;
+import squall.api.ListTeamsRequest;
 import squall.api.Pool;
+import squall.api.RemoveTeamRequest;
 import squall.api.Selector;
 import squall.api.SetPoolRequest;
+import squall.api.SetTeamRequest;
 import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
+import squall.api.Team;
+import squall.api.UsageBy;
+import squall.api.UsageReply;
+import squall.api.UsageRequest;
 import squall.api.Verb;
 import squall.client.files.JobFiles;
 import squall.client.files.Transfer;
@@ -152,6 +160,31 @@ public final class SquallClient implements AutoCloseable {
 
   public Job cancel(String id) {
     return await(cancelAsync(id));
+  }
+
+  /** Makes a team, or changes the settings that are present. A limit binds once this returns. */
+  public Team setTeam(SetTeamRequest settings) {
+    return call(FleetsGrpc.getSetTeamMethod(), settings);
+  }
+
+  /** Removes a team, if there is one. Its queues, jobs and usage stay. */
+  public void removeTeam(String name) {
+    call(FleetsGrpc.getRemoveTeamMethod(), RemoveTeamRequest.newBuilder().setName(name).build());
+  }
+
+  /** All teams, by name. */
+  public List<Team> teams() {
+    return call(FleetsGrpc.getListTeamsMethod(), ListTeamsRequest.getDefaultInstance())
+        .getTeamsList();
+  }
+
+  /**
+   * The slot time of each team or queue, from the start of the hour or day that was so long ago.
+   */
+  public UsageReply usage(UsageBy by, Duration since) {
+    return call(
+        FleetsGrpc.getGetUsageMethod(),
+        UsageRequest.newBuilder().setBy(by).setSinceMs(Math.max(1, since.toMillis())).build());
   }
 
   /** Makes or resizes a pool, whose size binds once this returns. 0 removes it. */

@@ -108,6 +108,7 @@ public final class Partition {
     }
     if (commands.hasTickMs()) {
       overdue = leases.tick(commands.getTickMs());
+      state.meter.chargeRunning(state.ledger.running());
       state.wholeQueues.rewriteSome();
       state.pruner.pruneSome();
       state.deletedKeys.clearSome();

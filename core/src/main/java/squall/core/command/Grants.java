@@ -69,7 +69,9 @@ public final class Grants {
     }
     queues.changed(lane);
 
-    int left = Math.min(grant.getCount(), Math.min(queue.room(), lane.room()));
+    int left =
+        Math.min(
+            grant.getCount(), Math.min(queue.roomFor(lane.key.getShape().getSlots()), lane.room()));
     if (!lane.key.getShape().getPool().isEmpty()) {
       left = Math.min(left, queues.roomInPool(lane.key.getShape().getPool()));
     }

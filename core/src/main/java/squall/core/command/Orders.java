@@ -109,8 +109,9 @@ public final class Orders {
         state.noteAction(order.getActions(), reply.getNextBatch() == 0 && !order.getProvisional());
       }
       case SET_POLICY -> {
-        if (state.policies.mustWait(order.getSetPolicy())) {
-          return reply.setRuling(Ruling.RULING_SETTINGS_BEHIND);
+        Ruling ruling = state.policies.judge(order.getSetPolicy());
+        if (ruling != Ruling.RULING_ACCEPTED) {
+          return reply.setRuling(ruling);
         }
         long recorded = order.hasAudit() ? state.actionsWithNext() : 0;
         state.noteAction(recorded, true);

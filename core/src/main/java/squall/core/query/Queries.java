@@ -42,6 +42,7 @@ public final class Queries {
       case SELECT -> new IndexScan(state, rowFilters, query.getSelect());
       case OLDEST -> new OldestScan(state, rowFilters, query.getOldest());
       case FOLLOW -> new CompletionLogRead(state, rowFilters, query.getFollow());
+      case USAGE -> new UsageRead(state, query.getUsage());
       case TAIL -> new CompletionLogTail(state, query.getTail());
       case PARTS -> new PartsRead(state, query.getParts());
       case SWEEPS -> new SweepsRead(state, query.getSweeps());

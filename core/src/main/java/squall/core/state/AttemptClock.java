@@ -3,6 +3,8 @@ package squall.core.state;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
+import squall.api.Outcome;
+import squall.api.RunTime;
 import squall.core.proto.Verdict;
 
 /**
@@ -11,12 +13,17 @@ import squall.core.proto.Verdict;
  * recorded. See journal/run-times.md.
  */
 final class AttemptClock {
+  private static final int RENEWALS_IN_LEASE = 6;
   private static final long LONGEST_MS = Durations.LONGEST.toMillis();
 
   /**
    * @param endedMs and {@code leastRunMs} are as in {@link squall.api.Attempt}
    */
-  record Reading(long endedMs, OptionalLong leastRunMs) {}
+  record Reading(long endedMs, OptionalLong leastRunMs) {
+    RunTime runTime(Started job) {
+      return new RunTime(leastRunMs.orElse(endedMs - job.startedWallMs()), leastRunMs.isPresent());
+    }
+  }
 
   private final ApplyContext now;
 
@@ -35,11 +42,34 @@ final class AttemptClock {
       return new Reading(job.startedWallMs() + report.getRanMs(), OptionalLong.empty());
     }
     long withheldMs = report == null ? 0 : withheldMs(job, report);
-    // A silent worker may have died just after its last renewal.
-    long renewedMs = Math.min(now.clockMs, job.deadlineMs() - now.leaseMs - ApplyContext.TICK_MS);
+
     return new Reading(
         Math.max(job.startedWallMs(), now.wallMs - withheldMs),
-        OptionalLong.of(leastMs(job, report == null ? renewedMs : now.clockMs - withheldMs)));
+        OptionalLong.of(report == null ? renewedMs(job) : leastMs(job, now.clockMs - withheldMs)));
+  }
+
+  /** Up to its last renewal, just after which a silent worker may have died. */
+  long renewedMs(Started job) {
+    return leastMs(
+        job, Math.min(now.clockMs, job.deadlineMs() - now.leaseMs - ApplyContext.TICK_MS));
+  }
+
+  /**
+   * How long an attempt that ends now most likely ran. A machine that is lost went, on average,
+   * halfway to its next renewal. One whose job is cancelled is taken to be there until it has
+   * missed one.
+   */
+  long likelyMs(Started job, RunTime known, Outcome outcome) {
+    if (!known.atLeast()) {
+      return known.ms();
+    }
+    int renewalMs = now.leaseMs / RENEWALS_IN_LEASE;
+    int unseenMs =
+        outcome == Outcome.OUTCOME_LOST
+            ? renewalMs / 2
+            : outcome == Outcome.OUTCOME_CANCELLED ? 2 * renewalMs : 0;
+    return Math.min(
+        now.clockMs - job.startedClockMs(), known.ms() + ApplyContext.TICK_MS + unseenMs);
   }
 
   /** For one that goes on. */

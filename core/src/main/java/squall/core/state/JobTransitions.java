@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -55,6 +54,7 @@ public final class JobTransitions {
   private final StartOrder order;
   private final RowGroupIndex rowGroups;
   private final ObjectRecords objects;
+  private final SlotMeter meter;
 
   /** Jobs that are running or backing off. */
   private int timed;
@@ -79,7 +79,9 @@ public final class JobTransitions {
       Prerequisites prerequisites,
       StartOrder order,
       RowGroupIndex rowGroups,
-      ObjectRecords objects) {
+      ObjectRecords objects,
+      SlotMeter meter) {
+    this.meter = meter;
     this.objects = objects;
     this.order = order;
     this.rowGroups = rowGroups;
@@ -121,7 +123,7 @@ public final class JobTransitions {
   void restore(Started job) {
     timed += job.phase() == Phase.PHASE_WAITING ? 0 : 1;
     if (job.isRunning()) {
-      countRunning(job, 1, _ -> {});
+      countRunning(job, 1, /* restored= */ true);
     }
   }
 
@@ -193,13 +195,16 @@ public final class JobTransitions {
     if (job == null) {
       job = batches.started().add(batch, index);
     }
+    if (job.epoch() == 0) {
+      meter.countJob(batch.queue());
+    }
     Branches.raiseEpoch(job, now.branch);
     job.setPriority(bucket.kind().priority());
     job.setSize(bucket.kind().slots(), bucket.kind().memoryMib());
     job.beginAttempt(worker, now);
     timed++;
     extendLease(job);
-    countRunning(job, 1, Permits::take);
+    countRunning(job, 1, /* restored= */ false);
     updateRoom(batch);
     updateLength(batch, bucket);
     return job;
@@ -440,7 +445,7 @@ public final class JobTransitions {
     timed -= job.phase() == Phase.PHASE_WAITING ? 0 : 1;
     if (job.isRunning()) {
       job.setHeldBeforeMs(job.heldMs(now.clockMs));
-      countRunning(job, -1, Permits::giveBack);
+      countRunning(job, -1, /* restored= */ false);
       updateRoom(job.batch);
     }
     job.setPhase(Phase.PHASE_WAITING);
@@ -462,6 +467,7 @@ public final class JobTransitions {
       AttemptClock.Reading end =
           clock.end(job, verdict.getOutcome() == Outcome.OUTCOME_CANCELLED ? null : verdict);
       end.leastRunMs().ifPresent(record::setLeastRunMs);
+      meter.charge(job, clock.likelyMs(job, end.runTime(job), verdict.getOutcome()));
       Verdict kept = objects.keepFiles(job, verdict);
       record
           .setVerdict(kept.getRanMs() == 0 ? kept : kept.toBuilder().clearRanMs().build())
@@ -500,6 +506,7 @@ public final class JobTransitions {
   private void endAttempt(Started job, Attempt.Builder attempt) {
     countMissedSave(job, attempt.getCause());
     long heldMs = job.heldBeforeMs() + RunTime.of(attempt).ms();
+    meter.charge(job, clock.likelyMs(job, RunTime.of(attempt), attempt.getOutcome()));
     attempts.add(job, attempt.build());
     objects.abandoned(job);
     halt(job);
@@ -522,15 +529,19 @@ public final class JobTransitions {
   }
 
   /**
-   * Counts a job in or out of its queue and its pool, and uses the permits of each that has any.
+   * Counts a job in or out of its queue, its team and its pool, and uses the permits of each that
+   * has any.
    */
-  private void countRunning(Started job, int change, Consumer<Permits> use) {
+  private void countRunning(Started job, int change, boolean restored) {
     running += change;
     job.batch.running += change;
-    queues.change(job.batch.queue()).countRunning(change, job.slots(), use);
+    long slots = (long) change * job.slots();
+    QueueState queue = queues.change(job.batch.queue());
+    queue.countRunning(change, slots, restored);
+    queues.countInTeam(queue, change, slots, restored);
     if (!job.batch.poolKey().isEmpty()) {
       QueueState counted = queues.change(job.batch.poolKey());
-      counted.countRunning(change, job.slots(), use);
+      counted.countRunning(change, slots, restored);
       queues.dropIfIdle(counted);
     }
   }

@@ -29,6 +29,8 @@ import squall.core.proto.OutboxState;
 import squall.core.proto.PlacedRun;
 import squall.core.proto.Staged;
 import squall.core.proto.SweepsQuery;
+import squall.core.proto.UsageEntry;
+import squall.core.proto.UsageQuery;
 import squall.core.proto.Verdict;
 
 /** All that a query may ask of a partition. Nothing here changes what it would do next. */
@@ -152,6 +154,15 @@ public final class PartitionView {
 
   public ObjectRecords.Reader objects() {
     return state.objects.reader();
+  }
+
+  /** The hours or days that a query covers, and that may have usage. */
+  public List<Long> usagePeriods(UsageQuery query) {
+    return state.meter.periods(query);
+  }
+
+  public Iterable<UsageEntry> usage(UsageQuery query, long period) {
+    return state.meter.read(query, period);
   }
 
   public Checkpoint storedCheckpoint(long batch, int index, long sequence) {

@@ -6,9 +6,9 @@ import java.util.TreeMap;
 import squall.core.proto.StoredPermits;
 
 /**
- * One partition's rights to start jobs of a capped queue, or of a pool. Over all partitions,
- * running jobs, spare permits and permits on their way always add up to the cap, so no one need be
- * asked before a grant.
+ * One partition's rights to start jobs of a capped queue or a pool, or to fill slots of a team.
+ * Over all partitions, running jobs, spare permits and permits on their way always add up to the
+ * cap, so no one need be asked before a grant.
  *
  * <p>A new cap voids all permits. The jobs then running owe theirs to partition 0, which starts
  * deep in debt, learns from the delivery of the new cap how many they are, and settles up.
@@ -92,16 +92,19 @@ final class Permits {
     passedOver = shapes;
   }
 
-  void take() {
-    spare--;
-  }
-
-  void giveBack() {
-    if (owed > 0) {
-      owed--;
-      outgoing.merge(BANK, 1, Integer::sum);
-    } else {
-      receive(1);
+  /** Takes so many for jobs that start or, below 0, gives them back. */
+  void use(int count) {
+    if (count >= 0) {
+      spare -= count;
+      return;
+    }
+    int repaid = Math.min(owed, -count);
+    if (repaid > 0) {
+      owed -= repaid;
+      outgoing.merge(BANK, repaid, Integer::sum);
+    }
+    if (repaid < -count) {
+      receive(-count - repaid);
     }
   }
 

@@ -5,14 +5,20 @@ import com.google.common.collect.Streams;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import squall.api.Limits;
 import squall.api.SetQueueRequest;
+import squall.core.model.TeamKeys;
 import squall.core.proto.LendPermits;
 import squall.core.proto.Notice;
 import squall.core.proto.PermitTransfer;
 import squall.core.proto.QueuePolicy;
+import squall.core.proto.Ruling;
 import squall.core.proto.SetPolicy;
 
-/** Queues' weights, holds and caps, and the brake. Partition 0 decides them and tells the rest. */
+/**
+ * Queues' weights, holds and caps, teams and the brake. Partition 0 decides them and tells the
+ * rest.
+ */
 public final class Policies {
   /** In entries of formats 1 and 2, permits gather while the outbox is longer than this. */
   private static final int SHORT_OUTBOX = 2;
@@ -22,8 +28,10 @@ public final class Policies {
   private final ApplyContext now;
   private final Queues queues;
   private final NoticeOutbox outbox;
+  private final SlotMeter meter;
 
-  Policies(ApplyContext now, Queues queues, NoticeOutbox outbox) {
+  Policies(ApplyContext now, Queues queues, NoticeOutbox outbox, SlotMeter meter) {
+    this.meter = meter;
     this.now = now;
     this.queues = queues;
     this.outbox = outbox;
@@ -34,8 +42,34 @@ public final class Policies {
    * hold or a release is always taken, since it may be what stops the trouble. Hundreds of those
    * share a trip, so they do not count.
    */
-  public boolean mustWait(SetPolicy change) {
+  private boolean mustWait(SetPolicy change) {
     return !change.hasHeld() && outbox.policies() >= MOST_UNDER_WAY;
+  }
+
+  /** Whether a change may be made now. */
+  public Ruling judge(SetPolicy change) {
+    String name = change.getSettings().getName();
+    if (mustWait(change)) {
+      return Ruling.RULING_SETTINGS_BEHIND;
+    }
+    if (TeamKeys.isTeam(name) && !change.hasQueuePrefix() && policyOf(name).getName().isEmpty()) {
+      return Ruling.RULING_NO_SUCH_TEAM;
+    }
+    return change.getQueuePrefix().isEmpty()
+        ? Ruling.RULING_ACCEPTED
+        : judgePrefix(name, change.getQueuePrefix());
+  }
+
+  private Ruling judgePrefix(String team, String prefix) {
+    List<String> others =
+        queues.teams().stream()
+            .filter(it -> !it.name.equals(team))
+            .map(QueueState::queuePrefix)
+            .toList();
+    if (others.stream().anyMatch(other -> other.startsWith(prefix) || prefix.startsWith(other))) {
+      return Ruling.RULING_TEAMS_OVERLAP;
+    }
+    return others.size() < Limits.TEAMS ? Ruling.RULING_ACCEPTED : Ruling.RULING_TOO_MANY_TEAMS;
   }
 
   /** Returns the notice that tells the others, also of its place in the record of actions. */
@@ -51,6 +85,12 @@ public final class Policies {
     }
     if (settings.hasMaxRunning() && settings.getMaxRunning() != before.getMaxRunning()) {
       policy.setMaxRunning(settings.getMaxRunning()).setGeneration(outbox.nextSequence());
+    }
+    if (change.hasQueuePrefix() && change.getQueuePrefix().isEmpty()) {
+      policy.clear().setName(settings.getName());
+    } else if (change.hasQueuePrefix()
+        && !change.getQueuePrefix().equals(before.getQueuePrefix())) {
+      policy.setQueuePrefix(change.getQueuePrefix()).setGeneration(outbox.nextSequence());
     }
     adopt(policy.build());
     boolean onlyHeld = now.format >= 6 && !settings.hasWeight() && !settings.hasMaxRunning();
@@ -96,21 +136,26 @@ public final class Policies {
     }
   }
 
-  /** Returns how many of the queue's jobs are running here. */
+  /** Returns how many permits the queue's running jobs hold here. */
   public long adopt(QueuePolicy policy) {
     QueueState queue = queues.change(policy.getName());
+    QueuePolicy before = policyOf(queue.name);
+    boolean plain = policy.getWeight() <= 1 && policy.getMaxRunning() == 0 && !policy.getHeld();
+    queue.policy = plain && policy.getQueuePrefix().isEmpty() ? null : policy;
+    if (!policy.getQueuePrefix().equals(before.getQueuePrefix())) {
+      meter.file();
+      queues.assignTeams();
+    }
     if (policy.getMaxRunning() == 0) {
       queue.permits = null;
-    } else if (policy.getGeneration() != policyOf(queue.name).getGeneration()) {
-      queue.permits = Permits.underNewCap(now.partition, queue.running);
+    } else if (policy.getGeneration() != before.getGeneration()) {
+      queue.permits = Permits.underNewCap(now.partition, queue.permitsHeld());
     }
-    boolean plain = policy.getWeight() <= 1 && policy.getMaxRunning() == 0 && !policy.getHeld();
-    queue.policy = plain ? null : policy;
     queues.dropIfIdle(queue);
-    return queue.running;
+    return queue.permitsHeld();
   }
 
-  /** Every partition has this policy, and they were running this many of the queue's jobs. */
+  /** Every partition has this policy, and their running jobs held this many permits. */
   public void delivered(QueuePolicy policy, long runningElsewhere) {
     if (isCurrent(policy.getName(), policy.getGeneration())) {
       permits(policy.getName()).settle(policy.getMaxRunning(), runningElsewhere);
@@ -121,7 +166,7 @@ public final class Policies {
     if (isCapped(loan.getQueue()) && loan.getPassedOverCount() > 0) {
       permits(loan.getQueue()).call(loan.getPassedOverList());
     } else if (isCapped(loan.getQueue()) && loan.getTo() != now.partition) {
-      int running = queues.change(loan.getQueue()).running;
+      int running = queues.change(loan.getQueue()).permitsHeld();
       permits(loan.getQueue()).lend(loan.getTo(), loan.getCount(), running);
     }
   }

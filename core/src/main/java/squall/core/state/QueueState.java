@@ -1,22 +1,24 @@
 package squall.core.state;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.PoolKeys;
+import squall.core.model.TeamKeys;
 import squall.core.proto.QueueHint;
 import squall.core.proto.QueuePolicy;
 import squall.core.proto.StoredQueue;
 
 /**
- * One queue in one partition. It exists while it has unfinished jobs here, or a policy. A pool is
- * kept in the same way, and has only running jobs: see {@link PoolKeys}.
+ * One queue in one partition. It exists while it has unfinished jobs here, or a policy. A pool or a
+ * team is kept in the same way, and has only running jobs: see {@link PoolKeys}.
  */
 public final class QueueState {
   private static final int MAX_SET_ASIDE = 256;
 
   final String name;
+  final boolean isTeam;
   long unfinished;
   int running;
   long runningSlots;
@@ -24,6 +26,11 @@ public final class QueueState {
 
   /** Present under a cap. */
   @Nullable Permits permits;
+
+  @Nullable QueueState team;
+
+  /** What its running attempts have been charged so far. See {@link SlotMeter}. */
+  long advanceSlotMs;
 
   /**
    * Some or all of its batches that have held or blocked jobs. Replicas that were upgraded at
@@ -36,12 +43,14 @@ public final class QueueState {
 
   QueueState(String name) {
     this.name = name;
+    isTeam = TeamKeys.isTeam(name);
   }
 
   /** Its running jobs are counted as they are restored. */
   QueueState(StoredQueue stored) {
     this(stored.getName());
     unfinished = stored.getUnfinished();
+    advanceSlotMs = stored.getAdvanceSlotMs();
     setAside.addAll(stored.getSetAsideList());
     policy = stored.hasPolicy() ? stored.getPolicy() : null;
     permits = stored.hasPermits() ? new Permits(stored.getPermits()) : null;
@@ -49,7 +58,11 @@ public final class QueueState {
 
   StoredQueue encode() {
     StoredQueue.Builder stored =
-        StoredQueue.newBuilder().setName(name).setUnfinished(unfinished).addAllSetAside(setAside);
+        StoredQueue.newBuilder()
+            .setName(name)
+            .setUnfinished(unfinished)
+            .addAllSetAside(setAside)
+            .setAdvanceSlotMs(advanceSlotMs);
     if (policy != null) {
       stored.setPolicy(policy);
     }
@@ -64,20 +77,35 @@ public final class QueueState {
     }
   }
 
-  void countRunning(int change, int slots, Consumer<Permits> use) {
-    running += change;
-    runningSlots += (long) change * slots;
-    if (permits != null) {
-      use.accept(permits);
+  /** Counts jobs in or out. Those that are restored have their permits already. */
+  void countRunning(int jobs, long slots, boolean restored) {
+    running += jobs;
+    runningSlots += slots;
+    if (permits != null && !restored) {
+      permits.use(Ints.saturatedCast(isTeam ? slots : jobs));
     }
+  }
+
+  /** Those that its running jobs would hold under a cap. */
+  int permitsHeld() {
+    return isTeam ? Ints.saturatedCast(runningSlots) : running;
+  }
+
+  /** Empty unless it is a team. */
+  String queuePrefix() {
+    return policy == null ? "" : policy.getQueuePrefix();
   }
 
   boolean isHeld() {
     return policy != null && policy.getHeld();
   }
 
-  /** How many more of its jobs may start here. */
-  public int room() {
+  /** How many more of its jobs of this width may start here, by its own limits and its team's. */
+  public int roomFor(int slots) {
+    return team == null ? room() : Math.min(room(), team.room() / Math.max(1, slots));
+  }
+
+  int room() {
     return isHeld() ? 0 : permits == null ? Integer.MAX_VALUE : permits.spare();
   }
 

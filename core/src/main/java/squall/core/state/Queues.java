@@ -2,18 +2,23 @@ package squall.core.state;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.Footprints;
 import squall.core.model.PoolKeys;
 import squall.core.model.Store;
+import squall.core.model.TeamKeys;
 import squall.core.proto.Hints;
 import squall.core.proto.Image;
 import squall.core.proto.LaneHint;
@@ -42,6 +47,9 @@ public final class Queues {
   /** Capped queues that have changed, and so may have permits to send, by name. */
   private final SortedSet<String> changedCapped = new TreeSet<>();
 
+  /** By their prefixes. */
+  private final NavigableMap<String, QueueState> teams = new TreeMap<>();
+
   private long lastLane;
   private long changedAt;
   private long laneBytes;
@@ -61,6 +69,7 @@ public final class Queues {
       }
     }
     image.getLanesList().forEach(this::add);
+    assignTeams();
   }
 
   void save(Image.Builder image) {
@@ -133,7 +142,12 @@ public final class Queues {
 
   /** The queue, made if need be, for a caller that is about to change it. */
   QueueState change(String name) {
-    QueueState queue = queues.computeIfAbsent(name, QueueState::new);
+    QueueState queue = queues.get(name);
+    if (queue == null) {
+      queue = new QueueState(name);
+      queue.team = TeamKeys.teamOf(name, teams);
+      queues.put(name, queue);
+    }
     if (queue.notedAt != now.index) {
       queue.notedAt = now.index;
       changedAt = now.index;
@@ -143,6 +157,32 @@ public final class Queues {
       changedCapped.add(name);
     }
     return queue;
+  }
+
+  Collection<QueueState> teams() {
+    return teams.values();
+  }
+
+  /** After a team's prefix has changed: moves queues to their teams, with their running jobs. */
+  void assignTeams() {
+    teams.clear();
+    queues.values().stream()
+        .filter(team -> !team.queuePrefix().isEmpty())
+        .forEach(team -> teams.put(team.queuePrefix(), team));
+    for (QueueState queue : List.copyOf(queues.values())) {
+      QueueState team = TeamKeys.teamOf(queue.name, teams);
+      if (!Objects.equals(team, queue.team)) {
+        countInTeam(queue, -queue.running, -queue.runningSlots, false);
+        queue.team = team;
+        countInTeam(queue, queue.running, queue.runningSlots, false);
+      }
+    }
+  }
+
+  void countInTeam(QueueState queue, int jobs, long slots, boolean restored) {
+    if (queue.team != null && jobs != 0) {
+      change(queue.team.name).countRunning(jobs, slots, restored);
+    }
   }
 
   void dropIfIdle(QueueState queue) {

@@ -33,6 +33,7 @@ public final class State {
   public final Families families;
   public final Queues queues;
   public final Timers timers;
+  public final SlotMeter meter;
   public final Records records;
   public final CompletionLog journal;
   public final CompletionLogPruner pruner;
@@ -92,6 +93,7 @@ public final class State {
     families = new Families(batches);
     queues = new Queues(store, now, image);
     timers = new Timers(batches.started(), now);
+    meter = new SlotMeter(store, now, queues, batches.started(), image.getMeter());
     records = new Records(store);
     journal = new CompletionLog(store, image.getTotals().getEnded() - image.getUnlisted());
     pruner = new CompletionLogPruner(store, journal, image.getPruning());
@@ -121,7 +123,8 @@ public final class State {
             prerequisites,
             new StartOrder(lengths),
             rowGroups,
-            objects);
+            objects,
+            meter);
     Questions questions = new Questions(store, now, outbox);
     dependants = new Dependants(store, now, batches, queues, ledger, questions, image.getDueList());
     failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
@@ -132,7 +135,7 @@ public final class State {
     deletedKeys = new KeysOfDeletedJobs(store, keys);
     watches = new Watches(store, now, queues);
 
-    policies = new Policies(now, queues, outbox);
+    policies = new Policies(now, queues, outbox, meter);
     repairs = new Repairs(now, batches, queues, outbox, policies, dependants, image.getRepairs());
     started = new StartedImage(store, batches.started(), checkpoints, image);
     started.restore(batches::pin, ledger::restore);
@@ -232,6 +235,7 @@ public final class State {
             .setUnlisted(queues.totals().getEnded() - journal.end())
             .setPruning(pruner.encode())
             .setRepairs(repairs.encode())
+            .setMeter(meter.encode())
             .setAppliedIndex(now.index)
             .setClockMs(now.clockMs)
             .setStoodClockMs(now.stoodClockMs)

@@ -187,6 +187,11 @@ final class TableKeys {
     return table('w', 12).putLong(batch).putInt(number).array();
   }
 
+  /** The usage of an hour or a day since 1970. */
+  static byte[] usage(char unit, long number) {
+    return table('m', 9).put((byte) unit).putLong(number).array();
+  }
+
   static byte[] failureCounts(long sweep) {
     return numbered('M', sweep);
   }

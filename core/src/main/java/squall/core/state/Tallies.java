@@ -89,7 +89,7 @@ final class Tallies {
       }
     }
     for (QueueState each : queues.all()) {
-      if (counted.test(each.name) && !PoolKeys.isPool(each.name)) {
+      if (counted.test(each.name) && !PoolKeys.isPool(each.name) && !each.isTeam) {
         sum.setRunning(sum.getRunning() + each.running).setQueued(sum.getQueued() - each.running);
         if (each.isHeld()) {
           long queued = each.unfinished - each.running;

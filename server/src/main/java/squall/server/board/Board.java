@@ -13,8 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -22,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.PoolKeys;
+import squall.core.model.TeamKeys;
 import squall.core.proto.Hints;
 import squall.core.proto.LaneHint;
 import squall.core.proto.LaneKey;
@@ -46,6 +49,8 @@ public final class Board implements HintListener {
   private final List<PartitionHints> partitions;
   private final Map<String, QueueView> queues = new LinkedHashMap<>();
   private final Map<String, QueueView> pools = new LinkedHashMap<>();
+  private final Map<String, QueueView> teams = new LinkedHashMap<>();
+  private final NavigableMap<String, QueueView> teamsByPrefix = new TreeMap<>();
   private final Map<LaneKey, Line> lines = new HashMap<>();
   private final ShapeGroups groups = new ShapeGroups();
   private final List<IntConsumer> partitionListeners = new ArrayList<>();
@@ -56,10 +61,11 @@ public final class Board implements HintListener {
   private Consumer<QueueView> cappedListener = _ -> {};
 
   private @Nullable String diskShortage;
+  private boolean prefixChanged;
   private long lastLine;
   private long grants;
 
-  /** The turn of the queue served last. A queue that was idle rejoins here, not far behind. */
+  /** The turn of the team served last. One that was idle rejoins here, not far behind. */
   private double turn;
 
   public Board(int partitionCount, Loop loop) {
@@ -93,8 +99,8 @@ public final class Board implements HintListener {
   }
 
   /**
-   * Is told when the lanes or permits of a pool or a capped queue change. It must not call the
-   * board.
+   * Is told when the lanes or permits of a pool, or of a queue or team with a limit, change. It
+   * must not call the board.
    */
   public void onCappedChange(Consumer<QueueView> listener) {
     cappedListener = listener;
@@ -138,8 +144,14 @@ public final class Board implements HintListener {
   public void asked(LaneView lane, int jobs) {
     Line line = lane.line;
     QueueView queue = line.queue();
-    turn = Math.max(turn, queue.turn);
-    queue.turn = turn + (double) jobs * line.key.getShape().getSlots() / queue.weight();
+    QueueView sharer = line.sharer();
+    double slots = (double) jobs * lane.slots();
+    turn = Math.max(turn, sharer.turn);
+    sharer.turn = turn + slots / sharer.weight();
+    if (sharer.isTeam()) {
+      sharer.queuesTurn = Math.max(sharer.queuesTurn, queue.turn);
+      queue.turn = sharer.queuesTurn + slots / queue.weight();
+    }
     line.served = ++grants;
     line.family.turns.take(grants);
     addPending(lane, jobs);
@@ -196,6 +208,20 @@ public final class Board implements HintListener {
 
   public @Nullable QueueView pool(String name) {
     return pools.get(PoolKeys.of(name));
+  }
+
+  /** Each is named by its {@link TeamKeys key}. */
+  public Collection<QueueView> teams() {
+    return Collections.unmodifiableCollection(teams.values());
+  }
+
+  /** Keeps a team's narrower jobs from the permits that one job of this lane needs. */
+  public void saveFor(QueueView team, @Nullable LaneView wide) {
+    if (!Objects.equals(wide, team.savingFor)) {
+      team.savingFor = wide;
+      QueueView.markStale(team.roomWatchers);
+      team.contenders.forEach(contender -> contender.announce(PartitionHints.ALL, workListener));
+    }
   }
 
   public Totals totals(int partition) {
@@ -271,9 +297,12 @@ public final class Board implements HintListener {
   /** The lane, and even its queue, may be gone by the time that a grant is answered. */
   private void addPending(LaneView lane, int jobs) {
     lane.pending += jobs;
-    lane.forEachPart(part -> part.pending += jobs);
-    QueueView queue = lane.line.queue();
-    queue.pendingSlots += (long) jobs * lane.line.key.getShape().getSlots();
+    lane.forEachPart(part -> part.pending += jobs * part.owner.cost(lane));
+    Contender contender = lane.line.contender;
+    contender.queue.pendingSlots += (long) jobs * lane.slots();
+    if (contender.team != null) {
+      contender.team.pendingSlots += (long) jobs * lane.slots();
+    }
     rerank(lane.line);
     lane.forEachPart(part -> changed(part.owner, lane.partition));
   }
@@ -297,8 +326,29 @@ public final class Board implements HintListener {
     for (QueueHint hint : hints.getQueuesList()) {
       update(named(hint.getName()), view, hint);
     }
+    if (prefixChanged) {
+      assignTeams();
+    }
     for (LaneHint hint : hints.getLanesList()) {
       apply(view, hint);
+    }
+  }
+
+  /** The lanes of a queue that changes its team are taken off the board, and put on anew. */
+  private void assignTeams() {
+    prefixChanged = false;
+    teamsByPrefix.clear();
+    teams.values().forEach(team -> teamsByPrefix.put(team.queuePrefix(), team));
+    teamsByPrefix.remove("");
+    for (QueueView queue : List.copyOf(queues.values())) {
+      QueueView team = TeamKeys.teamOf(queue.name(), teamsByPrefix);
+      if (!Objects.equals(team, queue.team)) {
+        Map<LaneView, LaneHint> lanes = new LinkedHashMap<>();
+        queue.lines.forEach(line -> line.lanes.forEach(lane -> lanes.put(lane, lane.hint())));
+        lanes.keySet().forEach(this::remove);
+        queue.team = team;
+        lanes.forEach((lane, hint) -> apply(lane.partition, hint));
+      }
     }
   }
 
@@ -312,21 +362,29 @@ public final class Board implements HintListener {
       }
     }
     Set<String> names = full.getQueuesList().stream().map(QueueHint::getName).collect(toSet());
-    Stream.concat(queues.values().stream(), pools.values().stream())
+    Stream.of(queues, pools, teams)
+        .flatMap(kind -> kind.values().stream())
         .filter(queue -> queue.parts.containsKey(view.number) && !names.contains(queue.name()))
         .toList()
         .forEach(queue -> update(queue, view, QueueHint.getDefaultInstance()));
   }
 
   private void update(QueueView queue, PartitionHints view, QueueHint hint) {
-    queue.update(queue.part(view), hint, view.heardMs);
+    QueuePart part = queue.part(view);
+    prefixChanged |=
+        queue.isTeam()
+            && !hint.getPolicy().getQueuePrefix().equals(part.hint.getPolicy().getQueuePrefix());
+    queue.update(part, hint, view.heardMs);
     changed(queue, view);
     noteIfCapped(queue);
+    // What a lane claims of one kind of permits depends on the others.
+    if (queue.team != null) {
+      noteIfCapped(queue.team);
+    }
     if (!pools.isEmpty()) {
-      // What a lane claims of a queue's permits depends on its pool's, and the other way round.
       for (Contender contender : queue.contenders) {
         if (contender.pool != null) {
-          noteIfCapped(queue.isPool() ? contender.queue : contender.pool);
+          contender.forEachOwner(this::noteIfCapped);
         }
       }
     }
@@ -366,9 +424,20 @@ public final class Board implements HintListener {
     return lane;
   }
 
-  /** A queue or a pool, made if need be. */
+  /** A queue, a pool or a team, made if need be. */
   private QueueView named(String name) {
-    return (PoolKeys.isPool(name) ? pools : queues).computeIfAbsent(name, QueueView::new);
+    Map<String, QueueView> kind = kindOf(name);
+    QueueView queue = kind.get(name);
+    if (queue == null) {
+      queue = new QueueView(name);
+      queue.team = TeamKeys.teamOf(name, teamsByPrefix);
+      kind.put(name, queue);
+    }
+    return queue;
+  }
+
+  private Map<String, QueueView> kindOf(String name) {
+    return PoolKeys.isPool(name) ? pools : TeamKeys.isTeam(name) ? teams : queues;
   }
 
   private Line newLine(LaneKey key) {
@@ -388,7 +457,7 @@ public final class Board implements HintListener {
     }
     family.lines++;
     Line line = new Line(key, family, id, loop.nowMs(), grants);
-    queue.lines.add(line);
+    contender.forEachOwner(owner -> owner.lines.add(line));
     contender.shapes.merge(key.getShape(), 1, Integer::sum);
     if (key.getSweep() != 0) {
       linesBySweep.put(key.getSweep(), line);
@@ -397,20 +466,21 @@ public final class Board implements HintListener {
       preempting.add(line);
       preemptingListener.run();
     }
-    if (contender.pool != null) {
-      contender.pool.lines.add(line);
-    }
+
     return line;
   }
 
   private Contender newContender(QueueView queue, ShapeGroup group, long id) {
     String poolName = group.shape().getPool();
     QueueView pool = poolName.isEmpty() ? null : named(PoolKeys.of(poolName));
-    Contender contender = new Contender(queue, pool, group, id);
-    queue.contenders.add(contender);
-    if (pool != null) {
-      pool.contenders.add(contender);
+    TeamContender within = null;
+    if (queue.team != null) {
+      within = group.teams.computeIfAbsent(queue.team, team -> new TeamContender(team, group, id));
+      within.members++;
+      within.team.widest = Math.max(within.team.widest, group.shape().getSlots());
     }
+    Contender contender = new Contender(queue, pool, within, group, id);
+    contender.forEachOwner(owner -> owner.contenders.add(contender));
     return contender;
   }
 
@@ -434,11 +504,9 @@ public final class Board implements HintListener {
     lines.remove(line.key);
     linesBySweep.remove(line.key.getSweep(), line);
     preempting.remove(line);
-    contender.queue.lines.remove(line);
+    contender.forEachOwner(owner -> owner.lines.remove(line));
     contender.shapes.computeIfPresent(line.key.getShape(), (_, n) -> n > 1 ? n - 1 : null);
-    if (contender.pool != null) {
-      contender.pool.lines.remove(line);
-    }
+
     if (--line.family.lines == 0) {
       contender.rerankSiblings();
       contender.siblings.remove(line.key.getSweep());
@@ -454,12 +522,16 @@ public final class Board implements HintListener {
 
   private void remove(Contender contender) {
     ShapeGroup group = contender.group;
-    contender.rerank();
-    contender.queue.contenders.remove(contender);
-    if (contender.pool != null) {
-      contender.pool.contenders.remove(contender);
+    contender.among.remove(contender);
+    contender.forEachOwner(owner -> owner.contenders.remove(contender));
+    TeamContender within = contender.within;
+    if (within != null) {
+      within.team.roomWatchers.remove(contender);
+      if (--within.members == 0) {
+        group.rivals.remove(within);
+        group.teams.remove(within.team);
+      }
     }
-    group.stale.remove(contender);
     group.members.remove(contender.queue);
     if (group.members.isEmpty()) {
       groups.remove(group);
@@ -477,7 +549,7 @@ public final class Board implements HintListener {
       queue.contenders.forEach(contender -> contender.announce(view.bit, workListener));
     }
     if (queue.parts.isEmpty()) {
-      (queue.isPool() ? pools : queues).remove(queue.name(), queue);
+      kindOf(queue.name()).remove(queue.name(), queue);
     }
   }
 

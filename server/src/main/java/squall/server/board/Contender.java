@@ -17,7 +17,7 @@ import squall.server.board.Line.Rank;
  * One queue's lines in one group. Their order among themselves does not depend on the queue's share
  * or permits, so a grant moves this in its group, and not each of them.
  */
-final class Contender extends Ranking.Member<Contender> {
+final class Contender extends Rival {
   /** A dispatcher that finds machines for these asks for the next by itself. */
   private static final int LINES_ANNOUNCED = 16;
 
@@ -26,6 +26,8 @@ final class Contender extends Ranking.Member<Contender> {
   /** That from which all its jobs take a permit. */
   final @Nullable QueueView pool;
 
+  final @Nullable QueueView team;
+  final @Nullable TeamContender within;
   final ShapeGroup group;
 
   /** By their sweep, or 0 for the lines that all jobs may share. */
@@ -42,20 +44,29 @@ final class Contender extends Ranking.Member<Contender> {
   /** Its lines that have jobs to give. */
   int rankedLines;
 
-  /** Its place in its group, which holds it only while it has jobs to give. */
-  private @Nullable Rank rank;
-
-  Contender(QueueView queue, @Nullable QueueView pool, ShapeGroup group, long id) {
-    super(id);
+  Contender(
+      QueueView queue,
+      @Nullable QueueView pool,
+      @Nullable TeamContender within,
+      ShapeGroup group,
+      long id) {
+    super(within == null ? group.rivals : within.queues, id);
     this.queue = queue;
     this.pool = pool;
+    this.within = within;
     this.group = group;
-    partitions = PartitionHints.ALL;
+    team = within == null ? null : within.team;
   }
 
-  /** Only while its group holds it. */
-  Rank rank() {
-    return Objects.requireNonNull(rank);
+  /** Visits what counts its jobs: its queue, and any pool and team. */
+  void forEachOwner(Consumer<QueueView> visitor) {
+    visitor.accept(queue);
+    if (pool != null) {
+      visitor.accept(pool);
+    }
+    if (team != null) {
+      visitor.accept(team);
+    }
   }
 
   void markStale(Siblings changed) {
@@ -63,33 +74,43 @@ final class Contender extends Ranking.Member<Contender> {
     markStale();
   }
 
+  @Override
   void markStale() {
     if (!siblings.isEmpty()) {
-      group.stale.add(this);
+      super.markStale();
     }
   }
 
+  @Override
   void rerank() {
-    if (rank != null) {
-      group.ranked.remove(this);
-    }
-    rank = best(Fit.ANY);
-    if (rank != null) {
-      memoryMib = ranked.leastMemoryMib();
-      group.ranked.add(this);
-    }
+    group.rankedQueues -= rank == null ? 0 : 1;
+    super.rerank();
+    group.rankedQueues += rank == null ? 0 : 1;
+  }
+
+  @Override
+  long leastNeededMib() {
+    return ranked.leastMemoryMib();
+  }
+
+  @Override
+  void watch() {
     queue.watchers.add(this);
     if (pool != null) {
       pool.watchers.add(this);
     }
+    if (team != null) {
+      team.roomWatchers.add(this);
+    }
   }
 
+  @Override
   @Nullable Rank best(Fit fit) {
     rerankSiblings();
-    Search search =
-        new Search(
-            fit,
-            queue.openPartitions() & (pool == null ? PartitionHints.ALL : pool.openPartitions()));
+    long open = queue.openPartitions();
+    open &= pool == null ? PartitionHints.ALL : pool.openPartitions();
+    open &= team == null ? PartitionHints.ALL : team.openPartitions();
+    Search search = new Search(fit, open);
     ranked.first(fit.memoryMib(), search.open, search);
     return search.best;
   }
@@ -109,11 +130,6 @@ final class Contender extends Ranking.Member<Contender> {
         some -> some.ranked.first(Long.MAX_VALUE, partitions, enough) != null);
   }
 
-  @Override
-  public int compareTo(Contender other) {
-    return rank().compareTo(other.rank());
-  }
-
   void rerankSiblings() {
     while (!stale.isEmpty()) {
       Siblings changed = stale.removeFirst();
@@ -121,7 +137,7 @@ final class Contender extends Ranking.Member<Contender> {
         ranked.remove(changed);
       }
       Line first = changed.ranked.first();
-      changed.rank = first == null ? null : first.rank();
+      changed.rank = first == null ? null : first.rankInTeam();
       if (first != null) {
         changed.memoryMib = changed.ranked.leastMemoryMib();
         changed.partitions = changed.ranked.allPartitions();
@@ -152,7 +168,7 @@ final class Contender extends Ranking.Member<Contender> {
       }
       Line found =
           next.ranked.first(fit.memoryMib(), open, line -> fit.allows(line) && line.hasAvailable());
-      best = found == null ? best : Rank.better(best, found.rank());
+      best = found == null ? best : Rank.better(best, found.rankInTeam());
       return bound.line().equals(found);
     }
   }

@@ -3,6 +3,7 @@ package squall.server.board;
 import java.util.Comparator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import squall.core.proto.LaneHint;
 
 /** One partition's part of a {@link Line}. */
 public final class LaneView {
@@ -19,6 +20,7 @@ public final class LaneView {
   /** Its pool in that partition. */
   final @Nullable QueuePart poolPart;
 
+  final @Nullable QueuePart teamPart;
   final Line line;
   private final long id;
   long waiting;
@@ -37,6 +39,7 @@ public final class LaneView {
     this.partition = partition;
     part = line.queue().part(partition);
     poolPart = line.contender.pool == null ? null : line.contender.pool.part(partition);
+    teamPart = line.contender.team == null ? null : line.contender.team.part(partition);
     this.line = line;
     this.id = id;
   }
@@ -84,20 +87,37 @@ public final class LaneView {
   /** How many more jobs are worth asking it for. */
   public long available() {
     long room = poolPart == null ? part.room() : Math.min(part.room(), poolPart.room());
-    return Math.min(unasked(), room);
+    return Math.min(unasked(), teamPart == null ? room : Math.min(room, teamPart.roomFor(this)));
   }
 
-  /** The same, were it not for its queue's hold or cap, or its pool. */
+  /** The same, were it not for its queue's hold or cap, its pool or its team. */
   long unasked() {
     return partition.grants() ? Math.max(0, startable - pending) : 0;
   }
 
-  /** Visits what counts its jobs: its queue's part, and its pool's if it has one. */
+  /** Visits what counts its jobs: its queue's part, and any pool's and team's. */
   void forEachPart(Consumer<QueuePart> visitor) {
     visitor.accept(part);
     if (poolPart != null) {
       visitor.accept(poolPart);
     }
+    if (teamPart != null) {
+      visitor.accept(teamPart);
+    }
+  }
+
+  /** What would put it on the board again. */
+  LaneHint hint() {
+    LaneHint.Builder hint =
+        LaneHint.newBuilder()
+            .setId(id)
+            .setKey(line.key)
+            .setWaiting(waiting)
+            .setStartable(startable)
+            .setOldestMs(oldestMs)
+            .setLength(length)
+            .setSliceTakers(sliceTakers);
+    return (sweepRoom == Long.MAX_VALUE ? hint : hint.setSweepRoom((int) sweepRoom)).build();
   }
 
   void noteServed(long nowMs) {

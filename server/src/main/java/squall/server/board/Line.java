@@ -31,14 +31,16 @@ public final class Line extends Ranking.Member<Line> {
   private int filledLanes;
 
   /**
-   * The order of dispatch: priority, then the queue furthest below its share, then age. Within a
-   * queue, each large sweep takes turns with the rest, so that nothing is stuck behind one. Of one
-   * sweep's lines, that with the longest job comes first, and then that which needs the most
-   * memory.
+   * The order of dispatch: priority, then the team and then the queue furthest below its share,
+   * then age. Within a queue, each large sweep takes turns with the rest, so that nothing is stuck
+   * behind one. Of one sweep's lines, that with the longest job comes first, and then that which
+   * needs the most memory.
    */
   public record Rank(
       Line line,
       int priority,
+      double teamShare,
+      double teamTurn,
       double share,
       double queueTurn,
       long served,
@@ -52,9 +54,16 @@ public final class Line extends Ranking.Member<Line> {
     @Override
     public int compareTo(Rank other) {
       int order = Integer.compare(other.priority, priority);
+      order = order != 0 ? order : Double.compare(teamShare, other.teamShare);
+      order = order != 0 ? order : Double.compare(teamTurn, other.teamTurn);
       order = order != 0 ? order : Double.compare(share, other.share);
       order = order != 0 ? order : Double.compare(queueTurn, other.queueTurn);
       return order != 0 ? order : compareInQueue(other);
+    }
+
+    Rank in(QueueView team) {
+      return new Rank(
+          line, priority, team.share(), team.turn, share, queueTurn, served, length, oldestMs);
     }
 
     int compareInQueue(Rank other) {
@@ -126,10 +135,23 @@ public final class Line extends Ranking.Member<Line> {
   }
 
   public Rank rank() {
+    return contender.team == null ? rankInTeam() : rankInTeam().in(contender.team);
+  }
+
+  /** As if its queue were a team by itself. */
+  Rank rankInTeam() {
     QueueView queue = queue();
 
     return new Rank(
-        this, priority, queue.share(), queue.turn, family.turns.served, length, oldestMs);
+        this,
+        priority,
+        queue.share(),
+        queue.turn,
+        queue.share(),
+        queue.turn,
+        family.turns.served,
+        length,
+        oldestMs);
   }
 
   /** The order of {@link Rank}, among lines that take their turns alike. */
@@ -148,6 +170,11 @@ public final class Line extends Ranking.Member<Line> {
 
   public QueueView queue() {
     return contender.queue;
+  }
+
+  /** What it shares the fleet as: its team, or else its queue. */
+  public QueueView sharer() {
+    return contender.team == null ? contender.queue : contender.team;
   }
 
   public ShapeGroup group() {
@@ -225,7 +252,9 @@ public final class Line extends Ranking.Member<Line> {
 
   /** Whether it must leave its permits to more urgent jobs that wait for the same machines. */
   boolean isOutranked() {
-    return queue().outranks(this) || (contender.pool != null && contender.pool.outranks(this));
+    return queue().outranks(this)
+        || (contender.pool != null && contender.pool.outranks(this))
+        || (contender.team != null && contender.team.outranks(this));
   }
 
   int shapeHash() {

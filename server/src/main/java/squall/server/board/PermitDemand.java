@@ -64,6 +64,11 @@ final class PermitDemand {
     sinceMs = nowMs;
   }
 
+  /** Its partition has too few permits for one of its jobs, so those do not count against it. */
+  void gathers(long nowMs) {
+    sinceMs = Math.max(sinceMs, nowMs);
+  }
+
   /** The permits have gone to lanes that it has to wait for. */
   void waited() {
     offeredMs = 0;

@@ -76,7 +76,9 @@ final class PermitUse {
     if (hadSpare || served != null) {
       for (LaneView lane : Iterables.filter(part.claimants(), it -> isPassedOver(it, nowMs))) {
         PermitDemand claim = claims.computeIfAbsent(lane, _ -> new PermitDemand(nowMs));
-        if (claim.sinceMs() < nowMs && part.claim(lane) > 0) {
+        if (part.owner.cost(lane) > Math.max(1, part.hint.getSparePermits())) {
+          claim.gathers(nowMs);
+        } else if (claim.sinceMs() < nowMs && part.claim(lane) > 0) {
           judge(lane, claim, nowMs, served != null && !isAhead.test(lane, served));
         }
       }

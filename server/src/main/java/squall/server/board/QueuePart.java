@@ -1,6 +1,8 @@
 package squall.server.board;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.QueueHint;
 
-/** One queue or pool in one partition. */
+/** One queue, pool or team in one partition. */
 public final class QueuePart {
   /** Lanes take permits by priority, then by their queue's share, then by age. */
   public static final Comparator<LaneView> FIRST_SERVED =
@@ -30,7 +32,10 @@ public final class QueuePart {
   /** It had no {@link #room} when its queue last looked. */
   boolean closed;
 
-  /** Jobs in this server's grants that are not yet answered. */
+  /** Its {@link #room} then. */
+  long lastRoom = Long.MAX_VALUE;
+
+  /** The permits for this server's grants that are not yet answered. */
   int pending;
 
   /** Its lanes with startable jobs, by their queue. Only what has permits needs them in order. */
@@ -117,7 +122,7 @@ public final class QueuePart {
     if (inOrder == null || inOrder.isEmpty()) {
       return List.of();
     }
-    if (!owner.isPool()) {
+    if (!owner.isPool() && !owner.isTeam()) {
       return Objects.requireNonNull(inOrder.get(owner));
     }
     List<TreeSet<LaneView>> open =
@@ -130,13 +135,25 @@ public final class QueuePart {
 
   /**
    * How many of its permits a lane has a use for. A job in a pool and under a cap needs both
-   * permits in one partition. So the pool's go first, and the queue's follow them.
+   * permits in one partition. So the pool's go first, the queue's follow them, and a team's come
+   * last.
    */
   public long claim(LaneView lane) {
-    if (partition.cramped || lane.line.isOutranked()) {
+    QueueView team = lane.line.contender.team;
+    if (partition.cramped || lane.line.isOutranked() || (team != null && team.bars(lane.slots()))) {
       return 0;
     }
     long wanted = use == null ? lane.startable : Math.min(lane.startable, use.limit(lane));
+    if (owner.isTeam()) {
+      long others =
+          lane.poolPart == null
+              ? lane.part.spare()
+              : Math.min(lane.part.spare(), lane.poolPart.spare());
+      return Math.min(wanted, others) * lane.slots();
+    }
+    if (owner.isPool() && team != null) {
+      wanted = Math.min(wanted, Math.ceilDiv(team.room(), lane.slots()));
+    }
     if (lane.poolPart == null) {
       return wanted;
     }
@@ -157,14 +174,38 @@ public final class QueuePart {
     }
   }
 
-  /** How many more jobs its hold and its permits let this server ask for. */
+  Collection<TreeSet<LaneView>> lanesByQueue() {
+    return inOrder == null ? List.of() : inOrder.values();
+  }
+
+  /** Those that are spare, and those that its running jobs hold. */
+  public int permits() {
+    return Ints.saturatedCast(
+        hint.getSparePermits() + (owner.isTeam() ? hint.getRunningSlots() : hint.getRunning()));
+  }
+
+  /** For a team: how many more of a lane's jobs this server may ask for. */
+  long roomFor(LaneView lane) {
+    LaneView wide = owner.savingFor;
+    boolean yields =
+        wide != null
+            && wide.partition() == partition()
+            && wide.slots() > lane.slots()
+            && wide.priority() >= lane.priority();
+    return Math.max(0, room() - (wide != null && yields ? wide.slots() : 0)) / lane.slots();
+  }
+
+  /** How many more permits its hold and its cap let this server ask for. */
   long room() {
+    long spare = spare();
+    return spare == Long.MAX_VALUE ? spare : Math.max(0, spare - pending);
+  }
+
+  private long spare() {
     if (!hint.hasPolicy() && !owner.isPool()) {
       return Long.MAX_VALUE;
     }
-    return hint.getPolicy().getHeld()
-        ? 0
-        : isCapped() ? Math.max(0, hint.getSparePermits() - pending) : Long.MAX_VALUE;
+    return hint.getPolicy().getHeld() ? 0 : isCapped() ? hint.getSparePermits() : Long.MAX_VALUE;
   }
 
   boolean isCapped() {

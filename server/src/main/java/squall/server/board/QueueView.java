@@ -13,17 +13,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import squall.core.model.PoolKeys;
+import squall.core.model.TeamKeys;
 import squall.core.proto.QueueHint;
 import squall.core.proto.QueuePolicy;
 import squall.core.proto.Shape;
 
 /**
- * One queue, added up over all partitions. A pool is kept in the same way: see {@link PoolKeys}.
+ * One queue, added up over all partitions. A pool or a team is kept in the same way: see {@link
+ * PoolKeys}.
  */
 public final class QueueView {
+  /** A queue whose wide job has just ended lets others have their turn for this long. */
+  private static final int LATELY_MS = 1_000;
+
   private final String name;
   private final boolean isPool;
+  private final boolean isTeam;
   private QueuePolicy policy = QueuePolicy.getDefaultInstance();
   private long unfinished;
   private long running;
@@ -38,7 +46,25 @@ public final class QueueView {
   private long closedPartitions;
 
   /** Its contenders whose places rest on its share, turn and permits as they are now. */
-  final SequencedSet<Contender> watchers = new LinkedHashSet<>(2);
+  final SequencedSet<Rival> watchers = new LinkedHashSet<>(2);
+
+  @Nullable QueueView team;
+
+  // The mean width of its running jobs when it last had any, and when that was.
+  private long ranWidth;
+  private long ranMs;
+
+  /** For a team: its queues' contenders, whose places rest on its permits alone. */
+  final SequencedSet<Rival> roomWatchers = new LinkedHashSet<>(0);
+
+  /** For a team: that of the queue that it served last. */
+  double queuesTurn;
+
+  /** The most permits that one of its jobs has needed. */
+  int widest = 1;
+
+  /** For a team: see {@link WideTurn}. */
+  @Nullable LaneView savingFor;
 
   final Int2ObjectMap<QueuePart> parts = new Int2ObjectOpenHashMap<>(2);
   final Set<Line> lines = new LinkedHashSet<>(2);
@@ -59,6 +85,7 @@ public final class QueueView {
   QueueView(String name) {
     this.name = name;
     isPool = PoolKeys.isPool(name);
+    isTeam = TeamKeys.isTeam(name);
   }
 
   /** Made if need be. */
@@ -68,6 +95,10 @@ public final class QueueView {
 
   void update(QueuePart part, QueueHint now, long nowMs) {
     QueueHint before = part.hint;
+    if (running > 0) {
+      ranWidth = runningSlots / running;
+      ranMs = nowMs;
+    }
     unfinished += now.getUnfinished() - before.getUnfinished();
     running += now.getRunning() - before.getRunning();
     runningSlots += now.getRunningSlots() - before.getRunningSlots();
@@ -92,9 +123,7 @@ public final class QueueView {
 
   /** Takes note of a change in one part. Returns whether that may start jobs again. */
   boolean changed(PartitionHints partition) {
-    while (!watchers.isEmpty()) {
-      watchers.removeFirst().markStale();
-    }
+    markStale(watchers);
     QueuePart part = parts.get(partition.number);
     if (part == null) {
       return false;
@@ -106,7 +135,66 @@ public final class QueueView {
     if (part.isGone()) {
       parts.remove(partition.number);
     }
-    return wasClosed && !part.closed;
+    return isTeam ? noteRoom(part) : wasClosed && !part.closed;
+  }
+
+  /** Above what one job needs and another is saved, a team's room makes no difference to any. */
+  private boolean noteRoom(QueuePart part) {
+    long before = part.lastRoom;
+    part.lastRoom = part.room();
+    if (before == part.lastRoom || Math.min(before, part.lastRoom) >= 2L * widest - 1) {
+      return false;
+    }
+    markStale(roomWatchers);
+    return part.lastRoom > before;
+  }
+
+  static void markStale(SequencedSet<Rival> watchers) {
+    while (!watchers.isEmpty()) {
+      watchers.removeFirst().markStale();
+    }
+  }
+
+  /** For a team. It goes by any partition that has it, since that one will enforce its limit. */
+  String queuePrefix() {
+    return Stream.concat(
+            Stream.of(policy), parts.values().stream().map(part -> part.hint.getPolicy()))
+        .map(QueuePolicy::getQueuePrefix)
+        .filter(prefix -> !prefix.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  /** The permits that one of a lane's jobs takes. */
+  int cost(LaneView lane) {
+    return isTeam ? lane.slots() : 1;
+  }
+
+  /** For a team: whether such a job is wider than its limit. */
+  public boolean bars(int slots) {
+    return policy.getMaxRunning() > 0 && slots > policy.getMaxRunning();
+  }
+
+  /** For a team: how many slots it keeps from a job of this width, for a wider one. */
+  public int savedSlots(int slots) {
+    return savingFor != null && savingFor.slots() > slots ? savingFor.slots() : 0;
+  }
+
+  /** Whether its jobs that run, or that have only just ended, are about this wide. */
+  boolean latelyRan(int slots, long nowMs) {
+    return ranWidth >= slots && (running > 0 || nowMs - ranMs < LATELY_MS);
+  }
+
+  public @Nullable QueueView team() {
+    return team;
+  }
+
+  public boolean isTeam() {
+    return isTeam;
+  }
+
+  private long permitsHeld() {
+    return isTeam ? runningSlots : running;
   }
 
   /** It may have more than those that are open. */
@@ -186,11 +274,14 @@ public final class QueueView {
     return passedOver;
   }
 
-  /** Some shapes of its waiting jobs. A pool leaves out queues that are held or at their cap. */
+  /**
+   * Some shapes of its waiting jobs. A pool or a team leaves out queues that are held or at their
+   * cap.
+   */
   public Set<Shape> shapes(int limit) {
     Set<Shape> shapes = new LinkedHashSet<>(2);
     for (Contender contender : contenders) {
-      if (!isPool || contender.queue.room() > 0) {
+      if (equals(contender.queue) || contender.queue.room() > 0) {
         for (Shape shape : contender.shapes.keySet()) {
           if (shapes.add(shape) && shapes.size() == limit) {
             return shapes;
@@ -208,13 +299,18 @@ public final class QueueView {
   /** Its limit was lowered, so a job that is handed back could not start again. */
   public boolean isOverItsLimit() {
     int cap = policy.getMaxRunning();
-    return (cap != 0 || isPool) && running > cap;
+    return (cap != 0 || isPool) && permitsHeld() > cap;
   }
 
-  /** How many more of its jobs may run, by its hold and its cap, or by its size as a pool. */
+  /**
+   * How many more of its jobs may run, by its hold and its cap, or by its size as a pool. For a
+   * team, how many more slots.
+   */
   public long room() {
     int cap = policy.getMaxRunning();
-    return policy.getHeld() ? 0 : cap == 0 && !isPool ? Long.MAX_VALUE : Math.max(0, cap - running);
+    return policy.getHeld()
+        ? 0
+        : cap == 0 && !isPool ? Long.MAX_VALUE : Math.max(0, cap - permitsHeld());
   }
 
   /** The jobs in its lanes, less those that a sweep's cap keeps from starting. */

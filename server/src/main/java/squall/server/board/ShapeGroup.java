@@ -1,10 +1,7 @@
 package squall.server.board;
 
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.Shape;
 import squall.server.board.Line.Rank;
@@ -18,10 +15,11 @@ public final class ShapeGroup {
   private final Shape shape;
   final long id;
   final String trait;
-  final Ranking<Contender> ranked = new Ranking<>();
+  final Rivals rivals = new Rivals(() -> {});
+  final Map<QueueView, TeamContender> teams = new HashMap<>(0);
 
-  /** Those whose place in {@link #ranked} may be wrong. */
-  final SequencedSet<Contender> stale = new LinkedHashSet<>();
+  /** Its queues that have a place among their rivals. */
+  int rankedQueues;
 
   /** By queue, with or without jobs to give. */
   final Map<QueueView, Contender> members = new HashMap<>(2);
@@ -39,37 +37,11 @@ public final class ShapeGroup {
 
   /** Of the lines that fit and have jobs to give. */
   public @Nullable Rank best(Fit fit) {
-    while (!stale.isEmpty()) {
-      stale.removeFirst().rerank();
-    }
-    Search search = new Search(fit);
-    ranked.first(fit.memoryMib(), PartitionHints.ALL, search);
-    return search.best;
+    return rivals.best(fit);
   }
 
   /** The queues that had jobs to give when {@link #best} last looked. */
   public int contenders() {
-    return ranked.size();
-  }
-
-  /** A queue is ranked by its best line, which may not fit. So this goes on while one could win. */
-  private static final class Search implements Predicate<Contender> {
-    private final Fit fit;
-    private @Nullable Rank best;
-
-    Search(Fit fit) {
-      this.fit = fit;
-    }
-
-    @Override
-    public boolean test(Contender next) {
-      Rank bound = next.rank();
-      if (best != null && best.compareTo(bound) < 0) {
-        return true;
-      }
-      boolean fits = fit.allows(bound.line());
-      best = fits ? bound : Rank.better(best, next.best(fit));
-      return fits;
-    }
+    return rankedQueues;
   }
 }

@@ -10,11 +10,11 @@ import java.util.function.ObjDoubleConsumer;
 import java.util.function.ToDoubleFunction;
 
 /**
- * The jobs that would start if there were machines for them. Where a sweep's cap, a pool or a
- * queue's cap has too little room for its lines, each counts for its part of that room.
+ * The jobs that would start if there were machines for them. Where a sweep's cap, a pool, a queue's
+ * cap or a team's limit has too little room for its lines, each counts for its part of that room.
  */
 public final class Startable {
-  /** Only the lines that a sweep's cap or a pool has cut down. */
+  /** Only the lines that one of those has cut down. */
   private final Map<Line, Double> limited = new HashMap<>();
 
   private Startable() {}
@@ -30,15 +30,30 @@ public final class Startable {
           pool.room());
     }
     for (QueueView queue : board.queues()) {
-      double part =
-          queue.room() == Long.MAX_VALUE ? 1 : part(queue.lines, startable::jobs, queue.room());
+      if (queue.room() != Long.MAX_VALUE) {
+        startable.limit(queue.lines, startable::jobs, queue.room());
+      }
+    }
+    board.teams().stream()
+        .filter(team -> team.room() != Long.MAX_VALUE)
+        .forEach(startable::limitTeam);
+    for (QueueView queue : board.queues()) {
       for (Line line : queue.lines) {
-        double jobs = part * startable.jobs(line);
+        double jobs = startable.jobs(line);
         if (jobs > 0) {
           visitor.accept(line, jobs);
         }
       }
     }
+  }
+
+  private void limitTeam(QueueView team) {
+    team.lines.stream()
+        .filter(line -> team.bars(line.key.getShape().getSlots()))
+        .forEach(line -> limited.put(line, 0.0));
+    double part =
+        part(team.lines, line -> jobs(line) * line.key.getShape().getSlots(), team.room());
+    team.lines.forEach(line -> limited.put(line, part * jobs(line)));
   }
 
   private void limitSweeps(QueueView queue) {

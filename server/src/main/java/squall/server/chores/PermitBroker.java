@@ -18,14 +18,15 @@ import squall.server.FrontParts;
 import squall.server.board.LaneView;
 import squall.server.board.QueuePart;
 import squall.server.board.QueueView;
+import squall.server.board.WideTurn;
 import squall.server.call.Calls;
 import squall.server.dispatch.Dispatcher;
 
 /**
- * Moves the permits of pools and capped queues to the partitions whose jobs should start next.
- * Permits are neither made nor lost on the way, so a poor choice here can cost time but never break
- * a cap. Each server looks after the partitions that it leads, and reviews a queue when that has
- * changed.
+ * Moves the permits of pools, teams and capped queues to the partitions whose jobs should start
+ * next. Permits are neither made nor lost on the way, so a poor choice here can cost time but never
+ * break a cap. Each server looks after the partitions that it leads, and reviews a queue when that
+ * has changed.
  */
 public final class PermitBroker {
   /**
@@ -128,16 +129,20 @@ public final class PermitBroker {
         lacking.add(lane);
       }
     }
-    boolean unsettled = false;
+    LaneView wide = queue.isTeam() ? WideTurn.of(queue, parts.loop().nowMs()) : null;
+    parts.board().saveFor(queue, wide);
+    // Whose turn it is can change with time alone.
+    boolean unsettled = queue.isTeam() && (wide != null || !lacking.isEmpty());
     for (QueuePart from : List.copyOf(queue.parts())) {
       QueueHint own = from.hint();
-      if (own.getSparePermits() + own.getRunning() > 0) {
+      if (from.permits() > 0) {
         List<LaneView> others =
             lacking.stream().filter(lane -> lane.partition() != from.partition()).toList();
         unsettled |= !others.isEmpty();
         if (!others.isEmpty()
             && own.getPromisedPermits() == 0
-            && parts.cluster().leadsHere(from.partition())) {
+            && parts.cluster().leadsHere(from.partition())
+            && (wide == null || !gather(queue, from, wide))) {
           review(queue, from, others);
         }
       }
@@ -145,6 +150,16 @@ public final class PermitBroker {
     keepIf(isCalled, called, queue);
     keepIf(unsettled && !isCalled, uncalled, queue);
     return unsettled;
+  }
+
+  /** Brings together the permits for one wide job. Returns whether that concerns this partition. */
+  private boolean gather(QueueView team, QueuePart from, LaneView wide) {
+    QueuePart to = team.part(wide);
+    int missing = wide.slots() - to.hint().getSparePermits();
+    if (missing > 0 && !from.equals(to)) {
+      lend(team, from, to, Math.min(missing, from.permits()));
+    }
+    return missing > 0 || (from.equals(to) && -missing < wide.slots());
   }
 
   private void review(QueueView queue, QueuePart from, List<LaneView> lacking) {
@@ -155,8 +170,9 @@ public final class PermitBroker {
             lacking,
             comparing((LaneView lane) -> isResting(queue, lane))
                 .thenComparing(QueuePart.FIRST_SERVED));
+    QueuePart to = queue.part(best);
     if (isAhead(queue, best, next)) {
-      lend(queue, from, queue.part(best), own.getSparePermits() + own.getRunning(), next);
+      lend(queue, from, to, lack(queue, to, from.permits(), next));
       return;
     }
     long surplus = own.getSparePermits();
@@ -167,7 +183,7 @@ public final class PermitBroker {
       surplus -= from.claim(lane);
     }
     if (surplus > 0) {
-      lend(queue, from, queue.part(best), (int) surplus, null);
+      lend(queue, from, to, lack(queue, to, (int) surplus, null));
     }
   }
 
@@ -232,15 +248,11 @@ public final class PermitBroker {
         <= second.queue().runningShare();
   }
 
-  private void lend(
-      QueueView queue, QueuePart from, QueuePart to, int permits, @Nullable LaneView rival) {
+  private void lend(QueueView queue, QueuePart from, QueuePart to, int permits) {
     Loan loan = new Loan(queue.name(), from.partition());
     if (inFlight.add(loan)) {
       LendPermits.Builder lend =
-          LendPermits.newBuilder()
-              .setQueue(loan.queue)
-              .setTo(to.partition())
-              .setCount(lack(queue, to, permits, rival));
+          LendPermits.newBuilder().setQueue(loan.queue).setTo(to.partition()).setCount(permits);
       Calls.whenDone(
           parts
               .partitions()

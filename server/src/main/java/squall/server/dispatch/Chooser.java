@@ -12,6 +12,7 @@ import squall.server.board.Board;
 import squall.server.board.Fit;
 import squall.server.board.Line;
 import squall.server.board.Line.Rank;
+import squall.server.board.QueueView;
 import squall.server.board.ShapeGroup;
 
 /**
@@ -163,9 +164,11 @@ final class Chooser {
       return isUrgent(first, second);
     }
     Line line = first.line();
+    if (!line.sharer().equals(second.line().sharer())) {
+      return isFarBelow(first.teamShare(), second.teamShare(), slots(first), line.sharer());
+    }
     if (!line.queue().equals(second.line().queue())) {
-      double oneJob = (double) slots(first) / line.queue().weight();
-      return (first.share() + oneJob) * FAR_BELOW_SHARE <= second.share();
+      return isFarBelow(first.share(), second.share(), slots(first), line.queue());
     }
     if (line.key().getSweep() != 0 && line.key().getSweep() == second.line().key().getSweep()) {
       return first.length() - second.length() >= FAR_LONGER;
@@ -174,6 +177,10 @@ final class Chooser {
     boolean farOlder = olderByMs > Math.max(FAR_OLDER_MS, (loop.wallMs() - first.oldestMs()) / 4);
     boolean apart = line.key().getSweep() != second.line().key().getSweep();
     return apart ? board.grantsSinceServed(line) > passedOverLimit() : farOlder;
+  }
+
+  private static boolean isFarBelow(double share, double other, int slots, QueueView owner) {
+    return (share + (double) slots / owner.weight()) * FAR_BELOW_SHARE <= other;
   }
 
   /** A sweep with lanes of its own may be passed over about once by each machine. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +82,8 @@ final class Consolidator {
             && !board.anyStalled()
             && !board.braked()
             && board.diskShortage() == null
-            && Stream.concat(board.queues().stream(), board.pools().stream())
+            && Stream.of(board.queues(), board.pools(), board.teams())
+                .flatMap(Collection::stream)
                 .noneMatch(QueueView::isOverItsLimit)
             && parts.memory().startedShortage() == null;
     CompletableFuture<?> done =

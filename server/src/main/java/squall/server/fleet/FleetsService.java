@@ -7,6 +7,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import squall.api.Done;
 import squall.api.FitReply;
@@ -21,17 +22,24 @@ import squall.api.ListPoolsReply;
 import squall.api.ListPoolsRequest;
 import squall.api.ListQueuesReply;
 import squall.api.ListQueuesRequest;
+import squall.api.ListTeamsReply;
+import squall.api.ListTeamsRequest;
 import squall.api.Pool;
 import squall.api.Queue;
+import squall.api.RemoveTeamRequest;
 import squall.api.RetireReply;
 import squall.api.RetireRequest;
 import squall.api.Sample;
 import squall.api.SetFleetRequest;
 import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
+import squall.api.SetTeamRequest;
+import squall.api.Team;
 import squall.api.Timeline;
 import squall.api.TimelineRequest;
 import squall.api.Token;
+import squall.api.UsageReply;
+import squall.api.UsageRequest;
 import squall.core.model.Shapes;
 import squall.core.proto.LaneRoom;
 import squall.core.proto.Shape;
@@ -53,6 +61,8 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
   private final Machines machines;
   private final QueueSettings queues;
   private final Survey<FleetRequest, Fleet> headcounts;
+  private final Teams teams;
+  private final UsageReports usage;
   private final Drains drains;
   private final MachineGroups groups;
   private final Retirements retirements;
@@ -64,6 +74,8 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
     this.parts = parts;
     this.machines = machines;
     this.queues = queues;
+    teams = new Teams(queues);
+    usage = new UsageReports(parts);
     Recent<FleetRequest, Fleet> headcount =
         new Recent<>(
             parts.loop(),
@@ -86,6 +98,11 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
   /** The whole cluster as of a few seconds ago. Any thread may ask. */
   public Sample latestSample() {
     return historian.latest();
+  }
+
+  /** Is told of the teams every few seconds, on the front's loop. */
+  public void onTeams(Consumer<List<Team>> listener) {
+    historian.onTeams(listener);
   }
 
   /** Whether started jobs fill their share of some server's heap. Any thread may ask. */
@@ -187,6 +204,26 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
   @Override
   public void setPool(SetPoolRequest request, StreamObserver<Pool> caller) {
     Calls.answer(parts.loop(), caller, () -> queues.setPool(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void listTeams(ListTeamsRequest request, StreamObserver<ListTeamsReply> caller) {
+    Calls.answerOnLoop(parts.loop(), caller, () -> teams.list(request.getName()));
+  }
+
+  @Override
+  public void setTeam(SetTeamRequest request, StreamObserver<Team> caller) {
+    Calls.answer(parts.loop(), caller, () -> teams.set(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void removeTeam(RemoveTeamRequest request, StreamObserver<Done> caller) {
+    Calls.answer(parts.loop(), caller, () -> teams.remove(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void getUsage(UsageRequest request, StreamObserver<UsageReply> caller) {
+    Calls.answer(parts.loop(), caller, () -> usage.get(request));
   }
 
   @Override

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Done;
 import squall.api.FleetCounts;
 import squall.api.Sample;
+import squall.api.Team;
 import squall.api.Timeline;
 import squall.core.proto.Totals;
 import squall.server.FrontParts;
@@ -35,6 +36,7 @@ final class Historian {
   private final Turnover turnover;
   private @Nullable Totals totalsBefore;
   private volatile Sample latest = Sample.getDefaultInstance();
+  private volatile Consumer<List<Team>> teamsListener = _ -> {};
   private volatile ClusterTotals tally = ClusterTotals.NOTHING;
 
   /** {@code onCensus} is told how many machines each server has, once it has caught up. */
@@ -73,6 +75,10 @@ final class Historian {
   /** Any thread may ask. */
   ClusterTotals tally() {
     return tally;
+  }
+
+  void onTeams(Consumer<List<Team>> listener) {
+    teamsListener = listener;
   }
 
   /** A long stretch is thinned, with the events of each run of samples added up. */
@@ -153,6 +159,7 @@ final class Historian {
             .setSubmitted(totals.getSubmitted() - before.getSubmitted())
             .setEnded(totals.getEnded() - before.getEnded())
             .build();
+    teamsListener.accept(Teams.describe(board));
     remember(latest);
     Map<String, Census> serving =
         Maps.filterKeys(results.answers(), server -> !parts.cluster().isStarting(server));

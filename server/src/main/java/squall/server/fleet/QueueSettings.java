@@ -40,7 +40,7 @@ import squall.server.jobs.input.Stamp;
 /** Shows and changes how queues share the fleet, and the sizes of pools. */
 public final class QueueSettings {
   private static final int MAX_WEIGHT = 1_000_000;
-  private static final int MAX_CAP = 100_000_000;
+  static final int MAX_CAP = 100_000_000;
   private static final int MAX_POOLS_LISTED = 10_000;
   private static final int BEHIND_WAIT_MS = 1_000;
 
@@ -71,8 +71,8 @@ public final class QueueSettings {
       throw INVALID.because("A queue's name has from 1 to " + Limits.NAME_BYTES + " bytes.");
     }
     Checks.noNul("the queue's name", name);
-    if (request.hasWeight() && (request.getWeight() < 1 || request.getWeight() > MAX_WEIGHT)) {
-      throw INVALID.because("A queue's weight is from 1 to " + MAX_WEIGHT + ".");
+    if (request.hasWeight()) {
+      checkWeight("queue", request.getWeight());
     }
     if (request.getMaxRunning() < 0 || request.getMaxRunning() > MAX_CAP) {
       throw INVALID.because("A queue's cap is at most " + MAX_CAP + ", or 0 for none.");
@@ -150,7 +150,13 @@ public final class QueueSettings {
                 });
   }
 
-  private static void checkUnlimited(Token token, String what) {
+  static void checkWeight(String owner, int weight) {
+    if (weight < 1 || weight > MAX_WEIGHT) {
+      throw INVALID.because("A " + owner + "'s weight is from 1 to " + MAX_WEIGHT + ".");
+    }
+  }
+
+  static void checkUnlimited(Token token, String what) {
     if (!token.getQueuePrefix().isEmpty() || token.hasMaxPriority()) {
       throw FORBIDDEN.because("A limited token cannot change " + what + ".");
     }
@@ -171,7 +177,7 @@ public final class QueueSettings {
     return announce(order, token);
   }
 
-  private CompletableFuture<?> announce(Order.Builder order, Token token) {
+  CompletableFuture<?> announce(Order.Builder order, Token token) {
     Order signed = order.setBy(token.getName()).build();
     CompletableFuture<OrderReply> sent =
         signed.getKey().isEmpty()
@@ -188,11 +194,12 @@ public final class QueueSettings {
                 BEHIND_WAIT_MS,
                 parts.loop().random());
           }
+          Teams.check(reply.getRuling());
           return Calls.afterSaving(courier.delivered(Board.POLICY_HOME, reply.getNotice()));
         });
   }
 
-  private CompletableFuture<Board> currentBoard() {
+  CompletableFuture<Board> currentBoard() {
     return parts
         .hints()
         .refresh()

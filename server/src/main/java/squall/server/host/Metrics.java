@@ -34,6 +34,7 @@ record Metrics(MeterRegistry registry) {
     addDivergences(divergences);
     addFleet(fleets::latestSample);
     addChurn(fleets::tally);
+    fleets.onTeams(new TeamMetrics(registry)::update);
     addShortage("started", fleets::isShortForStarted);
     addShortage("waiting", fleets::isShortForWaiting);
     if (tls != null) {

@@ -49,7 +49,7 @@ final class Ticker {
     wake();
     if (running) {
       int unledMs = (int) Math.min(leaseMs, leadership.unledMs());
-      propose(Commands.newBuilder().setTickMs(0).setUnledMs(unledMs).setLeaseMs(leaseMs));
+      propose(Commands.newBuilder().setTickMs(0).setUnledMs(unledMs));
     }
   }
 
@@ -97,7 +97,7 @@ final class Ticker {
   }
 
   private void propose(Commands.Builder tick) {
-    int elapsedMs = tick.setWallMs(loop.wallMs()).getTickMs();
+    int elapsedMs = tick.setWallMs(loop.wallMs()).setLeaseMs(leaseMs).getTickMs();
     unansweredMs += elapsedMs;
     leadership.propose(EntryLayout.encode(tick.build(), List.of()), _ -> answered(elapsedMs));
   }

@@ -200,6 +200,9 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
           RULING_OLD_SEQUENCE,
           RULING_ROWS_CHANGED,
           RULING_SETTINGS_BEHIND,
+          RULING_NO_SUCH_TEAM,
+          RULING_TEAMS_OVERLAP,
+          RULING_TOO_MANY_TEAMS,
           RULING_SETTINGS_UNKNOWN,
           UNRECOGNIZED ->
           throw new IllegalStateException("An action was answered with " + reply.getRuling());

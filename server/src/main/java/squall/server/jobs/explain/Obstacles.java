@@ -20,6 +20,7 @@ import squall.api.JobSpec;
 import squall.api.RowSetting;
 import squall.core.model.BatchIds;
 import squall.core.model.Shapes;
+import squall.core.model.TeamKeys;
 import squall.core.proto.LaneKey;
 import squall.core.proto.LaneRoom;
 import squall.core.proto.Part;
@@ -93,6 +94,7 @@ public record Obstacles(FrontParts parts, Machines machines) {
                   .findFirst()
                   .ifPresent(fit -> found.add(noFit(fit, jobs)));
               addCaps(jobs, found);
+              addTeamLimit(jobs, found);
               addCountedThings(jobs.spec, fits, found);
               return found;
             });
@@ -199,6 +201,29 @@ public record Obstacles(FrontParts parts, Machines machines) {
               "capped",
               "Its queue %s is at its cap of %s. `squall queue` can change that."
                   .formatted(quote(queue.name()), count(cap, "running job"))));
+    }
+  }
+
+  private void addTeamLimit(Waiting jobs, List<Obstacle> found) {
+    QueueView queue = parts.board().queue(jobs.spec.getQueue());
+    QueueView team = queue == null ? null : queue.team();
+    int slots = jobs.shapes.stream().mapToInt(Shape::getSlots).max().orElse(1);
+    if (team == null || team.room() - team.savedSlots(slots) >= slots) {
+      return;
+    }
+    String start =
+        "Its team %s has a limit of %s"
+            .formatted(
+                quote(TeamKeys.name(team.name())), count(team.policy().getMaxRunning(), "slot"));
+    String end = " `squall team NAME --max-slots N` can change that.";
+    if (team.bars(slots)) {
+      found.add(block("team", "%s, so no job of %d can start.%s".formatted(start, slots, end)));
+    } else {
+      String rest = team.room() < slots ? "" : " The rest are kept for a wider job.";
+      found.add(
+          limit(
+              "team",
+              "%s, and its jobs hold %d.%s%s".formatted(start, team.runningSlots(), rest, end)));
     }
   }
 

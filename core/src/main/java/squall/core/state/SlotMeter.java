@@ -1,0 +1,168 @@
+package squall.core.state;
+
+import com.google.common.collect.Iterables;
+import com.google.common.math.LongMath;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import squall.api.Limits;
+import squall.core.model.Store;
+import squall.core.model.TeamKeys;
+import squall.core.proto.StoredMeter;
+import squall.core.proto.UsageEntry;
+import squall.core.proto.UsageQuery;
+
+/**
+ * Charges each attempt's slot time to its queue. The entry that ends an attempt charges all of it,
+ * so that happens once. Every few seconds running attempts are charged in advance, up to their last
+ * renewals, and later ends use up that advance first. See journal/usage.md.
+ */
+public final class SlotMeter {
+  private static final long HOUR_MS = 3_600_000;
+  private static final int HOURS_IN_DAY = 24;
+  private static final int MOST_UNFILED = 1_000;
+
+  /** Between these, readings are a millisecond apart for each running job. */
+  private static final int SHORTEST_PAUSE_MS = 1_000;
+
+  private static final int LONGEST_PAUSE_MS = 30_000;
+
+  private final ApplyContext now;
+  private final AttemptClock clock;
+  private final Queues queues;
+  private final StartedJobs started;
+  private final UsagePeriods hours;
+  private final UsagePeriods days;
+
+  /** By queue: what the store lacks of this hour. */
+  private final Map<String, UsageEntry.Builder> unfiled = new HashMap<>();
+
+  private long hour;
+  private long readMs;
+
+  SlotMeter(Store store, ApplyContext now, Queues queues, StartedJobs started, StoredMeter stored) {
+    this.now = now;
+    this.queues = queues;
+    this.started = started;
+    clock = new AttemptClock(now);
+    hours = new UsagePeriods(store, 'h', Limits.USAGE_HOURS + 1, stored.getHoursList());
+    days = new UsagePeriods(store, 'd', Limits.USAGE_DAYS + 1, stored.getDaysList());
+    stored.getUnfiledList().forEach(entry -> unfiled.put(entry.getQueue(), entry.toBuilder()));
+    hour = stored.getHour();
+    readMs = stored.getReadMs();
+  }
+
+  StoredMeter encode() {
+    return StoredMeter.newBuilder()
+        .setHour(hour)
+        .setReadMs(readMs)
+        .addAllUnfiled(unfiled())
+        .addAllHours(hours.numbers)
+        .addAllDays(days.numbers)
+        .build();
+  }
+
+  /** A job gets its first lease. */
+  void countJob(String queue) {
+    if (isOn()) {
+      UsageEntry.Builder entry = entry(queues.change(queue));
+      entry.setJobs(entry.getJobs() + 1);
+    }
+  }
+
+  /** For an attempt that is about to end, having run this long. */
+  void charge(Started job, long ms) {
+    if (isOn()) {
+      QueueState queue = queues.change(job.batch.queue());
+      long slotMs = ms * job.slots();
+      long paid = queue.running == 1 ? queue.advanceSlotMs : Math.min(slotMs, queue.advanceSlotMs);
+      queue.advanceSlotMs -= paid;
+      add(queue, slotMs - paid);
+    }
+  }
+
+  /** At a tick. Only the leader's clock may set the hour back. */
+  public void chargeRunning(int running) {
+    if (!isOn()
+        || now.clockMs - readMs < Math.clamp(running, SHORTEST_PAUSE_MS, LONGEST_PAUSE_MS)) {
+      return;
+    }
+    readMs = now.clockMs;
+    if (now.wallMs / HOUR_MS != hour || unfiled.size() > MOST_UNFILED) {
+      file();
+    }
+    var soFar = new Object2LongOpenHashMap<String>();
+    started.forEachWithDeadline(
+        job -> {
+          if (job.isRunning()) {
+            soFar.addTo(job.batch.queue(), clock.renewedMs(job) * job.slots());
+          }
+        });
+    for (var each : soFar.object2LongEntrySet()) {
+      QueueState queue = Objects.requireNonNull(queues.find(each.getKey()));
+      if (each.getLongValue() > queue.advanceSlotMs) {
+        add(queue, each.getLongValue() - queue.advanceSlotMs);
+        queue.advanceSlotMs = each.getLongValue();
+      }
+    }
+  }
+
+  /** Moves what it holds to the store, as it must before a queue changes its team. */
+  void file() {
+    if (!unfiled.isEmpty()) {
+      List<UsageEntry> entries = unfiled();
+      hours.add(hour, entries);
+      days.add(hour / HOURS_IN_DAY, entries);
+      unfiled.clear();
+    }
+    hour = now.wallMs / HOUR_MS;
+  }
+
+  /** Those from the one that a query names, which may have usage. */
+  List<Long> periods(UsageQuery query) {
+    NavigableSet<Long> all = new TreeSet<>((query.getInDays() ? days : hours).numbers);
+    all.add(current(query));
+    return List.copyOf(all.tailSet(query.getFrom()));
+  }
+
+  Iterable<UsageEntry> read(UsageQuery query, long period) {
+    List<UsageEntry> filed = (query.getInDays() ? days : hours).read(period);
+    return period == current(query) ? Iterables.concat(filed, unfiled()) : filed;
+  }
+
+  private long current(UsageQuery query) {
+    return query.getInDays() ? hour / HOURS_IN_DAY : hour;
+  }
+
+  /** Replicas replay different stretches of the entries from before their upgrade. */
+  private boolean isOn() {
+    return now.format >= 9;
+  }
+
+  private void add(QueueState queue, long slotMs) {
+    UsageEntry.Builder entry = entry(queue);
+    entry.setSlotMs(LongMath.saturatedAdd(entry.getSlotMs(), slotMs));
+  }
+
+  private UsageEntry.Builder entry(QueueState queue) {
+    if (now.wallMs / HOUR_MS > hour) {
+      file();
+    }
+    UsageEntry.Builder entry = unfiled.get(queue.name);
+    if (entry == null) {
+      String team = queue.team == null ? "" : TeamKeys.name(queue.team.name);
+      entry = UsageEntry.newBuilder().setTeam(team).setQueue(queue.name);
+      unfiled.put(queue.name, entry);
+    }
+    return entry;
+  }
+
+  private List<UsageEntry> unfiled() {
+    return new TreeMap<>(unfiled).values().stream().map(UsageEntry.Builder::build).toList();
+  }
+}

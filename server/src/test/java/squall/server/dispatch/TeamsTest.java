@@ -1,0 +1,232 @@
+package squall.server.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static squall.server.ToyFleet.job;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import squall.api.ExplainReply;
+import squall.api.FleetRequest;
+import squall.api.JobRequest;
+import squall.api.JobSpec;
+import squall.api.JobState;
+import squall.api.Lease;
+import squall.api.ListTeamsRequest;
+import squall.api.RemoveTeamRequest;
+import squall.api.SetPoolRequest;
+import squall.api.SetQueueRequest;
+import squall.api.SetTeamRequest;
+import squall.api.Team;
+import squall.api.Token;
+import squall.server.TestCluster;
+import squall.server.ToyFleet;
+
+/** How teams share the fleet, and their limits. */
+class TeamsTest {
+  private static final long FOR_EVER_MS = 3_600_000;
+
+  private final ToyFleet fleet = new ToyFleet();
+  private final TestCluster cluster = fleet.cluster;
+
+  private static SetTeamRequest.Builder team(String name) {
+    return SetTeamRequest.newBuilder().setName(name).setQueuePrefix(name + "-");
+  }
+
+  private void set(SetTeamRequest.Builder team) {
+    cluster.call(cluster.front(1).fleets()::setTeam, team.build());
+  }
+
+  private void remove(String name) {
+    cluster.call(
+        cluster.front(0).fleets()::removeTeam,
+        RemoveTeamRequest.newBuilder().setName(name).build());
+  }
+
+  private List<Team> teams() {
+    return cluster
+        .call(cluster.front(2).fleets()::listTeams, ListTeamsRequest.getDefaultInstance())
+        .getTeamsList();
+  }
+
+  private ExplainReply explain(String id) {
+    return cluster.call(
+        cluster.front(0).jobs()::explain, JobRequest.newBuilder().setId(id).build());
+  }
+
+  private int slots(String prefix) {
+    return fleet
+        .running()
+        .map(Lease::getSpec)
+        .filter(job -> job.getQueue().startsWith(prefix))
+        .mapToInt(JobSpec::getSlots)
+        .sum();
+  }
+
+  /** The mean slots of some queues, while those of team a are never above the most. */
+  private double meanSlots(String prefix, long forMs, int most) {
+    long sum = 0;
+    for (long ms = 0; ms < forMs; ms += 10) {
+      cluster.advance(10);
+      assertThat(slots("a-")).isLessThanOrEqualTo(most);
+      sum += slots(prefix);
+    }
+    return 10.0 * sum / forMs;
+  }
+
+  @Test
+  void aTeamGetsItsWeightHoweverManyQueuesItHasAndTheyShareThatByTheirs() {
+    for (int i = 0; i < 7; i++) {
+      fleet.sweep(job("a-" + i, 1_500 + 137 * i), 2_000);
+    }
+    fleet.sweep(job("b-heavy", 1_700), 5_000);
+    fleet.sweep(job("b-light", 2_300), 5_000);
+    fleet.sweep(job("loner", 1_900), 5_000);
+    set(team("a"));
+    set(team("b").setWeight(3));
+    cluster.call(
+        cluster.front(1).fleets()::setQueue,
+        SetQueueRequest.newBuilder().setName("b-heavy").setWeight(2).build());
+    fleet.add(10, 16);
+    cluster.advance(5_000);
+
+    assertThat(meanSlots("a-", 8_000, 160)).isCloseTo(32, withinPercentage(2));
+    assertThat(meanSlots("loner", 8_000, 160)).isCloseTo(32, withinPercentage(2));
+    assertThat(meanSlots("b-heavy", 8_000, 160)).isCloseTo(64, withinPercentage(2));
+
+    remove("a");
+    cluster.advance(5_000);
+    assertThat(slots("a-")).isGreaterThan(90);
+    assertThat(teams()).map(Team::getName).containsExactly("b");
+  }
+
+  @Test
+  void theLimitCountsSlotsOverAllQueuesAndExplainNamesIt() {
+    fleet.add(3, 16);
+    set(team("a").setMaxSlots(10));
+    String tooWide = fleet.submit(job("a-1", 1).setSlots(12), 1).getFirst();
+    String waiting = fleet.submit(job("a-1", FOR_EVER_MS).setSlots(4), 3).getLast();
+    cluster.advance(2_000);
+    fleet.submit(job("a-2", FOR_EVER_MS), 9);
+    fleet.submit(job("b", FOR_EVER_MS), 5);
+    cluster.advance(2_000);
+
+    assertThat(teams())
+        .containsExactly(
+            Team.newBuilder()
+                .setName("a")
+                .setQueuePrefix("a-")
+                .setWeight(1)
+                .setMaxSlots(10)
+                .setRunning(4)
+                .setRunningSlots(10)
+                .setQueued(9)
+                .build());
+    assertThat(explain(waiting).getReason()).isEqualTo("team");
+    assertThat(explain(waiting).getText()).contains("team 'a' has a limit of 10 slots");
+    assertThat(explain(tooWide).getText()).contains("no job of 12 can start");
+    assertThat(
+            cluster
+                .call(cluster.front(2).fleets()::getFleet, FleetRequest.getDefaultInstance())
+                .getWantedSlots())
+        .isEqualTo(15);
+
+    set(SetTeamRequest.newBuilder().setName("a").setMaxSlots(0));
+    cluster.advance(2_000);
+    assertThat(slots("a-")).isEqualTo(21);
+  }
+
+  @Test
+  void jobsThatRanBeforeTheirQueueJoinedTheTeamCountTowardItsLimit() {
+    fleet.add(6, 8);
+    fleet.sweep(job("a-1", 3_000).setSlots(2), 2_000);
+    set(team("a").setQueuePrefix("other-").setMaxSlots(10));
+    cluster.advance(1_000);
+    set(team("a"));
+    cluster.advance(3_500);
+
+    assertThat(meanSlots("a-", 10_000, 10)).isGreaterThan(9);
+  }
+
+  @Test
+  void aJobAsWideAsTheLimitGetsItsTurnAmongEndlessNarrowOnes() {
+    fleet.add(3, 16);
+    set(team("a").setMaxSlots(8));
+    fleet.sweep(job("a-narrow", 700), 3_000);
+    fleet.sweep(job("a-other", 1_100), 3_000);
+    cluster.advance(3_000);
+    String wide = fleet.submit(job("a-wide", 500).setSlots(8), 1).getFirst();
+
+    var _ = meanSlots("a-", 3_000, 8);
+    assertThat(fleet.job(wide).getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    assertThat(meanSlots("a-", 5_000, 8)).isGreaterThan(7);
+  }
+
+  @Test
+  void everyWidthGetsOnAndFewPermitsLieIdle() {
+    fleet.add(6, 16);
+    set(team("a").setMaxSlots(40));
+    List<String> sweeps =
+        Stream.of(1, 3, 4, 7)
+            .map(width -> fleet.sweep(job("a-" + width, 900 + 130 * width).setSlots(width), 2_000))
+            .toList();
+
+    assertThat(meanSlots("a-", 20_000, 40)).isGreaterThan(32);
+    sweeps.forEach(sweep -> assertThat(fleet.status(sweep).getSucceeded()).isGreaterThan(8));
+  }
+
+  @Test
+  void aJobThatFitsNoMachineDoesNotStopItsTeam() {
+    fleet.add(6, 4);
+    set(team("a").setMaxSlots(8));
+    fleet.submit(job("a-wide", 500).setSlots(8), 1);
+    fleet.sweep(job("a-narrow", 500), 3_000);
+    cluster.advance(20_000);
+
+    assertThat(meanSlots("a-", 20_000, 8)).isGreaterThan(6);
+  }
+
+  @Test
+  void aJobGetsItsPoolsItsQueuesAndItsTeamsPermitsTogether() {
+    fleet.add(3, 8);
+    set(team("a").setMaxSlots(5));
+    cluster.call(
+        cluster.front(1).fleets()::setPool,
+        SetPoolRequest.newBuilder().setName("seats").setSize(3).build());
+    cluster.call(
+        cluster.front(1).fleets()::setQueue,
+        SetQueueRequest.newBuilder().setName("a-0").setMaxRunning(1).build());
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; i < 24; i++) {
+      ids.addAll(fleet.submit(job("a-" + i % 2, 300).setSlots(1 + i % 3).setPool("seats"), 1));
+    }
+
+    var _ = meanSlots("a-", 20_000, 5);
+    assertThat(ids).map(id -> fleet.job(id).getState()).containsOnly(JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void badSettingsAreRefusedAndChangeNothing() {
+    set(team("a"));
+    Map.of(
+            team("b").setQueuePrefix("a-b"), "two teams",
+            team("b").setQueuePrefix("a"), "two teams",
+            team("b").clearQueuePrefix(), "no such team",
+            team("b").setQueuePrefix(""), "prefix",
+            team("b").setWeight(0), "weight",
+            team("b").setMaxSlots(-1), "max_slots",
+            team("b").setName(" "), "name")
+        .forEach(
+            (team, cause) ->
+                assertThatThrownBy(() -> set(team))
+                    .hasMessageContainingAll("INVALID_ARGUMENT", cause));
+    cluster.useToken(Token.newBuilder().setName("a").setQueuePrefix("a-").build());
+    assertThatThrownBy(() -> set(team("a").setWeight(9))).hasMessageContaining("limited token");
+    assertThatThrownBy(() -> remove("a")).hasMessageContaining("limited token");
+    assertThat(teams()).map(Team::getWeight).containsExactly(1);
+  }
+}
