@@ -51,12 +51,13 @@ public final class Front {
     partitions = parts.partitions();
     OutboxRelay courier = new OutboxRelay(parts);
     sessions = new Sessions(parts);
-    new PermitBroker(parts, courier, sessions.dispatcher()).start();
+    SurveyedMachines machines = new SurveyedMachines(parts, sessions);
+    new PermitBroker(parts, courier, sessions.dispatcher(), machines).start();
     new WorkerRedirector(parts, sessions).start();
     new Heaps(parts).start();
     new Disks(parts).start();
     new Preemptions(parts, sessions).start();
-    SurveyedMachines machines = new SurveyedMachines(parts, sessions);
+
     sessions.onInquiry(new Inquiries(parts, sessions, machines)::answer);
     jobs = new JobsService(parts, courier, machines);
     objects = new ObjectsService(parts, courier);

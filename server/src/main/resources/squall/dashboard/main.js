@@ -11,6 +11,7 @@ import { keepingFocus, restoreScroll } from "./place.js";
 import { queuesPage } from "./queues.js";
 import { sweepPage } from "./sweep.js";
 import { sweepsPage } from "./sweeps.js";
+import { teamsPage } from "./teams.js";
 import { setViewer } from "./viewer.js";
 
 /** @import { Content } from "./dom.js" */
@@ -24,6 +25,7 @@ const SILENT_MS = 2500;
 const LISTS = new Map([
   ["list/sweeps", sweepsPage],
   ["list/queues", queuesPage],
+  ["list/teams", teamsPage],
   ["list/jobs", jobsPage],
 ]);
 

@@ -204,3 +204,24 @@ export interface StoredFile {
   object: string;
   offset?: Numeric;
 }
+
+export interface Team {
+  name: string;
+  queuePrefix: string;
+  weight: number;
+  maxSlots?: number;
+  queued?: Numeric;
+  runningSlots?: Numeric;
+}
+
+export interface UsageRow {
+  name?: string;
+  isTeam?: boolean;
+  slotSeconds?: number;
+  jobs?: Numeric;
+}
+
+export interface UsageReply {
+  rows?: UsageRow[];
+  fromMs?: Numeric;
+}

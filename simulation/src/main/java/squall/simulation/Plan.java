@@ -38,7 +38,8 @@ record Plan(
     boolean following,
     boolean floods,
     boolean lastingFault,
-    boolean brokenMachine) {
+    boolean brokenMachine,
+    boolean teams) {
   private static final int SMALL_BUFFER_BYTES = 64 << 10;
   private static final long HEAP_BYTES = 1L << 30;
 
@@ -57,8 +58,11 @@ record Plan(
     boolean spreadSweep = random.nextInt(8) == 0;
     boolean steering = random.nextBoolean();
     boolean caps = random.nextInt(4) == 0;
+    boolean teams = new SplittableRandom(~seed).nextInt(4) == 0;
+    // A team takes as much memory as a pool.
+    int pools = (caps ? Campaign.POOLS.size() : 0) + (teams ? Campaign.TEAMS.size() : 0);
     return new Plan(
-        caps ? setup.withRoomForPools(Campaign.POOLS.size()) : setup,
+        pools > 0 ? setup.withRoomForPools(pools) : setup,
         faults.stream().limit(faultKinds).sorted().toList(),
         stormMs,
         faultGapMs,
@@ -72,7 +76,8 @@ record Plan(
         random.nextInt(4) == 0,
         setup.bufferBytes() == SMALL_BUFFER_BYTES && random.nextInt(3) == 0,
         setup.replicas() > 1 && random.nextInt(4) == 0,
-        random.nextInt(4) == 0);
+        random.nextInt(4) == 0,
+        teams);
   }
 
   private static Setup setup(RandomGenerator random) {

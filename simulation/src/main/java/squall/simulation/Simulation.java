@@ -19,6 +19,7 @@ import squall.simulation.check.Check;
 import squall.simulation.check.ServerLogs;
 import squall.simulation.check.Trace;
 import squall.simulation.check.Truth;
+import squall.simulation.check.UsageRules;
 import squall.simulation.client.Submitter;
 import squall.simulation.cluster.Backup;
 import squall.simulation.cluster.Reply;
@@ -163,6 +164,12 @@ public final class Simulation {
     stage.history().finish();
     long exist = truth().submitted();
     trace.require(exist == accepted, Check.KEYS, "%d jobs exist, of %d accepted.", exist, accepted);
+    List<Job> jobs =
+        submitter.receipts().stream()
+            .flatMap(it -> it.ids().stream())
+            .map(id -> truth().job(id))
+            .toList();
+    UsageRules.check(trace, truth(), jobs, stage.setup().leaseMs());
     compareReplicas();
   }
 

@@ -162,6 +162,7 @@ final class Trial {
     Setup setup = plan.setup().withServers(plan.setup().replicas() + stage.between(0, 2));
     Simulation next = simulation.restored(backup, setup, story);
     stage.trace().count("unfinished jobs restored", next.truth().unfinished());
+    Campaign.TEAMS.forEach(next.stage().audit().starts()::expectTeam);
     next.awaitHealthy();
     next.compareReplicas();
     stage.trace().require(next.truth().running() == 0, Check.BACKUP, "A lease was restored.");
@@ -275,6 +276,9 @@ final class Trial {
     }
     if (plan.caps()) {
       stage.repeat(4 * plan.submitGapMs(), storming, steerer::capAnyQueue);
+    }
+    if (plan.teams()) {
+      stage.repeat(4 * plan.submitGapMs(), storming, steerer::changeAnyTeam);
     }
     if (plan.caps()) {
       campaign.usePools();

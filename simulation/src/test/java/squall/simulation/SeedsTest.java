@@ -32,6 +32,8 @@ final class SeedsTest {
             "floods",
             "grants under a cap",
             "grants from a pool",
+            "grants under a team's limit",
+            "queues charged to the millisecond",
             "sweeps with settings by row",
             "inputs from deleted sweeps",
             "objects collected",

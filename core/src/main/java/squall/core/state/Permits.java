@@ -93,18 +93,18 @@ final class Permits {
   }
 
   /** Takes so many for jobs that start or, below 0, gives them back. */
-  void use(int count) {
-    if (count >= 0) {
-      spare -= count;
+  void use(int change) {
+    if (change >= 0) {
+      spare -= change;
       return;
     }
-    int repaid = Math.min(owed, -count);
+    int repaid = Math.min(owed, -change);
     if (repaid > 0) {
       owed -= repaid;
       outgoing.merge(BANK, repaid, Integer::sum);
     }
-    if (repaid < -count) {
-      receive(-count - repaid);
+    if (repaid < -change) {
+      receive(-change - repaid);
     }
   }
 

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import squall.api.UsageBy;
+import squall.client.SquallClient;
 import squall.rig.history.Mark;
 import squall.rig.part.PartId.Role;
 import squall.rig.part.RunClock;
@@ -71,6 +73,14 @@ final class Match {
     }
     observer.note("Reading every accepted job back...");
     long readBack = referee.readBack(drained);
+    if (!scenario.teams().isEmpty()) {
+      try (SquallClient client = SquallClient.connect(script.cluster())) {
+        score.charged(
+            client
+                .usage(UsageBy.USAGE_BY_TEAM, Duration.ofMillis(clock.nowMs()).plusMinutes(1))
+                .getRowsList());
+      }
+    }
     stopKeepers(intake, cast);
     long endMs = Math.min(stoppedMs, scenario.durationMs() + scenario.drainMs());
     return score.report(endMs, readBack, referee.checker.finish());

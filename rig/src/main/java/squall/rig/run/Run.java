@@ -16,6 +16,7 @@ import squall.api.Role;
 import squall.api.SetFleetRequest;
 import squall.api.SetQueueRequest;
 import squall.api.SetStoreRequest;
+import squall.api.SetTeamRequest;
 import squall.api.Token;
 import squall.client.ConnectionSettings;
 import squall.client.SquallClient;
@@ -157,6 +158,15 @@ public final class Run {
         client.call(
             ObjectsGrpc.getSetStoreMethod(),
             SetStoreRequest.newBuilder().setUrl(url).setIfUnset(true).build());
+      }
+      for (Scenario.Team team : scenario.teams()) {
+        client.setTeam(
+            SetTeamRequest.newBuilder()
+                .setName(team.name())
+                .setQueuePrefix(team.queuePrefix())
+                .setWeight(team.weight())
+                .setMaxSlots(team.maxSlots())
+                .build());
       }
       if (scenario.fleet().consolidate()) {
         SetFleetRequest request = SetFleetRequest.newBuilder().setConsolidate(true).build();

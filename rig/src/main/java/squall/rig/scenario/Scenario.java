@@ -20,6 +20,7 @@ public record Scenario(
     double goodputGate,
     Fleet fleet,
     Reclaim reclaim,
+    List<Team> teams,
     List<Source> sources,
     List<Traffic> traffic,
     int followers,
@@ -41,6 +42,13 @@ public record Scenario(
       long idleExitMs,
       boolean consolidate) {}
 
+  /**
+   * A team that the rig makes.
+   *
+   * @param shareGate the share of slot time that it must get, or 0 for any
+   */
+  public record Team(String name, String queuePrefix, int weight, int maxSlots, double shareGate) {}
+
   /** Machines taken back at random. The rate is that of a fleet at its cap. */
   public record Reclaim(double perMs, double warned, long warningMs) {}
 
@@ -58,6 +66,7 @@ public record Scenario(
         0,
         none,
         new Reclaim(0, 0, 0),
+        List.of(),
         List.of(),
         List.of(),
         0,

@@ -88,6 +88,7 @@ public final class ScenarioReader {
             top.share("goodput_gate", 0.992),
             fleet,
             top.has("reclaim") ? reclaim(top.table("reclaim")) : new Scenario.Reclaim(0, 0, 0),
+            top.tables("team").stream().map(this::team).toList(),
             sources,
             new TrafficReader(pace, durationS).read(readers, top.tables("flood"), sources),
             followers,
@@ -131,6 +132,18 @@ public final class ScenarioReader {
     double[] weights = values.stream().mapToDouble(each -> table.number(key, each)).toArray();
     table.require(Arrays.stream(weights).sum() > 0, key + " needs a weight above 0");
     return new Weights(weights);
+  }
+
+  private Scenario.Team team(Table table) {
+    Scenario.Team team =
+        new Scenario.Team(
+            table.text("name"),
+            table.text("queue_prefix"),
+            table.whole("weight", 1, MOST, 1),
+            pace.count(table.whole("max_slots", 1, MOST, 0)),
+            table.share("share_gate", 0));
+    table.finish();
+    return team;
   }
 
   private Scenario.Reclaim reclaim(Table table) {

@@ -40,6 +40,7 @@ public record Report(
     Tail tail,
     Map<String, Source> sources,
     Map<String, Double> queueShares,
+    Map<String, Team> teams,
     Map<String, List<Forecasts.Point>> forecasts,
     List<Server> servers,
     List<Fault> faults,
@@ -82,6 +83,9 @@ public record Report(
           failed + more.failed);
     }
   }
+
+  /** A team's share after warm-up, and its slot time by the rig's count and by the servers'. */
+  public record Team(double share, double slotSeconds, double chargedSlotSeconds) {}
 
   /** One flood. */
   public record Flood(String kind, Calls calls) {}

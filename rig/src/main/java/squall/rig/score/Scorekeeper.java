@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import squall.api.UsageRow;
 import squall.client.ServerUrl;
 import squall.rig.check.Findings;
 import squall.rig.check.Violation;
@@ -33,6 +34,7 @@ public final class Scorekeeper implements Findings {
   private final Consumer<Report.Fault> onFault;
   private final long pointMs;
   private final List<SourceTally> sources;
+  private final TeamTallies teams;
   private final Curves curves = new Curves();
   private final CallGates submits;
   private final CallGates gatedReads;
@@ -68,6 +70,7 @@ public final class Scorekeeper implements Findings {
     long lengthMs = scenario.durationMs() + scenario.drainMs();
     pointMs = lengthMs <= 300_000 ? 1000 : lengthMs <= 1_200_000 ? 2000 : 10_000;
     sources = scenario.sources().stream().map(SourceTally::new).toList();
+    teams = new TeamTallies(scenario, sources);
     submits = new CallGates(scenario.warmupMs(), pointMs);
     gatedReads = new CallGates(scenario.warmupMs(), pointMs);
     reads = new Latencies(scenario.warmupMs(), pointMs);
@@ -158,6 +161,7 @@ public final class Scorekeeper implements Findings {
     long countedMs =
         Math.min(untilMs, scenario.durationMs()) - Math.max(fromMs, scenario.warmupMs());
     SourceTally tally = sources.get(source);
+    tally.wholeSlotMsByQueue[queue] += (untilMs - fromMs) * tally.source.slots();
     tally.slotMsByQueue[queue] += Math.max(0, countedMs) * tally.source.slots();
   }
 
@@ -229,6 +233,11 @@ public final class Scorekeeper implements Findings {
 
   public boolean hasTrouble() {
     return !troubles.isEmpty();
+  }
+
+  /** What the servers say that the teams have used. */
+  public void charged(List<UsageRow> rows) {
+    teams.charged(rows);
   }
 
   public void partLost(String part) {
@@ -308,6 +317,7 @@ public final class Scorekeeper implements Findings {
             : new Report.Tail(lastStartMs / 1000.0, drawn.machineHours(lastStartMs, lastResultMs)),
         bySource,
         SourceTally.queueShares(sources),
+        teams.report(),
         forecasts.report(sources),
         servers.report(scenario.warmupMs(), endMs, scenario.scale() * scenario.speed()),
         servers.faults(),
@@ -330,6 +340,7 @@ public final class Scorekeeper implements Findings {
     submits.judge(gates, "submission", "submitted jobs refused", submitting, servers.faultsMs());
     boolean reading = traffic.gatesReadsAfter(warmupMs);
     gatedReads.judge(gates, "read", "reads refused or held back", reading, servers.faultsMs());
+    teams.judge(gates, unfinished() == 0);
     List<SourceTally> rungs = sources.stream().filter(tally -> tally.source.rung()).toList();
     if (rungs.size() > 1) {
       gates.always().atLeast("accepted on the worst rung", SourceTally.worstRung(rungs), 90, "%");

@@ -17,6 +17,10 @@ final class SourceTally {
   final Samples saves = new Samples();
   final Samples results = new Samples();
   final long[] slotMsByQueue;
+
+  /** The same, with warm-up and drain. */
+  final long[] wholeSlotMsByQueue;
+
   long offered;
   long accepted;
   long refused;
@@ -26,6 +30,7 @@ final class SourceTally {
 
   SourceTally(Source source) {
     this.source = source;
+    wholeSlotMsByQueue = new long[source.queues().size()];
     slotMsByQueue = new long[source.queues().size()];
   }
 

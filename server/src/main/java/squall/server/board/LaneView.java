@@ -48,6 +48,10 @@ public final class LaneView {
     return partition.number;
   }
 
+  public Line line() {
+    return line;
+  }
+
   public QueueView queue() {
     return line.queue();
   }

@@ -77,6 +77,7 @@ public final class Line extends Ranking.Member<Line> {
   }
 
   private long leaseBytes;
+  private long unfitUntilMs = Long.MIN_VALUE;
   private long offeredMs;
 
   /** 0 until it is first needed. */
@@ -244,6 +245,15 @@ public final class Line extends Ranking.Member<Line> {
   /** It rises at once and falls slowly, as resumed jobs may come among fresh ones. */
   public void noteLeaseBytes(long bytes) {
     leaseBytes = Math.max(bytes, leaseBytes * 7 / 8);
+  }
+
+  /** No connected machine can run its jobs, which is taken to be so until this time. */
+  public void noteUnfit(long untilMs) {
+    unfitUntilMs = untilMs;
+  }
+
+  boolean isUnfit(long nowMs) {
+    return nowMs < unfitUntilMs;
   }
 
   public boolean wasServed() {

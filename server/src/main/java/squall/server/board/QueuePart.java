@@ -58,9 +58,12 @@ public final class QueuePart {
     return hint;
   }
 
-  /** Whether a lane has started no job for a while, though it could have had permits. */
+  /**
+   * Whether a lane fits no machine, or has started no job for a while, though it could have had
+   * permits.
+   */
   public boolean isResting(LaneView lane, long nowMs) {
-    return use != null && use.isResting(lane, nowMs);
+    return lane.line.isUnfit(nowMs) || (use != null && use.isResting(lane, nowMs));
   }
 
   /** Revises its lanes' claims, by what has become of its permits since the last call. */

@@ -21,6 +21,7 @@ import squall.server.board.QueueView;
 import squall.server.board.WideTurn;
 import squall.server.call.Calls;
 import squall.server.dispatch.Dispatcher;
+import squall.server.fleet.Machines;
 
 /**
  * Moves the permits of pools, teams and capped queues to the partitions whose jobs should start
@@ -49,6 +50,7 @@ public final class PermitBroker {
   private final FrontParts parts;
   private final OutboxRelay courier;
   private final PermitCalls calls;
+  private final WideFits fits;
   private final Set<Loan> inFlight = new HashSet<>();
   private final SequencedSet<QueueView> changed = new LinkedHashSet<>();
 
@@ -58,7 +60,9 @@ public final class PermitBroker {
   private final SequencedSet<QueueView> uncalled = new LinkedHashSet<>();
   private boolean reviewPlanned;
 
-  public PermitBroker(FrontParts parts, OutboxRelay courier, Dispatcher dispatcher) {
+  public PermitBroker(
+      FrontParts parts, OutboxRelay courier, Dispatcher dispatcher, Machines machines) {
+    fits = new WideFits(parts.loop(), machines);
     this.parts = parts;
     this.courier = courier;
     calls = new PermitCalls(parts, dispatcher);
@@ -131,6 +135,9 @@ public final class PermitBroker {
     }
     LaneView wide = queue.isTeam() ? WideTurn.of(queue, parts.loop().nowMs()) : null;
     parts.board().saveFor(queue, wide);
+    if (wide != null) {
+      fits.check(wide.line());
+    }
     // Whose turn it is can change with time alone.
     boolean unsettled = queue.isTeam() && (wide != null || !lacking.isEmpty());
     for (QueuePart from : List.copyOf(queue.parts())) {

@@ -8,6 +8,7 @@ import static squall.server.ToyFleet.job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import squall.api.ExplainReply;
@@ -58,6 +59,14 @@ class TeamsTest {
         cluster.front(0).jobs()::explain, JobRequest.newBuilder().setId(id).build());
   }
 
+  private void submitVaried(String queue, int meanMs) {
+    fleet.submit(
+        new SplittableRandom(meanMs)
+            .ints(2_000, meanMs / 2, meanMs * 3 / 2)
+            .mapToObj(ms -> job(queue, ms).build())
+            .toList());
+  }
+
   private int slots(String prefix) {
     return fleet
         .running()
@@ -81,11 +90,11 @@ class TeamsTest {
   @Test
   void aTeamGetsItsWeightHoweverManyQueuesItHasAndTheyShareThatByTheirs() {
     for (int i = 0; i < 7; i++) {
-      fleet.sweep(job("a-" + i, 1_500 + 137 * i), 2_000);
+      submitVaried("a-" + i, 1_500 + 137 * i);
     }
-    fleet.sweep(job("b-heavy", 1_700), 5_000);
-    fleet.sweep(job("b-light", 2_300), 5_000);
-    fleet.sweep(job("loner", 1_900), 5_000);
+    submitVaried("b-heavy", 1_700);
+    submitVaried("b-light", 2_300);
+    submitVaried("loner", 1_900);
     set(team("a"));
     set(team("b").setWeight(3));
     cluster.call(
@@ -187,7 +196,7 @@ class TeamsTest {
     fleet.sweep(job("a-narrow", 500), 3_000);
     cluster.advance(20_000);
 
-    assertThat(meanSlots("a-", 20_000, 8)).isGreaterThan(6);
+    assertThat(meanSlots("a-", 20_000, 8)).isGreaterThan(7);
   }
 
   @Test

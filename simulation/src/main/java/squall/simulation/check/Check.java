@@ -19,10 +19,12 @@ public enum Check {
   /** A sweep's counters add up, and a cursor yields each ended job once. */
   COUNTS,
   /**
-   * No job starts past a cap or a pool's size, on another's device, under a hold, or before what it
-   * waits for.
+   * No job starts past a cap, a team's limit or a pool's size, on another's device, under a hold,
+   * or before what it waits for.
    */
   MAY_START,
+  /** Each attempt is charged once, for the time that it ran. */
+  USAGE,
   /** A job is tried again as often as it asked, and no more. */
   RETRIES,
   /** A job with `at_most_once` starts no second time, even in a restored cluster. */

@@ -4,16 +4,21 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import squall.api.After;
 import squall.api.Counts;
 import squall.api.Ids;
 import squall.api.JobCounts;
+import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
+import squall.core.model.TeamKeys;
 import squall.core.proto.PartsQuery;
 import squall.core.proto.Query;
 import squall.core.proto.QueueHint;
@@ -28,9 +33,19 @@ public final class StartRules {
   /** By pool: the jobs that were granted, and still ran at its last grant. */
   private final SetMultimap<String, JobId> holders = LinkedHashMultimap.create();
 
+  /** The jobs that were granted, and still ran at the last check of a team. */
+  private final Map<JobId, JobSpec> granted = new LinkedHashMap<>();
+
+  private final Set<String> teams = new TreeSet<>();
+
   StartRules(Trace trace, Truth truth) {
     this.trace = trace;
     this.truth = truth;
+  }
+
+  /** A team with this name is about to be asked for. */
+  public void expectTeam(String name) {
+    teams.add(name);
   }
 
   /** A hold of a job, a sweep or a queue has been acknowledged. */
@@ -49,6 +64,8 @@ public final class StartRules {
       checkQueueCap(leases.getFirst().getSpec().getQueue());
       checkAlike(leases);
       checkPool(leases);
+      leases.forEach(lease -> granted.put(truth.parse(lease.getJobId()), lease.getSpec()));
+      teams.forEach(team -> checkTeam(team, leases.getFirst().getSpec().getQueue()));
     }
     for (Lease lease : leases) {
       JobId job = truth.parse(lease.getJobId());
@@ -109,6 +126,26 @@ public final class StartRules {
 
     trace.count("grants from a pool", 1);
     checkCap("Pool " + pool, running.size(), truth.poolSize(pool, partition));
+  }
+
+  /** It counts the jobs' own slots. A limit binds once every partition has it. */
+  private void checkTeam(String team, String queue) {
+    List<QueuePolicy> policies =
+        truth.queue(TeamKeys.of(team)).stream().map(QueueHint::getPolicy).toList();
+    QueuePolicy policy = policies.getFirst();
+    if (policy.getMaxRunning() == 0
+        || !queue.startsWith(policy.getQueuePrefix())
+        || policies.stream().anyMatch(other -> other.getGeneration() != policy.getGeneration())) {
+      return;
+    }
+    granted.keySet().removeIf(job -> truth.job(job, true).getState() != JobState.JOB_STATE_RUNNING);
+    int slots =
+        granted.values().stream()
+            .filter(job -> job.getQueue().startsWith(policy.getQueuePrefix()))
+            .mapToInt(JobSpec::getSlots)
+            .sum();
+    trace.count("grants under a team's limit", 1);
+    checkCap("Team " + team, slots, policy.getMaxRunning());
   }
 
   private void checkSweepCap(long sweep) {

@@ -13,6 +13,7 @@ import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.model.PoolKeys;
+import squall.core.model.TeamKeys;
 import squall.core.proto.Filter;
 import squall.core.proto.Hints;
 import squall.core.proto.HintsQuery;
@@ -23,6 +24,8 @@ import squall.core.proto.QueryReply;
 import squall.core.proto.QueueHint;
 import squall.core.proto.ScanQuery;
 import squall.core.proto.Scope;
+import squall.core.proto.UsageEntry;
+import squall.core.proto.UsageQuery;
 
 /** The jobs as they are after every entry that any replica has applied. No server sees this. */
 public final class Truth {
@@ -137,6 +140,13 @@ public final class Truth {
     return queue(PoolKeys.of(name)).get(partition).getPolicy().getMaxRunning();
   }
 
+  /** Each partition's entries. */
+  List<UsageEntry> usageByQueue() {
+    return askAll(Query.newBuilder().setUsage(UsageQuery.newBuilder().setByQueue(true)))
+        .flatMap(reply -> reply.getUsageList().stream())
+        .toList();
+  }
+
   public long submitted() {
     return hints().mapToLong(hints -> hints.getTotals().getSubmitted()).sum();
   }
@@ -148,7 +158,7 @@ public final class Truth {
   public long running() {
     return hints()
         .flatMap(h -> h.getQueuesList().stream())
-        .filter(queue -> !PoolKeys.isPool(queue.getName()))
+        .filter(queue -> !PoolKeys.isPool(queue.getName()) && !TeamKeys.isTeam(queue.getName()))
         .mapToLong(QueueHint::getRunning)
         .sum();
   }

@@ -15,6 +15,7 @@ import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.Replies;
 import squall.core.proto.ScanQuery;
+import squall.core.proto.UsageQuery;
 import squall.replication.ReplicatedStateMachine;
 
 /**
@@ -120,6 +121,7 @@ final class WatchedMachine implements ReplicatedStateMachine {
     compare(hints());
     compare(Query.newBuilder().setOutbox(OutboxQuery.getDefaultInstance()));
     compare(Query.newBuilder().setActions(0));
+    compare(Query.newBuilder().setUsage(UsageQuery.getDefaultInstance()));
 
     Query.Builder list = Query.newBuilder().setList(ScanQuery.newBuilder().setLimit(JOBS_COMPARED));
     for (Job job : compare(list).getJobsList()) {

@@ -20,8 +20,11 @@ import squall.worker.Runner;
 
 /** Makes up submissions of every kind. */
 public final class Campaign {
-  public static final List<String> QUEUES = List.of("north", "south", "east");
+  public static final List<String> QUEUES = List.of("north", "south", "northeast");
   public static final List<String> POOLS = List.of("seats", "boards");
+
+  /** Each team's name is also a prefix that it may have. */
+  public static final List<String> TEAMS = List.of("north", "south");
 
   /** Most jobs are sound, some are flaky, and a few always fail. */
   private static final List<Integer> FAIL_PERCENTS =

@@ -6,13 +6,17 @@ import java.util.Set;
 import java.util.function.Predicate;
 import squall.api.ActReply;
 import squall.api.ActRequest;
+import squall.api.Done;
 import squall.api.Job;
 import squall.api.JobRequest;
 import squall.api.Pool;
 import squall.api.Queue;
+import squall.api.RemoveTeamRequest;
 import squall.api.Selector;
 import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
+import squall.api.SetTeamRequest;
+import squall.api.Team;
 import squall.api.Verb;
 import squall.simulation.check.Check;
 import squall.simulation.client.Submission.Receipt;
@@ -72,6 +76,33 @@ public final class Steerer {
         "A cap",
         Check.MAY_START,
         (front, caller) -> front.fleets().setQueue(request, caller),
+        _ -> {});
+  }
+
+  /** A longer prefix leaves some queue out, so running jobs change their team. */
+  public void changeAnyTeam() {
+    String name = stage.any(Campaign.TEAMS);
+    stage.audit().starts().expectTeam(name);
+    if (stage.oneIn(8)) {
+      var request = RemoveTeamRequest.newBuilder().setName(name).build();
+      wire.<Done>demand(
+          "A team's removal",
+          Check.MAY_START,
+          (front, caller) -> front.fleets().removeTeam(request, caller),
+          _ -> {});
+      return;
+    }
+    SetTeamRequest request =
+        SetTeamRequest.newBuilder()
+            .setName(name)
+            .setQueuePrefix(stage.oneIn(4) ? name + "e" : name)
+            .setWeight(stage.between(1, 4))
+            .setMaxSlots(stage.oneIn(5) ? 0 : stage.between(3, 8))
+            .build();
+    wire.<Team>demand(
+        "A team",
+        Check.MAY_START,
+        (front, caller) -> front.fleets().setTeam(request, caller),
         _ -> {});
   }
 

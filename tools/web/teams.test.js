@@ -1,0 +1,29 @@
+// Teams' shares and usage.
+
+import { test } from "node:test";
+import { browse, card, follow, page, row, sees, signIn } from "./browser.js";
+import { Cluster } from "./cluster.js";
+
+const cluster = new Cluster();
+browse(cluster);
+
+test("a team shows its slots against its limit, and its usage by team or by queue", async () => {
+  await signIn();
+  await follow("Teams");
+  await sees(card("Usage"), "No job has run");
+
+  cluster.squall("team", "<b>fw</b>", "--queue-prefix=fw-", "--weight=3", "--max-slots=1");
+  cluster.run("sleep 1", "--queue=loner");
+  cluster.run("sleep 1", "--queue=fw-main");
+  cluster.submit("sleep 600", "--queue=fw-nightly", "--array=1-4");
+  await page.reload();
+
+  await sees(row("Teams", "<b>fw</b>"), "1 of 1");
+  await sees(row("Usage", "<b>fw</b>"), "%");
+  await sees(row("Usage", "loner"), "(a queue)");
+
+  await page.getByLabel("By").selectOption("queue");
+  await sees(row("Usage", "fw-main"), "%");
+  await follow("fw-…");
+  await row("Queues", "fw-nightly").waitFor();
+});
