@@ -29,6 +29,7 @@ class MonitoringTest(unittest.TestCase):
         # With TLS, since only then is there a certificate to report on.
         with tls_server() as server, server.client() as client:
             client.submit(JobSpec(["true"]))
+            client.set_team("fw", queue_prefix="fw-")
             token = {"Authorization": f"Bearer {server.token}"}
             trust = create_default_context(cafile=server.folder / "ca.pem")
             scrape = Request(f"{server.urls[0]}/metrics", headers=token)
@@ -36,7 +37,7 @@ class MonitoringTest(unittest.TestCase):
             for _ in range(100):
                 with urlopen(scrape, context=trust) as got:
                     cls.metrics = got.read().decode()
-                if "squall_call_duration" in cls.metrics:
+                if "squall_call_duration" in cls.metrics and "squall_team" in cls.metrics:
                     break
                 time.sleep(0.1)
 

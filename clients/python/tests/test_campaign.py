@@ -281,6 +281,20 @@ class CampaignTest(unittest.TestCase):
             self.assertCountEqual([job.id for job in take(pages, 200).jobs], ids)
             self.assertEqual(client.status(Selection(queue="failover")).total, 200)
 
+    def test_a_team_is_made_changed_and_removed_and_its_usage_stays(self) -> None:
+        self.client.set_team("fw", queue_prefix="fw-", weight=3, max_slots=1)
+        team = self.client.set_team("fw", max_slots=0)
+        self.assertEqual((team.queue_prefix, team.weight, team.max_slots), ("fw-", 3, 0))
+        self.assertEqual(self.client.teams(), [team])
+        self.client.wait(self.client.submit(JobSpec(["sleep", "0.2"], queue="fw-main")))
+        self.client.remove_team("fw")
+
+        self.assertEqual(self.client.teams(), [])
+        (row,) = (row for row in self.client.usage() if row.is_team)
+        self.assertEqual((row.name, row.jobs), ("fw", 1))
+        self.assertGreaterEqual(row.slot_seconds, 0.2)
+        self.assertIn("fw-main", [row.name for row in self.client.usage("queue", since_s=600)])
+
     def test_refusals_have_a_type_and_name_their_cause(self) -> None:
         with self.assertRaisesRegex(squall.InvalidError, "command"):
             self.client.submit(JobSpec([]))

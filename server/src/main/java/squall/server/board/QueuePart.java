@@ -177,7 +177,7 @@ public final class QueuePart {
     }
   }
 
-  Collection<TreeSet<LaneView>> lanesByQueue() {
+  Collection<? extends Collection<LaneView>> lanesByQueue() {
     return inOrder == null ? List.of() : inOrder.values();
   }
 

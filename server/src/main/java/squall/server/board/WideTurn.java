@@ -2,11 +2,11 @@ package squall.server.board;
 
 import static java.util.Comparator.comparingInt;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ public final class WideTurn {
   private static List<LaneView> nextLanes(QueueView team, long nowMs) {
     Map<QueueView, LaneView> next = new LinkedHashMap<>();
     for (QueuePart part : team.parts()) {
-      for (TreeSet<LaneView> lanes : part.lanesByQueue()) {
+      for (Collection<LaneView> lanes : part.lanesByQueue()) {
         lanes.stream()
             .filter(
                 lane ->

@@ -1,5 +1,6 @@
 package squall.simulation.check;
 
+import com.google.common.collect.Multimaps;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ToLongFunction;
