@@ -66,6 +66,8 @@ public final class Commands {
               "Operate",
               new Entry("fleet", "fleet.FleetCommand"),
               new Entry("queue", "fleet.QueueCommand"),
+              new Entry("team", "fleet.TeamCommand"),
+              new Entry("usage", "fleet.UsageCommand"),
               new Entry("pool", "fleet.PoolCommand"),
               new Entry("store", "fleet.StoreCommand"),
               new Entry("worker", "worker.WorkerCommand"),
