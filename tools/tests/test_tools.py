@@ -10,7 +10,9 @@ import time
 import unittest
 from pathlib import Path
 
-from clusters import LAUNCHER, local_cluster
+from driver.processes import SQUALL
+
+from clusters import local_cluster
 from squall import Selection
 
 SNAKEFILE = """
@@ -42,7 +44,7 @@ class SbatchTest(unittest.TestCase):
             cluster.client() as client,
         ):
             Path(name, "job.sbatch").write_text(SBATCH)
-            command = [str(LAUNCHER), "submit", f"--cluster={cluster.folder}", "--wait"]
+            command = [str(SQUALL), "submit", f"--cluster={cluster.folder}", "--wait"]
             command += [f"--sbatch={name}/job.sbatch", f"--cwd={name}", "quick"]
             sweep = subprocess.run(
                 command, stdout=subprocess.PIPE, text=True, check=False
@@ -65,7 +67,7 @@ class SnakemakeTest(unittest.TestCase):
         ):
             folder = Path(name)
             (folder / "Snakefile").write_text(SNAKEFILE)
-            command = ["snakemake", "--quiet", f"--profile={LAUNCHER.parent}/clients/snakemake"]
+            command = ["snakemake", "--quiet", f"--profile={SQUALL.parent}/clients/snakemake"]
             env = os.environ | {"SQUALL_CLUSTER": str(cluster.folder), "PYTHONPATH": ""}
             flow = subprocess.Popen(command, cwd=folder, env=env)
             self.addCleanup(flow.kill)

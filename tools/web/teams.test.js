@@ -1,7 +1,7 @@
 // Teams' shares and usage.
 
 import { test } from "node:test";
-import { browse, card, follow, page, row, sees, signIn } from "./browser.js";
+import { browse, card, follow, lists, page, row, sees, signIn } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
 const cluster = new Cluster();
@@ -18,12 +18,12 @@ test("a team shows its slots against its limit, and its usage by team or by queu
   cluster.submit("sleep 600", "--queue=fw-nightly", "--array=1-4");
   await page.reload();
 
-  await sees(row("Teams", "<b>fw</b>"), "1 of 1");
+  await sees(page.locator("tr", { hasText: "<b>fw</b>" }), "1 of 1");
   await sees(row("Usage", "<b>fw</b>"), "%");
   await sees(row("Usage", "loner"), "(a queue)");
 
-  await page.getByLabel("By").selectOption("queue");
+  await page.locator("select[name=by]").selectOption("queue");
   await sees(row("Usage", "fw-main"), "%");
   await follow("fw-…");
-  await row("Queues", "fw-nightly").waitFor();
+  await lists(["fw-nightly"]);
 });

@@ -73,6 +73,23 @@ class NeedsTest extends OnACluster {
     assertThat(cluster.squall("pool").ok()).containsPattern("seats +2 +0 +0");
   }
 
+  @Test
+  void aTeamsLimitHoldsBackAWiderJobUntilItIsLiftedAndItsUsageStays() throws IOException {
+    yard.worker("w", "--slots", "4");
+    cluster.squall("team", "fw", "--queue-prefix=fw-", "--weight=3", "--max-slots=1").ok();
+    String sweep = yard.submit("true", "--array=1-2", "--queue=fw-main", "--slots=2");
+    yard.awaitMachines(1);
+    assertThat(cluster.squall("explain", sweep).ok()).contains("team 'fw' has a limit of 1 slot");
+    assertThat(cluster.squall("team").ok()).containsPattern("fw +fw- +3 +1 +0 +0 +2");
+
+    cluster.squall("team", "fw", "--max-slots=0").ok();
+    assertThat(yard.endedSweep(sweep)).hasSize(2);
+    cluster.squall("team", "fw", "--remove").ok();
+
+    assertThat(cluster.squall("team", "fw").exitCode()).isEqualTo(2);
+    assertThat(cluster.squall("usage", "--by=team").ok()).containsPattern("fw .*% +2\\b");
+  }
+
   private String table(String text) throws IOException {
     Path file = Files.writeString(yard.dir.resolve("rows.csv"), text);
     return file.toString();

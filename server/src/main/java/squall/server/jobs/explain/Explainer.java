@@ -27,6 +27,7 @@ import squall.core.filter.Fold;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
 import squall.core.model.Shapes;
+import squall.core.model.TeamKeys;
 import squall.core.proto.LaneKey;
 import squall.core.proto.Place;
 import squall.core.proto.Query;
@@ -278,7 +279,23 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
             ? ""
             : " That takes turns with " + count(otherQueues, "other queue") + ".")
         + (higher == 0 ? "" : " Ahead of it: " + count(higher, "job") + " of higher priority.")
+        + team(queue)
         + " Add workers, or move it up with `squall prioritize`.";
+  }
+
+  private String team(String queue) {
+    QueueView own = parts.board().queue(queue);
+    QueueView team = own == null ? null : own.team();
+    if (team == null) {
+      return "";
+    }
+    int limit = team.policy().getMaxRunning();
+    return " Its team %s has a weight of %d%s, and its jobs hold %s."
+        .formatted(
+            quote(TeamKeys.name(team.name())),
+            team.weight(),
+            limit == 0 ? "" : " and a limit of " + count(limit, "slot"),
+            count(team.runningSlots(), "slot"));
   }
 
   private CompletableFuture<ExplainReply> hindered(JobSpec spec, List<Obstacle> found) {
