@@ -10,6 +10,8 @@ took over 5 s. The status listed no problem. Pulses have a stream of their own, 
 - **Time the link, not the commits.** Commit times also differ by disk and by a partition's load, and a server that leads nothing has none, so nothing would show that it is well again. A probe waits in the entries' stream, and passes only the control loops.
 - **Witnesses.** A server is named when most of its peers find its link bad and their own to each other sound. Where all are slow there are no witnesses.
 - **Probation doubles,** since a link may be wide enough to follow and too narrow to lead.
+  That has a price. A link that was cut for a second, again and again, whenever the cluster was healthy, kept its server out for 10, 20, 40 and then 80 s. From inside that is the very fault that doubling is for: it goes with the load, and returns with it.
+  We tried calling the cluster healthy after the first 10 s, and took that back: the server's `/healthz` must go on failing, or a balancer sends it clients, and the status would no longer say why.
 
 With that, 0 of 320 failed under either fault, with a p99 of 29 and 46 ms (one run each, on real processes, before the last change below).
 
