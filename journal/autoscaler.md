@@ -111,3 +111,31 @@ The cases are those of `clients/python/tests/test_autoscale_simulated.py`, each 
 | A boot script that starts no worker; two hours | Never more than 10; 4.5 machine-hours |
 | `--max-machine-hours 3000`, reaching 40,000 machines | Empty after 2,650 |
 | `--max-machine-hours 30000`, the same at EC2's rate | Empty after 29,200 |
+
+## Growing and shrinking, as built
+
+### Growing
+
+It counts the machines that waiting jobs would fill, by their slots, memory or resources, whichever takes the most.
+
+| Waiting jobs | Count for |
+|---|---|
+| Held, braked, over a cap or a pool's size, or waiting for `--after` | Nothing |
+| With needs that no machine of the group meets, such as a mistyped `--require` or `--use` | Nothing. An empty group rents one machine to learn what it offers, at most every 10 minutes. |
+| With a `--setup` script that no machine of the group has passed | Two machines, to try it |
+| With one that fails on more machines than it passes on | Nothing, until 10 minutes after the last failure |
+
+It then grows by steps. At first, 10 machines may be on order, booting or idle. Each new machine that starts a job allows three more. If new machines
+are removed without having run one, growth pauses for the boot time, and then for twice as long, up to twelve times. If the cloud refuses a step, the
+next is half as large.
+
+### Shrinking
+
+A machine that was idle at three looks in a row is **retired**: the cluster stops granting it jobs, and tells its worker to exit once that has confirmed
+that it holds none. Only then is the machine removed. One that got a job meanwhile carries on. While jobs wait that the group should be able to run,
+it takes nine looks. A `read-only` token cannot retire workers, so a machine may then get a job as it is removed, and must hand it back as it shuts down.
+
+With a server dead it carries on. It keeps machines that show no worker while they may have one: the cluster does not answer, a silent server may
+hold workers, or busy workers of the group have other names than the cloud's. So while a server is out of reach and jobs run, a machine whose worker has died
+may be kept, and paid for, until that server is back or removed. A worker with neither the group's label nor its machine's name
+cannot be recognised at all, and its machine is removed.

@@ -46,3 +46,29 @@ The slow case is a machine with no recent success that gets four or more truly f
 their verdicts wait for a free slot elsewhere, or for a success here, however long that takes ([leases-5](bugs/leases-5.md)).
 
 This design was replaced: see `other-machines-judge.md`.
+
+## The numbers, as built
+
+| Trouble | How the worker knows |
+|---|---|
+| The job cannot be started: no descriptors, processes, memory, inotify watches, space or inodes, or a work folder that cannot be written | The system's error. A missing program or `--cwd` is the job's own failure. |
+| The work disk is full, out of inodes or read-only | Under 1/32 of it is free, and under 64 MiB or 64 inodes. It looks four times a second, and at each save and failure. |
+| The job's program or `--cwd` gives an I/O error, or its storage does not answer | The system's error, or no start within a minute. Other jobs run on meanwhile. |
+| The job's folder, or anything that its setup script made, is removed while it runs | It is gone. Exit code 0 does not count either. A lost file excuses a failure only if an earlier job left that setup folder whole. |
+| Something else removes files from the worker's folder | A file or link dated 1970, which the worker keeps there, is gone. A running setup fails, and running jobs can neither pass nor save. |
+| The kernel kills a process for want of memory | The count of the worker's control group has risen; or the machine's has, and the job exits with 137 |
+| A process could not be started | `pids.events` of the worker's control group has risen; or the user's tasks, plus the machine's forks since they were counted, reach `ulimit -u` |
+
+The worker then offers only the slots that are in use, and tries more after half a second. That wait doubles, up to 30 s, for as
+long as the trouble returns. While it offers none, `squall fleet` shows it as quarantined, with the reason.
+
+A job can cause such trouble itself, so a pass after such a failure is flaky. Its fifth attempt to meet trouble that began while it ran gives a verdict, and the
+output names the trouble. If all five were on one machine and there are others, it has up to 16. Once three jobs of a
+sweep have ended so in a row on a machine, the rest get one attempt there. A job that has lost its setup's files three times gets a setup folder of its own. A fifth
+attempt that lost files, its own or its setup's, passes only if no other job or cleaner can have removed them, and otherwise fails. A disk that was full before the job started counts against it
+only if an earlier attempt left it so, by writing at least a quarter of the room that it found.
+
+A worker that cannot watch its jobs for two minutes, as when its work disk hangs, hands them back and exits with 1.
+
+A work folder that a cleaner removes between jobs is made again, and so is a setup folder that has lost any file. Time for which the machine was frozen counts
+for one second at most towards any time limit.

@@ -32,3 +32,16 @@ Sizing the directory by the servers that answer would let silence shrink five vo
 Fronts leave it out too: they hold grants while they hear no more than half of the members, which three dead servers of six would have made permanent.
 
 Probes moved a test's timing, which showed that `remove --lost` was answered before any server had it on disk. It now waits for that.
+
+## When a worker moves
+
+A worker talks to one server, picked at random. It moves to another when the connection breaks, when the server is silent
+for 4 s (or a quarter of the lease, if that is less), or when two renewals in a row are not confirmed: three, or half a lease, if the server says that it is busy. A slow or stopping server sends it away. There it sends again
+whatever was not answered. A new worker gives its first server only 0.7 s. A worker stops a job only when a server says that
+the lease is lost or the job cancelled.
+
+A worker holds checkpoints back while its server is overloaded, or their queue is [over its share](../docs/jobs.md#heavy-checkpoints), and then sends
+each job's newest. It never holds back a result, or the last save of a job that is stopping.
+
+A server with 500 workers or more points some of them to emptier servers. A worker follows that at most every two minutes, so their numbers
+even out after a restart. One that has reached servers only through NAT or a load balancer stays.

@@ -75,3 +75,19 @@ that list one block at a time. Its hints give the class of its next job, and a g
 
 Staging also lists rows by their slots, memory and priority, if those come from columns. A partition splits such a sweep into a set of indexes for each
 combination, and each set waits in its own lane. The sweep still takes one turn in its queue.
+
+## The rules, as built
+
+- Both work with `--each` and `--product`. With `--array 1-N`, `--like` matches by index. Rows keep their indexes, and a rerun keeps their order.
+- `--like` takes the longest run of the earlier rows that agree in the `--match` columns, or without `--match` in all columns that both
+  sweeps have. Only jobs that succeeded or failed count. A repeat with the same `--key` keeps the first estimates.
+- A job that lost its machine goes first. Then come rows with no estimate: a blank value, or no match.
+- While `--after-each` is still freeing a sweep's jobs, the order is rougher: a machine may fill its slots with the longest of one partition.
+- Estimates within about 9% of each other count as equal. They limit nothing: `--timeout` does that.
+- The order is within the sweep. Priorities and fair shares come first, and a sweep of more than 1,024 such jobs takes turns
+  with the rest of its queue.
+
+Rough estimates are enough when a few jobs are far longer than the rest. When run times are spread evenly, errors of 50% lose the whole gain.
+[Campaign speed](../docs/campaign-speed.md#the-last-result) has the measured gains.
+
+In the API, stage rows with `estimate_column` in the options, or with `row_estimates` and an `estimate_ms` in each row. Such rows need no columns.

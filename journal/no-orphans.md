@@ -47,3 +47,15 @@ still took 0.83 of a core, so samples are now spaced out when they would take ov
 - Output goes to a pipe, though a file would cost the worker nothing: `echo x > /dev/stderr` truncates a file.
 - The kernel reports a file closed by its writer and by its writer's death alike. So a checkpoint written in place is
   read at once, under a file lease that proves nobody has it open, and counts only if the job is alive 0.3 s later.
+
+## The rules, as built
+
+When a job ends or is stopped, all its descendants get TERM and then KILL, including those that left its process group
+or session. All are stopped first, so that none sees another die before its own TERM. Its slots are free only once they are gone and its folder is removed.
+
+If the worker itself is killed, a small shell that it left waiting kills every job and removes the worker's folder. If
+that shell was killed too, the next worker with the same `--work-dir` does it, before it takes a job. On shared storage such as NFS, only a
+worker on the same machine does, and only until that reboots.
+
+Removing a folder never follows a link or enters a mount. What a confined job mounts goes with its last process. Any other
+mount point is left in place, with the folders above it; unmount it, and the next worker removes them.

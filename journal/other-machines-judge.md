@@ -139,3 +139,15 @@ The earlier 20 sweeps had a chance of 32% of drawing none. The later 38 could ex
 Conviction needs what it needed, so the odds above hold. A test on simulated time failed sound jobs under caps of 2 and 4, and now fails none.
 What is left: a failure still stands at once if nothing of its sweep has passed or outlasted it by then, and so do single jobs' first four.
 The price: in a sweep whose other jobs get on, one that needs its last second's save to pass its retry can now fail, as it already did from the fifth in a row. `--retry-on` is for that, and keeps the save.
+
+## How long a second run is awaited
+
+If a machine leaves, is drained or vanishes first, its provisional failures stand. They also stand if no other machine has room in time. That wait stops while a job is held.
+
+| | A second run is awaited for |
+|---|---|
+| Like work is getting on well elsewhere | As long as that lasts |
+| The machine has failed five jobs and never passed one, or one of its failures has passed elsewhere | An hour |
+| The job has a retry left, and its machine is not yet suspect. It is once the job's sweep gets on elsewhere but not there | No time: the retry follows |
+| A lone job outside a sweep | A second |
+| Otherwise | About 20 s, and after one such wait a second |

@@ -39,3 +39,12 @@ Three real workers, each on its own server, on a busy host. Times are from the s
 | The same, with a server frozen or killed | 3 | 0.17 to 0.26 s |
 | Takes 2 s to save | 3 | 2.1 to 2.3 s |
 | Never saves and ignores TERM, with `--save-time 3s` | 1 | 4.2 s |
+
+## The rules, as built
+
+- Victims are jobs of lower priority, in any queue, that have a `--checkpoint-signal`. The lowest priority in the fleet goes first, and only as many as
+  are needed. None goes if the job would still lack slots, memory or resources, or if a hold, a cap or its pool stops it.
+- A victim gets its signal, and TERM once it has answered. A second after its [save time](../docs/jobs.md#saving-on-a-reclaim-warning) it gets KILL. It goes to the head of its line with
+  its latest checkpoint, and uses no retry.
+- The job's command starts within that save time and 2 s, plus any `--finally` script of a victim. It counts as running from when it is leased to the machine.
+- A victim's attempt names the job that it made way for. `squall explain` shows that too, or that there are too few victims.

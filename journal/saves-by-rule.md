@@ -45,3 +45,16 @@ Twenty sound suites in shell, Python and Java were each reclaimed three times on
 | Only a parent that is in `wait` can see the saver end | `$(...)` and `subprocess.run(capture_output=True)` wait on a pipe, and saved the death before the worker's next look | All of its ancestors are paused |
 | Nobody beside it can | The next program in its pipeline did | The worker holds the saver's pipes open. Pausing all others would also pause a simulator that the saver must ask for its state. A peer on a socket still sees the end |
 | With one process signalled, inherited handlers never run | `multiprocessing.Pool` ends its helpers with TERM. They saved step 0 over step 5 | The Python client mutes them again |
+
+## A verdict during the finally script
+
+That holds even if the machine vanishes. A second after the command exits, once it is clear that no [shutdown](../docs/workers.md#reclaim-warnings)
+caused that, the worker leaves its exit code, output and result data with the servers. If the lease is then lost, the job's next
+worker records them, and runs neither the command nor the script. The attempts show a lost one with the exit code, and then one that took no time. The same goes for a [provisional failure](../docs/workers.md#trouble-that-it-cannot-see).
+A worker of version 0.1.0, or one of your own that ignores a lease's `provisional`, runs the job again instead.
+A failure that outlived its machine is leased only to a worker on a stream, never to single calls.
+
+| The command | The script starts |
+|---|---|
+| Failed | Once the servers have the verdict, or after 5 s without an answer from them. The worker then goes on trying to send it. |
+| Succeeded | At once. If the machine goes within the first second, the job runs again, like any other. |

@@ -39,3 +39,13 @@ a refusal by the heap. With estimates each bucket searches the classes of length
   would have run beside another's long ones. Now a sweep's lines share their turns, and the longest job leads.
 - A batch's list of buckets was copied at each change, scanned from the front, and joined one by one. All three were quadratic.
 - The check that refuses a sweep for good counted its lanes once, and the one that says "try again" twice. The simulation found a sweep between them, which waited for ever.
+
+## The rules, as built
+
+- They need `--each` or `--product`. A bad cell refuses the whole sweep, by its line and column.
+- Priority decides the order as between sweeps. Among equals, wider jobs and those with more memory tend to start first.
+- `status`, `explain` and the export show each job's own settings. `prioritize` replaces a row's priority.
+- The rows may have 10,000 different combinations of slots, memory and priority, or 1,024 with estimates or `--max-running`. Each combination takes
+  up to 3 KB of a server's heap for each partition, and a sweep that would take over 9% of a heap is refused. Round measured values, such as memory to 256M.
+
+In the API, stage rows with `slots_column`, `memory_column` or `priority_column` in the options. A blank cell then leaves the job's own setting.

@@ -66,3 +66,13 @@ of priority and came back sliced still counted as new, except on a replica that 
 
 A job that has a handler but does not save, and happens to end within its save time, runs again, since its exit may mean only "stopped". We first asked such a job again
 at doubling intervals, and two of seven then ran twice. It is now signalled once. Slices of 2 s lasted 2.3 to 5 s while they waited for a renewal, so a short one now asks for its own.
+
+## The rules, as built
+
+- A job gives way only to one of its sweep that is new, or has run about half a slice less. That one must be free to start, at no lower priority.
+- A large sweep begins to slice once at most two of its jobs wait for each that runs, or about 1,000 in each partition. Slices pause while a server's
+  memory for running jobs is 80% full, since a sliced job takes as much as a running one.
+- A job that does not save keeps running, and is handed back at its next save, if any. One with no handler for the signal is not sent it.
+- A job that gets the signal and exits within its save time, without saving, runs again and is not sliced again. Exit code 0 may have meant only "stopped", so it is no pass
+  however late it comes, nor is a code of `--skip-on`. A failure after the save time stands.
+- `--timeout` adds up a job's slices, each as far as its last save. A retry starts again from 0.

@@ -25,3 +25,18 @@ lapses: the first save after it, however late, hands the job back.
 
 A job with a handler that exits unsaved within the save time is handed back too. It may have finished, but `upload && save; exit 0` looks the same
 when the upload fails. A job with no handler is not signalled at all, since the signal would kill it.
+
+## The numbers, as built
+
+So that a zone does not save all at once, each worker is early by its own random time: up to 5 s on a notice of 30 s, and up to 8 s on a
+longer one. On a notice of 2 minutes, a job with the default save time runs on for 100 to 108 s. One whose save time is longer than the notice is signalled at once.
+
+Two seconds before the end, every lease that is left is released. A job that had already exited gets its result instead, even if its
+`--finally` still runs. The worker exits as soon as it holds no job, so prompt jobs make all this take about a second.
+
+A shutdown may send TERM to the jobs before the worker, and a job can then save anything and exit with any code. So
+[a save or an exit counts](../docs/jobs.md#when-a-save-and-an-exit-count) only a second later, if no TERM has reached the worker or its idle child, `squall-sentinel`.
+If the sentinel dies, running setup scripts have failed and running jobs are handed back: up to 15 times for one job, or four on one machine.
+
+A job that reboots its machine looks like any other shutdown, so a TERM with no notice before it [may count against the jobs](../docs/jobs.md#retries) that saved nothing. After three that count, a job
+waits 10 s, and a machine starts the next such job only when the last has outlived the point at which its shutdowns came. A cloud's notice, Ctrl-C and `squall fleet drain --now` never count, so drain workers that a script restarts again and again.

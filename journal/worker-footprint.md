@@ -42,3 +42,17 @@ parsed `20G`. Compiling ten times later cost 3 s of CPU over a worker's first 3,
 That is two thirds, or about 0.4 s on a quiet machine, so the target is missed. Of what is left, about 0.1 s each goes to starting the JVM, to the
 JDK's P-256 tables and to the compiler, and 0.07 s to picocli's reflection. Certificates on another curve would skip the tables, but cost a
 server more in each of 40,000 handshakes.
+
+## Figures of 0.1.0 and 0.2.0
+
+These were measured with TLS on a busy VM of 32 AMD EPYC cores. [The journal](past-runs/campaigns.md#a-workers-cost) has the commands.
+
+| What | Cost | Version |
+|---|---|---|
+| CPU until a worker's first job | 0.67 s | 0.2.0 |
+| CPU for each job of `true` | 5 to 6 ms, or 3 ms with `--no-confine` | 0.2.0 |
+| Memory | 69 MiB alone; 41 MiB each with 40 on a host | 0.1.0 |
+| Idle CPU | 0.6% of a core | 0.1.0 |
+
+Checkpoints of up to 1 MiB pass through the worker's heap: 32 jobs that saved 1 MiB twice a second took it to 260 MiB.
+The heap may grow to 1 GiB, and from 100 slots by 3 MiB more for each, so that every job can have a save waiting.
