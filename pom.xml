@@ -26,7 +26,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <maven.compiler.release>25</maven.compiler.release>
-    <!-- The gRPC version that Armeria is built against. -->
+    <!-- The gRPC version that the tests' Armeria is built against. -->
     <grpc.version>1.78.0</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
     <!-- check or apply -->

@@ -80,8 +80,6 @@ choose_flags() {
       # Each message changes a few old objects far apart, and the collector scans a card for each.
       flags+=(-XX:GCCardSizeInBytes=128)
       use_cache "$1/server.aot"
-      # Job IDs are in paths, so these caches would only churn.
-      flags+=(-Dcom.linecorp.armeria.routeCacheSpec=off -Dcom.linecorp.armeria.parsedPathCacheSpec=off)
       return
       ;;
     worker)

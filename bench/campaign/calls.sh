@@ -4,6 +4,7 @@
 # Usage: [SERVER_CPUS=0-1/2-3/4-5] [DRIVER_CPUS=6-9] calls.sh FIRST_PORT
 # shellcheck source=bench/campaign/common.sh
 source "$(dirname "$0")/common.sh" "$1"
+mvn -q -f "$here/pom.xml" dependency:copy-dependencies -DoutputDirectory="$scratch/lib" >&2
 SERVER_CPUS=${SERVER_CPUS:-0-1/2-3/4-5} SQUALL_JAVA_OPTS=-Xmx3g start_cluster --tls
 taskset -pc "${DRIVER_CPUS:-6-9}" $$ >/dev/null
 

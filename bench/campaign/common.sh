@@ -20,7 +20,7 @@ squall() {
 # Replaces its shell, so start it with & or in parentheses.
 program() {
   exec "$jdk/bin/java" --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED \
-    -XX:+UseParallelGC -XX:ParallelGCThreads=2 -Xmx2g -cp "$lib/*" "$here/$1.java" "${@:2}"
+    -XX:+UseParallelGC -XX:ParallelGCThreads=2 -Xmx2g -cp "$lib/*:$scratch/lib/*" "$here/$1.java" "${@:2}"
 }
 
 # Takes options for `cluster init`, such as --tls. SERVER_CPUS=0-3/4-7/8-11 gives each server its own.

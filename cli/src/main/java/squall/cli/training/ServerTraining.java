@@ -4,21 +4,23 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
-import com.linecorp.armeria.client.BlockingWebClient;
-import com.linecorp.armeria.client.ClientFactory;
-import com.linecorp.armeria.client.UnprocessedRequestException;
-import com.linecorp.armeria.client.WebClient;
-import com.linecorp.armeria.common.auth.AuthToken;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.Proxy;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.HttpsURLConnection;
 import squall.cli.Main;
 import squall.cli.Terminal;
 import squall.cli.host.Logs;
@@ -79,17 +81,16 @@ final class ServerTraining {
   }
 
   private void awaitHealth(Process trained) throws IOException, InterruptedException {
-    BlockingWebClient http = http();
-    for (int check = 0; !isHealthy(http); check++) {
+    for (int check = 0; !isHealthy(); check++) {
       checkState(trained.isAlive() && check < HEALTH_CHECKS, "The server did not start.");
       Thread.sleep(BETWEEN_CHECKS_MS);
     }
   }
 
-  private static boolean isHealthy(BlockingWebClient http) {
+  private boolean isHealthy() throws IOException {
     try {
-      return http.get("/healthz").status().isSuccess();
-    } catch (UnprocessedRequestException _) {
+      return call("/healthz", "") == 200;
+    } catch (ConnectException _) {
       return false;
     }
   }
@@ -110,24 +111,38 @@ final class ServerTraining {
 
   /** The rig speaks neither JSON nor HTTP/1.1. */
   private void callAsJson() throws IOException {
-    BlockingWebClient http = http();
-    http.post("/v1/jobs", "{\"key\": \"k\", \"jobs\": [{\"command\": [\"true\"]}]}");
-    http.post("/v1/leases", "{\"worker\": \"w\", \"slots\": 1}");
-    http.post("/v1/leases/renew", "{}");
-    http.post("/v1/query/count", "{}");
-    List.of("/v1/jobs/none", "/v1/cluster", "/metrics").forEach(http::get);
+    call("/v1/jobs", "{\"key\": \"k\", \"jobs\": [{\"command\": [\"true\"]}]}");
+    call("/v1/leases", "{\"worker\": \"w\", \"slots\": 1}");
+    call("/v1/leases/renew", "{}");
+    call("/v1/query/count", "{}");
+    for (String path : List.of("/v1/jobs/none", "/v1/cluster", "/metrics")) {
+      call(path, "");
+    }
   }
 
-  private BlockingWebClient http() throws IOException {
-    ClientFactory trusting =
-        ClientFactory.builder()
-            .tlsCustomizer(tls -> tls.trustManager(folder.authority().toFile()))
-            .build();
-    return WebClient.builder("h1://" + address)
-        .factory(trusting)
-        .auth(AuthToken.ofOAuth2(Files.readString(folder.adminToken()).strip()))
-        .build()
-        .blocking();
+  /** With no body it is a GET. Returns the status. */
+  private int call(String path, String body) throws IOException {
+    var trusting =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(folder.authority().toFile())
+                .build();
+    var http =
+        (HttpsURLConnection)
+            URI.create("https://" + address + path).toURL().openConnection(Proxy.NO_PROXY);
+    try {
+      http.setSSLSocketFactory(trusting.context().getSocketFactory());
+      http.setRequestProperty(
+          "Authorization", "Bearer " + Files.readString(folder.adminToken()).strip());
+      if (!body.isEmpty()) {
+        http.setDoOutput(true);
+        http.getOutputStream().write(body.getBytes(UTF_8));
+      }
+      return http.getResponseCode();
+    } finally {
+      http.disconnect();
+    }
   }
 
   private static void run(String... command) {

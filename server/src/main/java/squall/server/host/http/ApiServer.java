@@ -1,37 +1,34 @@
 package squall.server.host.http;
 
-import static io.netty.handler.flush.FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
-import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.linecorp.armeria.common.SessionProtocol;
-import com.linecorp.armeria.common.TlsKeyPair;
-import com.linecorp.armeria.common.metric.NoopMeterRegistry;
-import com.linecorp.armeria.common.util.EventLoopGroups;
-import com.linecorp.armeria.server.Server;
-import com.linecorp.armeria.server.ServerBuilder;
 import io.grpc.ServerServiceDefinition;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.flush.FlushConsolidationHandler;
-import io.netty.handler.logging.LoggingHandler;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http2.Http2SecurityUtil;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SupportedCipherSuiteFilter;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -39,15 +36,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import squall.platform.real.Tick;
-import squall.server.dashboard.Dashboard;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.TokenCheck;
 import squall.server.host.transport.Acceptor;
 import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.CallGuard;
-import squall.server.host.transport.ClientConnection;
 import squall.server.host.transport.Connections;
 import squall.server.host.transport.Positions;
 
@@ -80,26 +76,24 @@ public final class ApiServer implements AutoCloseable {
   public record Threads(
       List<? extends Executor> services, Executor background, LongSupplier entryMs) {}
 
-  private static final int OWN_PORT_MS = 10_000;
-
   private final Options options;
   private final PrometheusMeterRegistry metrics;
   private final Connections connections;
   private final CallGuard guard;
-  private final HttpRoutes routes;
+  private final Executor largeReplies;
+  private final EventLoopGroup acceptingLoop = loops(1, "accept");
   private final EventLoopGroup workerLoops;
   private final EventLoopGroup callerLoops;
   private final CompletableFuture<Channel> listener = new CompletableFuture<>();
   private final ExecutorService scrapes =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("metrics").daemon().factory());
-  private @Nullable Server server;
 
   public ApiServer(
       Options options, Threads threads, TokenCheck tokens, PrometheusMeterRegistry metrics) {
     this.options = options;
     this.metrics = metrics;
-    workerLoops = EventLoopGroups.newEventLoopGroup(options.threads(), "workers", true);
-    callerLoops = EventLoopGroups.newEventLoopGroup(options.threads(), "callers", true);
+    workerLoops = loops(options.threads(), "workers");
+    callerLoops = loops(options.threads(), "callers");
     connections = new Connections(options.maxConnections());
     guard =
         new CallGuard(
@@ -108,7 +102,7 @@ public final class ApiServer implements AutoCloseable {
             threads.entryMs(),
             options.callBytes(),
             options.unsentBytes() / options.threads());
-    routes = new HttpRoutes(guard, threads.background(), scrapes);
+    largeReplies = threads.background();
     gauge("squall.connections", "Clients' connections.", connections::open);
     gauge(
         "squall.connections.limit", "Connections past which more are refused.", connections::limit);
@@ -123,50 +117,43 @@ public final class ApiServer implements AutoCloseable {
             .flatMap(service -> service.getMethods().stream())
             .map(method -> new ApiMethod(method, metrics))
             .collect(toUnmodifiableMap(each -> each.method().getFullMethodName(), each -> each));
-    ServerBuilder builder = transport();
-    endpoints.values().forEach(endpoint -> routes.addCall(builder, endpoint));
-    routes.addHealth(builder, healthy);
-    routes.addMetrics(builder, metrics::scrape, options.openMetrics());
-    Dashboard.addTo((route, page) -> HttpRoutes.addPage(builder, route, page));
-    routes.addRest(builder);
-    Server built = builder.build();
-    Acceptor acceptor =
+    var scraped = new Pages.Metrics(metrics::scrape, scrapes, options.openMetrics());
+    var routes =
+        new HttpRoutes(endpoints.values(), new Pages(guard, healthy, scraped), largeReplies);
+    listen(
         new Acceptor(
             connections,
             guard,
             endpoints,
-            framesTls(),
+            tls(builder -> builder.protocols("TLSv1.3")),
+            new Acceptor.Http(
+                tls(ApiServer::forHttp),
+                (channel, connection) -> HttpVersions.serve(channel, connection, routes)),
             new Acceptor.Loops(workerLoops, options.threads()),
-            new Acceptor.Loops(callerLoops, options.threads()));
-    try {
-      built.start().join();
-    } catch (CompletionException e) {
-      throw new IOException(
-          "cannot listen on " + options.listen() + ": " + Throwables.getRootCause(e).getMessage(),
-          e);
-    }
-    server = built;
-    // Armeria shows its listening socket only as the parent of a connection.
-    try (Socket first = new Socket()) {
-      InetSocketAddress own = reachable(built.activePorts().keySet().iterator().next());
-      try {
-        first.connect(own, OWN_PORT_MS);
-      } catch (IOException e) {
-        throw new IOException(
-            "cannot connect to its own port at %s:%d (%s). Let the firewall allow that."
-                .formatted(own.getHostString(), own.getPort(), e.getMessage()),
-            e);
-      }
-      Channel socket = listener.join();
-      socket.eventLoop().submit(() -> socket.pipeline().addFirst(acceptor)).syncUninterruptibly();
-    }
+            new Acceptor.Loops(callerLoops, options.threads())));
   }
 
-  /** For a wildcard, Java would look up the machine's own name, which may be unknown or stale. */
-  private static InetSocketAddress reachable(InetSocketAddress bound) {
-    return bound.getAddress().isAnyLocalAddress()
-        ? new InetSocketAddress(InetAddress.getLoopbackAddress(), bound.getPort())
-        : bound;
+  private void listen(Acceptor acceptor) throws IOException {
+    Channel socket =
+        Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    socket.pipeline().addLast(acceptor);
+    acceptingLoop.register(socket).syncUninterruptibly();
+    var address = new InetSocketAddress(options.listen().getHost(), options.listen().getPort());
+    Throwable failure = socket.bind(address).awaitUninterruptibly().cause();
+    if (failure != null) {
+      var _ = socket.close();
+      String why = address.isUnresolved() ? "the name is unknown" : failure.getMessage();
+      throw new IOException("cannot listen on " + options.listen() + ": " + why, failure);
+    }
+    listener.complete(socket);
+  }
+
+  /** Commands turn native transports off, and are trained against this port. */
+  private static EventLoopGroup loops(int count, String name) {
+    return new MultiThreadIoEventLoopGroup(
+        count,
+        new DefaultThreadFactory(name, true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** Until now it has sent callers to other servers whenever it was slow. */
@@ -204,6 +191,7 @@ public final class ApiServer implements AutoCloseable {
     guard.shut();
     await(() -> guard.openCalls() == 0, limit.dividedBy(2));
     guard.expelAll();
+    await(() -> guard.openCalls() == 0, Duration.ofSeconds(1));
   }
 
   int port() {
@@ -222,70 +210,31 @@ public final class ApiServer implements AutoCloseable {
 
   @Override
   public void close() {
-    Server started = server;
-    if (started != null) {
-      // Armeria's stop ends with two idle seconds for its accepting thread, which we do not await.
-      var _ = started.stop();
-      await(
-          () -> started.activePorts().isEmpty() && started.numConnections() == 0,
-          Duration.ofSeconds(1));
-    }
+    acceptingLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     scrapes.shutdownNow();
     workerLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     callerLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private @Nullable SslContext framesTls() throws IOException {
+  private @Nullable SslContext tls(UnaryOperator<SslContextBuilder> protocol) throws IOException {
     TlsFiles tls = options.tls();
     if (tls == null) {
       return null;
     }
-    return SslContextBuilder.forServer(tls.key(), tls.chain())
-        .sslProvider(SslProvider.OPENSSL)
-        .protocols("TLSv1.3")
-        .build();
+    SslContextBuilder builder = SslContextBuilder.forServer(tls.key(), tls.chain());
+    return protocol.apply(builder.sslProvider(SslProvider.OPENSSL)).build();
   }
 
-  private ServerBuilder transport() {
-    ServerBuilder builder = Server.builder();
-    TlsFiles tls = options.tls();
-    if (tls != null) {
-      builder.tls(TlsKeyPair.of(tls.key(), tls.chain()));
-    }
-    return builder
-        .port(
-            new InetSocketAddress(options.listen().getHost(), options.listen().getPort()),
-            tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
-        .workerGroup(callerLoops, false)
-        .childChannelPipelineCustomizer(this::adapt)
-        // For what is no call, and so is charged to no budget.
-        .maxRequestLength(OpenRequests.BYTES_EACH)
-        .requestTimeout(Duration.ofSeconds(60))
-        // A vanished machine never closes its connection, but it fails to answer a ping.
-        .pingInterval(Duration.ofSeconds(30))
-        .idleTimeout(Duration.ofSeconds(90))
-        .http2InitialConnectionWindowSize(8 << 20)
-        .http2InitialStreamWindowSize(4 << 20)
-        // Clients cancel the attempts that lose a race, and after a pause those are many.
-        .http2MaxResetFramesPerWindow(100_000, 10)
-        .gracefulShutdownTimeoutMillis(0, 0)
-        .errorHandler(new JsonReplies())
-        // Armeria would report every cancelled call. The error handler logs what is a real fault.
-        .unloggedExceptionsReportIntervalMillis(0)
-        .meterRegistry(NoopMeterRegistry.get())
-        .disableServerHeader()
-        .disableDateHeader();
-  }
-
-  private void adapt(ChannelPipeline pipeline) {
-    listener.complete(pipeline.channel().parent());
-    String aboveTls = pipeline.context(LoggingHandler.class).name();
-    // A reply's headers, body and trailers then share one TLS record and one packet.
-    pipeline.addAfter(
-        aboveTls, null, new FlushConsolidationHandler(DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
-    ClientConnection connection = guard.attachTo(pipeline.channel());
-    pipeline.addAfter(aboveTls, null, new OpenRequests(pipeline.channel(), connection));
-    pipeline.addAfter(aboveTls, null, connection.input());
+  private static SslContextBuilder forHttp(SslContextBuilder tls) {
+    return tls.protocols("TLSv1.3", "TLSv1.2")
+        .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
+        .applicationProtocolConfig(
+            new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                ApplicationProtocolNames.HTTP_2,
+                ApplicationProtocolNames.HTTP_1_1));
   }
 
   private static void await(BooleanSupplier condition, Duration limit) {

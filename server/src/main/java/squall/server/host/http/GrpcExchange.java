@@ -1,43 +1,46 @@
 package squall.server.host.http;
 
-import com.google.protobuf.CodedOutputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.Message;
-import com.linecorp.armeria.common.HttpData;
-import com.linecorp.armeria.common.HttpHeaders;
-import com.linecorp.armeria.common.HttpHeadersBuilder;
-import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.common.HttpResponseWriter;
-import com.linecorp.armeria.common.HttpStatus;
-import com.linecorp.armeria.common.ResponseHeaders;
-import com.linecorp.armeria.common.grpc.protocol.GrpcHeaderNames;
-import com.linecorp.armeria.common.grpc.protocol.StatusMessageEscaper;
-import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
+import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import squall.server.call.Refusal;
 import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.MessageReader;
+import squall.server.host.transport.MessageWriter;
 
 /** One call as gRPC. */
 final class GrpcExchange extends HttpExchange {
   private static final int HEADER_BYTES = 5;
   private static final Metadata.Key<byte[]> DETAILS =
       Metadata.Key.of("grpc-status-details-bin", Metadata.BINARY_BYTE_MARSHALLER);
-  private static final ResponseHeaders HEADERS =
-      ResponseHeaders.builder(HttpStatus.OK)
-          .add("content-type", "application/grpc")
-          .add(GrpcHeaderNames.GRPC_ACCEPT_ENCODING, "identity")
-          .build();
-  private static final HttpHeaders SUCCESS = HttpHeaders.of(GrpcHeaderNames.GRPC_STATUS, "0");
+  private static final AsciiString STATUS = AsciiString.cached("grpc-status");
+  private static final Http2Headers HEADERS =
+      ReadOnlyHttp2Headers.serverHeaders(
+          false,
+          HttpResponseStatus.OK.codeAsText(),
+          HttpHeaderNames.CONTENT_TYPE,
+          AsciiString.cached("application/grpc"),
+          AsciiString.cached("grpc-accept-encoding"),
+          AsciiString.cached("identity"));
+  private static final Http2Headers SUCCESS =
+      ReadOnlyHttp2Headers.trailers(false, STATUS, AsciiString.cached("0"));
   private static final CompletableFuture<?> ENCODED = CompletableFuture.completedFuture(true);
 
-  private final HttpResponseWriter response = HttpResponse.streaming();
+  private final Http2Connection.Stream stream;
   private boolean begun;
 
   private final MessageReader reader =
@@ -59,17 +62,13 @@ final class GrpcExchange extends HttpExchange {
         }
       };
 
-  GrpcExchange(ServiceRequestContext context, ApiMethod endpoint) {
-    super(context, endpoint);
+  GrpcExchange(Http2Connection.Stream stream, ApiMethod endpoint) {
+    super(stream, endpoint);
+    this.stream = stream;
   }
 
   @Override
-  HttpResponse response() {
-    return response;
-  }
-
-  @Override
-  void read(ByteBuf bytes) {
+  void readBody(ByteBuf bytes) {
     reader.read(bytes);
   }
 
@@ -79,20 +78,19 @@ final class GrpcExchange extends HttpExchange {
   }
 
   @Override
-  public void onComplete() {
+  void bodyEnded() {
     call.halfClose();
   }
 
   @Override
   public void send(Message message, Runnable sent) {
-    write(message);
-    var _ = response.whenConsumed().whenCompleteAsync((_, _) -> sent.run(), loop);
+    stream.push(write(message)).addListener(_ -> sent.run());
   }
 
   @Override
   public CompletableFuture<?> reply(Message reply, Runnable sent) {
-    write(reply);
-    finish(SUCCESS, sent);
+    var _ = write(reply);
+    stream.end(SUCCESS, sent);
     return ENCODED;
   }
 
@@ -100,12 +98,13 @@ final class GrpcExchange extends HttpExchange {
   @Override
   public void end(Status status, Metadata trailers, Runnable sent) {
     discard();
-    listen();
-    HttpHeadersBuilder headers = begun ? HttpHeaders.builder() : HEADERS.toBuilder();
-    headers.addInt(GrpcHeaderNames.GRPC_STATUS, status.getCode().value()).endOfStream(true);
+    Http2Headers headers = new DefaultHttp2Headers(false);
+    if (!begun) {
+      headers.add(HEADERS);
+    }
+    headers.addInt(STATUS, status.getCode().value());
     if (status.getDescription() != null) {
-      headers.add(
-          GrpcHeaderNames.GRPC_MESSAGE, StatusMessageEscaper.escape(status.getDescription()));
+      headers.add("grpc-message", escape(status.getDescription()));
     }
     String pushback = trailers.get(Refusal.PUSHBACK_MS);
     byte[] details = trailers.get(DETAILS);
@@ -113,26 +112,29 @@ final class GrpcExchange extends HttpExchange {
       headers.add(Refusal.PUSHBACK_MS.name(), pushback);
       headers.add(DETAILS.name(), Base64.getEncoder().withoutPadding().encodeToString(details));
     }
-    finish(headers.build(), sent);
+    stream.end(headers, sent);
   }
 
-  private void write(Message message) {
+  private ChannelFuture write(Message message) {
     int length = message.getSerializedSize();
-    byte[] frame = ByteBuffer.allocate(HEADER_BYTES + length).putInt(1, length).array();
-    try {
-      message.writeTo(CodedOutputStream.newInstance(frame, HEADER_BYTES, length));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    ByteBuf prefix = stream.buffers().ioBuffer(HEADER_BYTES + length).writeByte(0).writeInt(length);
+    ByteBuf whole = MessageWriter.append(prefix, message);
     if (!begun) {
-      begun = response.tryWrite(HEADERS);
+      begun = true;
+      stream.begin(HEADERS);
     }
-    var _ = response.tryWrite(HttpData.wrap(frame));
+    return stream.add(whole);
   }
 
-  private void finish(HttpHeaders trailers, Runnable sent) {
-    var _ = response.tryWrite(trailers);
-    response.close();
-    whenOver(sent);
+  private static String escape(String message) {
+    StringBuilder escaped = new StringBuilder();
+    for (byte b : message.getBytes(UTF_8)) {
+      if (b >= ' ' && b <= '~' && b != '%') {
+        escaped.append((char) b);
+      } else {
+        escaped.append('%').append(HexFormat.of().withUpperCase().toHexDigits(b));
+      }
+    }
+    return escaped.toString();
   }
 }

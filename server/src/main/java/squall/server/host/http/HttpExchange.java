@@ -1,124 +1,101 @@
 package squall.server.host.http;
 
-import static java.util.Objects.requireNonNull;
-
-import com.linecorp.armeria.common.HttpData;
-import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.HttpObject;
-import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.common.stream.SubscriptionOption;
-import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.reactivestreams.Subscriber;
-import org.reactivestreams.Subscription;
 import squall.server.call.Calls;
+import squall.server.host.security.Tokens;
 import squall.server.host.transport.ApiMethod;
-import squall.server.host.transport.ClientConnection;
 import squall.server.host.transport.Exchange;
 import squall.server.host.transport.IncomingCall;
 
 /** One call over HTTP. Its body is read only once the call is let in. Its event loop owns it. */
-abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
-  /**
-   * The rest of a refused request is read away for this long. A reset that follows the status at
-   * once makes some clients report CANCELLED instead.
-   */
-  static final int DRAIN_MS = 2_000;
+abstract class HttpExchange implements Exchange, Request.Reader {
+  /** With more than this kept for a call whose token is being looked up, its connection waits. */
+  private static final int EARLY_BYTES = 64 << 10;
 
-  final ServiceRequestContext context;
-  final EventLoop loop;
-  final Channel channel;
+  final Request request;
   final IncomingCall call;
-  private @Nullable Runnable whenOver;
-  private boolean listening;
 
-  HttpExchange(ServiceRequestContext context, ApiMethod endpoint) {
-    this.context = context;
-    context.setRequestAutoAbortDelayMillis(DRAIN_MS);
-    loop = context.eventLoop().withoutContext();
-    channel = requireNonNull(context.log().partial().channel());
-    call = IncomingCall.of(endpoint, ClientConnection.of(channel), this);
+  /** Until its token is known, and what came meanwhile has been passed on. */
+  private @Nullable CompletableFuture<?> lookUp;
+
+  private @Nullable ByteBuf early;
+  private boolean whole;
+
+  HttpExchange(Request request, ApiMethod endpoint) {
+    this.request = request;
+    call = IncomingCall.of(endpoint, request.connection, this);
   }
 
-  abstract HttpResponse response();
+  abstract void readBody(ByteBuf bytes);
 
-  abstract void read(ByteBuf bytes);
+  abstract void bodyEnded();
 
   /** Lets go of a request that will not be needed. It may be called more than once. */
   abstract void discard();
 
-  final HttpResponse serve() {
-    var _ = context.log().whenComplete().thenRun(this::over);
-    String header = context.request().headers().get(HttpHeaderNames.AUTHORIZATION);
-    Calls.whenDone(
-        ClientConnection.of(channel).recognise(header),
-        pass -> {
-          recognised();
-          if (call.open(pass)) {
-            opened();
-          }
-        },
-        call::fail);
-    return response();
+  final void serve() {
+    request.readWith(this);
+    var token = request.connection.recognise(request.header(HttpHeaderNames.AUTHORIZATION));
+    lookUp = token;
+    Calls.whenDone(token, this::recognised, call::fail);
   }
 
-  /** Its token is known, though it may lack the right to this call. */
-  void recognised() {}
-
-  void opened() {
-    listen();
+  /** Lets the call in or ends it, and says whether its body should be read. */
+  boolean open(Tokens.Pass pass) {
+    return call.open(pass);
   }
 
-  /** Begins to read the request, unless it has. */
-  final void listen() {
-    if (!listening) {
-      listening = true;
-      context.request().subscribe(this, loop, SubscriptionOption.WITH_POOLED_OBJECTS);
+  private void recognised(Tokens.Pass pass) {
+    ByteBuf kept = early;
+    lookUp = null;
+    early = null;
+    if (kept != null) {
+      request.hold(0);
     }
-  }
-
-  /** Runs a task once the response has left, or never will. */
-  final void whenOver(Runnable task) {
-    if (context.log().isComplete()) {
-      task.run();
-    } else {
-      whenOver = task;
-    }
-  }
-
-  private void over() {
-    discard();
-    call.cancel();
-    if (whenOver != null) {
-      whenOver.run();
-    }
-  }
-
-  @Override
-  public final int overheadBytes() {
-    return OpenRequests.BYTES_EACH;
-  }
-
-  @Override
-  public final void onSubscribe(Subscription subscription) {
-    subscription.request(Long.MAX_VALUE);
-  }
-
-  @Override
-  public final void onNext(HttpObject part) {
-    if (part instanceof HttpData data) {
-      try (data) {
-        read(data.byteBuf());
+    if (open(pass)) {
+      if (kept != null) {
+        readBody(kept);
+      }
+      if (whole) {
+        bodyEnded();
       }
     }
   }
 
   @Override
-  public final void onError(Throwable failure) {
+  public final void read(ByteBuf bytes) {
+    if (lookUp == null) {
+      readBody(bytes);
+      return;
+    }
+    early = (early == null ? Unpooled.buffer() : early).writeBytes(bytes);
+    if (early.readableBytes() > EARLY_BYTES) {
+      request.connection.pauseUntil(lookUp);
+    }
+    request.hold(early.capacity());
+  }
+
+  @Override
+  public final void requestEnded() {
+    whole = true;
+    if (lookUp == null) {
+      bodyEnded();
+    }
+  }
+
+  @Override
+  public final void callerLeft() {
+    early = null;
     discard();
     call.cancel();
+  }
+
+  @Override
+  public final int overheadBytes() {
+    return OpenRequests.BYTES_EACH;
   }
 }

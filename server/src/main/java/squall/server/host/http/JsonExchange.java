@@ -1,20 +1,17 @@
 package squall.server.host.http;
 
 import com.google.protobuf.Message;
-import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.util.AsciiString;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import squall.api.Limits;
 import squall.server.call.Calls;
+import squall.server.host.security.Tokens;
 import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.ClientConnection;
 
@@ -32,48 +29,33 @@ final class JsonExchange extends HttpExchange {
   /** Encodes large replies, one at a time, so that they hold up no event loop. */
   private final Executor sideThread;
 
-  private final CompletableFuture<HttpResponse> response = new CompletableFuture<>();
-
-  /** Armeria would tell a second later, and in that second a parked pull could be granted jobs. */
-  private final ChannelFutureListener onClose = _ -> call.cancel();
-
+  private final JsonRequests.Head head;
+  private boolean recognised;
   private byte[] body = EMPTY;
   private int size;
 
-  JsonExchange(ServiceRequestContext context, ApiMethod endpoint, Executor sideThread) {
-    super(context, endpoint);
+  JsonExchange(Request request, JsonRequests.Head head, ApiMethod endpoint, Executor sideThread) {
+    super(request, endpoint);
+    this.head = head;
     this.sideThread = sideThread;
   }
 
   @Override
-  HttpResponse response() {
-    return HttpResponse.of(response);
-  }
-
-  @Override
-  void recognised() {
-    context.setAdditionalResponseHeader(SERVERS, ClientConnection.of(channel).serverUrls());
-    if (ClientConnection.of(channel).shouldAvoid()) {
-      context.setAdditionalResponseHeader(AVOID, "true");
-      var _ = context.initiateConnectionShutdown(Duration.ZERO);
+  boolean open(Tokens.Pass pass) {
+    recognised = true;
+    if (!super.open(pass)) {
+      return false;
     }
-  }
-
-  @Override
-  void opened() {
-    String position = context.request().headers().get(POSITION);
+    String position = request.header(POSITION);
     if (position != null) {
-      ClientConnection.of(channel).hearPosition(position);
+      request.connection.hearPosition(position);
     }
-    var _ = channel.closeFuture().addListener(onClose);
-    long declared = Math.max(0, context.request().headers().contentLength());
-    if (makeRoom(declared, declared)) {
-      super.opened();
-    }
+    long declared = request.declaredBytes();
+    return makeRoom(declared, declared);
   }
 
   @Override
-  void read(ByteBuf bytes) {
+  void readBody(ByteBuf bytes) {
     long needed = (long) size + bytes.readableBytes();
     if (needed <= body.length || makeRoom(needed, 2L * body.length)) {
       bytes.readBytes(body, size, bytes.readableBytes());
@@ -92,7 +74,7 @@ final class JsonExchange extends HttpExchange {
 
   /** Lets go of the bytes, since a connection may hold on to its last call for long. */
   @Override
-  public void onComplete() {
+  void bodyEnded() {
     byte[] whole = size >= body.length ? body : Arrays.copyOf(body, size);
     body = EMPTY;
     call.receive(whole);
@@ -104,8 +86,8 @@ final class JsonExchange extends HttpExchange {
   }
 
   @Override
-  public Message parse(ApiMethod endpoint, byte[] request) {
-    return JsonRequests.parse(endpoint.prototype(), context, request);
+  public Message parse(ApiMethod endpoint, byte[] json) {
+    return JsonRequests.parse(endpoint.prototype(), head, json);
   }
 
   @Override
@@ -123,30 +105,33 @@ final class JsonExchange extends HttpExchange {
   @Override
   public void end(Status status, Metadata trailers, Runnable sent) {
     respond(JsonReplies.refusal(status, trailers), sent);
-    // Or Armeria would keep the rest of the body until the caller has taken the refusal.
-    listen();
   }
 
   @Override
   void discard() {
     body = EMPTY;
-    var _ = channel.closeFuture().removeListener(onClose);
   }
 
-  private void respond(HttpResponse encoded, Runnable sent) {
+  private void respond(Response response, Runnable sent) {
     discard();
-    ClientConnection.of(channel)
-        .nextPosition()
-        .ifPresent(position -> context.setAdditionalResponseHeader(POSITION, position));
-    response.complete(encoded);
-    whenOver(sent);
+    ClientConnection connection = request.connection;
+    connection.nextPosition().ifPresent(position -> response.headers().add(POSITION, position));
+    if (recognised) {
+      response.headers().add(SERVERS, connection.serverUrls());
+    }
+    if (recognised && connection.shouldAvoid()) {
+      response.headers().add(AVOID, "true");
+      request.makeLast();
+    }
+    request.respond(response, sent);
   }
 
   /** Completes on the event loop. */
-  private CompletableFuture<HttpResponse> encode(Message reply) {
-    Supplier<HttpResponse> work = () -> JsonReplies.of(reply);
+  private CompletableFuture<Response> encode(Message reply) {
+    Supplier<Response> work = () -> JsonReplies.of(reply);
     return reply.getSerializedSize() < LARGE_BYTES
         ? CompletableFuture.supplyAsync(work, Runnable::run)
-        : CompletableFuture.supplyAsync(work, sideThread).whenCompleteAsync((_, _) -> {}, loop);
+        : CompletableFuture.supplyAsync(work, sideThread)
+            .whenCompleteAsync((_, _) -> {}, request.connection.thread());
   }
 }

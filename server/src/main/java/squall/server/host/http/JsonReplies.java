@@ -6,123 +6,75 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.Message;
-import com.linecorp.armeria.common.AggregatedHttpResponse;
-import com.linecorp.armeria.common.HttpData;
-import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.common.HttpStatus;
-import com.linecorp.armeria.common.MediaType;
-import com.linecorp.armeria.common.RequestHeaders;
-import com.linecorp.armeria.common.ResponseHeaders;
-import com.linecorp.armeria.common.ResponseHeadersBuilder;
-import com.linecorp.armeria.common.ShuttingDownException;
-import com.linecorp.armeria.common.util.Exceptions;
-import com.linecorp.armeria.server.HttpResponseException;
-import com.linecorp.armeria.server.HttpStatusException;
-import com.linecorp.armeria.server.ServerErrorHandler;
-import com.linecorp.armeria.server.ServiceConfig;
-import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import squall.api.Counts;
 import squall.api.json.JsonPrinter;
 import squall.api.json.JsonPrinter.Numbers;
 import squall.server.call.Refusal;
 
-/** Replies and errors as JSON, Armeria's own errors included. */
-final class JsonReplies implements ServerErrorHandler {
-  private static final Logger LOG = LoggerFactory.getLogger(JsonReplies.class);
+/** Replies and errors as JSON. */
+final class JsonReplies {
+  private static final AsciiString JSON = AsciiString.cached("application/json");
+
+  private JsonReplies() {}
 
   /** Counts stay far below 2^53, so they are plain numbers. */
-  static HttpResponse of(Message reply) {
+  static Response of(Message reply) {
     Numbers numbers = reply instanceof Counts ? Numbers.PLAIN : Numbers.STANDARD;
     var json = new JsonPrinter(numbers, 1024 + 2 * reply.getSerializedSize()).print(reply);
-    return respond(ResponseHeaders.builder(HttpStatus.OK), json.append("\n").toByteArray())
-        .toHttpResponse();
+    return Response.of(200, JSON, json.append("\n").toByteArray());
   }
 
-  static HttpResponse refusal(StatusRuntimeException refusal) {
+  static Response refusal(StatusRuntimeException refusal) {
     return refusal(refusal.getStatus(), refusal.getTrailers());
   }
 
-  static HttpResponse refusal(Status status, @Nullable Metadata trailers) {
+  static Response refusal(Status status, @Nullable Metadata trailers) {
     int httpStatus = number(trailers, Refusal.HTTP_STATUS).orElse(httpStatus(status.getCode()));
-    ResponseHeadersBuilder headers = ResponseHeaders.builder(httpStatus);
     ObjectNode body = error(status.getCode().name(), String.valueOf(status.getDescription()));
-    number(trailers, Refusal.PUSHBACK_MS)
-        .ifPresent(
-            waitMs -> {
-              headers.addInt(HttpHeaderNames.RETRY_AFTER, Math.ceilDiv(waitMs, 1000));
-              body.put("retryAfterMs", waitMs);
-            });
+    Optional<Integer> hint = number(trailers, Refusal.PUSHBACK_MS);
+    hint.ifPresent(waitMs -> body.put("retryAfterMs", waitMs));
+    Response response = respond(httpStatus, body);
+    hint.ifPresent(
+        waitMs ->
+            response.headers().addInt(HttpHeaderNames.RETRY_AFTER, Math.ceilDiv(waitMs, 1000)));
     if (status.getCode() == Status.Code.UNAUTHENTICATED) {
-      headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+      response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
-    return respond(headers, body.toString()).toHttpResponse();
+    return response;
   }
 
-  @Override
-  public @Nullable HttpResponse onServiceException(ServiceRequestContext call, Throwable cause) {
-    if (!isRoutine(cause)) {
-      LOG.error("A call to {} failed", call.config().route().patternString(), cause);
-    }
-    return null;
-  }
-
-  @Override
-  public AggregatedHttpResponse renderStatus(
-      @Nullable ServiceRequestContext call,
-      ServiceConfig config,
-      @Nullable RequestHeaders headers,
-      HttpStatus status,
-      @Nullable String description,
-      @Nullable Throwable cause) {
-    return status(status, description);
-  }
-
-  static AggregatedHttpResponse status(HttpStatus status, @Nullable String description) {
+  /** For a request that is no call. */
+  static Response status(int status) {
     String message =
-        switch (status.code()) {
+        switch (status) {
           case 404 -> "There is no call at this path. Jobs are submitted with POST /v1/jobs.";
           case 405 -> "This path takes another HTTP method.";
           case 413 -> "There is no call with this path and method, so it takes no large body.";
-          default -> description == null ? status.reasonPhrase() : description;
+          case 505 -> "gRPC needs HTTP/2.";
+          default -> HttpResponseStatus.valueOf(status).reasonPhrase();
         };
     String code =
-        switch (status.code()) {
-          case 404, 405 -> Status.Code.UNIMPLEMENTED.name();
-          default ->
-              (status.isClientError() ? Status.Code.INVALID_ARGUMENT : Status.Code.UNAVAILABLE)
-                  .name();
+        switch (status) {
+          case 404, 405, 505 -> Status.Code.UNIMPLEMENTED.name();
+          default -> (status < 500 ? Status.Code.INVALID_ARGUMENT : Status.Code.UNAVAILABLE).name();
         };
-    return respond(ResponseHeaders.builder(status), error(code, message).toString());
-  }
-
-  /** Clients hedge by cancelling, workers move by it, and machines vanish in the midst of calls. */
-  private static boolean isRoutine(Throwable cause) {
-    return Exceptions.isStreamCancelling(cause)
-        || Exceptions.isExpected(cause)
-        || cause instanceof HttpStatusException
-        || cause instanceof HttpResponseException
-        || cause instanceof ShuttingDownException;
+    return respond(status, error(code, message));
   }
 
   private static ObjectNode error(String code, String message) {
     return JsonNodeFactory.instance.objectNode().put("code", code).put("message", message);
   }
 
-  private static AggregatedHttpResponse respond(ResponseHeadersBuilder headers, String json) {
-    return respond(headers, (json + "\n").getBytes(UTF_8));
-  }
-
-  private static AggregatedHttpResponse respond(ResponseHeadersBuilder headers, byte[] json) {
-    headers.contentType(MediaType.JSON).add(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff");
-    return AggregatedHttpResponse.of(headers.build(), HttpData.wrap(json));
+  private static Response respond(int status, ObjectNode json) {
+    return Response.of(status, JSON, (json + "\n").getBytes(UTF_8));
   }
 
   private static Optional<Integer> number(@Nullable Metadata trailers, Metadata.Key<String> key) {

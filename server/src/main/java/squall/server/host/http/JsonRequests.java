@@ -1,5 +1,6 @@
 package squall.server.host.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -7,10 +8,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.HttpMethod;
-import com.linecorp.armeria.common.QueryParams;
-import com.linecorp.armeria.server.ServiceRequestContext;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import squall.api.CompleteRequest;
@@ -24,31 +25,47 @@ final class JsonRequests {
   private static final FieldDescriptor EXIT_CODE =
       CompleteRequest.getDescriptor().findFieldByNumber(CompleteRequest.EXIT_CODE_FIELD_NUMBER);
 
+  /**
+   * What a request says outside its body, still escaped.
+   *
+   * @param field the one that {@code segment} of its path gives, or empty
+   */
+  record Head(boolean get, String field, String segment, String query, @Nullable String encoding) {}
+
   private JsonRequests() {}
 
   /** Throws a {@link Refusal} that names what is wrong. */
-  static Message parse(Message prototype, ServiceRequestContext call, byte[] body) {
-    String encoding = call.request().headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
-    if (!encoding.equalsIgnoreCase("identity")) {
+  static Message parse(Message prototype, Head head, byte[] body) {
+    String encoding = head.encoding;
+    if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
       throw invalid(
           "This server takes no compressed requests. Leave out Content-Encoding", encoding);
     }
-    boolean isGet = call.method() == HttpMethod.GET;
-    if (!isGet && !call.queryParams().isEmpty()) {
-      throw invalid("A POST takes its fields in its body, as JSON. Move these there", call.query());
+    boolean isGet = head.get;
+    Map<String, List<String>> query = unescape("?" + head.query, QueryStringDecoder::parameters);
+    if (!isGet && !query.isEmpty()) {
+      throw invalid("A POST takes its fields in its body, as JSON. Move these there", head.query);
     }
     if (isGet && !NO_FIELDS.matcher(new String(body, UTF_8)).matches()) {
       throw Refusal.Kind.INVALID.because(
           "A GET takes its fields as query parameters. Move those of the body there.");
     }
-    byte[] bytes = isGet ? fromQuery(prototype, call) : body;
+    byte[] bytes = isGet ? fromQuery(prototype, query) : body;
     Message request = bytes.length == 0 ? prototype : read(prototype, bytes);
-    if (call.pathParams().isEmpty()) {
+    if (head.field.isEmpty()) {
       return request;
     }
     Message.Builder whole = request.toBuilder();
-    call.pathParams().forEach((name, value) -> setFromPath(whole, name, value));
+    setFromPath(whole, head.field, unescape(head.segment, QueryStringDecoder::path));
     return whole.build();
+  }
+
+  private static <T> T unescape(String text, Function<QueryStringDecoder, T> part) {
+    try {
+      return part.apply(new QueryStringDecoder(new String(text.getBytes(ISO_8859_1), UTF_8)));
+    } catch (IllegalArgumentException e) {
+      throw invalid("The URL is not valid", e.getMessage());
+    }
   }
 
   private static Message read(Message prototype, byte[] json) {
@@ -75,18 +92,18 @@ final class JsonRequests {
     request.setField(field, value);
   }
 
-  private static byte[] fromQuery(Message prototype, ServiceRequestContext call) {
-    QueryParams query = call.queryParams();
+  private static byte[] fromQuery(Message prototype, Map<String, List<String>> query) {
     if (query.isEmpty()) {
       return new byte[0];
     }
     ObjectNode json = JsonNodeFactory.instance.objectNode();
-    query.forEach((String name, String value) -> json.put(name, value));
+    query.forEach((name, values) -> json.put(name, values.getLast()));
     for (FieldDescriptor field : prototype.getDescriptorForType().getFields()) {
       for (String name : new String[] {field.getName(), field.getJsonName()}) {
-        if (field.isRepeated() && query.contains(name)) {
-          query.getAll(name).forEach(json.putArray(name)::add);
-        } else if (query.getAll(name).size() > 1) {
+        List<String> values = query.getOrDefault(name, List.of());
+        if (field.isRepeated() && !values.isEmpty()) {
+          values.forEach(json.putArray(name)::add);
+        } else if (values.size() > 1) {
           throw invalid("A parameter that takes one value is given more than once", name);
         }
       }

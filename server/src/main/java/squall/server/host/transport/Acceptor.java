@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
@@ -23,19 +24,23 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import squall.api.Frames;
 
 /**
- * Sits on the listening socket, ahead of the HTTP server. It reads each connection's first bytes,
- * which name its protocol, and then passes it to the workers' loops or the callers'.
+ * Sits on the listening socket. It reads each connection's first bytes, which name its protocol,
+ * and then passes it to the workers' loops or the callers'.
  *
  * <p>Only a few handshakes are under way at once, so connections that are open keep their share of
  * each loop. One that waits costs nothing if its client gives up, and in a rush the newest goes
  * first, as its client is the likeliest to be there still. The accepting thread owns all this.
  */
 public final class Acceptor extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
   private static final ByteBuf WORKER = name(Frames.WORKER_PROTOCOL);
   private static final ByteBuf CLIENT = name(Frames.CLIENT_PROTOCOL);
   private static final int TLS_HEADER_BYTES = 5;
@@ -66,25 +71,30 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   /** The event loops of workers, or of callers. */
   public record Loops(EventLoopGroup group, int count) {}
 
+  /** Serves what is in neither of Squall's own protocols, above its TLS and its input. */
+  public record Http(@Nullable SslContext tls, BiConsumer<Channel, ClientConnection> serve) {}
+
   private final Connections connections;
   private final CallGuard guard;
   private final Map<String, ApiMethod> endpoints;
   private final @Nullable SslContext tls;
+  private final Http http;
   private final Line workers;
   private final Line callers;
 
-  /** Connections in neither of Squall's own protocols go on to the handlers behind this one. */
   public Acceptor(
       Connections connections,
       CallGuard guard,
       Map<String, ApiMethod> endpoints,
       @Nullable SslContext tls,
+      Http http,
       Loops workers,
       Loops callers) {
     this.connections = connections;
     this.guard = guard;
     this.endpoints = endpoints;
     this.tls = tls;
+    this.http = http;
     this.workers = new Line(workers, WORKERS_AT_ONCE_PER_LOOP, 0);
     this.callers = new Line(callers, 1, CALLERS_REST);
   }
@@ -96,6 +106,14 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     channel.pipeline().addLast(new Arrival(listener, channel));
     var _ = listener.channel().eventLoop().register(channel);
     connections.opened(channel, listener.channel().eventLoop());
+  }
+
+  /** With no file left for a connection, accepting would fail again at once. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext listener, Throwable cause) {
+    LOG.warn("Could not accept a connection: {}", cause.getMessage());
+    ChannelConfig socket = listener.channel().config().setAutoRead(false);
+    var _ = listener.executor().schedule(() -> socket.setAutoRead(true), 1, SECONDS);
   }
 
   private Runnable showedToken(Channel channel) {
@@ -242,10 +260,8 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
                 moved = true;
                 if (!channel.isActive()) {
                   handshakeOver();
-                } else if (framed) {
-                  var _ = from.loops.register(channel);
                 } else {
-                  listener.fireChannelRead(channel);
+                  var _ = from.loops.register(channel);
                 }
               });
     }
@@ -263,9 +279,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         ClientConnection connection = guard.attachTo(channel);
         connection.noRoom = admitted ? null : CallGuard.full(connections.limit(), "connections");
         connection.whenKnown = showedToken(channel);
-        if (framed) {
-          serveFrames(connection);
-        }
+        serve(connection);
         channel.pipeline().fireChannelRegistered().fireChannelRead(first).fireChannelReadComplete();
       } finally {
         long restNanos = requireNonNull(line).rest * (System.nanoTime() - beganNanos);
@@ -277,13 +291,19 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       }
     }
 
-    private void serveFrames(ClientConnection connection) {
-      if (tls == null) {
+    private void serve(ClientConnection connection) {
+      SslContext own = framed ? tls : http.tls;
+      if (own != null) {
+        channel.pipeline().addLast(own.newHandler(channel.alloc()));
+      } else if (framed) {
         first.skipBytes(WORKER.readableBytes());
-      } else {
-        channel.pipeline().addLast(tls.newHandler(channel.alloc()));
       }
-      channel.pipeline().addLast(connection.input(), new FrameConnection(connection, endpoints));
+      channel.pipeline().addLast(connection.input);
+      if (framed) {
+        channel.pipeline().addLast(new FrameConnection(connection, endpoints));
+      } else {
+        http.serve.accept(channel, connection);
+      }
     }
 
     private void handshakeOver() {

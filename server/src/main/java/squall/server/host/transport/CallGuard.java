@@ -66,9 +66,8 @@ public final class CallGuard {
   }
 
   /** The state of a connection that has reached its event loop. */
-  public ClientConnection attachTo(Channel channel) {
-    ClientConnection known = channel.attr(ClientConnection.KEY).get();
-    return known != null ? known : new ClientConnection(channel, loopOf(channel.eventLoop()));
+  ClientConnection attachTo(Channel channel) {
+    return new ClientConnection(channel, loopOf(channel.eventLoop()));
   }
 
   /** Throws a refusal unless this server takes such a call on that connection. */

@@ -1,13 +1,12 @@
 package squall.server.host.transport;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.EventLoop;
 import io.netty.util.AttributeKey;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -61,18 +60,13 @@ public final class ClientConnection {
     channel.closeFuture().addListener(_ -> uncharged().forget(this));
   }
 
-  public static ClientConnection of(Channel channel) {
-    return Objects.requireNonNull(channel.attr(KEY).get());
-  }
-
   static boolean carriesWorkersCalls(Channel channel) {
     ClientConnection connection = channel.attr(KEY).get();
     return connection != null && connection.isWorkers();
   }
 
-  /** For its pipeline, above TLS and below its protocol. */
-  public ChannelHandler input() {
-    return input;
+  public EventLoop thread() {
+    return loop.thread;
   }
 
   /** Names what its protocol holds for requests and answers, charged or not. */
@@ -91,11 +85,15 @@ public final class ClientConnection {
     if (!known) {
       var _ = lookUp.thenRun(this::becomeKnown);
       if (!lookUp.isDone()) {
-        input.pause();
-        var _ = lookUp.whenCompleteAsync((_, _) -> input.resume(), loop.thread);
+        pauseUntil(lookUp);
       }
     }
     return lookUp;
+  }
+
+  public void pauseUntil(CompletableFuture<?> event) {
+    input.pause();
+    var _ = event.whenCompleteAsync((_, _) -> input.resume(), loop.thread);
   }
 
   /** Whether it has shown a valid token. */
@@ -163,7 +161,7 @@ public final class ClientConnection {
   }
 
   /** A close from the other end of the pipeline would be graceful, and wait for the client. */
-  static void drop(Channel channel) {
+  public static void drop(Channel channel) {
     ChannelHandlerContext bySocket = channel.pipeline().firstContext();
     var _ = bySocket == null ? channel.close() : bySocket.close();
   }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -14,8 +13,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -171,17 +168,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   }
 
   private ByteBuf frame(int id, byte kind, Message message) {
-    int length = message.getSerializedSize();
-    ByteBuf frame = frame(id, kind, length);
-    try {
-      var out = CodedOutputStream.newInstance(frame.nioBuffer(Frames.HEADER_BYTES, length));
-      message.writeTo(out);
-      out.flush();
-    } catch (IOException e) {
-      frame.release();
-      throw new UncheckedIOException(e);
-    }
-    return frame.writerIndex(Frames.HEADER_BYTES + length);
+    return MessageWriter.append(frame(id, kind, message.getSerializedSize()), message);
   }
 
   /** Frames that are written in one turn of the loop share a TLS record and a packet. */

@@ -3,14 +3,10 @@ package squall.server.host.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.Message;
-import com.linecorp.armeria.common.HttpMethod;
-import com.linecorp.armeria.common.HttpRequest;
-import com.linecorp.armeria.server.ServiceRequestContext;
 
 /** The server's own reading and writing of JSON, with no port. */
 public final class AsJson {
-  private static final ServiceRequestContext POST =
-      ServiceRequestContext.of(HttpRequest.of(HttpMethod.POST, "/"));
+  private static final JsonRequests.Head POST = new JsonRequests.Head(false, "", "", "", null);
 
   private AsJson() {}
 
@@ -19,6 +15,6 @@ public final class AsJson {
   }
 
   public static String reply(Message reply) {
-    return JsonReplies.of(reply).aggregate().join().contentUtf8();
+    return UTF_8.decode(JsonReplies.of(reply).body()).toString();
   }
 }

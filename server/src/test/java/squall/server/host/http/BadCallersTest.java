@@ -13,10 +13,8 @@ import static squall.server.host.http.EchoServer.USER;
 import static squall.server.host.http.EchoServer.WORKER;
 
 import com.google.common.primitives.Bytes;
-import com.linecorp.armeria.common.HttpData;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.netty.buffer.Unpooled;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.DataInputStream;
@@ -155,8 +153,7 @@ class BadCallersTest {
     var in = new DataInputStream(reader.getInputStream());
     while (Http2Frames.read(in) != Http2Frames.PING) {}
 
-    Class<?> piece = HttpData.wrap(Unpooled.wrappedBuffer(new byte[1])).getClass();
-    assertThat(liveInstances(piece)).isLessThan(10_000);
+    assertThat(liveInstances("io.netty.buffer.\\S*ByteBuf")).isLessThan(10_000);
   }
 
   @Test
@@ -226,7 +223,7 @@ class BadCallersTest {
     await()
         .atMost(Duration.ofSeconds(30))
         .pollInterval(Duration.ofSeconds(1))
-        .until(() -> liveInstances(JsonExchange.class) < 500);
+        .until(() -> liveInstances(JsonExchange.class.getName()) < 500);
   }
 
   @Test
@@ -392,7 +389,7 @@ class BadCallersTest {
     return client;
   }
 
-  private static long liveInstances(Class<?> type) throws JMException {
+  private static long liveInstances(String classes) throws JMException {
     String histogram =
         (String)
             ManagementFactory.getPlatformMBeanServer()
@@ -401,8 +398,8 @@ class BadCallersTest {
                     "gcClassHistogram",
                     new Object[] {new String[0]},
                     new String[] {String[].class.getName()});
-    Matcher row = Pattern.compile("(\\d+) +\\d+ +" + type.getName() + "\\s").matcher(histogram);
-    return row.find() ? Long.parseLong(row.group(1)) : 0;
+    Matcher row = Pattern.compile("(\\d+) +\\d+ +" + classes + "\\s").matcher(histogram);
+    return row.results().mapToLong(each -> Long.parseLong(each.group(1))).sum();
   }
 
   private static byte[] ascii(String text) {

@@ -70,7 +70,7 @@ final class SimulatedPort {
 
   ClientConnection connect() {
     ClientConnection connection = new ClientConnection(new EmbeddedChannel(), loop);
-    connection.channel.pipeline().addLast(connection.input());
+    connection.channel.pipeline().addLast(connection.input);
     return connection;
   }
 
