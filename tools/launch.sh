@@ -108,7 +108,7 @@ choose_flags() {
       fi
       ;;
     # These may pass millions of jobs, or gigabytes, which repays the optimising compiler.
-    submit | results | export | fetch | rerun | reproduce)
+    submit | results | compare | export | fetch | rerun | reproduce)
       flags+=(-XX:CICompilerCount=3 -Xms128m -Xmn96m -XX:SurvivorRatio=2 -XX:TargetSurvivorRatio=90 -Xmx512m)
       ;;
     *) flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms48m -Xmn32m -Xmx1g) ;;

@@ -18,10 +18,15 @@ from .executor import Executor
 from .images import pin_image
 from .replies import Counts, Job, Page, Result, State, Waiver
 from .requests import File, JobSpec, Selection, SweepOptions
+from .suites import Case, CaseCounts, Change, Comparison
 from .teams import Team, UsageRow
 
 __all__ = [
+    "Case",
+    "CaseCounts",
+    "Change",
     "Client",
+    "Comparison",
     "ConflictError",
     "Counts",
     "DamagedError",

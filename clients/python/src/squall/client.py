@@ -9,7 +9,7 @@ import os
 import re
 import tempfile
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Literal
@@ -36,6 +36,7 @@ from ._store import Progress, Store
 from .errors import NotFoundError
 from .replies import Counts, Job, Page
 from .requests import File, Indexes, JobSpec, Selection, SweepOptions, indexes_text, values_text
+from .suites import Case, Comparison
 from .teams import Team, UsageRow
 
 Target = str | Selection
@@ -299,18 +300,50 @@ class Client:
         reply = self._post("/v1/query/failures", request | {"limit": limit}, _SCAN_S)
         return list(reply.get("groups", []))
 
+    def cases(self, job: Job) -> list[Case]:
+        """All the test cases of a job's result. A job may fail with none, so gate on its state."""
+        report = job.raw.get("result", {}).get("report", {})
+        cases = report.get("cases", [])
+        if "list" in report or len(cases) < int(report.get("counts", {}).get("total", 0)):
+            path = f"/v1/jobs/{_in_path(job.id)}/cases?pageToken="
+            pages = _pages(lambda token: self._cluster.call(_request(path + token, None, _BULK_S)))
+            cases = [case for page in pages for case in page.get("cases", [])]
+        return list(map(Case.from_json, cases))
+
+    def compare(
+        self,
+        old: str,
+        new: str,
+        *,
+        match: Sequence[str] = (),
+        cases: bool = False,
+        by_name: bool = False,
+    ) -> Comparison:
+        """What differs between two sweeps that have ended, each with its reruns and waivers.
+
+        A test is named by the columns of `match`, or by all that both have. With `cases`, each
+        case of such a job is a test. With `by_name`, cases go by their names alone.
+        """
+        columns = match.split(",") if isinstance(match, str) else list(match)
+        request = {"old": old, "new": new, "match": columns, "cases": cases, "byName": by_name}
+
+        def ask(token: str) -> Json:
+            return self._post("/v1/query/compare", request | {"pageToken": token}, 4 * _SCAN_S)
+
+        return Comparison.from_pages(list(_pages(ask)))
+
     def results(self, target: Target, *, brief: bool = False) -> Iterator[Job]:
         """Yields every job as it stands now, a sweep's in order, in constant memory.
 
         With `brief`, jobs come faster, and without their parameters, settings and attempts.
         """
         request = {"selector": _selector(target), "pageSize": _PAGE_JOBS, "brief": brief}
-        while True:
-            reply = self._post("/v1/query/list", request, _BULK_S)
+
+        def ask(token: str) -> Json:
+            return self._post("/v1/query/list", request | {"pageToken": token}, _BULK_S)
+
+        for reply in _pages(ask):
             yield from map(Job.from_json, reply.get("jobs", []))
-            request["pageToken"] = reply.get("nextPageToken")
-            if not request["pageToken"]:
-                return
 
     def follow(
         self, target: Target, *, cursor: str = "", from_now: bool = False, brief: bool = False
@@ -492,3 +525,10 @@ def _selector(target: Target) -> Json:
 
 def _in_path(job_or_sweep: str) -> str:
     return quote(job_or_sweep, safe=":")
+
+
+def _pages(ask: Callable[[str], Json]) -> Iterator[Json]:
+    """Takes the way from a page's token to that page."""
+    yield (page := ask(""))
+    while token := page.get("nextPageToken"):
+        yield (page := ask(token))

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from enum import Enum
 
 from ._json import Json
+from .suites import CaseCounts
 
 
 class State(Enum):
@@ -34,6 +35,8 @@ class Result:
         file_count: How many outputs it stored. `Client.outputs` lists them.
         lacks_files: It failed, and its outputs or its log could not be stored.
         input_digests: By name, the digest of each input as the job found it.
+        cases: With `reports`, what they count. `Client.cases` lists them.
+        report_problem: Why its reports fail it whatever their cases say, as when one is cut.
     """
 
     exit_code: int
@@ -47,9 +50,12 @@ class Result:
     file_count: int = 0
     lacks_files: bool = False
     input_digests: dict[str, str] = field(default_factory=dict)
+    cases: CaseCounts | None = None
+    report_problem: str = ""
 
     @staticmethod
     def from_json(result: Json) -> "Result":
+        report = result.get("report", {})
         return Result(
             exit_code=result.get("exitCode", 0),
             output=result.get("output", ""),
@@ -62,6 +68,8 @@ class Result:
             file_count=result.get("fileCount", 0),
             lacks_files=result.get("lacksFiles", False),
             input_digests=result.get("inputDigests", {}),
+            cases=CaseCounts.from_json(report.get("counts", {})) if report else None,
+            report_problem=report.get("problem", ""),
         )
 
 
@@ -128,6 +136,7 @@ class Counts:
         skipped: Part of `succeeded`.
         waived: Part of `failed`.
         filtered_by_state: The selection named states, so jobs that did not pass may be left out.
+        cases: For a whole sweep with `reports`: the cases in the results of its own jobs.
     """
 
     total: int
@@ -140,6 +149,7 @@ class Counts:
     filtered_by_state: bool = False
     skipped: int = 0
     waived: int = 0
+    cases: CaseCounts | None = None
 
     @property
     def ended(self) -> bool:
@@ -157,7 +167,10 @@ class Counts:
     def from_json(counts: Json) -> "Counts":
         names = ("total", *(state.value for state in State), "flaky", "skipped", "waived")
         numbers = {name: int(counts.get(name, 0)) for name in names}
-        return Counts(**numbers, filtered_by_state=counts.get("filteredByState", False))
+        cases = CaseCounts.from_json(counts["cases"]) if "cases" in counts else None
+        return Counts(
+            **numbers, filtered_by_state=counts.get("filteredByState", False), cases=cases
+        )
 
 
 @dataclass(frozen=True, slots=True)

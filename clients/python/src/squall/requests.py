@@ -11,7 +11,7 @@ from typing import Literal
 
 from ._json import Json, present
 
-_GLOBS = ("outputs", "outputs_on_failure")
+_GLOBS = ("outputs", "outputs_on_failure", "reports")
 
 Indexes = str | Iterable[int]
 """Text such as "1-100", "0-10:2" or "1,5,9"; a range; or the numbers themselves."""
@@ -55,6 +55,8 @@ class JobSpec:
         outputs: Globs of files in its folder to store with its result. A pass must match each.
         outputs_on_failure: More to store if it fails.
         keep_log: When to store its whole output.
+        reports: Its test cases: "junit:GLOB", "tap:GLOB", or "tap:-" for its output. A failed case
+            fails the job, and so does a missing or cut report.
         image: The OCI image that it runs in: a name from `pin_image`, or "oci-archive:NAME" for
             one of its inputs.
         after: A job or sweep, or a list of them, that must succeed first. Reruns and waivers count.
@@ -93,6 +95,7 @@ class JobSpec:
     outputs: Sequence[str] = ()
     outputs_on_failure: Sequence[str] = ()
     keep_log: Literal["", "always", "failed"] = ""
+    reports: Sequence[str] = ()
     image: str = ""
     after: str | Sequence[str] = ""
     after_any: bool = False
@@ -143,6 +146,7 @@ class JobSpec:
             outputs=list(self.outputs),
             outputsOnFailure=list(self.outputs_on_failure),
             keepLog=self.keep_log and f"KEEP_LOG_{self.keep_log.upper()}",
+            reports=list(self.reports),
             image=self.image,
             afterEach=self.after_each,
             **self._after(),

@@ -54,6 +54,12 @@ public final class Limits {
   /** A serialized FileSet's own `files`. More go in a list in the store. */
   public static final int LISTED_FILES_BYTES = 4 << 10;
 
+  /** The test cases that a result holds itself, serialized. */
+  public static final int LISTED_CASES_BYTES = 8 << 10;
+
+  /** All of one job's test cases, serialized. */
+  public static final int STORED_CASES_BYTES = 16 << 20;
+
   /** A job's inputs, and likewise its globs of outputs. */
   public static final int INPUTS = 64;
 

@@ -19,6 +19,8 @@ public final class Methods {
           "Count",
           "Follow",
           "Failures",
+          "ListCases",
+          "Compare",
           "ListActions",
           "GetFleet",
           "GetGroup",

@@ -59,6 +59,7 @@ public final class Commands {
               new Entry("delete", "act.DeleteCommand")),
           new Group(
               "Gate and keep",
+              new Entry("compare", "compare.CompareCommand"),
               new Entry("waive", "act.WaiveCommand"),
               new Entry("results", "results.ResultsCommand"),
               new Entry("export", "results.ExportCommand")),

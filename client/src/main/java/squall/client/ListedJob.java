@@ -17,6 +17,7 @@ import squall.api.Result;
  *
  * @param bytes a serialized {@link Job}
  * @param hasFileList its result names a list of files in the store
+ * @param hasReport its result has test cases
  */
 public record ListedJob(
     ByteString bytes,
@@ -24,7 +25,10 @@ public record ListedJob(
     JobState state,
     int index,
     String filesDigest,
-    boolean hasFileList) {
+    boolean hasFileList,
+    boolean hasReport) {
+  private static final int FILE_LIST = 1;
+  private static final int REPORT = 2;
 
   public static ListedJob of(Job job) {
     return of(job.toByteString());
@@ -33,7 +37,7 @@ public record ListedJob(
   static ListedJob of(ByteString bytes) {
     Job.Builder job = Job.newBuilder();
     String filesDigest = "";
-    boolean hasFileList = false;
+    int parts = 0;
     try {
       CodedInputStream in = bytes.newCodedInput();
       for (int tag; (tag = in.readTag()) != 0; ) {
@@ -42,7 +46,7 @@ public record ListedJob(
           case Job.STATE_FIELD_NUMBER -> job.setStateValue(in.readEnum());
           case Job.INDEX_FIELD_NUMBER -> job.setIndex(in.readUInt32());
           case Job.SPEC_FIELD_NUMBER -> filesDigest = filesDigest(in, filesDigest);
-          case Job.RESULT_FIELD_NUMBER -> hasFileList |= hasFileList(in);
+          case Job.RESULT_FIELD_NUMBER -> parts |= parts(in);
           default -> in.skipField(tag);
         }
       }
@@ -55,7 +59,8 @@ public record ListedJob(
         job.getState(),
         job.hasIndex() ? job.getIndex() : -1,
         filesDigest,
-        hasFileList);
+        (parts & FILE_LIST) != 0,
+        (parts & REPORT) != 0);
   }
 
   /** If not, its index is -1. */
@@ -89,11 +94,16 @@ public record ListedJob(
     return digest;
   }
 
-  private static boolean hasFileList(CodedInputStream result) throws IOException {
-    boolean found = false;
+  private static int parts(CodedInputStream result) throws IOException {
+    int found = 0;
     int outer = result.pushLimit(result.readRawVarint32());
     for (int tag; (tag = result.readTag()) != 0; result.skipField(tag)) {
-      found |= WireFormat.getTagFieldNumber(tag) == Result.FILE_LIST_FIELD_NUMBER;
+      found |=
+          switch (WireFormat.getTagFieldNumber(tag)) {
+            case Result.FILE_LIST_FIELD_NUMBER -> FILE_LIST;
+            case Result.REPORT_FIELD_NUMBER -> REPORT;
+            default -> 0;
+          };
     }
     result.popLimit(outer);
     return found;

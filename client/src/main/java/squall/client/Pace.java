@@ -24,6 +24,9 @@ record Pace(Duration patience, Duration limit) {
   /** The server may have to read millions of jobs, or wait for a store. */
   private static final Pace SCAN = new Pace(Duration.ofSeconds(10), Duration.ofMinutes(5));
 
+  /** It may read millions of cases twice, and a copy would do all that again. */
+  private static final Pace COMPARISON = new Pace(Duration.ofSeconds(40), Duration.ofHours(1));
+
   /** A second copy would be refused because of the first, so none is sent while that one lives. */
   private static final Pace SINGLE = new Pace(Duration.ofSeconds(30), Duration.ofSeconds(30));
 
@@ -43,7 +46,8 @@ record Pace(Duration patience, Duration limit) {
       return BULK;
     }
     return switch (String.valueOf(method.getBareMethodName())) {
-      case "GetJobs", "StageRows", "GetLogs", "FinishUpload" -> BULK;
+      case "Compare" -> COMPARISON;
+      case "GetJobs", "ListCases", "StageRows", "GetLogs", "FinishUpload" -> BULK;
       case "Count", "Failures", "Act", "Rerun", "SetStore" -> SCAN;
       case "AddServer",
           "Join",

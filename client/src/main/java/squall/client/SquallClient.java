@@ -14,6 +14,9 @@ import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import squall.api.ActRequest;
+import squall.api.Case;
+import squall.api.CompareReply;
+import squall.api.CompareRequest;
 import squall.api.FleetsGrpc;
 import squall.api.GetSweepRequest;
 import squall.api.Job;
@@ -226,6 +229,20 @@ public final class SquallClient implements AutoCloseable {
 
   public Iterable<Job> list(ListJobsRequest request) {
     return () -> Iterators.transform(JobPages.jobs(this, request), ListedJob::parse);
+  }
+
+  /** All the test cases of a job's result, also if they are too many for the result to hold. */
+  public CompletableFuture<List<Case>> casesAsync(Job job) {
+    return new SuitePages(this).cases(job);
+  }
+
+  public List<Case> cases(Job job) {
+    return await(casesAsync(job));
+  }
+
+  /** What differs between two sweeps that have ended, with every list whole. */
+  public CompareReply compare(CompareRequest request) {
+    return new SuitePages(this).compare(request);
   }
 
   /** Jobs' files in the store. It waits for the store as long as a call would for a server. */

@@ -30,6 +30,7 @@ import squall.server.objects.StoreAccess;
 import squall.server.partition.Comparisons;
 import squall.server.partition.PartitionMachine;
 import squall.server.route.Partitions;
+import squall.server.suites.SuitesService;
 
 /**
  * All that a server does for clients and workers, short of the transport. Its services may be
@@ -44,6 +45,7 @@ public final class Front {
   private final LeasesService leases;
   private final FleetsService fleets;
   private final ObjectsService objects;
+  private final SuitesService suites;
 
   private Front(Loop loop, Cluster cluster, FrontConfig config, StoreAccess stores) {
     this.loop = loop;
@@ -61,6 +63,7 @@ public final class Front {
     sessions.onInquiry(new Inquiries(parts, sessions, machines)::answer);
     jobs = new JobsService(parts, courier, machines);
     objects = new ObjectsService(parts, courier);
+    suites = new SuitesService(parts, courier, machines);
     leases = new LeasesService(parts, sessions);
     fleets = new FleetsService(parts, sessions, machines, new QueueSettings(parts, courier));
   }
@@ -90,7 +93,7 @@ public final class Front {
   }
 
   public List<BindableService> services() {
-    return List.of(jobs, leases, fleets, objects);
+    return List.of(jobs, suites, leases, fleets, objects);
   }
 
   public JobsService jobs() {

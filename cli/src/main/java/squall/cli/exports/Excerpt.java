@@ -28,6 +28,7 @@ import squall.api.JobCounts;
 import squall.api.JobSpec;
 import squall.api.Selector;
 import squall.api.Sweep;
+import squall.cli.CliException;
 import squall.cli.output.JobText;
 import squall.cli.output.Text;
 import squall.cli.select.Selectors;
@@ -46,6 +47,8 @@ final class Excerpt implements ExportFile.Visitor {
   /** By sweep: each job's index, above its number in the spool. */
   private final Map<String, ImmutableLongArray.Builder> places = new HashMap<>();
 
+  private final Map<String, long[]> sortedPlaces = new HashMap<>();
+  private final Map<String, RoaringBitmap> indexesBySweep = new HashMap<>();
   private final Multiset<String> jobsBySweep = HashMultiset.create();
 
   private Selector asked;
@@ -66,6 +69,10 @@ final class Excerpt implements ExportFile.Visitor {
     madeMs = atMs;
     if (asked.getId().isEmpty() && asked.getQueue().isEmpty()) {
       asked = exported.toBuilder().mergeFrom(asked).build();
+      if (asked.getWithReruns() && !Ids.isSweep(asked.getId())) {
+        throw CliException.usage(
+            "This needs the export of one sweep. Write one with: squall export SWEEP --out FILE");
+      }
     }
   }
 
@@ -86,6 +93,7 @@ final class Excerpt implements ExportFile.Visitor {
       long place = (long) job.getIndex() << Integer.SIZE | spool.add(job);
       if (job.hasIndex() && !asked.getId().isEmpty()) {
         places.computeIfAbsent(sweep, _ -> ImmutableLongArray.builder()).add(place);
+        indexesBySweep.computeIfAbsent(sweep, _ -> new RoaringBitmap()).add(job.getIndex());
       }
       if (job.hasIndex()) {
         jobsBySweep.add(sweep);
@@ -172,10 +180,10 @@ final class Excerpt implements ExportFile.Visitor {
     Conditions conditions = new Conditions(scope.getFilter());
     List<long[]> members =
         Stream.concat(Stream.of(scope.getBatch()), scope.getRerunsList().stream())
-            .map(batch -> sortedPlaces(BatchIds.sweepText(batch)))
+            .map(batch -> sortedPlaces.computeIfAbsent(BatchIds.sweepText(batch), this::sort))
             .toList();
     RoaringBitmap indexes = new RoaringBitmap();
-    members.forEach(member -> Arrays.stream(member).forEach(place -> indexes.add(indexOf(place))));
+    indexesBySweep.values().forEach(indexes::or);
     return Streams.stream(conditions.narrow(indexes))
         .mapMulti((index, out) -> pick(runsAt(index, members), conditions).forEach(out));
   }
@@ -183,8 +191,8 @@ final class Excerpt implements ExportFile.Visitor {
   /** Of the runs at one index, oldest first: those that stand and pass, as a cluster lists them. */
   private List<Job> pick(List<Job> runs, Conditions conditions) {
     List<OneJob> members = Lists.transform(runs, job -> new OneJob(job, columnsOf(job)));
-    if (runs.size() == 1) {
-      return members.getFirst().passes(conditions) ? runs : List.of();
+    if (runs.size() <= 1) {
+      return runs.isEmpty() || members.getFirst().passes(conditions) ? runs : List.of();
     }
     SortedMap<Integer, Job> byFirstRun = new TreeMap<>();
     for (Fold.Standing<OneJob> run : Fold.of(members, members.getFirst().all())) {
@@ -215,8 +223,9 @@ final class Excerpt implements ExportFile.Visitor {
     return lacksFailedAfter ? FailureOrder.byTime(runs) : runs;
   }
 
-  private long[] sortedPlaces(String sweep) {
+  private long[] sort(String sweep) {
     long[] sorted = places.getOrDefault(sweep, ImmutableLongArray.builder()).build().toArray();
+    places.remove(sweep);
     Arrays.sort(sorted);
     return sorted;
   }

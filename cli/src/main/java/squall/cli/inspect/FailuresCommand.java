@@ -86,7 +86,10 @@ final class FailuresCommand extends ReadingCommand {
     text.add(Text.count(reply.getFailed(), "job") + failed + waived(reply.getWaived()) + ".");
     reply.getGroupsList().forEach(group -> text.add(describe(group)));
     int shown = reply.getGroupsList().stream().mapToInt(FailureGroup::getCount).sum();
-    if (shown < reply.getFailed()) {
+    boolean byCase = reply.getGroupsList().stream().anyMatch(it -> !it.getCaseName().isEmpty());
+    if (reply.getMoreGroups() > 0 && (byCase || shown >= reply.getFailed())) {
+      text.add(Text.count(reply.getMoreGroups(), "smaller group") + " left out; see --limit.");
+    } else if (shown < reply.getFailed()) {
       text.add(Text.count(reply.getFailed() - shown) + " more are in smaller groups; see --limit.");
     }
     reply.getBrokenMachinesList().forEach(machine -> text.add(onBroken(machine)));

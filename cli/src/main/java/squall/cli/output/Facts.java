@@ -48,6 +48,7 @@ public final class Facts {
         .addIf(spec.getSliceMs() > 0, "Slice", Text.duration(spec.getSliceMs()))
         .addIf(spec.getPreempt(), "Preempts", "jobs of lower priority")
         .add("Inputs", String.join(" ", Lists.transform(spec.getInputsList(), JobText::input)))
+        .add("Reports", Text.shell(spec.getReportsList()))
         .add("Outputs", Text.shell(spec.getOutputsList()))
         .add("On failure", Text.shell(spec.getOutputsOnFailureList()))
         .addIf(

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import squall.api.Attempt;
+import squall.api.CaseCounts;
 import squall.api.Counts;
 import squall.api.FileSet;
 import squall.api.Input;
@@ -130,5 +131,19 @@ public final class JobText {
   /** Such as "3s" or "at least 20s". */
   public static String runTime(RunTime time) {
     return (time.atLeast() ? "at least " : "") + Text.duration(time.ms());
+  }
+
+  public static String cases(CaseCounts counts) {
+    StringJoiner states = new StringJoiner(", ", ": ", "").setEmptyValue("");
+    part(states, counts.getPassed(), "passed");
+    part(states, counts.getFailed(), "failed");
+    part(states, counts.getSkipped(), "skipped");
+    return Text.count(counts.getTotal(), "case") + states;
+  }
+
+  /** How a failed job ended, and any fault of its reports. */
+  public static String failure(Job job) {
+    String problem = job.getResult().getReport().getProblem();
+    return ending(job) + (problem.isEmpty() ? "" : ": " + problem);
   }
 }

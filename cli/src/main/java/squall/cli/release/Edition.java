@@ -11,7 +11,7 @@ enum Edition {
   WORKER("squall-worker");
 
   private static final List<String> CLIENT_MODULES =
-      List.of("java.base", "java.logging", "java.naming", "jdk.unsupported");
+      List.of("java.base", "java.logging", "java.naming", "java.xml", "jdk.unsupported");
   private static final List<String> SERVER_MODULES =
       List.of("java.sql", "jdk.jcmd", "jdk.jfr", "jdk.management", "jdk.net");
 

@@ -108,9 +108,13 @@ final class CsvLayout implements Layout {
 
   private StringBuilder addRow(StringBuilder rows, Function<Column, Object> cells)
       throws IOException {
+    return addRow(rows, columns.stream().map(cells).toList());
+  }
+
+  static StringBuilder addRow(StringBuilder rows, List<?> cells) throws IOException {
     CSVFormat format = FORMAT.get();
-    for (int i = 0; i < columns.size(); i++) {
-      Object cell = cells.apply(columns.get(i));
+    for (int i = 0; i < cells.size(); i++) {
+      Object cell = cells.get(i);
       format.print(cell instanceof String text ? inert(text) : cell, rows, i == 0);
     }
     return rows.append('\n');

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import squall.client.ListedJob;
@@ -28,6 +29,7 @@ final class JobWriter implements Closeable {
   private final boolean compresses;
   private List<ListedJob> jobs = new ArrayList<>();
   private int jobBytes;
+  private UnaryOperator<ListedJob> completion = UnaryOperator.identity();
 
   JobWriter(Layout layout, OutputStream out) throws IOException {
     this(layout, out, false);
@@ -41,7 +43,13 @@ final class JobWriter implements Closeable {
     write(layout.head());
   }
 
-  void write(ListedJob job) {
+  /** Has each job go through this first, so that its whole size counts towards a chunk's. */
+  void complete(UnaryOperator<ListedJob> first) {
+    completion = first;
+  }
+
+  void write(ListedJob listed) {
+    ListedJob job = completion.apply(listed);
     jobs.add(job);
     jobBytes += job.bytes().size();
     if (jobs.size() == CHUNK_JOBS || jobBytes >= CHUNK_BYTES) {

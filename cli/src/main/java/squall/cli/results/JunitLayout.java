@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import squall.api.Case;
+import squall.api.CaseReport;
+import squall.api.CaseReports;
 import squall.api.Counts;
 import squall.api.Job;
 import squall.api.JobCounts;
@@ -22,7 +25,8 @@ import squall.client.ListedJob;
 /**
  * JUnit's XML, as CI servers read it. A job that was cancelled or has not ended is an error, so
  * that a report is green only if everything ran and passed. A waived failure is skipped, and says
- * so. It keeps to junit-10.xsd of Jenkins's xUnit plugin, except that a case has properties.
+ * so. A job's cases stand for it, if they tell how it ended. It keeps to junit-10.xsd of Jenkins's
+ * xUnit plugin, except that a case has properties.
  */
 final class JunitLayout implements Layout {
   /** GitLab shows only this text of a failed test. The whole output follows it. */
@@ -75,10 +79,10 @@ final class JunitLayout implements Layout {
     List<TestNames.Name> named = jobs.stream().map(names::next).toList();
     return () -> {
       StringBuilder xml = new StringBuilder();
-      Streams.forEachPair(jobs.stream(), named.stream(), (job, name) -> testCase(xml, job, name));
+      Counts.Builder own = Counts.newBuilder();
+      Streams.forEachPair(jobs.stream(), named.stream(), (job, name) -> add(xml, job, name, own));
       if (counts.isEmpty() && !jobs.isEmpty()) {
-        Counts.Builder own = Counts.newBuilder();
-        jobs.forEach(job -> JobCounts.add(own, JobCounts.of(job)));
+
         xml.insert(0, suiteStart(own.build())).append(SUITE_END);
       }
       return ByteBuffer.wrap(xml.toString().getBytes(UTF_8));
@@ -100,6 +104,59 @@ final class JunitLayout implements Layout {
       }
     }
     return xml.append(counts.isPresent() ? SUITE_END : "").append("</testsuites>\n").toString();
+  }
+
+  private static void add(StringBuilder xml, Job job, TestNames.Name name, Counts.Builder sum) {
+    CaseReport report = job.getResult().getReport();
+    for (Case one : report.getCasesList()) {
+      JobCounts.add(sum, reported(xml, job, name, one).setTotal(1).build());
+    }
+    if (!CaseReports.explain(job) || !CaseReports.isWhole(report) || job.getFlaky()) {
+      testCase(xml, job, name);
+      JobCounts.add(sum, JobCounts.of(job));
+    }
+  }
+
+  /** Returns what the case counts as. */
+  private static Counts.Builder reported(
+      StringBuilder xml, Job job, TestNames.Name name, Case one) {
+    xml.append("<testcase");
+    attribute(xml, "classname", name.group() + " " + name.test());
+    attribute(xml, "name", one.getName());
+    attribute(xml, "time", BigDecimal.valueOf(one.getRunMs(), 3).toPlainString());
+    property(xml.append("><properties>"), "id", job.getId());
+    xml.append("</properties>");
+    Counts.Builder counted = Counts.newBuilder();
+    switch (one.getState()) {
+      case CASE_STATE_PASSED -> {
+        counted.setSucceeded(1);
+        if (one.getFlaky()) {
+          mark(xml, "flakyFailure", one.getMessage(), "");
+        }
+      }
+      case CASE_STATE_SKIPPED -> {
+        counted.setSucceeded(1).setSkipped(1);
+        mark(xml, "skipped", one.getMessage(), "");
+      }
+      default -> {
+        counted.setFailed(1).setWaived(job.hasWaiver() ? 1 : 0);
+        String detail =
+            one.getDetail().isEmpty()
+                ? Text.tail(job.getResult().getOutput(), FAILURE_CHARS / 8)
+                : one.getDetail();
+        failure(xml, job, one.getMessage().isEmpty() ? "failed" : one.getMessage(), detail);
+      }
+    }
+    xml.append("</testcase>\n");
+    return counted;
+  }
+
+  private static void failure(StringBuilder xml, Job job, String why, String output) {
+    if (job.hasWaiver()) {
+      mark(xml, "skipped", "failed (%s), waived %s".formatted(why, JobText.waiver(job)), output);
+    } else {
+      mark(xml, "failure", why, output);
+    }
   }
 
   private static void testCase(StringBuilder xml, Job job, TestNames.Name name) {
@@ -153,15 +210,7 @@ final class JunitLayout implements Layout {
           mark(xml, "flakyFailure", "passed only after a failure", "");
         }
       }
-      case JOB_STATE_FAILED -> {
-        String ending = JobText.ending(job);
-        if (job.hasWaiver()) {
-          String message = "failed (%s), waived %s".formatted(ending, JobText.waiver(job));
-          mark(xml, "skipped", message, job.getResult().getOutput());
-        } else {
-          mark(xml, "failure", ending, job.getResult().getOutput());
-        }
-      }
+      case JOB_STATE_FAILED -> failure(xml, job, JobText.failure(job), job.getResult().getOutput());
       case JOB_STATE_CANCELLED ->
           mark(xml, "error", ("cancelled " + job.getCancelReason()).strip(), "");
       case JOB_STATE_QUEUED, JOB_STATE_RUNNING, JOB_STATE_UNSPECIFIED, UNRECOGNIZED ->

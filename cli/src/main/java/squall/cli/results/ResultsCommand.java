@@ -48,6 +48,13 @@ final class ResultsCommand extends ReadingCommand {
   private Format format = Format.JSONL;
 
   @Option(
+      names = "--cases",
+      description =
+          "A row for each test case, and for each job whose cases do not tell how it ended. JUnit"
+              + " always goes by case.")
+  private boolean cases;
+
+  @Option(
       names = "--follow",
       description = "Print each job as it ends, until the last has. A queue is followed for ever.")
   private boolean follow;
@@ -76,6 +83,9 @@ final class ResultsCommand extends ReadingCommand {
     StateFilter filter = new StateFilter(selector);
     Layout layout = patiently(() -> layout(jobs, selector, filter));
     try (JobWriter writer = new JobWriter(layout, terminal.out())) {
+      if (cases || format == Format.JUNIT) {
+        writer.complete(job -> patiently(() -> jobs.withCases(job)));
+      }
       if (follow && jobs instanceof JobSource.Live(var client)) {
         new Following(client, selector, outages, cursorFile).writeTo(writer);
       } else {
@@ -123,6 +133,9 @@ final class ResultsCommand extends ReadingCommand {
   }
 
   private Layout layout(JobSource jobs, Selector selector, StateFilter filter) {
+    if (cases && format != Format.JUNIT) {
+      return new CaseLayout(format == Format.CSV);
+    }
     return switch (format) {
       case JSONL ->
           jobs instanceof JobSource.Live(var client)
@@ -152,7 +165,10 @@ final class ResultsCommand extends ReadingCommand {
       // The error that stands for those left out counts as a cancelled job does.
       shown = JobStates.sum(shown, Counts.newBuilder().setTotal(1).setCancelled(1).build());
     }
-    boolean settled = !selector.getId().isEmpty() && JobStates.allEnded(all);
+    boolean settled =
+        !selector.getId().isEmpty()
+            && JobStates.allEnded(all)
+            && !hasReports(jobs, selector.getId());
     TestNames names =
         new TestNames(
             sweep ->
@@ -162,6 +178,12 @@ final class ResultsCommand extends ReadingCommand {
         settled ? Optional.of(shown) : Optional.empty(),
         filter::leftOut,
         names);
+  }
+
+  /** Counts of such jobs are not those of their tests. */
+  private static boolean hasReports(JobSource jobs, String id) {
+    return (Ids.isSweep(id) ? jobs.sweep(id).getJob() : jobs.job(id).getSpec()).getReportsCount()
+        > 0;
   }
 
   private static long endedBadly(Counts counts) {

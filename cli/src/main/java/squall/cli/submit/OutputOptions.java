@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import squall.api.JobSpec;
 import squall.api.KeepLog;
+import squall.api.ReportSource;
 import squall.worker.files.OutputGlob;
 
 /** The options of submit that say what is stored with a result. */
@@ -38,7 +39,18 @@ final class OutputOptions {
       description = "always or failed: store its whole output, for 'squall logs --full'.")
   private @Nullable When keepLog;
 
+  @Option(
+      names = "--report",
+      paramLabel = "FORMAT:GLOB",
+      order = 129,
+      description =
+          "Its test cases: junit:GLOB or tap:GLOB in the job's folder, or tap:- for its output. A"
+              + " failed case fails the job, and so does a missing or cut report.")
+  private List<String> reports = new ArrayList<>();
+
   void addTo(JobSpec.Builder spec) {
+    reports.stream().map(ReportSource::parse).map(ReportSource::place).forEach(OutputGlob::new);
+    spec.addAllReports(reports);
     always.forEach(OutputGlob::new);
     onFailure.forEach(OutputGlob::new);
     spec.addAllOutputs(always).addAllOutputsOnFailure(onFailure);

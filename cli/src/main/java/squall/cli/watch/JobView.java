@@ -33,6 +33,11 @@ final class JobView {
             .add("Submitted", Text.time(job.getSubmittedMs()) + " by " + job.getSubmittedBy())
             .addIf(job.getAttemptsCount() > 1, "Run time", JobText.runTime(RunTime.of(job)))
             .addIf(job.hasCheckpoint(), "Checkpoint", checkpoint(job.getCheckpoint()))
+            .addIf(
+                job.getResult().hasReport(),
+                "Cases",
+                JobText.cases(job.getResult().getReport().getCounts()))
+            .add("Bad report", job.getResult().getReport().getProblem())
             .addIf(job.getResult().getFileCount() > 0, "Files", files(job.getResult()))
             .addIf(job.getResult().hasLog(), "Log", Text.bytes(job.getResult().getLog().getBytes()))
             .addIf(

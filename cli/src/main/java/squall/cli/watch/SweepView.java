@@ -30,6 +30,7 @@ final class SweepView {
         new Facts()
             .add("Sweep", sweep.getId())
             .add("Jobs", JobText.counts(counts))
+            .addIf(sweep.hasCases(), "Cases", JobText.cases(sweep.getCases()))
             .add("Ended", ProgressLine.bar(JobStates.ended(counts), counts.getTotal()))
             .add("Forecast", JobStates.allEnded(counts) ? "" : forecast(sweep, deadlineMs))
             .add("Cancelled", sweep.getCancelReason())

@@ -88,7 +88,8 @@ public final class Uploads {
     return ref(stored.getObject(), stored.getBytes(), stored.getSha256());
   }
 
-  private ObjectRef store(byte[] data, Transfer transfer) throws IOException {
+  /** Stores bytes as an object of their own. */
+  public ObjectRef store(byte[] data, Transfer transfer) throws IOException {
     OutgoingObject object = new OutgoingObject(nextLabel(), Content.of(data), record, transfer);
     transfer.persist(() -> send(List.of(object), List.of(), transfer));
     return ref(object.name(), data.length, Sha256.of(data));

@@ -123,7 +123,8 @@ public final class Leases {
       ledger.requeue(job, attempt(job, finish.getVerdict()), 0);
       return Ruling.RULING_ACCEPTED;
     }
-    Verdict verdict = withSkip(job, AtMostOnce.limit(job, finish.getVerdict()));
+    Verdict verdict =
+        CaseVerdicts.judge(job, withSkip(job, AtMostOnce.limit(job, finish.getVerdict())));
     boolean inDoubt = verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT;
     if (finish.hasForReview() && inDoubt) {
       reviews.onFailure(job, machine(job, finish), finish.getForReview());

@@ -8,17 +8,27 @@ import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import squall.api.Case;
+import squall.api.CaseReport;
+import squall.api.CaseReports;
+import squall.api.CaseState;
 import squall.api.FailuresRequest;
+import squall.api.Job;
 import squall.api.Result;
 
-/** Says why a job failed: by the user's field, else by the user's pattern, else by a guess. */
+/**
+ * Says why a job failed: by the user's field, else by the user's pattern, else by its failed cases,
+ * else by a guess.
+ */
 public final class Causes {
 
   private static final int MAX_CHARS = 1_000;
+  private static final String FURTHER_CASES = "(more failed cases than a result holds)";
 
   /** Matching costs at most a step for each instruction of the pattern and character of output. */
   private static final int MAX_INSTRUCTIONS = 500;
@@ -44,8 +54,13 @@ public final class Causes {
    *
    * @param message what its group has in common
    * @param line how this job put it
+   * @param caseName empty if it is the job's own
    */
-  record Found(String message, String line) {}
+  record Found(String message, String line, String caseName) {
+    Found(String message, String line) {
+      this(message, line, "");
+    }
+  }
 
   private Causes(List<String> field, @Nullable Pattern pattern) {
     this.field = field;
@@ -68,17 +83,43 @@ public final class Causes {
     return pattern == null ? Integer.MAX_VALUE : STEPS_FOR_JOB / pattern.programSize();
   }
 
-  Found find(Result result) {
+  /** The line that best says why a job failed. */
+  public static String guess(Result result) {
+    return FailureMessages.tellingLine(result.getOutput());
+  }
+
+  /** One, or one for each failed case. */
+  List<Found> find(Job job) {
+    Result result = job.getResult();
     String given = FailureMessages.tidy(fieldOf(result));
     if (!given.isEmpty()) {
-      return new Found(given, given);
+      return List.of(new Found(given, given));
     }
     Found matched = pattern == null ? null : match(pattern, result.getOutput());
     if (matched != null) {
-      return matched;
+      return List.of(matched);
     }
-    String line = FailureMessages.tellingLine(result.getOutput());
-    return new Found(FailureMessages.mask(line), line);
+    List<Found> causes = failedCases(result.getReport());
+    if (causes.isEmpty() || !CaseReports.explain(job)) {
+      String line = guess(result);
+      causes.add(new Found(FailureMessages.mask(line), line));
+    }
+    return causes;
+  }
+
+  private static List<Found> failedCases(CaseReport report) {
+    List<Found> causes = new ArrayList<>();
+    for (Case one : report.getCasesList()) {
+      if (one.getState() == CaseState.CASE_STATE_FAILED) {
+        String said = FailureMessages.tidy(one.getMessage());
+        String lead = one.getName() + (said.isEmpty() ? "" : ": ");
+        causes.add(new Found(lead + FailureMessages.mask(said), lead + said, one.getName()));
+      }
+    }
+    if (causes.size() < report.getCounts().getFailed()) {
+      causes.add(new Found(FURTHER_CASES, FURTHER_CASES));
+    }
+    return causes;
   }
 
   private String fieldOf(Result result) {

@@ -49,7 +49,7 @@ public final class FailureGroups {
   private int failed;
   private int waived;
 
-  private record Cause(Outcome outcome, int exitCode, String message) {}
+  private record Cause(Outcome outcome, int exitCode, String message, String caseName) {}
 
   private static final class Group {
     final @Nullable CommonTraits traits;
@@ -118,10 +118,15 @@ public final class FailureGroups {
   }
 
   private void addFailed(Job job) {
-    Causes.Found found = causes.find(job.getResult());
+    causes.find(job).forEach(found -> addTo(found, job));
+    failed++;
+    waived += job.hasWaiver() ? 1 : 0;
+  }
+
+  private void addTo(Causes.Found found, Job job) {
     Group group =
         groups.computeIfAbsent(
-            cause(job.getResult(), found.message()),
+            cause(job.getResult(), found),
             _ -> new Group(groups.size() < MAX_WITH_TRAITS ? new CommonTraits(VALUES_KEPT) : null));
     if (group.count++ == 0 || EARLIEST.compare(job, group.example) < 0) {
       group.example = Job.newBuilder().setId(job.getId()).setIndex(job.getIndex()).build();
@@ -130,11 +135,7 @@ public final class FailureGroups {
     if (group.traits != null) {
       group.traits.add(job);
     }
-    failed++;
-    if (job.hasWaiver()) {
-      group.waived++;
-      waived++;
-    }
+    group.waived += job.hasWaiver() ? 1 : 0;
   }
 
   public boolean isEmpty() {
@@ -148,16 +149,17 @@ public final class FailureGroups {
         .sorted(Map.Entry.comparingByValue(LARGEST))
         .limit(limit)
         .forEach(entry -> reply.addGroups(describe(entry.getKey(), entry.getValue(), all)));
-    return reply.build();
+    return reply.setMoreGroups(groups.size() - reply.getGroupsCount()).build();
   }
 
-  private Cause cause(Result result, String message) {
-    Cause cause = new Cause(result.getOutcome(), result.getExitCode(), message);
+  private Cause cause(Result result, Causes.Found found) {
+    Cause cause =
+        new Cause(result.getOutcome(), result.getExitCode(), found.message(), found.caseName());
     if (groups.size() < MAX_CAUSES || groups.containsKey(cause)) {
       return cause;
     }
     boolean roomForCodes = groups.size() < 2 * MAX_CAUSES;
-    return new Cause(cause.outcome, roomForCodes ? cause.exitCode : 0, OTHER);
+    return new Cause(cause.outcome, roomForCodes ? cause.exitCode : 0, OTHER, "");
   }
 
   private static FailureGroup.Builder describe(Cause cause, Group group, CommonTraits all) {
@@ -169,6 +171,7 @@ public final class FailureGroups {
             .setExitCode(cause.exitCode)
             .setOutcome(cause.outcome)
             .setMessage(cause.message)
+            .setCaseName(cause.caseName)
             .setExampleMessage(group.exampleLine);
     return group.traits == null
         ? described

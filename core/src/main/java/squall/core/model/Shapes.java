@@ -22,6 +22,7 @@ public final class Shapes {
         .setPool(spec.getPool())
         .setFiles(StoreNeeds.any(spec))
         .setImage(!spec.getImage().isEmpty())
+        .setReports(spec.getReportsCount() > 0)
         .setSetupKey(setupKey(spec))
         .build();
   }

@@ -74,6 +74,9 @@ final class ObjectReads {
     if (stored.getFiles().hasList()) {
       result.setFileList(stored.getFiles().getList());
     }
+    if (stored.hasReport()) {
+      result.setReport(stored.getReport());
+    }
     if (stored.hasLog()) {
       result.setLog(stored.getLog());
     }
@@ -139,7 +142,8 @@ final class ObjectReads {
     }
     Stored stored = result.getStored();
     return Stream.concat(
-            Stream.of(stored.getLog().getName()), ObjectName.in(stored.getFiles()).stream())
+            Stream.of(stored.getLog().getName(), stored.getReport().getList().getName()),
+            ObjectName.in(stored.getFiles()).stream())
         .flatMap(name -> ObjectName.parse(name).stream())
         .anyMatch(it -> it instanceof ObjectName.Output own && own.epoch() == object.epoch());
   }

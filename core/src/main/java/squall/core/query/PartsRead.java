@@ -83,6 +83,9 @@ final class PartsRead extends Read {
       addLateActions(batch, part);
     }
     part.addAllReruns(batch.reruns()).setCancelReason(batch.mainCancelReason());
+    if (batch.cases().getTotal() > 0) {
+      part.setCases(batch.cases());
+    }
     UsageHistograms usage = query.getDetail() ? batch.usage() : null;
     if (usage != null) {
       part.setUsage(usage);

@@ -65,6 +65,11 @@ abstract class Scan extends Read {
     return false;
   }
 
+  /** Whether it reads every row, which calls for narrower windows. */
+  boolean readsRows() {
+    return false;
+  }
+
   /** Takes these batches instead of those in the store. */
   final void walkOnly(LongIterator batches) {
     later = batches;
@@ -140,7 +145,7 @@ abstract class Scan extends Read {
   private long width(Family family) {
     Batch original = family.original();
     int jobs = JOBS_IN_WINDOW;
-    if (family.comparesParameters() || selection.asksForColumns(original)) {
+    if (readsRows() || family.comparesParameters() || selection.asksForColumns(original)) {
       var rows = original.header().getSweep().getRowsId();
       int rowBytes = rows.isEmpty() ? 0 : state.staged(rows).getLargestRowBytes();
       jobs = Math.clamp(ROW_BYTES_IN_WINDOW / (rowBytes + 1), Limits.ROWS_IN_PAGE, ROWS_IN_WINDOW);

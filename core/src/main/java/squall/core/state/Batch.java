@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.CaseCounts;
 import squall.api.Counts;
 import squall.api.JobSpec;
 import squall.api.RowSetting;
@@ -795,5 +796,9 @@ public final class Batch {
   /** Null unless it is a sweep's. */
   public @Nullable UsageHistograms usage() {
     return usage == null ? null : usage.encode();
+  }
+
+  public CaseCounts cases() {
+    return usage == null ? CaseCounts.getDefaultInstance() : usage.cases();
   }
 }

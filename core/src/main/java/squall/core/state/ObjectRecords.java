@@ -30,6 +30,7 @@ import squall.core.proto.ObjectsOrder;
 import squall.core.proto.OpenUpload;
 import squall.core.proto.ResultFiles;
 import squall.core.proto.Ruling;
+import squall.core.proto.Shape;
 import squall.core.proto.Verdict;
 
 /**
@@ -99,16 +100,19 @@ public final class ObjectRecords {
   }
 
   private static boolean storesResults(Started job) {
-    return job.batch.settings().shape().getFiles() && StoreNeeds.forResult(job.batch.spec());
+    Shape shape = job.batch.settings().shape();
+    return shape.getReports() || (shape.getFiles() && StoreNeeds.forResult(job.batch.spec()));
   }
 
   /** Keeps a result's files, and gives the verdict with only a mark in their place. */
   Verdict keepFiles(Started job, Verdict verdict) {
-    if (verdict.getStored().getFiles().getCount() == 0 && !verdict.getStored().hasLog()) {
+    if (verdict.getStored().getFiles().getCount() == 0
+        && !verdict.getStored().hasLog()
+        && !verdict.getStored().getReport().hasList()) {
       return verdict;
     }
     if (!storesResults(job)) {
-      Stored.Builder rest = verdict.getStored().toBuilder().clearFiles().clearLog();
+      Stored.Builder rest = verdict.getStored().toBuilder().clearFiles().clearLog().clearReport();
       return verdict.toBuilder().setStored(rest).build();
     }
     ResultFiles.Builder files =

@@ -3,6 +3,8 @@ package squall.core.state;
 import com.google.protobuf.ByteString;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
+import squall.api.CaseCounts;
+import squall.api.CaseReports;
 import squall.core.model.Codecs;
 import squall.core.proto.UsageHistograms;
 import squall.core.proto.Verdict;
@@ -28,6 +30,7 @@ public final class Usage {
   private int leftProcessesIndex;
   private long missedSaves;
   private int missedSaveIndex;
+  private CaseCounts cases;
 
   Usage(UsageHistograms stored) {
     runMs = Codecs.histogram(stored.getRunMs());
@@ -43,6 +46,7 @@ public final class Usage {
     leftProcessesIndex = stored.getLeftProcessesIndex();
     missedSaves = stored.getMissedSaves();
     missedSaveIndex = stored.getMissedSaveIndex();
+    cases = stored.getCases();
   }
 
   /** Takes a running job that has its result, and how long it has held slots in all. */
@@ -65,6 +69,9 @@ public final class Usage {
     if (verdict.getKilledProcessesCount() > 0 && leftProcesses++ == 0) {
       leftProcessesIndex = job.index;
     }
+    if (verdict.getStored().hasReport()) {
+      cases = CaseReports.sum(cases, verdict.getStored().getReport().getCounts());
+    }
     if (verdict.getCpuMs() != 0 || verdict.getPeakMemoryMib() != 0) {
       record(cpuMs, verdict.getCpuMs());
       record(peakMemoryMib, verdict.getPeakMemoryMib());
@@ -81,6 +88,10 @@ public final class Usage {
     return lastResultMs;
   }
 
+  CaseCounts cases() {
+    return cases;
+  }
+
   int finallyFailed() {
     return finallyFailed;
   }
@@ -90,7 +101,8 @@ public final class Usage {
   }
 
   UsageHistograms encode() {
-    return UsageHistograms.newBuilder()
+    UsageHistograms.Builder encoded = UsageHistograms.newBuilder();
+    return (cases.getTotal() == 0 ? encoded : encoded.setCases(cases))
         .setRunMs(Codecs.encode(runMs))
         .setCpuMs(Codecs.encode(cpuMs))
         .setPeakMemoryMib(Codecs.encode(peakMemoryMib))

@@ -266,6 +266,9 @@ public final class Pull {
     if (shape.getImage() && !machine.getAbilitiesList().contains(Ability.ABILITY_IMAGES)) {
       return Lack.IMAGES;
     }
+    if (shape.getReports() && !machine.getAbilitiesList().contains(Ability.ABILITY_REPORTS)) {
+      return Lack.REPORTS;
+    }
     return Fit.bars(failedSetups, shape.getSetupKey()) ? Lack.SETUP : null;
   }
 
@@ -287,6 +290,7 @@ public final class Pull {
     RESOURCES,
     FILES,
     IMAGES,
+    REPORTS,
     SETUP,
     PLACEMENT
   }

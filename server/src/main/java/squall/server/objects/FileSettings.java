@@ -13,6 +13,7 @@ import squall.api.Input;
 import squall.api.JobSpec;
 import squall.api.KeepLog;
 import squall.api.Limits;
+import squall.api.ReportSource;
 import squall.api.RerunRequest;
 import squall.api.StoreNeeds;
 import squall.core.model.ObjectName;
@@ -30,6 +31,11 @@ public final class FileSettings {
     if (!job.getImage().isEmpty()) {
       checkImage(job);
     }
+    if (job.getReportsCount() > 0) {
+      Checks.atMost("Reports", job.getReportsCount(), Limits.INPUTS);
+      job.getReportsList()
+          .forEach(it -> checkGlob("report", Checks.parsed(() -> ReportSource.parse(it)).place()));
+    }
     if (!StoreNeeds.any(job) && job.getKeepLogValue() == 0) {
       return;
     }
@@ -40,7 +46,7 @@ public final class FileSettings {
         Stream.concat(job.getOutputsList().stream(), job.getOutputsOnFailureList().stream())
             .toList();
     Checks.atMost("Globs of outputs", globs.size(), Limits.INPUTS);
-    globs.forEach(FileSettings::checkGlob);
+    globs.forEach(glob -> checkGlob("output", glob));
     Checks.atMost("Inputs", job.getInputsCount(), Limits.INPUTS);
     SubmittedFiles.checkPaths(job.getInputsList().stream().map(Input::getName).toList());
     job.getInputsList().forEach(FileSettings::check);
@@ -150,14 +156,14 @@ public final class FileSettings {
     }
   }
 
-  private static void checkGlob(String glob) {
-    Checks.name("an output's glob", glob);
+  private static void checkGlob(String kind, String glob) {
+    Checks.name("the " + kind + "'s glob", glob);
     if (glob.isEmpty()
         || glob.startsWith("/")
         || Splitter.on('/').splitToList(glob).contains("..")) {
       throw INVALID.because(
-          "The output %s must be a path inside the job's folder, with no '..'."
-              .formatted(quote(glob)));
+          "The %s %s must be a path inside the job's folder, with no '..'."
+              .formatted(kind, quote(glob)));
     }
   }
 }

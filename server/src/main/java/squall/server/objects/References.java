@@ -8,6 +8,11 @@ import com.google.protobuf.UnknownFieldSet;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import squall.api.Case;
+import squall.api.CaseCounts;
+import squall.api.CaseReport;
+import squall.api.CaseReports;
+import squall.api.CaseState;
 import squall.api.CheckpointRequest;
 import squall.api.FileSet;
 import squall.api.Limits;
@@ -29,7 +34,9 @@ public final class References {
   private static final int SHA256_DIGITS = 64;
 
   /** More than its known fields can take. */
-  private static final int MOST_STORED_BYTES = 32 << 10;
+  private static final int MOST_STORED_BYTES = 48 << 10;
+
+  private static final int PROBLEM_CHARS = 1_000;
 
   private References() {}
 
@@ -81,6 +88,13 @@ public final class References {
       check(stored.getLog());
       names.add(parse(stored.getLog().getName()));
     }
+    if (stored.hasReport()) {
+      check(stored.getReport());
+    }
+    if (stored.getReport().hasList()) {
+      check(stored.getReport().getList());
+      names.add(parse(stored.getReport().getList().getName()));
+    }
     Checks.atMost("Bytes in `stored`", stored.getSerializedSize(), MOST_STORED_BYTES);
     for (ObjectName name : names) {
       if (!(name instanceof ObjectName.Output output
@@ -88,6 +102,36 @@ public final class References {
           && Integer.compareUnsigned(output.epoch(), epoch) <= 0)) {
         throw INVALID.because(quote(name.toString()) + " was not uploaded for this job's result.");
       }
+    }
+  }
+
+  /** A verdict goes by the counts, so they must cover the cases. */
+  private static void check(CaseReport report) {
+    CaseCounts counts = report.getCounts();
+    CaseCounts.Builder listed = CaseCounts.newBuilder();
+    long bytes = 0;
+    for (Case one : report.getCasesList()) {
+      if (one.getName().isEmpty()
+          || one.getStateValue() == 0
+          || one.getState() == CaseState.UNRECOGNIZED) {
+        throw INVALID.because("Each case needs a `name` and a `state`.");
+      }
+      CaseReports.count(listed, one);
+      bytes += one.getSerializedSize();
+    }
+    Checks.atMost(
+        "Bytes in a report's `cases` (store a list instead)", bytes, Limits.LISTED_CASES_BYTES);
+    Checks.atMost(
+        "Characters in a report's `problem`", report.getProblem().length(), PROBLEM_CHARS);
+    Checks.inRange("bytes", report.getList().getBytes(), Limits.STORED_CASES_BYTES);
+    Checks.inRange("passed", counts.getPassed(), Limits.STORED_CASES_BYTES);
+    Checks.inRange("failed", counts.getFailed(), Limits.STORED_CASES_BYTES);
+    Checks.inRange("skipped", counts.getSkipped(), Limits.STORED_CASES_BYTES);
+    if (counts.getTotal() != counts.getPassed() + counts.getFailed() + counts.getSkipped()
+        || counts.getPassed() < listed.getPassed()
+        || counts.getFailed() < listed.getFailed()
+        || counts.getSkipped() < listed.getSkipped()) {
+      throw INVALID.because("A report's `counts` must add up, and include all of its `cases`.");
     }
   }
 

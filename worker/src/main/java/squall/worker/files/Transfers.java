@@ -137,11 +137,13 @@ public final class Transfers {
     return System.nanoTime() / 1_000_000;
   }
 
-  private interface Task<T> {
+  /** Work that may block. */
+  public interface Task<T> {
     T run() throws IOException;
   }
 
-  private <T> void start(Task<T> task, Consumer<T> onDone, Consumer<IOException> onFailed) {
+  /** Starts work that moves nothing. One of the callbacks is run on the loop. */
+  public <T> void start(Task<T> task, Consumer<T> onDone, Consumer<IOException> onFailed) {
     try {
       threads.execute(() -> loop.execute(outcome(task, onDone, onFailed)));
     } catch (OutOfMemoryError _) {

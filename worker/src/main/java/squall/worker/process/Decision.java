@@ -26,7 +26,8 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
    * @param byItself it came to its end undisturbed by the worker
    * @param outcome unspecified, unless it broke a bound or could not be started
    * @param isPass its exit code is 0, or means that it skipped its work
-   * @param resultLost it wrote result data that cannot be stored, or lacks outputs
+   * @param resultLost it wrote result data that cannot be stored, lacks outputs, or its reports
+   *     fail it
    * @param unsaved why it gave no last save, if it was disturbed and should have
    * @param loss files that it depends on were removed
    * @param shortage the machine was measured to lack something while it ran

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import squall.api.KeepLog;
 import squall.api.Lease;
+import squall.api.ReportSource;
 import squall.worker.linux.Spawner;
 
 /** An attempt's folders. They share a mount, so that a job can rename from one to another. */
@@ -43,13 +45,24 @@ record JobFolder(Path root) {
     return exchange().resolve("output");
   }
 
+  /** When it was made, by its file system's clock. Ask before the job starts. */
+  long madeMs() throws IOException {
+    return Files.getLastModifiedTime(tmp()).toMillis();
+  }
+
+  /** The time of the files that are shipped to a job with reports. No write can leave it. */
+  static FileTime shippedAt(long madeMs) {
+    return FileTime.fromMillis(madeMs - 1_000);
+  }
+
   /** Fills it first, and only then gives it away, so that no job can steer the worker's writes. */
   void create(Lease lease, squall.api.Files files, JobInputs inputs, Output output, JobUser user)
       throws IOException {
     Files.createDirectory(root);
     Files.createDirectory(exchange());
     user.give(Files.createDirectory(tmp()));
-    ShippedFileCache.layOut(files, work(), user);
+    boolean hasReports = lease.getSpec().getReportsCount() > 0;
+    ShippedFileCache.layOut(files, work(), user, hasReports ? shippedAt(madeMs()) : null);
     inputs.layOut(this);
     if (lease.getCheckpoint().getSequence() > 0 && !lease.getCheckpoint().hasObject()) {
       Spawner.writeNew(checkpoint(), lease.getCheckpoint().getData());
@@ -57,6 +70,7 @@ record JobFolder(Path root) {
     }
     // Nothing else could ever read the whole output.
     if (!lease.getSpec().getFinallyScript().isEmpty()
+        || lease.getSpec().getReportsList().contains(ReportSource.OUTPUT)
         || lease.getSpec().getKeepLog() != KeepLog.KEEP_LOG_UNSPECIFIED) {
       output.copyTo(Files.newOutputStream(output(), StandardOpenOption.CREATE_NEW));
       user.give(output());

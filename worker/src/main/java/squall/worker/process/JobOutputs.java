@@ -1,15 +1,19 @@
 package squall.worker.process;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import squall.api.CaseReport;
 import squall.api.JobSpec;
 import squall.api.KeepLog;
 import squall.api.Stored;
+import squall.client.SquallException;
 import squall.client.files.LocalFile;
 import squall.client.files.Transfer;
 import squall.client.files.Uploads;
@@ -18,8 +22,8 @@ import squall.worker.files.OutputFiles;
 import squall.worker.files.Transfers;
 
 /**
- * Stores one attempt's outputs and log, as its command left them. Lives on the event loop, except
- * where a method says otherwise.
+ * Stores one attempt's outputs, log and long list of cases, as its command left them. Lives on the
+ * event loop, except where a method says otherwise.
  */
 final class JobOutputs {
   /**
@@ -31,6 +35,7 @@ final class JobOutputs {
 
   private final JobSite site;
   private final JobSpec spec;
+  private final JobReports reports;
   private volatile @Nullable Transfer transfer;
   private @Nullable Stored stored;
   private @Nullable Trouble trouble;
@@ -38,7 +43,8 @@ final class JobOutputs {
   private boolean unmet;
   private boolean abandoned;
 
-  JobOutputs(JobSite site) {
+  JobOutputs(JobSite site, JobReports reports) {
+    this.reports = reports;
     this.site = site;
     spec = site.spec;
   }
@@ -46,6 +52,7 @@ final class JobOutputs {
   /** Whether an attempt that ends so has anything to store. */
   boolean areDue(boolean passed) {
     return spec.getOutputsCount() > 0
+        || reports.longList() != null
         || keepsLog(passed)
         || (!passed && spec.getOutputsOnFailureCount() > 0);
   }
@@ -142,11 +149,28 @@ final class JobOutputs {
         result.setLog(uploads.object(log, running));
       }
     }
+    storeCases(uploads, running, result);
     List<String> remarks = new ArrayList<>();
     for (String link : Iterables.limit(found.linksOut(), 3)) {
       remarks.add(link + " was not stored, as it is a link out of the job's folder.");
     }
     return new Outcome(result.build(), problems, remarks);
+  }
+
+  /** The verdict does not need the list, so a cluster with no store does without. */
+  private void storeCases(Uploads uploads, Transfer running, Stored.Builder result)
+      throws IOException {
+    ByteString cases = reports.longList();
+    try {
+      if (cases != null) {
+        result.setReport(
+            CaseReport.newBuilder().setList(uploads.store(cases.toByteArray(), running)));
+      }
+    } catch (SquallException e) {
+      if (e.code() != Status.Code.INVALID_ARGUMENT) {
+        throw e;
+      }
+    }
   }
 
   private void onDone(Outcome outcome) {

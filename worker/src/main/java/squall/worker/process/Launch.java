@@ -21,8 +21,9 @@ import squall.worker.linux.Spawner;
 
 /**
  * The part of an attempt that has a folder, step by step: the command starts and ends, its last
- * saves settle, the facts go to {@link Decision}, its outputs are stored, the finally script runs,
- * and the folder is removed. Lives on the event loop, except where a method says otherwise.
+ * saves settle, its reports are read, the facts go to {@link Decision}, its outputs are stored, the
+ * finally script runs, and the folder is removed. Lives on the event loop, except where a method
+ * says otherwise.
  */
 final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   /** What shells return for a command that they cannot start. */
@@ -40,6 +41,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private final Conditions conditions;
   private final SaveChannel saves;
   private final ResultFile resultFile;
+  private final JobReports reports;
   private final JobOutputs outputs;
   private final UploadWatch uploadWatch;
   private final FinallyScript finallyScript;
@@ -79,7 +81,8 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     output = site.output;
     saves = new SaveChannel(site, conditions, events, this);
     resultFile = new ResultFile(site, conditions);
-    outputs = new JobOutputs(site);
+    reports = new JobReports(site);
+    outputs = new JobOutputs(site, reports);
     uploadWatch = new UploadWatch(machine, this::isStoring, events::stalled);
     finallyScript = new FinallyScript(site);
   }
@@ -97,6 +100,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       conditions.beforeFolder();
       site.folder.create(site.lease, files, site.inputs, output, machine.settings().user());
       conditions.onFolder();
+      reports.onFolder(files);
       saves.open();
       starting =
           supervisor.start(
@@ -261,8 +265,16 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
         () -> {
           output.finish();
           site.explainMissingMount();
-          resultFile.read(this::checkFiles);
+          resultFile.read(this::readReports);
         });
+  }
+
+  private void readReports() {
+    if (decided && reports.areUnread() && tree != null) {
+      reports.read(!end.succeeded(), isPass(), this::checkFiles);
+    } else {
+      checkFiles();
+    }
   }
 
   private void checkFiles() {
@@ -291,6 +303,9 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     if (resultFile.isUnavailable()) {
       return new Trouble("the machine could not open SQUALL_RESULT", true);
     }
+    if (reports.trouble() != null) {
+      return reports.trouble();
+    }
     if (outputs.trouble() != null) {
       return outputs.trouble();
     }
@@ -298,7 +313,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   private boolean isIncomplete() {
-    return resultFile.isLost() || outputs.areUnmet();
+    return resultFile.isLost() || reports.failJob() || outputs.areUnmet();
   }
 
   private void storeOutputs(@Nullable Trouble loss) {
@@ -392,7 +407,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   private Stored stored(Decision decision) {
-    Stored files = outputs.soFar(isPass(decision));
+    Stored files = reports.addTo(outputs.soFar(isPass(decision)), isPass(decision));
     Map<String, String> digests = site.inputs.digests();
     return digests.isEmpty() ? files : files.toBuilder().putAllInputDigests(digests).build();
   }

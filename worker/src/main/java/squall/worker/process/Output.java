@@ -47,6 +47,11 @@ final class Output {
     file = wholeOutput;
   }
 
+  /** Whether the file has all of it. */
+  synchronized boolean isCopiedWhole() {
+    return fileBytes < FILE_BYTES;
+  }
+
   synchronized void write(byte[] bytes, int count) {
     if (secrets.isEmpty()) {
       keep(bytes, count);

@@ -84,8 +84,8 @@ public final class ProcessRunner implements Runner {
   @Override
   public List<Ability> abilities() {
     return imageObstacle().isEmpty()
-        ? List.of(Ability.ABILITY_FILES, Ability.ABILITY_IMAGES)
-        : List.of(Ability.ABILITY_FILES);
+        ? List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS, Ability.ABILITY_IMAGES)
+        : List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS);
   }
 
   private Optional<String> imageObstacle() {

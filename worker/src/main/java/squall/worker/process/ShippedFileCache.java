@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import squall.api.File;
 import squall.api.Files;
 import squall.api.Lease;
@@ -72,6 +74,12 @@ public final class ShippedFileCache {
 
   /** Makes a folder that holds the files. */
   static void layOut(Files files, Path folder, JobUser user) throws IOException {
+    layOut(files, folder, user, null);
+  }
+
+  /** The same, and gives each file a time of writing. */
+  static void layOut(Files files, Path folder, JobUser user, @Nullable FileTime written)
+      throws IOException {
     java.nio.file.Files.createDirectory(folder);
     requireSoundPaths(files, folder);
     for (String empty : files.getFoldersList()) {
@@ -79,6 +87,10 @@ public final class ShippedFileCache {
     }
     for (File file : files.getFilesList()) {
       write(file, folder);
+      if (written != null) {
+        java.nio.file.Files.setLastModifiedTime(
+            folder.resolve(file.getPath()).normalize(), written);
+      }
     }
     if (user instanceof JobUser.Other) {
       try (Stream<Path> paths = java.nio.file.Files.walk(folder)) {

@@ -32,7 +32,7 @@ import squall.server.host.security.Access;
 /** One method of the API: its handler, who may call it, its class and its meters. */
 public final class ApiMethod {
   private static final Set<String> PAGED =
-      Set.of("ListJobs", "GetJobs", "Failures", "ListActions", "GetGroup");
+      Set.of("ListJobs", "GetJobs", "Failures", "ListCases", "ListActions", "GetGroup");
 
   /** It reads what no user may, and must hold up no submission. */
   private static final String ADMINS_PAGES = "Backup";

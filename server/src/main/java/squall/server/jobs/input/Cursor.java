@@ -21,6 +21,8 @@ public enum Cursor {
   ENDED("f1"),
   ENDED_AFTER("f2"),
   SOURCE("f3"),
+  CASES("c1"),
+  CHANGES("d1"),
   ACTIONS("a1");
 
   private final String prefix;

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
+import squall.api.CaseReports;
 import squall.api.Counts;
 import squall.api.GetSweepRequest;
 import squall.api.Spread;
@@ -152,7 +153,14 @@ public final class SweepReads {
     BatchHeader header = standing.header();
     long original = header.getSweep().getRerunOf();
     List<Long> reruns = standing.home().getRerunsList();
-    return Sweep.newBuilder()
+    Sweep.Builder sweep = Sweep.newBuilder();
+    if (header.getSpec().getReportsCount() > 0) {
+      standing.parts().stream()
+          .map(Part::getCases)
+          .reduce(CaseReports::sum)
+          .ifPresent(sweep::setCases);
+    }
+    return sweep
         .setId(BatchIds.sweepText(standing.batch()))
         .setTotal(toIntExact(counts.getTotal()))
         .setQueued(toIntExact(counts.getQueued()))

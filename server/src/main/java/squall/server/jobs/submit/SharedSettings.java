@@ -105,7 +105,10 @@ final class SharedSettings {
 
   /** A partition frees dependants, checkpoints and objects by the batch. */
   private static boolean needsOwnBatch(JobSpec job) {
-    return !After.of(job).isEmpty() || job.getKeepCheckpoint() || StoreNeeds.any(job);
+    return !After.of(job).isEmpty()
+        || job.getKeepCheckpoint()
+        || StoreNeeds.any(job)
+        || StoreNeeds.forResult(job);
   }
 
   /** New settings must share half as much again, or each run of like jobs would get its own. */

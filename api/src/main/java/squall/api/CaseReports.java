@@ -1,0 +1,50 @@
+package squall.api;
+
+/** What workers, servers and clients all know of a job's test cases. */
+public final class CaseReports {
+  private CaseReports() {}
+
+  /** Whether it fails its job, whatever the exit code. */
+  public static boolean fails(CaseReport report) {
+    return report.getCounts().getFailed() > 0 || !report.getProblem().isEmpty();
+  }
+
+  /** Whether it holds all its cases itself. */
+  public static boolean isWhole(CaseReport report) {
+    return report.getCasesCount() == report.getCounts().getTotal();
+  }
+
+  /** Whether a job's cases tell how it ended. If not, the job must be shown beside them. */
+  public static boolean explain(Job job) {
+    CaseReport report = job.getResult().getReport();
+    return job.getState() == JobState.JOB_STATE_SUCCEEDED
+        ? report.getCounts().getTotal() > 0
+        : job.getResult().getOutcome() == Outcome.OUTCOME_FAILED
+            && report.getCounts().getFailed() > 0
+            && report.getProblem().isEmpty();
+  }
+
+  /** For a report that is not whole, and has no list. */
+  public static String whyNotKept(String job) {
+    return "The cases of %s were too many for its result, and were not stored. Set a store with 'squall store set', and run it again."
+        .formatted(job);
+  }
+
+  public static void count(CaseCounts.Builder sum, Case one) {
+    sum.setTotal(sum.getTotal() + 1);
+    switch (one.getState()) {
+      case CASE_STATE_PASSED -> sum.setPassed(sum.getPassed() + 1);
+      case CASE_STATE_SKIPPED -> sum.setSkipped(sum.getSkipped() + 1);
+      default -> sum.setFailed(sum.getFailed() + 1);
+    }
+  }
+
+  public static CaseCounts sum(CaseCounts one, CaseCounts other) {
+    return CaseCounts.newBuilder()
+        .setTotal(one.getTotal() + other.getTotal())
+        .setPassed(one.getPassed() + other.getPassed())
+        .setFailed(one.getFailed() + other.getFailed())
+        .setSkipped(one.getSkipped() + other.getSkipped())
+        .build();
+  }
+}

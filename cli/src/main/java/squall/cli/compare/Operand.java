@@ -1,0 +1,74 @@
+package squall.cli.compare;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import squall.api.Case;
+import squall.api.CaseReports;
+import squall.api.Counts;
+import squall.api.Job;
+import squall.api.Selector;
+import squall.api.Sweep;
+import squall.cli.CliException;
+import squall.cli.exports.ExportedJobs;
+import squall.cli.select.JobSource;
+import squall.cli.select.Selectors;
+import squall.client.JobStates;
+import squall.core.compare.Side;
+
+/** One of the two things that the command compares itself, because at least one is an export. */
+record Operand(String id, JobSource jobs) implements Side, Closeable {
+  /** What is shaped like a sweep's ID may still be a file's name. */
+  static boolean isExport(String given) {
+    return Files.exists(Path.of(given)) || given.contains("/") || given.contains(".");
+  }
+
+  static Operand ofExport(String file) throws IOException {
+    ExportedJobs jobs =
+        ExportedJobs.read(Path.of(file), Selector.newBuilder().setWithReruns(true).build());
+    Operand operand = new Operand(jobs.selector().getId(), jobs);
+    if (Selectors.isNarrowed(jobs.selector())) {
+      operand.close();
+      throw CliException.usage(
+          "%s holds only some jobs of its sweep. Export all of them, with no filter.", file);
+    }
+    return operand;
+  }
+
+  @Override
+  public Sweep sweep(String sweep) {
+    return jobs.sweep(sweep);
+  }
+
+  @Override
+  public long unfinished(Selector selector) {
+    if (jobs instanceof ExportedJobs export) {
+      return export.unfinished();
+    }
+    Counts counts = jobs.count(selector);
+    return counts.getTotal() - JobStates.ended(counts);
+  }
+
+  @Override
+  public Iterable<Job> list(Selector selector) {
+    return jobs.list(selector);
+  }
+
+  @Override
+  public CompletableFuture<List<Case>> storedCases(Job job) {
+    if (jobs instanceof JobSource.Live(var client)) {
+      return client.casesAsync(job);
+    }
+    throw CliException.usage("%s", CaseReports.whyNotKept(job.getId()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (jobs instanceof ExportedJobs export) {
+      export.close();
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package squall.cli.results;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import squall.api.Case;
+import squall.api.CaseReport;
+import squall.api.CaseReports;
+import squall.api.CaseState;
+import squall.api.Job;
+import squall.api.JobCounts;
+import squall.api.JobState;
+import squall.cli.CliException;
+import squall.cli.output.JobText;
+import squall.cli.output.ProtoJson;
+import squall.client.ListedJob;
+
+/**
+ * A row for each test case, as JSON Lines or CSV. A job that has ended gets a row of its own unless
+ * its cases tell how, so that rows which all pass mean that the jobs did.
+ */
+record CaseLayout(boolean csv) implements Layout {
+  private static final List<String> COLUMNS =
+      List.of("job", "index", "name", "state", "message", "run_ms", "flaky", "waived", "params");
+  private static final String WHOLE_JOB = "(job)";
+
+  @Override
+  public String head() throws IOException {
+    return csv ? CsvLayout.addRow(new StringBuilder(), COLUMNS).toString() : "";
+  }
+
+  @Override
+  public ChunkWriter.Chunk chunk(List<ListedJob> jobs) {
+    return () -> {
+      StringBuilder rows = new StringBuilder();
+      for (ListedJob listed : jobs) {
+        Job job = listed.parse();
+        for (Case one : rowsOf(job)) {
+          var _ =
+              csv
+                  ? CsvLayout.addRow(rows, cells(job, one))
+                  : rows.append(json(job, one)).append('\n');
+        }
+      }
+      return ByteBuffer.wrap(rows.toString().getBytes(UTF_8));
+    };
+  }
+
+  private static Iterable<Case> rowsOf(Job job) {
+    CaseReport report = job.getResult().getReport();
+    if (!CaseReports.isWhole(report)) {
+      throw CliException.usage("%s", CaseReports.whyNotKept(job.getId()));
+    }
+    if (CaseReports.explain(job) || !JobCounts.hasEnded(job)) {
+      return report.getCasesList();
+    }
+    Case.Builder own = Case.newBuilder().setName(WHOLE_JOB);
+    if (job.getState() == JobState.JOB_STATE_SUCCEEDED) {
+      own.setState(
+              job.getResult().getSkipped()
+                  ? CaseState.CASE_STATE_SKIPPED
+                  : CaseState.CASE_STATE_PASSED)
+          .setFlaky(job.getFlaky());
+    } else {
+      own.setState(CaseState.CASE_STATE_FAILED)
+          .setMessage(job.hasResult() ? JobText.failure(job) : "cancelled");
+    }
+    return Iterables.concat(report.getCasesList(), List.of(own.build()));
+  }
+
+  private static List<?> cells(Job job, Case one) {
+    return List.of(
+        job.getId(),
+        job.hasIndex() ? job.getIndex() : "",
+        one.getName(),
+        state(one),
+        one.getMessage(),
+        one.getRunMs(),
+        one.getFlaky(),
+        isWaived(job, one),
+        JobText.pairs(job.getParamsMap()));
+  }
+
+  private static String json(Job job, Case one) {
+    return ProtoJson.toString(
+        json -> {
+          json.writeStartObject();
+          json.writeStringField("job", job.getId());
+          json.writeObjectField("index", job.hasIndex() ? job.getIndex() : null);
+          json.writeStringField("name", one.getName());
+          json.writeStringField("state", state(one));
+          json.writeStringField("message", one.getMessage());
+          json.writeStringField("detail", one.getDetail());
+          json.writeNumberField("runMs", one.getRunMs());
+          json.writeBooleanField("flaky", one.getFlaky());
+          json.writeBooleanField("waived", isWaived(job, one));
+          json.writeObjectFieldStart("params");
+          for (var param : job.getParamsMap().entrySet()) {
+            json.writeStringField(param.getKey(), param.getValue());
+          }
+          json.writeEndObject();
+          json.writeEndObject();
+        });
+  }
+
+  private static String state(Case one) {
+    return switch (one.getState()) {
+      case CASE_STATE_PASSED -> "passed";
+      case CASE_STATE_SKIPPED -> "skipped";
+      default -> "failed";
+    };
+  }
+
+  private static boolean isWaived(Job job, Case one) {
+    return job.hasWaiver() && one.getState() == CaseState.CASE_STATE_FAILED;
+  }
+}

@@ -1,0 +1,126 @@
+package squall.worker.reports;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.ByteSource;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import squall.api.Case;
+import squall.api.CaseState;
+
+/** Reads one program's TAP, or what {@code prove} prints of several. */
+public final class TapReader {
+  private static final Pattern TOTALS_OF_PROVE = Pattern.compile("Files=\\d+, Tests=\\d+, .*");
+  private static final Pattern PROGRAM =
+      Pattern.compile(
+          "(?:\\[[\\d:]+\\] )?(?!#|ok |not ok )(\\S.{0,500}?) \\.{2,}+ (|ok|ok +\\S+"
+              + " m?s\\b.*|skipped: .*)");
+  private static final Pattern PASSED = Pattern.compile("ok|ok +\\S+ m?s\\b.*");
+  private static final String SKIPPED = "skipped: ";
+
+  private final CaseList cases;
+
+  // The program that prove is telling of. Before the first, it has no name.
+  private String program = "";
+  private TapStream stream;
+  private String verdict = "";
+
+  private boolean anyFailed;
+  private boolean allPassed;
+
+  private TapReader(CaseList cases) {
+    this.cases = cases;
+    stream = new TapStream("", cases);
+  }
+
+  /**
+   * Adds a report's cases to the list, and any fault of it under the name {@code source}. Returns
+   * false if it has no TAP at all.
+   */
+  public static boolean read(ByteSource report, String source, CaseList cases) throws IOException {
+    // Any program may print "Loading .. ok", so only the end tells that this was prove.
+    AtomicBoolean byProve = new AtomicBoolean();
+    eachLine(report, line -> byProve.compareAndSet(false, TOTALS_OF_PROVE.matcher(line).matches()));
+    if (byProve.get()) {
+      TapReader reader = new TapReader(cases);
+      eachLine(report, reader::take);
+      reader.endProgram();
+      if (!reader.allPassed && !reader.anyFailed) {
+        cases.fail(source + " lacks prove's 'Result: PASS'");
+      }
+      return true;
+    }
+    TapStream stream = new TapStream("", cases);
+    eachLine(report, stream::take);
+    if (!stream.isEmpty()) {
+      stream.finish(source);
+    }
+    return !stream.isEmpty();
+  }
+
+  private void take(String line) {
+    Matcher next = PROGRAM.matcher(line);
+    if (next.matches()) {
+      endProgram();
+      program = next.group(1);
+      verdict = next.group(2);
+      stream = new TapStream(program + ": ", cases);
+    } else if (line.startsWith("Result: ")) {
+      allPassed = line.equals("Result: PASS") || line.equals("Result: NOTESTS");
+    } else if ((stream.isEmpty() || stream.hasMetPlan())
+        && verdict.isEmpty()
+        && PASSED.matcher(line).matches()) {
+      verdict = line;
+    } else {
+      stream.take(line);
+    }
+  }
+
+  /** Without --verbose, prove shows no TAP, and each program is one case. */
+  private void endProgram() {
+    if (!stream.isEmpty()) {
+      stream.finish(program);
+      if (verdict.isEmpty() && !stream.anyFailed()) {
+        cases.fail("prove did not pass " + program);
+      }
+    } else if (program.isEmpty()) {
+      return;
+    } else if (verdict.startsWith(SKIPPED)) {
+      cases.add(
+          Case.newBuilder()
+              .setName(program)
+              .setState(CaseState.CASE_STATE_SKIPPED)
+              .setMessage(verdict.substring(SKIPPED.length())));
+    } else {
+      cases.add(
+          Case.newBuilder()
+              .setName(program)
+              .setState(
+                  verdict.isEmpty() ? CaseState.CASE_STATE_FAILED : CaseState.CASE_STATE_PASSED));
+    }
+    anyFailed |= verdict.isEmpty();
+  }
+
+  /** A job may print gigabytes with no line end, so only each line's start is kept. */
+  private static void eachLine(ByteSource report, Consumer<String> visitor) throws IOException {
+    try (Reader text = report.asCharSource(UTF_8).openStream()) {
+      StringBuilder line = new StringBuilder();
+      char[] buffer = new char[8_192];
+      for (int count; (count = text.read(buffer)) > 0; ) {
+        for (int i = 0; i < count; i++) {
+          if (buffer[i] == '\n') {
+            visitor.accept(line.toString());
+            line.setLength(0);
+          } else if (buffer[i] != '\r' && line.length() < CaseList.TEXT_CHARS) {
+            line.append(buffer[i]);
+          }
+        }
+      }
+      visitor.accept(line.toString());
+    }
+  }
+}
