@@ -100,6 +100,10 @@ public final class Front {
     return jobs;
   }
 
+  public SuitesService suites() {
+    return suites;
+  }
+
   public LeasesService leases() {
     return leases;
   }

@@ -139,6 +139,6 @@ final class ClusterSide implements Side {
     if (callerLeft.getAsBoolean()) {
       throw Refusal.Kind.UNAVAILABLE.because("The caller has left.");
     }
-    return CompletableFuture.supplyAsync(read, parts.loop()).thenCompose(Function.identity());
+    return CompletableFuture.completedFuture(read).thenComposeAsync(Supplier::get, parts.loop());
   }
 }

@@ -45,6 +45,7 @@ final class Depot {
   final Desk desk;
   final TestCluster cluster;
   final SimBucket bucket;
+  List<Ability> abilities = List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS);
   private int calls;
 
   /** One method of the Objects service. */
@@ -80,7 +81,7 @@ final class Depot {
   /** As many as can start, for a worker that can use the store. */
   List<Lease> leaseAll() {
     LeaseRequest.Builder request = LeaseRequest.newBuilder().setWorker("w1").setSlots(5_000);
-    request.setWaitMs(300).addAbilities(Ability.ABILITY_FILES);
+    request.setWaitMs(300).addAllAbilities(abilities);
     List<Lease> leases = new ArrayList<>();
     while (leases.addAll(
         cluster.call(cluster.front(0).leases()::acquire, request.build()).getLeasesList())) {}

@@ -21,6 +21,7 @@ public final class TapReader {
               + " m?s\\b.*|skipped: .*)");
   private static final Pattern PASSED = Pattern.compile("ok|ok +\\S+ m?s\\b.*");
   private static final String SKIPPED = "skipped: ";
+  private static final char BYTE_ORDER_MARK = '\ufeff';
 
   private final CaseList cases;
 
@@ -115,7 +116,9 @@ public final class TapReader {
           if (buffer[i] == '\n') {
             visitor.accept(line.toString());
             line.setLength(0);
-          } else if (buffer[i] != '\r' && line.length() < CaseList.TEXT_CHARS) {
+          } else if (buffer[i] != '\r'
+              && buffer[i] != BYTE_ORDER_MARK
+              && line.length() < CaseList.TEXT_CHARS) {
             line.append(buffer[i]);
           }
         }

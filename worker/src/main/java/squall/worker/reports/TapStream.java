@@ -13,7 +13,9 @@ import squall.api.CaseState;
 final class TapStream {
   private static final Pattern PLAN = Pattern.compile("(?s)1\\.\\.(\\d{1,9})\\s*+(?:#\\s*+(.*))?");
   private static final Pattern POINT =
-      Pattern.compile("(?s)(not )?ok(?:\\s++(\\d{1,9}))?(?:\\s++(?:-(?:\\s++|$))?(.*))?");
+      Pattern.compile(
+          "(?s)(?:(not)"
+              + " ok\\b|ok(?=\\s|$))\\s*+(?:(\\d{1,9})(?=\\s|#|$))?\\s*+(?:-(?:\\s++|$))?(.*)");
   private static final Pattern DIRECTIVE =
       Pattern.compile("(?is)(?<!\\\\)#\\s*+(skip\\S*+|todo\\b):?\\s*+(.*)");
   private static final Pattern ESCAPE = Pattern.compile("\\\\([\\\\#])");
@@ -116,7 +118,7 @@ final class TapStream {
 
   /** As for prove, only TODO excuses a "not ok". A subtest counts as part of the next point. */
   private void onPoint(Matcher point, boolean inSubtest) {
-    String rest = Strings.nullToEmpty(point.group(3));
+    String rest = point.group(3);
     Matcher directive = DIRECTIVE.matcher(rest);
     boolean directed = directive.find();
     boolean toDo = directed && Ascii.equalsIgnoreCase(directive.group(1), "todo");

@@ -1,0 +1,139 @@
+package squall.cli.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.cli.testing.TestCluster.eventually;
+
+import com.google.common.collect.Iterables;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Case;
+import squall.api.CaseState;
+import squall.api.Change;
+import squall.api.CompareReply;
+import squall.api.CompareRequest;
+import squall.api.Job;
+import squall.api.JobState;
+
+/** Test cases and comparisons, from real workers to the command and the Java client. */
+class SuitesTest extends OnACluster {
+  /** The case crc fails in the tests that $BROKEN names, unless their file in $DIR exists. */
+  private static final String SUITE =
+      "echo 1..$((CASES + 1)); seq -f 'ok %g' $CASES; case $BROKEN in *{test}*) [ -e $DIR/{test} ]"
+          + " || printf 'not ';; esac; echo ok - crc";
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 2_000})
+  void casesAreCountedListedAndComparedAlikeFromTheClusterAndFromExports(int cases)
+      throws Exception {
+    yard.worker("w", "--slots", "8");
+    String old = night(cases, "adc,bus,can,dma,gone", "adc bus");
+    String now = night(cases, "new,dma,can,bus,adc", "bus can dma");
+    yard.endedSweep(old);
+    yard.endedSweep(now);
+    Files.createFile(yard.dir.resolve("dma"));
+    cluster.squall("rerun", now, "--where=test=dma", "--wait").ok();
+    String export = yard.dir + "/now.jsonl.gz";
+    cluster.squall("export", now, "--out", export).ok();
+
+    int total = 5 * (cases + 1);
+    assertThat(cluster.squall("status", now, "--json").ok())
+        .contains(
+            "\"cases\":{\"total\":%d,\"passed\":%d,\"failed\":3,\"skipped\":0}"
+                .formatted(total, total - 3));
+    assertThat(cluster.squall("results", now, "--cases").ok())
+        .hasLineCount(total)
+        .contains(
+            "{\"job\":\"%s:3\",\"index\":3,\"name\":\"crc\",\"state\":\"failed\"".formatted(now))
+        .isEqualTo(cluster.squall("results", "--cases", "--from", export).ok());
+    String junit = cluster.squall("results", now, "--format=junit").ok();
+    assertThat(junit.lines().filter(it -> it.startsWith("<testcase")))
+        .hasSize(total)
+        .filteredOn(it -> it.contains("<failure"))
+        .hasSize(3);
+    assertThat(cluster.squall("failures", now).ok()).containsPattern("3 jobs, .*: crc");
+
+    var request = CompareRequest.newBuilder().setOld(old).setNew(now);
+    CompareReply byJob = yard.client.compare(request.build());
+    assertThat(
+            List.of(
+                byJob.getNewFailuresList(),
+                byJob.getFixedList(),
+                byJob.getStillFailingList(),
+                byJob.getFlakyList(),
+                byJob.getMissingList(),
+                byJob.getAddedList()))
+        .map(list -> Iterables.getOnlyElement(list).getParamsOrThrow("test"))
+        .containsExactly("can", "adc", "bus", "dma", "gone", "new");
+    CompareReply byCase = yard.client.compare(request.setCases(true).build());
+    assertThat(byCase.getFlakyList()).map(Change::getName).containsExactly("crc");
+    assertThat(byCase.getMissingList()).hasSize(cases + 1).doesNotHaveDuplicates();
+    for (String how : List.of("--match=test", "--cases", "--by-name")) {
+      assertThat(cluster.squall("compare", old, export, how, "--json"))
+          .isEqualTo(cluster.squall("compare", old, now, how, "--json"))
+          .matches(it -> it.out().contains("\"stillFailing\":[{"));
+    }
+  }
+
+  @Test
+  void theGateWaitsForBothSweepsAndHeedsWaivers() throws Exception {
+    String old = night(1, "adc", "none");
+    String now = night(1, "adc", "adc");
+    assertThat(cluster.squall("compare", old, now).exitCode()).isEqualTo(2);
+
+    yard.worker("w", "--slots", "2");
+    yard.endedSweep(old);
+    yard.endedSweep(now);
+    assertThat(cluster.squall("compare", old, now, "--match=tset").err())
+        .contains("no column 'tset'");
+    assertThat(cluster.squall("compare", old, now).exitCode()).isEqualTo(1);
+
+    cluster.squall("waive", now, "--reason=known").ok();
+    assertThat(cluster.squall("compare", old, now, "--cases").ok())
+        .contains("test=adc crc  (passed -> waived");
+  }
+
+  @Test
+  void aJobThatFailsOutsideItsCasesIsShownBesideThem() throws Exception {
+    yard.worker("w");
+    String job = yard.submit("echo 1..2; echo ok", "--report=tap:-");
+    yard.ended(job);
+
+    assertThat(cluster.squall("results", job, "--cases", "--format=csv").ok())
+        .hasLineCount(3)
+        .contains("(job),failed");
+    assertThat(cluster.squall("results", job, "--format=junit").ok())
+        .contains("tests=\"2\" failures=\"1\"", "plans 2");
+  }
+
+  @Test
+  void aFailedCaseOutlivesAMachineThatGoesDuringTheFinallyScript() throws Exception {
+    Process first = yard.worker("first");
+    String job =
+        yard.submit(
+            "echo 1..1; [ $SQUALL_ATTEMPT = 1 ] && printf 'not '; echo ok - crc",
+            "--report=tap:-",
+            "--finally=echo >> $DIR/began; sleep 60");
+    eventually(() -> !yard.lines("began").isEmpty());
+    first.destroyForcibly().waitFor();
+    yard.worker("second");
+
+    Job ended = yard.ended(job);
+
+    assertThat(ended.getState()).isEqualTo(JobState.JOB_STATE_FAILED);
+    assertThat(yard.client.cases(ended))
+        .map(Case::getState)
+        .containsExactly(CaseState.CASE_STATE_FAILED);
+  }
+
+  private String night(int cases, String tests, String broken) {
+    return yard.submit(
+        SUITE,
+        "--report=tap:-",
+        "--product=test=" + tests,
+        "--env=CASES=" + cases,
+        "--env=BROKEN=" + broken);
+  }
+}

@@ -1,0 +1,137 @@
+package squall.server.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.server.jobs.Desk.array;
+import static squall.server.jobs.Desk.assertRefused;
+import static squall.server.jobs.Desk.job;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.Ability;
+import squall.api.Case;
+import squall.api.CaseCounts;
+import squall.api.CaseReport;
+import squall.api.CaseState;
+import squall.api.GetSweepRequest;
+import squall.api.JobSpec;
+import squall.api.JobState;
+import squall.api.Lease;
+import squall.api.ListCasesRequest;
+import squall.api.NewObject;
+import squall.api.ObjectRef;
+import squall.api.Stored;
+import squall.api.SubmitRequest;
+import squall.api.Verb;
+import squall.server.jobs.Desk;
+import squall.server.jobs.JobsService;
+
+class CaseReportsTest {
+  private final Depot depot = new Depot();
+  private final Desk desk = depot.desk;
+  private final JobSpec.Builder suite = job("suite").addReports("tap:-").addSkipOn(77);
+
+  @Test
+  void aWorkerThatCannotReadReportsGetsNoJobThatHasThem() {
+    desk.submit(suite);
+    desk.submit(SubmitRequest.newBuilder().addJobs(suite).addJobs(suite));
+    desk.submit(array("1-2").setJob(suite));
+
+    depot.abilities = List.of(Ability.ABILITY_FILES);
+    assertThat(depot.leaseAll()).isEmpty();
+    depot.abilities = List.of(Ability.ABILITY_REPORTS);
+    assertThat(depot.leaseAll()).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1, 0, '', true",
+    "77, 0, 0, '', true",
+    "0, 0, 0, '', false",
+    "0, 1, 1, '', false",
+    "77, 0, 1, '', false",
+    "0, 1, 0, cut, false",
+    "1, 1, 0, '', false"
+  })
+  void aPlainCompletePassesOnlyWithAReportThatDoes(
+      int exitCode, int passed, int failed, String problem, boolean passes) {
+    String id = desk.submit(suite);
+    Stored.Builder stored = Stored.newBuilder();
+
+    depot.complete(
+        depot.lease(),
+        exitCode,
+        passed + failed == 0
+            ? stored
+            : stored.setReport(report(passed, failed).setProblem(problem)));
+
+    assertThat(desk.get(id).getState())
+        .isEqualTo(passes ? JobState.JOB_STATE_SUCCEEDED : JobState.JOB_STATE_FAILED);
+  }
+
+  @Test
+  void badSettingsAndCountsThatHideACaseAreRefused() {
+    for (String bad : List.of("xunit:a", "junit:-", "tap:", "tap:/a", "junit:../a")) {
+      assertRefused(400, () -> desk.submit(job("suite").addReports(bad))).contains("report");
+    }
+    desk.submit(suite);
+    Lease lease = depot.lease();
+    Stored.Builder hiding =
+        Stored.newBuilder().setReport(report(1, 0).addCases(one(CaseState.CASE_STATE_FAILED)));
+
+    assertRefused(400, () -> depot.complete(lease, 0, hiding)).contains("`counts`");
+  }
+
+  @Test
+  void aSweepCountsOnlyTheCasesOfItsResults() {
+    String sweep = desk.submit(array("1-2").setJob(suite.setRetries(1)));
+    depot
+        .leaseAll()
+        .forEach(it -> depot.complete(it, 0, Stored.newBuilder().setReport(report(4, 1))));
+    depot.pass(5_000);
+    depot
+        .leaseAll()
+        .forEach(
+            it ->
+                depot.complete(it, 0, Stored.newBuilder().setReport(report(3, it.getIndex() - 1))));
+
+    assertThat(
+            desk.call(JobsService::getSweep, GetSweepRequest.newBuilder().setId(sweep).build())
+                .getCases())
+        .isEqualTo(report(6, 1).getCounts());
+  }
+
+  @Test
+  void aStoredListIsReadUntilItsJobIsDeleted() {
+    String id = desk.submit(suite);
+    Lease lease = depot.lease();
+    CaseReport all = CaseReport.newBuilder().addCases(one(CaseState.CASE_STATE_PASSED)).build();
+    ObjectRef list =
+        depot.upload(Depot.by(lease), NewObject.newBuilder().setLabel("cases"), all.toByteArray());
+    depot.complete(lease, 0, Stored.newBuilder().setReport(report(1, 0).setList(list)));
+    depot.pass(Depot.TEN_MINUTES_MS);
+
+    var request = ListCasesRequest.newBuilder().setId(id).build();
+    assertThat(
+            depot.cluster.call(depot.cluster.front(0).suites()::listCases, request).getCasesList())
+        .isEqualTo(all.getCasesList());
+
+    desk.act(Verb.VERB_DELETE, Desk.id(id));
+    depot.pass(Depot.TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  private static Case.Builder one(CaseState state) {
+    return Case.newBuilder().setName("crc").setState(state);
+  }
+
+  private static CaseReport.Builder report(int passed, int failed) {
+    return CaseReport.newBuilder()
+        .setCounts(
+            CaseCounts.newBuilder()
+                .setTotal((long) passed + failed)
+                .setPassed(passed)
+                .setFailed(failed));
+  }
+}
