@@ -1,7 +1,7 @@
 import { call } from "./api.js";
 import { choiceField, filters, textField } from "./controls.js";
 import { badge, card, element, fill, link, muted, showRefusal, table } from "./dom.js";
-import { count, number, percent, word } from "./format.js";
+import { count, counted, number, percent, word } from "./format.js";
 import { standing } from "./outlook.js";
 
 /** @import { Choices } from "./controls.js" */
@@ -55,11 +55,10 @@ export class Failures {
     }
     this.grouped = this.counted;
     try {
-      /** @type {{ groups?: FailureGroup[], failed?: number }} */
-      const { groups = [], failed } = await call("query/failures", this.request);
-      const others = groups.reduce((left, group) => left - number(group.count), number(failed));
+      /** @type {{ groups?: FailureGroup[], moreGroups?: number }} */
+      const { groups = [], moreGroups } = await call("query/failures", this.request);
       fill(this.groups, failureTable(groups));
-      fill(this.others, others > 0 ? `${count(others)} more failed in other ways.` : "");
+      fill(this.others, moreGroups ? `And ${counted(moreGroups, "smaller group")}.` : "");
     } catch (failure) {
       this.grouped = "to be tried again";
       throw failure;

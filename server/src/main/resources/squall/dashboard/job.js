@@ -1,5 +1,6 @@
 import { actionBar } from "./actions.js";
 import { call } from "./api.js";
+import { casesCard } from "./cases.js";
 import { badge, card, element, fill, link, muted, table } from "./dom.js";
 import { filesCard } from "./files.js";
 import { commandLine, count, duration, number, time, word } from "./format.js";
@@ -53,6 +54,7 @@ export function jobPage(id) {
   const path = `jobs/${encodeURIComponent(id)}`;
   const [summary, output] = [element("div.stack"), element("pre")];
   const [files, actions] = [filesCard(), actionBar()];
+  const cases = casesCard();
   async function update() {
     /** @type {Job} */
     const job = await call(path);
@@ -62,7 +64,7 @@ export function jobPage(id) {
     files.show(job);
     actions.offer(job.spec?.queue, { id });
     /** @type {{ output?: string, live?: boolean }} */
-    const logs = await call(`${path}/logs`);
+    const logs = (await Promise.all([call(`${path}/logs`), cases.show(job)]))[0];
     if (isSelected(output)) {
       return;
     }
@@ -76,6 +78,7 @@ export function jobPage(id) {
     elements: [
       summary,
       actions.element,
+      cases.element,
       files.element,
       card("The end of its output", tail(output)),
     ],

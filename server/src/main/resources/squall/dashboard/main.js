@@ -2,6 +2,7 @@
 
 import { abandonCalls, call, forgetToken, hasToken, Refused, useToken } from "./api.js";
 import { setClock } from "./clock.js";
+import { comparisonPage } from "./comparison.js";
 import { alerts, anchor, card, element, fill, listAddress } from "./dom.js";
 import { number } from "./format.js";
 import { jobPage } from "./job.js";
@@ -27,6 +28,7 @@ const LISTS = new Map([
   ["list/queues", queuesPage],
   ["list/teams", teamsPage],
   ["list/jobs", jobsPage],
+  ["compare", comparisonPage],
 ]);
 
 /** @param {string} id */

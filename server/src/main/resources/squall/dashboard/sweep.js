@@ -1,6 +1,8 @@
 import { actionBar } from "./actions.js";
 import { call } from "./api.js";
+import { caseCounts } from "./cases.js";
 import { now } from "./clock.js";
+import { comparisonAddress } from "./comparison.js";
 import {
   alerts,
   anchor,
@@ -78,9 +80,21 @@ function describe(sweep) {
     );
   return [
     element("div.row", element("h1", job?.name || id), outlook(sweep)),
-    element("div.row", origin, queue, original, ...reruns),
+    element(
+      "div.row",
+      origin,
+      queue,
+      original,
+      ...reruns,
+      anchor(comparisonAddress({ new: id, by: sweep.cases && "cases" }), "Compare"),
+    ),
     element("div.stack", ...alerts(sweep.notes ?? []), failedFinally(sweep), killedWork(sweep)),
-    element("div.card.stack", element("code", commandLine(job?.command)), progress(sweep)),
+    element(
+      "div.card.stack",
+      element("code", commandLine(job?.command)),
+      progress(sweep),
+      ownCases(sweep),
+    ),
     element(
       "div.tiles",
       jobs("Jobs", "total"),
@@ -92,6 +106,10 @@ function describe(sweep) {
     ),
   ];
 }
+
+/** @param {Sweep} sweep */
+const ownCases = ({ cases, reruns }) =>
+  cases ? muted(caseCounts(cases) + (reruns?.length ? ", before its reruns" : "")) : "";
 
 /** @param {Sweep} sweep */
 const killedWork = ({ usage }) =>

@@ -61,6 +61,7 @@ export interface Sweep extends Counts, Numbers<"submittedMs"> {
   job?: JobSpec;
   submittedBy?: string;
   mayLackRuns?: boolean;
+  cases?: CaseCounts;
   /** The page adds it to a sweep that has reruns: the counts by which the gate goes. */
   withReruns?: Counts;
   options?: Numbers<"deadlineMs">;
@@ -101,12 +102,48 @@ export interface Job extends Numbers<"index" | "submittedMs"> {
     fileCount?: number;
     log?: { name: string; bytes: Numeric };
     lacksFiles?: boolean;
+    report?: CaseReport;
   };
   waiver?: { by?: string; reason?: string; atMs?: Numeric };
   submittedBy?: string;
   held?: boolean;
   cancelReason?: string;
   flaky?: boolean;
+}
+
+export type CaseCounts = Numbers<"total" | "passed" | "failed" | "skipped">;
+
+export interface Case {
+  name: string;
+  state: string;
+  message?: string;
+  detail?: string;
+  runMs?: number;
+  flaky?: boolean;
+}
+
+export interface CaseReport {
+  counts?: CaseCounts;
+  cases?: Case[];
+  list?: object;
+  problem?: string;
+}
+
+export type ChangeList = "newFailures" | "fixed" | "stillFailing" | "flaky" | "missing" | "added";
+
+export interface Change {
+  params?: Record<string, string>;
+  name?: string;
+  old: string;
+  new: string;
+  job: string;
+  message?: string;
+}
+
+export interface Comparison extends Partial<Record<ChangeList, Change[]>> {
+  passed?: boolean;
+  counts?: Numbers<ChangeList | "unchanged" | "waived">;
+  nextPageToken?: string;
 }
 
 export interface FailureGroup extends Numbers<"count" | "exitCode" | "waived"> {
