@@ -2,7 +2,7 @@
 # Makes the Python under test, in $STORE: $PYTHON with a low limit on the digits of the integers
 # that it converts, and with the suite compiled. A second run after a lost machine does no harm.
 set -eu
-mkdir -p "$STORE/logs" "$STORE/counts"
+mkdir -p "$STORE/counts"
 
 draft=$STORE/python.$SQUALL_EPOCH
 cat >"$draft" <<SCRIPT

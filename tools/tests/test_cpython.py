@@ -6,6 +6,7 @@ import subprocess
 import tempfile
 import time
 import unittest
+from collections import Counter
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -19,6 +20,7 @@ EXAMPLE = PROJECT / "examples" / "cpython"
 MODULES = (EXAMPLE / "modules.csv").read_text().split()[1:]
 TESTS = Selection(queue="cpython", where={"name": "tests"})
 KILLS = 2
+BROKEN = "test.test_long.LongTest.test_correctly_rounded_true_division"
 
 
 def machines_with_tests(client: Client) -> set[str]:
@@ -44,6 +46,8 @@ class CpythonTest(unittest.TestCase):
             lost = {each["worker"] for each in attempts if each["outcome"] == "OUTCOME_LOST"}
             self.assertTrue(lost & fleet.reclaimed)
 
+        changes = (self.folder / "changes.txt").read_text()
+        self.assertIn(f"New failures: 1\n  module=test_long {BROKEN}  (passed -> failed", changes)
         self.assert_junit_shows_the_skip_and_the_waiver()
         self.assert_the_report_counts_every_module()
         day_after = subprocess.run(
@@ -82,15 +86,20 @@ class CpythonTest(unittest.TestCase):
 
     def assert_junit_shows_the_skip_and_the_waiver(self) -> None:
         cases = list(ElementTree.parse(self.folder / "report.xml").iter("testcase"))
-        self.assertEqual([case.attrib["name"] for case in cases], [f"module={m}" for m in MODULES])
+        modules = Counter(
+            f"{case.attrib['classname']} {case.attrib['name']}".split()[1] for case in cases
+        )
+        self.assertEqual(list(modules), [f"module={m}" for m in MODULES])
+        self.assertEqual([m for m, count in modules.items() if count == 1], ["module=test_winreg"])
+        self.assertEqual([mark for case in cases for mark in case.iter("failure")], [])
         skipped = {
             case.attrib["name"]: ElementTree.tostring(case, encoding="unicode")
             for case in cases
             if case.find("skipped") is not None
         }
-        self.assertEqual(set(skipped), {"module=test_long", "module=test_winreg"})
-        self.assertIn("which this build forbids", skipped["module=test_long"])
-        self.assertIn("Exceeds the limit", skipped["module=test_long"])
+        self.assertIn("module=test_winreg", skipped)
+        self.assertEqual([it for it in skipped if "this build forbids" in skipped[it]], [BROKEN])
+        self.assertIn("Exceeds the limit", skipped[BROKEN])
 
     def assert_the_report_counts_every_module(self) -> None:
         lines = (self.folder / "report.txt").read_text().splitlines()
