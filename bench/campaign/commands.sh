@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times commands on a new cluster, three times each or as RUNS says, JVM start included.
-# Usage: commands.sh PORT JOBS waiting|ended|batches|watchers [--tls]
+# Usage: commands.sh PORT JOBS waiting|ended|compared|batches|watchers [--tls]
 # shellcheck source=bench/campaign/common.sh
 source "$(dirname "$0")/common.sh" "$1"
 count=$2 part=$3
@@ -88,6 +88,25 @@ ended() {
   timed export export "$sweep" --out "$scratch/record.jsonl.gz"
 }
 
+# Two nights of the same rows in opposite orders, so that other tests fail.
+compared() {
+  local old new machines
+  write_cases
+  { head -n 1 "$scratch/cases.csv" && tail -n +2 "$scratch/cases.csv" | tac; } >"$scratch/turned.csv"
+  old=$(squall submit --each "$scratch/cases.csv" "${job[@]}" 2>/dev/null)
+  new=$(squall submit --each "$scratch/turned.csv" "${job[@]}" 2>/dev/null)
+  program Machines 6 2000 &
+  machines=$!
+  squall wait --queue default 2>/dev/null || true
+  kill $machines
+  timed compare compare "$old" "$new"
+  tail -n 1 "$scratch/out"
+  timed 'compare --json' compare "$old" "$new" --json
+  timed 'compare --cases' compare "$old" "$new" --cases
+  squall export "$old" --out "$scratch/old.jsonl.gz" 2>/dev/null
+  timed 'compare an export' compare "$scratch/old.jsonl.gz" "$new"
+}
+
 # Queues of plain jobs, submitted 100 at a time, or as many as BATCH says. With OWN=queues or
 # OWN=seeds each job has a queue of its own, or a seed of its own beside one setup script.
 batches() {
@@ -115,6 +134,6 @@ watchers() {
 made=()
 start_cluster "$@"
 case $part in
-  waiting | ended | batches | watchers) $part ;;
+  waiting | ended | compared | batches | watchers) $part ;;
   *) echo "No such part: $part" >&2 && exit 2 ;;
 esac
