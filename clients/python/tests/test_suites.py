@@ -18,8 +18,8 @@ class SuitesTest(unittest.TestCase):
             local_cluster("--server-count=1", "--workers=1", "--slots=2") as cluster,
             cluster.client() as client,
         ):
-            old = client.submit_sweep(suite(2, "ok"), indexes="1")
-            new = client.submit_sweep(suite(2500, "not ok"), indexes="1")
+            old = client.sweep(suite(2, "ok"), array="1")
+            new = client.sweep(suite(2500, "not ok"), array="1")
             self.assertTrue(client.wait(old).all_succeeded)
             self.assertEqual(client.wait(new).cases, CaseCounts(2501, 2500, 1, 0))
 
