@@ -29,9 +29,12 @@ const stateOf = ({ state, flaky }) =>
 export function casesCard() {
   const [said, rows] = [element("div.stack"), element("div")];
   const search = Object.assign(textField("case", "Find a case"), { ariaLabel: "Find a case" });
-  const whole = Object.assign(card("Cases", element("div.stack", said, search, rows)), {
-    hidden: true,
-  });
+  const whole = Object.assign(
+    card("Cases", element("div.stack", said, element("div", search), rows)),
+    {
+      hidden: true,
+    },
+  );
   /** @type {Case[]} */
   let cases = [];
   let settled = false;

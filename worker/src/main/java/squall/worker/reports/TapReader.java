@@ -18,10 +18,10 @@ public final class TapReader {
   private static final Pattern PROGRAM =
       Pattern.compile(
           "(?:\\[[\\d:]+\\] )?(?!#|ok |not ok )(\\S.{0,500}?) \\.{2,}+ (|ok|ok +\\S+"
-              + " m?s\\b.*|skipped: .*)");
+              + " m?s\\b.*|skipped: .*)\\s*+");
+  private static final Pattern UNSEEN = Pattern.compile("\ufeff|\u001b\\[[0-9;]*+[A-Za-z]");
   private static final Pattern PASSED = Pattern.compile("ok|ok +\\S+ m?s\\b.*");
   private static final String SKIPPED = "skipped: ";
-  private static final char BYTE_ORDER_MARK = '\ufeff';
 
   private final CaseList cases;
 
@@ -63,8 +63,9 @@ public final class TapReader {
     return !stream.isEmpty();
   }
 
-  private void take(String line) {
-    Matcher next = PROGRAM.matcher(line);
+  private void take(String printed) {
+    Matcher next = PROGRAM.matcher(printed);
+    String line = printed.stripTrailing();
     if (next.matches()) {
       endProgram();
       program = next.group(1);
@@ -113,17 +114,21 @@ public final class TapReader {
       char[] buffer = new char[8_192];
       for (int count; (count = text.read(buffer)) > 0; ) {
         for (int i = 0; i < count; i++) {
-          if (buffer[i] == '\n') {
-            visitor.accept(line.toString());
-            line.setLength(0);
-          } else if (buffer[i] != '\r'
-              && buffer[i] != BYTE_ORDER_MARK
-              && line.length() < CaseList.TEXT_CHARS) {
+          if (buffer[i] == '\n' || buffer[i] == '\r') {
+            handOver(line, visitor);
+          } else if (line.length() < CaseList.TEXT_CHARS) {
             line.append(buffer[i]);
           }
         }
       }
-      visitor.accept(line.toString());
+      handOver(line, visitor);
+    }
+  }
+
+  private static void handOver(StringBuilder line, Consumer<String> visitor) {
+    if (!line.isEmpty()) {
+      visitor.accept(UNSEEN.matcher(line).replaceAll(""));
+      line.setLength(0);
     }
   }
 }

@@ -35,7 +35,7 @@ class ReadersTest {
           """)
   void eachToolsReportIsReadAsTheToolMeantIt(String sample, String cases, @Nullable String problem)
       throws IOException {
-    for (String lineEnd : List.of("\n", "\r\n")) {
+    for (String lineEnd : List.of("\n", "\r\n", "\r", " \n")) {
       assertReport(read(sample, sample(sample).replace("\n", lineEnd)), cases, problem);
     }
     assertReport(read(sample, "\ufeff" + sample(sample)), cases, problem);
@@ -78,6 +78,7 @@ class ReadersTest {
       textBlock =
           """
           1..2;Loading .. ok;ok 1 boot;okay then;not ok 2 crc      | +boot, -crc         |
+          1..1;\033[31mnot ok\033[0m 1 crc                         | -crc                |
           TAP version 14;1..2;ok 2;ok 1                            | +2, +1              |
           ok - a;ok - a (2);not ok - a;1..3                        | +a, +a (2), -a (2) (2) |
           1..3;not ok # SKIP;ok # TODO;not ok \\# TODO             | -1, +2, -# TODO     |
