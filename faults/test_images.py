@@ -62,6 +62,14 @@ class ImagesTest(WorkerTest):
             self.assertEqual(self.one.job(job)["result"]["data"], {"by": "tool of one"})
             self.assertEqual(worker.stop(signal.SIGTERM), 0, worker.log)
 
+    def test_reports_that_a_job_writes_in_its_image_are_read(self) -> None:
+        self.keyed_worker("--job-user=nobody")
+        script = "echo 1..1 | tee a.tap; echo ok; echo not ok - crc >> a.tap"
+        job = self.submit("--report=tap:-", "--report=tap:*.tap", "--", "sh", "-c", script)
+        until(lambda: "result" in self.one.job(job), 60, "its result")
+        self.assertEqual(self.one.job(job)["state"], "JOB_STATE_FAILED")
+        self.assertIn("1 of 2 cases failed: crc", self.one.job(job)["result"]["output"])
+
     def test_a_tag_is_pinned_and_its_image_is_fetched_once(self) -> None:
         sweep = self.submit("--array=1-8", "--", "sh", "-c", "[ $(cat /version) = one ]")
         self.registry.push(build(self.host, "two"))

@@ -81,7 +81,8 @@ final class ReproduceCommand extends ClientCommand {
     // The launcher's own variables, such as the value of --token, are not the job's.
     shell.environment().keySet().retainAll(terminal.environment().keySet());
     terminal.environment().forEach(shell.environment()::putIfAbsent);
-    int exitCode = shell.start().waitFor();
+    DeskReports reports = new DeskReports(job, desk.toRealPath(), terminal);
+    int exitCode = reports.run(shell);
     boolean skipped =
         spec.getSkipOnList().contains(exitCode)
             && DeskScript.hasStarted(
@@ -89,7 +90,7 @@ final class ReproduceCommand extends ClientCommand {
     terminal.note(
         "Here: exit code %d%s. On the cluster: %s."
             .formatted(exitCode, skipped ? " (skipped)" : "", JobText.state(job)));
-    return exitCode == 0 || skipped ? ExitCode.OK : ExitCode.FAILED;
+    return reports.pass(exitCode) && (exitCode == 0 || skipped) ? ExitCode.OK : ExitCode.FAILED;
   }
 
   /** The script checks them too, but its exit code could be the job's. */

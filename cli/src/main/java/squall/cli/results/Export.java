@@ -34,7 +34,6 @@ import squall.cli.CliException;
 import squall.cli.Terminal;
 import squall.cli.exports.ExportFile;
 import squall.cli.output.ProtoJson;
-import squall.cli.select.JobSource;
 import squall.cli.select.ListedFiles;
 import squall.cli.select.Selectors;
 import squall.client.ListedJob;
@@ -77,7 +76,7 @@ final class Export {
       throws IOException {
     Layout layout = new JsonLayout("{\"job\":", "}", new ListedFiles(client, terminal)::complete);
     try (JobWriter out = new JobWriter(layout, to, compressed)) {
-      out.complete(new JobSource.Live(client)::withCases);
+      out.complete(new ListedFiles(client, terminal)::withCases);
       return new Export(client, out).write(selector);
     }
   }

@@ -83,8 +83,9 @@ final class ResultsCommand extends ReadingCommand {
     StateFilter filter = new StateFilter(selector);
     Layout layout = patiently(() -> layout(jobs, selector, filter));
     try (JobWriter writer = new JobWriter(layout, terminal.out())) {
-      if (cases || format == Format.JUNIT) {
-        writer.complete(job -> patiently(() -> jobs.withCases(job)));
+      if ((cases || format == Format.JUNIT) && jobs instanceof JobSource.Live(var client)) {
+        ListedFiles lists = new ListedFiles(client, terminal);
+        writer.complete(job -> patiently(() -> lists.withCases(job)));
       }
       if (follow && jobs instanceof JobSource.Live(var client)) {
         new Following(client, selector, outages, cursorFile).writeTo(writer);

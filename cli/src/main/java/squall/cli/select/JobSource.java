@@ -28,11 +28,6 @@ public interface JobSource {
     return Iterables.transform(list(selector), ListedJob::of);
   }
 
-  /** The job with all its cases in its result, if they were kept. An export's jobs have them. */
-  default ListedJob withCases(ListedJob job) {
-    return job;
-  }
-
   default Sweep sweep(String id) {
     return sweep(GetSweepRequest.newBuilder().setId(id).build());
   }
@@ -67,20 +62,6 @@ public interface JobSource {
     @Override
     public Iterable<ListedJob> download(Selector selector) {
       return client.download(selector);
-    }
-
-    @Override
-    public ListedJob withCases(ListedJob listed) {
-      if (!listed.hasReport()) {
-        return listed;
-      }
-      Job job = listed.parse();
-      if (!job.getResult().getReport().hasList()) {
-        return listed;
-      }
-      Job.Builder whole = job.toBuilder();
-      whole.getResultBuilder().getReportBuilder().clearCases().addAllCases(client.cases(job));
-      return ListedJob.of(whole.build());
     }
 
     @Override

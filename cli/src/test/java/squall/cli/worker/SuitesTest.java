@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static squall.cli.testing.TestCluster.eventually;
 
 import com.google.common.collect.Iterables;
+import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,8 +16,10 @@ import squall.api.CaseState;
 import squall.api.Change;
 import squall.api.CompareReply;
 import squall.api.CompareRequest;
+import squall.api.DownloadRequest;
 import squall.api.Job;
 import squall.api.JobState;
+import squall.api.ObjectsGrpc;
 
 /** Test cases and comparisons, from real workers to the command and the Java client. */
 class SuitesTest extends OnACluster {
@@ -106,6 +110,25 @@ class SuitesTest extends OnACluster {
         .contains("(job),failed");
     assertThat(cluster.squall("results", job, "--format=junit").ok())
         .contains("tests=\"2\" failures=\"1\"", "plans 2");
+    assertThat(cluster.squall("reproduce", job, "--dir", yard.dir + "/desk").exitCode())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void aDamagedListStopsNoExportButPassesNoComparison() throws Exception {
+    yard.worker("w");
+    String sweep = night(2_000, "adc", "none");
+    String list = yard.endedSweep(sweep).getFirst().getResult().getReport().getList().getName();
+    cluster.squall("reproduce", sweep + ":1", "--dir", yard.dir + "/desk").ok();
+    var request = DownloadRequest.newBuilder().addNames(list).build();
+    Path stored =
+        Path.of(URI.create(yard.client.call(ObjectsGrpc.getDownloadMethod(), request).getUrls(0)));
+    Files.write(stored, new byte[(int) Files.size(stored)]);
+
+    assertThat(cluster.squall("compare", sweep, sweep, "--cases").exitCode()).isEqualTo(2);
+    Files.delete(stored);
+    assertThat(cluster.squall("results", sweep, "--cases").exitCode()).isEqualTo(2);
+    assertThat(cluster.squall("export", sweep).ok()).contains("\"total\":2001");
   }
 
   @Test

@@ -1,18 +1,8 @@
 package squall.worker.process;
 
-import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -25,18 +15,14 @@ import squall.api.ReportSource;
 import squall.api.Stored;
 import squall.client.files.LocalFile;
 import squall.worker.Trouble;
-import squall.worker.files.OutputFiles;
 import squall.worker.reports.CaseList;
-import squall.worker.reports.JunitReader;
-import squall.worker.reports.TapReader;
+import squall.worker.reports.ReportFiles;
 
 /**
  * Reads the reports of test cases that one attempt's command left. Lives on the event loop, except
  * where a method says otherwise.
  */
 final class JobReports {
-  /** Archives keep times to one or two seconds. */
-  private static final long ROUNDING_MS = 2_000;
 
   private static final long CLOCK_SKEW_MS = 60_000;
 
@@ -128,71 +114,18 @@ final class JobReports {
 
   /** On another thread, like all below. */
   private Findings readAll(boolean optional) throws IOException {
+    if (site.spec.getReportsList().contains(ReportSource.OUTPUT) && !site.output.isCopiedWhole()) {
+      throw new IOException("the output passed 1 GiB, or did not fit on the disk");
+    }
     READERS.acquireUninterruptibly();
     try {
       CaseList cases = new CaseList(site.output.secrets()::mask);
-      Set<String> seen = new HashSet<>();
-      for (String source : new LinkedHashSet<>(site.spec.getReportsList())) {
-        if (source.equals(ReportSource.OUTPUT)) {
-          readOutput(optional, cases);
-        } else {
-          readFiles(ReportSource.parse(source), optional, seen, cases);
-        }
-      }
-      if (cases.isEmpty() && !optional) {
-        cases.fail("its reports hold no case");
-      }
+      new ReportFiles(site.lease, site.folder.work(), this::isAsShipped, beganMs(), optional)
+          .readInto(cases, site.folder.root(), site.folder.output());
       return new Findings(
           cases.report(), cases.failedCases(), cases.isLong() ? cases.encode() : null);
     } finally {
       READERS.release();
-    }
-  }
-
-  private void readOutput(boolean optional, CaseList cases) throws IOException {
-    if (!site.output.isCopiedWhole()) {
-      throw new IOException("the output passed 1 GiB, or did not fit on the disk");
-    }
-    LocalFile output = OutputFiles.inside(site.folder.root(), site.folder.output(), "its output");
-    if (!TapReader.read(bytes(output), output.path(), cases) && !optional) {
-      cases.fail("its output holds no TAP report");
-    }
-  }
-
-  private void readFiles(ReportSource source, boolean optional, Set<String> seen, CaseList cases)
-      throws IOException {
-    OutputFiles found = new OutputFiles(site.folder.work(), site.lease);
-    try {
-      found.add(source.place());
-    } catch (OutputFiles.Unfit | AccessDeniedException e) {
-      cases.fail("its reports could not be read: " + StoreNotes.reason(e));
-    }
-    found.linksOut().forEach(link -> cases.fail(link + " is a link out of the job's folder"));
-    List<LocalFile> files =
-        found.all().stream()
-            .filter(file -> !isAsShipped(file))
-            .sorted(Comparator.comparing(LocalFile::path))
-            .toList();
-    if (files.isEmpty() && !optional) {
-      cases.fail("it wrote no report '%s' in $SQUALL_JOB_DIR".formatted(source.place()));
-    }
-    for (LocalFile file : files) {
-      if (seen.add(source.isTap() + file.path())) {
-        readFile(file, source.isTap(), cases);
-      }
-    }
-  }
-
-  private void readFile(LocalFile file, boolean isTap, CaseList cases) throws IOException {
-    String name = "the report " + file.path();
-    if (isStale(file)) {
-      cases.fail(name + " is older than the job");
-    } else if (!isTap) {
-      try (InputStream in = bytes(file).openStream()) {
-        JunitReader.read(in, name, cases);
-      }
-    } else if (!TapReader.read(bytes(file), name, cases)) {
-      cases.fail(name + " holds no TAP");
     }
   }
 
@@ -201,29 +134,14 @@ final class JobReports {
         && file.written().equals(JobFolder.shippedAt(madeMs));
   }
 
-  /**
-   * Whether it was copied or unpacked from an earlier run. A checkpoint may hold reports of the
-   * job's own earlier attempts. The file's time of change allows for a clock that was set back.
-   */
-  private boolean isStale(LocalFile file) throws IOException {
+  /** A checkpoint may hold reports of the job's own earlier attempts. */
+  private long beganMs() {
     Lease lease = site.lease;
-    long beganMs = madeMs;
-    if (lease.getCheckpoint().getSequence() > 0) {
-      boolean listsFirst =
-          lease.getAttemptsCount() > 0 && lease.getAttempt() == lease.getAttemptsCount() + 1;
-      beganMs = listsFirst ? lease.getAttempts(0).getStartedMs() - CLOCK_SKEW_MS : 0;
+    if (lease.getCheckpoint().getSequence() == 0) {
+      return madeMs;
     }
-    var changed =
-        (FileTime) Files.getAttribute(site.folder.work().resolve(file.path()), "unix:ctime");
-    return file.written().toMillis() < Math.min(beganMs, changed.toMillis()) - ROUNDING_MS;
-  }
-
-  private static ByteSource bytes(LocalFile file) {
-    return new ByteSource() {
-      @Override
-      public InputStream openStream() throws IOException {
-        return Channels.newInputStream(file.source().open());
-      }
-    };
+    boolean listsFirst =
+        lease.getAttemptsCount() > 0 && lease.getAttempt() == lease.getAttemptsCount() + 1;
+    return listsFirst ? lease.getAttempts(0).getStartedMs() - CLOCK_SKEW_MS : 0;
   }
 }

@@ -1,0 +1,104 @@
+package squall.worker.reports;
+
+import com.google.common.io.ByteSource;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import squall.api.Lease;
+import squall.api.ReportSource;
+import squall.client.files.LocalFile;
+import squall.worker.files.OutputFiles;
+
+/**
+ * Finds and reads the reports that a job's command has left.
+ *
+ * @param folder the job's, by its real path
+ * @param wasGiven whether a file is as the job was given it, and so no report of its own
+ * @param beganMs a report from before this Unix time was copied or unpacked from an earlier run
+ * @param optional the command has failed or skipped its work, so it need have left none
+ */
+public record ReportFiles(
+    Lease lease, Path folder, Predicate<LocalFile> wasGiven, long beganMs, boolean optional) {
+  /** Archives keep times to one or two seconds. */
+  private static final long ROUNDING_MS = 2_000;
+
+  /** Takes the file with the job's whole output, and a real folder that it must lie in. */
+  public void readInto(CaseList cases, Path root, Path output) throws IOException {
+    Set<ReportSource> seen = new HashSet<>();
+    for (String source : new LinkedHashSet<>(lease.getSpec().getReportsList())) {
+      if (!source.equals(ReportSource.OUTPUT)) {
+        readFiles(ReportSource.parse(source), seen, cases);
+      } else {
+        LocalFile said = OutputFiles.inside(root, output, "its output");
+        if (!TapReader.read(bytes(said), said.path(), cases) && !optional) {
+          cases.fail("its output holds no TAP report");
+        }
+      }
+    }
+    if (cases.isEmpty() && !optional) {
+      cases.fail("its reports hold no case");
+    }
+  }
+
+  private void readFiles(ReportSource source, Set<ReportSource> seen, CaseList cases)
+      throws IOException {
+    OutputFiles found = new OutputFiles(folder, lease);
+    try {
+      found.add(source.place());
+    } catch (OutputFiles.Unfit | AccessDeniedException e) {
+      cases.fail("its reports could not be read: " + e.getMessage());
+    }
+    found.linksOut().forEach(link -> cases.fail(link + " is a link out of the job's folder"));
+    List<LocalFile> files =
+        found.all().stream()
+            .filter(wasGiven.negate())
+            .sorted(Comparator.comparing(LocalFile::path))
+            .toList();
+    if (files.isEmpty() && !optional) {
+      cases.fail("it wrote no report '%s' in $SQUALL_JOB_DIR".formatted(source.place()));
+    }
+    for (LocalFile file : files) {
+      if (seen.add(new ReportSource(source.isTap(), file.path()))) {
+        readFile(file, source.isTap(), cases);
+      }
+    }
+  }
+
+  private void readFile(LocalFile file, boolean isTap, CaseList cases) throws IOException {
+    String name = "the report " + file.path();
+    if (isStale(file)) {
+      cases.fail(name + " is older than the job");
+    } else if (!isTap) {
+      try (InputStream in = bytes(file).openStream()) {
+        JunitReader.read(in, name, cases);
+      }
+    } else if (!TapReader.read(bytes(file), name, cases)) {
+      cases.fail(name + " holds no TAP");
+    }
+  }
+
+  /** The file's time of change allows for a clock that was set back. */
+  private boolean isStale(LocalFile file) throws IOException {
+    var changed = (FileTime) Files.getAttribute(folder.resolve(file.path()), "unix:ctime");
+    return file.written().toMillis() < Math.min(beganMs, changed.toMillis()) - ROUNDING_MS;
+  }
+
+  private static ByteSource bytes(LocalFile file) {
+    return new ByteSource() {
+      @Override
+      public InputStream openStream() throws IOException {
+        return Channels.newInputStream(file.source().open());
+      }
+    };
+  }
+}
