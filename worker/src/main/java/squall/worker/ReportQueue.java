@@ -30,9 +30,6 @@ final class ReportQueue {
   /** A message has left without some of them, so they wait for no other. */
   private boolean late;
 
-  /** Credit was asked for before the last message, and had not come: the server is slow. */
-  private boolean starved;
-
   ReportQueue(@Nullable String name, Window window) {
     this.name = name;
     this.window = window;
@@ -52,13 +49,6 @@ final class ReportQueue {
   void grant(int bytes) {
     asked = false;
     creditBytes = bytes;
-  }
-
-  /** Lets those that waited only for credit wait for a message. Returns whether there are any. */
-  boolean gatherAgain() {
-    boolean any = late && starved;
-    late &= !any;
-    return any;
   }
 
   void forgetCredit() {
@@ -91,7 +81,7 @@ final class ReportQueue {
    */
   void endMessage(WorkerMessage.Builder message) {
     late = hasWaiting();
-    starved = asked;
+
     creditBytes = spentBytes > 0 ? 0 : creditBytes;
     if (name != null && mustAsk() && (late || name.isEmpty())) {
       asked = true;

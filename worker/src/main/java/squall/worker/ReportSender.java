@@ -144,9 +144,7 @@ final class ReportSender {
     ReportQueue queue = credit.getQueue().isEmpty() ? light : heavy.remove(credit.getQueue());
     if (queue != null) {
       queue.grant(credit.getBytes());
-      if (credit.getQueue().isEmpty() && gatherMs > 0 && queue.gatherAgain()) {
-        gathered.setBy(scheduler.nowMs() + gatherMs);
-      }
+
       if (!credit.getQueue().isEmpty()) {
         heavy.put(credit.getQueue(), queue);
       }

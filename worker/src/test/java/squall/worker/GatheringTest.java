@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import squall.api.JobState;
 import squall.api.Outcome;
-import squall.api.WorkerMessage;
 
 /** On a large fleet the servers ask workers to say the same in fewer messages. */
 class GatheringTest {
@@ -65,17 +64,15 @@ class GatheringTest {
   }
 
   @Test
-  void savesThatWaitedForCreditGatherAgain() {
+  void savesThatWaitedForCreditLeaveAsSoonAsItComes() {
     cluster.paced.add("");
     machine.copies.get(0).save("uses up the credit");
     time.advance(10_000);
     machine.copies.get(1).save("waits");
     time.advance(10_000);
-    int before = machine.messages().size();
+    assertThat(jobs.get(1).checkpoint.getSequence()).isZero();
     machine.session().credit("", 1 << 20);
 
-    time.advance(1_990);
-    assertThat(machine.messages().stream().skip(before)).allMatch(WorkerMessage::hasRenewal);
     time.advance(30);
     assertThat(jobs.get(1).checkpoint.getSequence()).isOne();
   }

@@ -8,8 +8,8 @@ import squall.api.Credit;
 import squall.server.lease.Credits.Asker;
 
 /**
- * Grants requests for credit at a set rate, sharing its bytes equally among the queues that wait.
- * Each request is ranked by the bytes that its queue will have had before it, so a queue that wants
+ * Grants requests for credit at a rate, sharing its bytes equally among the queues that wait. Each
+ * request is ranked by the bytes that its queue will have had before it, so a queue that wants
  * little passes a flood, and what it leaves goes to the flood.
  */
 final class CreditQueue {
@@ -18,6 +18,11 @@ final class CreditQueue {
 
   /** More than this are granted at once, as if their workers had not asked. */
   private static final int MAX_REQUESTS = 100_000;
+
+  private static final long LEAST_RATE = 256 << 10;
+
+  /** However long an overload lasts, the rate serves those that wait in this time. */
+  private static final int LONGEST_WAIT_S = 300;
 
   private record Request(Asker asker, Credit credit, long rank) {}
 
@@ -28,6 +33,22 @@ final class CreditQueue {
   private long grantedRank;
   private long spareBytes;
   private long grantedBytes;
+  private long leastRate = LEAST_RATE;
+  private long bytesPerSecond;
+
+  CreditQueue(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  long rate() {
+    return bytesPerSecond;
+  }
+
+  /** One step. The rate settles where three steps in ten are down. */
+  void adjust(boolean down, long mostRate) {
+    long next = bytesPerSecond * (down ? 940 : 1025) / 1000;
+    bytesPerSecond = Math.min(mostRate, Math.max(leastRate, next));
+  }
 
   /** Takes the bytes and returns true if they can be had now. Otherwise the asker is told later. */
   boolean take(Asker asker, Credit credit) {
@@ -41,7 +62,7 @@ final class CreditQueue {
     return false;
   }
 
-  void earn(long bytesPerSecond, long elapsedMs) {
+  void earn(long elapsedMs) {
     long mostBytes = bytesPerSecond * BURST_MS / 1000;
     spareBytes =
         Math.clamp(
@@ -69,8 +90,10 @@ final class CreditQueue {
     return !waiting.isEmpty();
   }
 
-  long waitingBytes() {
-    return waiting.stream().mapToLong(request -> request.credit.getBytes()).sum();
+  /** Keeps the rate high enough that none of those who wait now starves. */
+  void boundWait() {
+    long bytes = waiting.stream().mapToLong(request -> request.credit.getBytes()).sum();
+    leastRate = Math.max(LEAST_RATE, bytes / LONGEST_WAIT_S);
   }
 
   private void spend(Credit credit) {

@@ -8,9 +8,10 @@ import squall.api.Limits;
 import squall.platform.Loop;
 
 /**
- * Grants workers the credit that they send checkpoints against. Its one level, in bytes a second,
- * halves while entries are slow and otherwise grows. Light saves may take all of that, and heavy
- * ones as much again, up to the server's setting. The front's loop owns it.
+ * Grants workers the credit that they send checkpoints against. Light saves get it at once, and
+ * heavy ones at the server's setting. A slow spell holds both back. They then return as fast as
+ * keeps entries from queueing, or the saves that waited would bring on the next spell. The front's
+ * loop owns it.
  */
 final class Credits {
   /** A message's worth of saves, and the one that takes it past that. */
@@ -20,20 +21,11 @@ final class Credits {
   private static final int SMALLEST_BYTES = 256;
 
   private static final Credit AMPLE = Credit.newBuilder().setBytes(LARGEST_BYTES).build();
-  private static final long LEAST_LEVEL = 256 << 10;
 
-  /** However long an overload lasts, the level serves the light saves that wait in this time. */
-  private static final int LONGEST_WAIT_S = 300;
-
-  /** The level goes no further ahead of use than this, so that a fleet's return is gradual. */
+  /** The rate goes no further ahead of use than this, so that a fleet's return is gradual. */
   private static final int HEADROOM = 4;
 
-  private static final long IDLE_LEVEL = 16 << 20;
-
-  /**
-   * A spell that begins with less than this in use, as a cold start does, is not the saves' doing.
-   */
-  private static final long HARMLESS_USE = 2 << 20;
+  private static final long IDLE_RATE = 16 << 20;
 
   /** One stall can touch two reviews. Pacing for it would cost more messages than it saved. */
   private static final int SLOW_REVIEWS = 3;
@@ -55,15 +47,10 @@ final class Credits {
   /** Saves that have waited come as soon as they are granted, so this slows them at once. */
   private final BooleanSupplier isQueueing;
 
-  private final CreditQueue light = new CreditQueue();
-  private final CreditQueue heavy = new CreditQueue();
-  private long level = IDLE_LEVEL;
-
-  /** Past this the level creeps, or the saves that waited would bring on the next slow spell. */
-  private long safeLevel = Long.MAX_VALUE;
-
+  private final CreditQueue light = new CreditQueue(IDLE_RATE);
+  private final CreditQueue heavy;
   private int slowReviews;
-  private long usedBytesPerSecond;
+  private long lightBytesPerSecond;
   private long tickedMs;
   private long reviewedMs;
 
@@ -76,6 +63,7 @@ final class Credits {
     this.loop = loop;
     this.heavyBytesPerSecond = heavyBytesPerSecond;
     this.wasBehindWithin = wasBehindWithin;
+    heavy = new CreditQueue(heavyBytesPerSecond);
     reviewedMs = loop.nowMs();
     tickedMs = reviewedMs - REVIEW_MS;
     loop.execute(this::tick);
@@ -97,33 +85,23 @@ final class Credits {
   private void tick() {
     long now = loop.nowMs();
     if (now - reviewedMs >= REVIEW_MS) {
-      review(now - reviewedMs);
+      slowReviews = wasBehindWithin.test(now - reviewedMs) ? slowReviews + 1 : 0;
+      lightBytesPerSecond =
+          (3 * lightBytesPerSecond + light.review() * 1000 / (now - reviewedMs)) / 4;
+      light.boundWait();
+      var _ = heavy.review();
       reviewedMs = now;
     }
     long elapsedMs = Math.min(REVIEW_MS, now - tickedMs);
     tickedMs = now;
-    boolean catchingUpTooFast = light.hasWaiting() && isQueueing.getAsBoolean();
-    light.earn(catchingUpTooFast ? Math.max(leastLevel(), level / 8) : level, elapsedMs);
-    heavy.earn(Math.min(level, heavyBytesPerSecond), elapsedMs);
-    loop.schedule(TICK_MS, this::tick);
-  }
-
-  private long leastLevel() {
-    return Math.max(LEAST_LEVEL, light.waitingBytes() / LONGEST_WAIT_S);
-  }
-
-  private void review(long elapsedMs) {
-    long lately = (light.review() + heavy.review()) * 1000 / elapsedMs;
-    usedBytesPerSecond = (3 * usedBytesPerSecond + lately) / 4;
-    slowReviews = wasBehindWithin.test(elapsedMs) ? slowReviews + 1 : 0;
     boolean behind = slowReviews >= SLOW_REVIEWS;
-    if (slowReviews == SLOW_REVIEWS && usedBytesPerSecond >= HARMLESS_USE) {
-      safeLevel = Math.max(IDLE_LEVEL, usedBytesPerSecond * 5 / 4);
-    }
-    long raised = Math.max(level * 21 / 20, Math.min(level * 3 / 2, safeLevel));
-    level =
-        behind
-            ? Math.max(leastLevel(), Math.min(level, usedBytesPerSecond) / 2)
-            : Math.min(raised, Math.max(IDLE_LEVEL, HEADROOM * usedBytesPerSecond));
+    boolean queueing = isQueueing.getAsBoolean();
+    light.adjust(
+        behind || (queueing && light.hasWaiting()),
+        Math.max(IDLE_RATE, HEADROOM * lightBytesPerSecond) / (behind ? 2 : 1));
+    heavy.adjust(behind || (queueing && heavy.rate() < heavyBytesPerSecond), heavyBytesPerSecond);
+    light.earn(elapsedMs);
+    heavy.earn(elapsedMs);
+    loop.schedule(TICK_MS, this::tick);
   }
 }

@@ -172,20 +172,19 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   private void ask(Credit wanted) {
     Credit credit = sessions.credits.ask(this, wanted);
-    if (credit != null) {
-      grant(credit);
+    if (credit == null) {
+      return;
     }
-  }
-
-  /**
-   * Credit for light saves rides on an answer, if one is on its way or the worker sends only when
-   * it renews. Messages of its own would add most load just when the server has too much.
-   */
-  @Override
-  public void grant(Credit credit) {
+    // It asks one message ahead, so credit for light saves can ride on the next answer.
     boolean rides =
         credit.getQueue().isEmpty() && (answers.isAwaited() || gatherMs == renewEveryMs);
     (rides ? answers.next() : answers.soon()).addCredits(credit);
+  }
+
+  /** At once, or the saves would come seconds after the server had found room for them. */
+  @Override
+  public void grant(Credit credit) {
+    answers.soon().addCredits(credit);
   }
 
   @Override

@@ -30,7 +30,10 @@ import squall.server.call.Refusal;
 public final class Partitions {
   private static final int QUERY_TIMEOUT_MS = 4_000;
   private static final int REVIEW_MS = 100;
-  private static final int QUEUEING_MS = 120;
+  private static final int QUEUEING_MS = 60;
+
+  /** The quickest time is forgotten by a millisecond a second. */
+  private static final double FORGOTTEN_IN_REVIEW_MS = REVIEW_MS / 1000.0;
 
   /** A query is small, but its answer need not be. */
   private static final int MAX_QUERIES = 50_000;
@@ -44,6 +47,7 @@ public final class Partitions {
   private long gatheredForMs = Long.MIN_VALUE;
   private int queries;
   private volatile long entryMs;
+  private double quickestMs = Double.MAX_VALUE;
 
   public Partitions(Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
     this.cluster = cluster;
@@ -77,10 +81,9 @@ public final class Partitions {
     return links.stream().anyMatch(link -> !link.leaderless && link.slowAtMs > loop.nowMs() - ms);
   }
 
-  /** Whether entries wait just now on most links, as they do behind a disk that is at its limit. */
+  /** Whether entries take far longer just now than they can, as behind a disk at its limit. */
   public boolean areQueueing() {
-    return links.stream().filter(link -> link.hasEntryOlderThan(QUEUEING_MS)).count()
-        > links.size() / 2;
+    return entryMs > Math.max(QUEUEING_MS, 2 * quickestMs);
   }
 
   public boolean mostAreLeaderless() {
@@ -218,6 +221,9 @@ public final class Partitions {
   private void review() {
     links.forEach(PartitionBatcher::review);
     entryMs = links.stream().mapToLong(PartitionBatcher::entryMs).sum() / links.size();
+    if (entryMs > 0) {
+      quickestMs = Math.min((double) entryMs, quickestMs + FORGOTTEN_IN_REVIEW_MS);
+    }
     loop.schedule(REVIEW_MS, this::review);
   }
 }

@@ -191,6 +191,18 @@ class CreditsTest {
     assertThat(longestWaitMs(LIGHT)).isLessThan(1_000);
   }
 
+  @Test
+  void aSpellOfFourSecondsDelaysNoSave() {
+    add(10_000, LIGHT, 10_000, 5_000);
+    measure(20);
+    behind = true;
+    measure(4);
+    behind = false;
+    measure(20);
+
+    assertThat(longestWaitMs(LIGHT)).isLessThan(3_000);
+  }
+
   private void add(int count, String queue, int bytes, int everyMs) {
     for (long i = 0; i < count; i++) {
       workers.add(new Worker(queue, bytes, everyMs));
