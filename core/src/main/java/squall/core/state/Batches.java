@@ -35,7 +35,8 @@ import squall.core.proto.JobRef;
  * nothing.
  */
 public final class Batches {
-  private static final int RECENT = 256;
+  /** Status reads fall on all batches alike, and a busy harness fills one every few seconds. */
+  private static final int RECENT = 2_048;
 
   /** Past this many changed batches, the first to have changed is written ahead of the save. */
   private static final int MAX_DIRTY = 256;

@@ -1,11 +1,11 @@
 package squall.replication.routing;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import squall.replication.wire.CommitPosition;
 
 /**
@@ -33,15 +33,21 @@ public final class SeenPositions {
 
   /** The unchecked ones first, then those of the groups that answered last. */
   public List<CommitPosition> all() {
-    List<Seen> byAge =
-        IntStream.range(0, groups.length())
-            .mapToObj(groups::get)
-            .sorted(Comparator.comparingLong(Seen::answeredMs).reversed())
-            .toList();
-    return Stream.concat(
-            byAge.stream().flatMap(seen -> seen.unchecked().stream()),
-            byAge.stream().map(Seen::answered).filter(position -> position.getIndex() > 0))
-        .toList();
+    Seen[] byAge = new Seen[groups.length()];
+    Arrays.setAll(byAge, groups::get);
+    Arrays.sort(byAge, (one, other) -> Long.compare(other.answeredMs, one.answeredMs));
+    List<CommitPosition> all = new ArrayList<>(byAge.length);
+    for (Seen seen : byAge) {
+      if (!seen.unchecked.isEmpty()) {
+        all.addAll(seen.unchecked);
+      }
+    }
+    for (Seen seen : byAge) {
+      if (seen.answered.getIndex() > 0) {
+        all.add(seen.answered);
+      }
+    }
+    return all;
   }
 
   /** Calls that are made after this are answered only by a leader that has the position. */

@@ -216,11 +216,13 @@ public final class Tokens implements TokenCheck {
         .thenApply(_ -> current());
   }
 
+  @SuppressWarnings("ReferenceEquality") // Each call asks, so equal bytes are compared only once.
   private Parsed current() {
     ByteString stored = cluster.settings().get(TokenTable.SETTING);
     Parsed last = parsed;
-    if (!Objects.equals(stored, last.stored())) {
-      last = new Parsed(stored, TokenTable.parse(stored));
+    if (stored != last.stored()) {
+      boolean same = Objects.equals(stored, last.stored());
+      last = new Parsed(stored, same ? last.table() : TokenTable.parse(stored));
       parsed = last;
     }
     return last;

@@ -57,6 +57,9 @@ final class FollowCall {
   /** The journals' readers have read since the call began. */
   private boolean refreshed;
 
+  /** Those that were asked before it began, whose answers may be too old for it. */
+  private long earlierQuestions;
+
   /** A query for one partition. Without runs, it searches the journal. */
   private record Ask(Place place, @Nullable List<PlacedRun> runs, long runsEnd) {
     long jobs() {
@@ -84,6 +87,7 @@ final class FollowCall {
 
   /** A call that has much to read already does not wait for the readers. */
   CompletableFuture<FollowReply> start() {
+    earlierQuestions = shared.questionsSoFar();
     return shared
         .finder
         .check(target)
@@ -113,16 +117,15 @@ final class FollowCall {
     if (!isNearEnd()) {
       return readInTurn(shared.searches, Following.FULL_PAGE);
     }
-    long waitMs = shared.reserve(asks.size(), patienceMs());
-    if (waitMs < 0) {
+    CompletableFuture<Boolean> turn = shared.reserve(target.scope(), asks.size(), patienceMs());
+    if (turn == null) {
       return Calls.after(loop, patienceMs()).thenApply(_ -> answer(List.of(), true));
     }
-    return Calls.after(loop, waitMs)
-        .thenCompose(
-            _ -> {
-              long jobs = plan().stream().mapToLong(Ask::jobs).sum();
-              return readInTurn(shared.fetches, Math.clamp(jobs, 1, Following.FULL_PAGE));
-            });
+    return turn.thenCompose(
+        _ -> {
+          long jobs = plan().stream().mapToLong(Ask::jobs).sum();
+          return readInTurn(shared.fetches, Math.clamp(jobs, 1, Following.FULL_PAGE));
+        });
   }
 
   private CompletableFuture<FollowReply> readInTurn(ReadLimit limit, int weight) {
@@ -204,7 +207,7 @@ final class FollowCall {
       query.addAllRuns(ask.runs).setRunsEnd(ask.runsEnd);
     }
     Query whole = Query.newBuilder().setFollow(query).build();
-    return shared.finder.ask(target, ask.place.partition, whole);
+    return shared.ask(target, ask.place.partition, whole, earlierQuestions);
   }
 
   /** An answer that the page has no room for is dropped whole, so they take turns to be first. */

@@ -1,17 +1,24 @@
 package squall.server.jobs.follow;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import squall.api.FollowReply;
 import squall.api.FollowRequest;
 import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.Scope;
 import squall.core.proto.TailQuery;
 import squall.platform.Loop;
 import squall.server.FrontParts;
+import squall.server.call.Calls;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.ReadLimit;
+import squall.server.jobs.find.Target;
 
 /**
  * Reads jobs as they end. A server reads the end of each journal once for all its followers, and a
@@ -35,6 +42,16 @@ public final class Following {
   // Apart, so that calls that keep up never wait behind those that search.
   final ReadLimit fetches;
   final ReadLimit searches;
+
+  private record Question(int partition, Query query) {}
+
+  private record Asked(long number, CompletableFuture<QueryReply> reply) {}
+
+  /** Followers of the same jobs take their turns together, and so have the same questions. */
+  private final Map<Scope, CompletableFuture<Boolean>> turns = new HashMap<>();
+
+  private final Map<Question, Asked> unanswered = new HashMap<>();
+  private long questions;
 
   /** By partition, or 0 until it has been read. It never changes. */
   private final long[] origins;
@@ -74,14 +91,32 @@ public final class Following {
         .thenApply(reply -> origins[partition] = reply.getOrigin());
   }
 
-  /** How long a call must wait before it sends this many queries. Beyond its patience, -1. */
-  long reserve(int queries, long patienceMs) {
-    long from = Math.max(spentUntil, loop.nowMs() * QUERIES_IN_MS);
-    long waitMs = from / QUERIES_IN_MS - loop.nowMs();
+  /** Completes when a call may send this many queries. Null if that is beyond its patience. */
+  @Nullable CompletableFuture<Boolean> reserve(Scope scope, int queries, long patienceMs) {
+    long nowMs = loop.nowMs();
+    long from = Math.max(spentUntil, nowMs * QUERIES_IN_MS);
+    long waitMs = from / QUERIES_IN_MS - nowMs;
     if (waitMs > patienceMs) {
-      return -1;
+      return null;
     }
     spentUntil = from + queries;
-    return waitMs;
+    return turns.computeIfAbsent(
+        scope, _ -> Calls.after(loop, waitMs).thenApply(_ -> turns.remove(scope) != null));
+  }
+
+  long questionsSoFar() {
+    return questions;
+  }
+
+  /** Shares the answer to the same question, unless that was among the first {@code tooEarly}. */
+  CompletableFuture<QueryReply> ask(Target target, int partition, Query query, long tooEarly) {
+    Question question = new Question(partition, query);
+    Asked earlier = unanswered.get(question);
+    if (earlier != null && earlier.number > tooEarly && !earlier.reply.isDone()) {
+      return earlier.reply;
+    }
+    Asked asked = new Asked(++questions, finder.ask(target, partition, query));
+    unanswered.put(question, asked);
+    return asked.reply.whenComplete((_, _) -> unanswered.remove(question, asked));
   }
 }
