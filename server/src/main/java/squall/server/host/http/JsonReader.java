@@ -232,12 +232,21 @@ final class JsonReader {
   /** A lone surrogate becomes a question mark. */
   private byte[] utf8(String text) {
     byte[] bytes = text.getBytes(UTF_8);
-    if (exactText && !new String(bytes, UTF_8).equals(text)) {
+    if (exactText && hasSurrogate(text) && !new String(bytes, UTF_8).equals(text)) {
       throw INVALID.because(
           "The text at %s has a lone surrogate, which UTF-8 cannot hold. Send only Unicode text."
               .formatted(Refusal.shorten(json.getParsingContext().pathAsPointer().toString())));
     }
     return bytes;
+  }
+
+  private static boolean hasSurrogate(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Map<String, FieldDescriptor> byName(Descriptor type) {

@@ -1,15 +1,13 @@
 package squall.server.host.http;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.util.Arrays;
 
 /** A message in protobuf's wire format, written from front to back. */
 final class WireBuffer {
-  /** A message's length is not known at its start, so each is padded to this. */
-  private static final int LENGTH_BYTES = 4;
-
   private static final int MOST_FIELD_OVERHEAD = 16;
 
   private byte[] bytes;
@@ -41,15 +39,20 @@ final class WireBuffer {
   /** Begins a message within, and returns what {@link #close} needs. */
   int open(int field) {
     tag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED, 0);
-    size += LENGTH_BYTES;
-    return size;
+    return ++size;
   }
 
+  /** Its length takes no more bytes than it needs, or a lone job would have to be rewritten. */
   void close(int start) {
-    for (int i = 0; i < LENGTH_BYTES; i++) {
-      int more = i < LENGTH_BYTES - 1 ? 0x80 : 0;
-      bytes[start - LENGTH_BYTES + i] = (byte) ((((size - start) >>> (7 * i)) & 0x7f) | more);
+    int length = size - start;
+    int shift = CodedOutputStream.computeUInt32SizeNoTag(length) - 1;
+    if (shift > 0) {
+      makeRoom(shift);
+      System.arraycopy(bytes, start, bytes, start + shift, length);
     }
+    size = start - 1;
+    varint(length);
+    size += length;
   }
 
   ByteString finish() {
@@ -57,11 +60,15 @@ final class WireBuffer {
   }
 
   private void tag(int field, int wireType, int payloadBytes) {
-    int needed = size + MOST_FIELD_OVERHEAD + payloadBytes;
+    makeRoom(MOST_FIELD_OVERHEAD + payloadBytes);
+    varint(((long) field << 3) | wireType);
+  }
+
+  private void makeRoom(int more) {
+    int needed = size + more;
     if (needed > bytes.length) {
       bytes = Arrays.copyOf(bytes, needed + needed / 2);
     }
-    varint(((long) field << 3) | wireType);
   }
 
   private void varint(long value) {

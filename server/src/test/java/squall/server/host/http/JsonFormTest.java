@@ -19,12 +19,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.AdminGrpc;
 import squall.api.FleetsGrpc;
 import squall.api.Job;
+import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
+import squall.api.SubmitRequest;
 import squall.api.json.JsonPrinter;
+import squall.server.call.LoneJobs;
 
 /** Holds our JSON against that of protobuf's own library, for every call of the API. */
 class JsonFormTest {
@@ -54,6 +58,16 @@ class JsonFormTest {
         .flatMap(call -> Stream.of(call.getRequestMarshaller(), call.getResponseMarshaller()))
         .map(type -> (Message) ((PrototypeMarshaller<?>) type).getMessagePrototype())
         .distinct();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 200, 20_000})
+  void aLoneJobIsReadToTheBytesThatNeedNoRewriting(int valueBytes) throws IOException {
+    JobSpec job = JobSpec.newBuilder().addCommand("t").putEnv("A", "v".repeat(valueBytes)).build();
+    SubmitRequest sent = SubmitRequest.newBuilder().addJobs(job).build();
+
+    assertThat(LoneJobs.of((SubmitRequest) AsJson.request(sent, JsonFormat.printer().print(sent))))
+        .contains(job.toByteString());
   }
 
   /** Messages are made from the protocol's own description, so a new field cannot be missed. */
