@@ -133,6 +133,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="for the peers' programs, the data and the runs")
     parser.add_argument("--rounds", type=int, default=3, help="default: %(default)s")
     parser.add_argument("--checkpoints", type=int, nargs="+", choices=[0, 4], default=[0, 4])
+    parser.add_argument("--peers", nargs="*", choices=PEER_SETTINGS, default=list(PEER_SETTINGS))
     parser.add_argument("--server-cpus", default="0-7", help="default: %(default)s")
     parser.add_argument("--driver-cpus", default="8-11", help="default: %(default)s")
     parser.add_argument("--port", type=int, default=22000, help="the first of 13")
@@ -143,7 +144,7 @@ def main() -> None:
     runs = []
     for round_number in range(1, options.rounds + 1):
         for checkpoints in options.checkpoints:
-            for system in TITLES:
+            for system in "squall", *options.peers:
                 runs.append(measure(system, checkpoints, place))
                 print(
                     f"Round {round_number}, {checkpoints} checkpoints: {TITLES[system]},"
