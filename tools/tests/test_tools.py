@@ -1,11 +1,17 @@
-"""Slurm's scripts and the real Snakemake, on real clusters."""
+"""Slurm's scripts, webhooks and the real Snakemake, on real clusters."""
 
+import base64
+import contextlib
+import hmac
+import http.server
 import json
 import os
+import queue
 import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 import unittest
 from pathlib import Path
@@ -13,7 +19,7 @@ from pathlib import Path
 from driver.processes import SQUALL
 
 from clusters import local_cluster
-from squall import Selection
+from squall import Client, DeniedError, JobSpec, Selection
 
 SNAKEFILE = """
 rule all:
@@ -57,6 +63,51 @@ class SbatchTest(unittest.TestCase):
             self.assertEqual(f"0/3 2 quick\n{sweep}_0\n", client.logs(f"{sweep}:0"))
 
 
+class Receiver(http.server.BaseHTTPRequestHandler):
+    status = 503
+    posts: queue.Queue[tuple[int, dict[str, str], bytes]] = queue.Queue()
+
+    def do_POST(self) -> None:
+        status, body = self.status, self.rfile.read(int(self.headers["Content-Length"]))
+        self.posts.put((status, dict(self.headers), body))
+        self.send_response_only(status)
+        self.end_headers()
+
+
+class WebhookTest(unittest.TestCase):
+    def test_signed_events_outlive_the_server_that_was_sending_them(self) -> None:
+        with (
+            http.server.ThreadingHTTPServer(("127.0.0.1", 0), Receiver) as receiver,
+            contextlib.ExitStack() as serving,
+            local_cluster("--workers=1", "--slots=4") as cluster,
+            cluster.client() as client,
+        ):
+            threading.Thread(target=receiver.serve_forever, daemon=True).start()
+            serving.callback(receiver.shutdown)
+            url = f"http://127.0.0.1:{receiver.server_port}/"
+            token = client.call("/v1/tokens", {"name": "user", "role": "ROLE_USER"})["secret"]
+            with Client(cluster.urls, token) as user:
+                self.assertRaises(DeniedError, user.add_webhook, "ci", url)
+                self.assertRaises(DeniedError, user.call, "/v1/webhooks")
+                key = base64.b64decode(client.add_webhook("ci", url).removeprefix("whsec_"))
+                untold = {user.submit(JobSpec(["true"], notify="ci")) for _ in range(20)}
+            tried: set[str] = set()
+            while tried != untold:
+                tried.add(json.loads(Receiver.posts.get(timeout=120)[2])["id"])
+            os.kill(cluster.pids[0], signal.SIGKILL)
+            Receiver.status = 204
+
+            while untold:
+                status, headers, body = Receiver.posts.get(timeout=180)
+                if status == 204 and len(body) == int(headers["Content-Length"]):
+                    signed = f"{headers['webhook-id']}.{headers['webhook-timestamp']}.".encode()
+                    signature = base64.b64encode(hmac.digest(key, signed + body, "sha256"))
+                    self.assertEqual(f"v1,{signature.decode()}", headers["webhook-signature"])
+                    event = json.loads(body)
+                    self.assertEqual(("ended", True), (event["event"], event["passed"]))
+                    untold.discard(event["status"]["id"])
+
+
 @unittest.skipUnless(shutil.which("snakemake"), "needs Snakemake")
 class SnakemakeTest(unittest.TestCase):
     def test_outputs_are_whole_though_workers_die_while_writing_them(self) -> None:
@@ -67,7 +118,7 @@ class SnakemakeTest(unittest.TestCase):
         ):
             folder = Path(name)
             (folder / "Snakefile").write_text(SNAKEFILE)
-            command = ["snakemake", "--quiet", f"--profile={SQUALL.parent}/clients/snakemake"]
+            command = ["snakemake", "--quiet", f"--profile={Path(SQUALL).parent}/clients/snakemake"]
             env = os.environ | {"SQUALL_CLUSTER": str(cluster.folder), "PYTHONPATH": ""}
             flow = subprocess.Popen(command, cwd=folder, env=env)
             self.addCleanup(flow.kill)

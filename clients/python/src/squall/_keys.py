@@ -15,6 +15,8 @@ _KEYED = _CONFLICT_ONLY_BY_KEY | {
     "/v1/tokens/revoke",
     "/v1/cluster/add",
     "/v1/cluster/remove",
+    "/v1/webhooks",
+    "/v1/webhooks/remove",
 }
 _ON_JOBS = re.compile(r"/v1/(actions|reruns|jobs/[^/]+/cancel)")
 _READS_BY_POST = re.compile(r"/v1/(query/.*|cluster/backup)")

@@ -416,6 +416,14 @@ class Client:
         reply = self._cluster.call(_request(f"/v1/usage?{urlencode(query)}", None, _SCAN_S))
         return [UsageRow.from_json(row) for row in reply.get("rows", [])]
 
+    def add_webhook(self, name: str, url: str) -> str:
+        """Adds or replaces a webhook, and returns its new secret. It needs an admin's token."""
+        return str(self._post("/v1/webhooks", {"name": name, "url": url}, _BULK_S)["secret"])
+
+    def remove_webhook(self, name: str) -> None:
+        """Its events wait for a day, in case it is added again."""
+        self._post("/v1/webhooks/remove", {"name": name}, _BULK_S)
+
     def back_up(self, file: str | os.PathLike[str]) -> int:
         """Saves the whole cluster, as of one instant, and returns the file's size.
 

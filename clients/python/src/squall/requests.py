@@ -62,6 +62,7 @@ class JobSpec:
         after: A job or sweep, or a list of them, that must succeed first. Reruns and waivers count.
         after_any: With `after`, start once they have ended, however they ended.
         after_each: In a sweep, another sweep. Each job waits for the one with its index there.
+        notify: The webhook to tell when this job or sweep ends, or is forecast to be late.
     """
 
     command: Sequence[str]
@@ -100,6 +101,7 @@ class JobSpec:
     after: str | Sequence[str] = ""
     after_any: bool = False
     after_each: str = ""
+    notify: str = ""
 
     def __post_init__(self) -> None:
         # A str is a sequence of str, so no type checker would object.
@@ -149,6 +151,7 @@ class JobSpec:
             reports=list(self.reports),
             image=self.image,
             afterEach=self.after_each,
+            notify=self.notify,
             **self._after(),
         )
 

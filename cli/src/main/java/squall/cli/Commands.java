@@ -71,6 +71,7 @@ public final class Commands {
               new Entry("usage", "fleet.UsageCommand"),
               new Entry("pool", "fleet.PoolCommand"),
               new Entry("store", "fleet.StoreCommand"),
+              new Entry("webhook", "fleet.WebhookCommand"),
               new Entry("worker", "worker.WorkerCommand"),
               new Entry("server", "host.ServerCommand"),
               new Entry("cluster", "host.ClusterCommand"),

@@ -4,8 +4,10 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import squall.api.ActRequest;
 import squall.api.AddServerRequest;
+import squall.api.AddWebhookRequest;
 import squall.api.RemoveServerRequest;
 import squall.api.RemoveTeamRequest;
+import squall.api.RemoveWebhookRequest;
 import squall.api.RerunRequest;
 import squall.api.RevokeTokenRequest;
 import squall.api.Secrets;
@@ -90,6 +92,12 @@ public final class Keys {
     }
     if (request instanceof RevokeTokenRequest revoke && revoke.getKey().isEmpty()) {
       return (Q) revoke.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof AddWebhookRequest add) {
+      return (Q) add.toBuilder().setKey(orRandom(add.getKey())).build();
+    }
+    if (request instanceof RemoveWebhookRequest remove) {
+      return (Q) remove.toBuilder().setKey(orRandom(remove.getKey())).build();
     }
     if (request instanceof Token token && token.getSecret().isEmpty()) {
       return (Q) token.toBuilder().setSecret(Secrets.draw()).build();

@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import squall.api.ActRequest;
+import squall.api.AddWebhookRequest;
 import squall.api.Case;
 import squall.api.CompareReply;
 import squall.api.CompareRequest;
@@ -27,6 +28,7 @@ import squall.api.ListJobsRequest;
 import squall.api.ListTeamsRequest;
 import squall.api.Pool;
 import squall.api.RemoveTeamRequest;
+import squall.api.RemoveWebhookRequest;
 import squall.api.Selector;
 import squall.api.SetPoolRequest;
 import squall.api.SetTeamRequest;
@@ -39,6 +41,8 @@ import squall.api.UsageBy;
 import squall.api.UsageReply;
 import squall.api.UsageRequest;
 import squall.api.Verb;
+import squall.api.Webhook;
+import squall.api.WebhooksGrpc;
 import squall.client.files.JobFiles;
 import squall.client.files.Transfer;
 
@@ -188,6 +192,19 @@ public final class SquallClient implements AutoCloseable {
     return call(
         FleetsGrpc.getGetUsageMethod(),
         UsageRequest.newBuilder().setBy(by).setSinceMs(Math.max(1, since.toMillis())).build());
+  }
+
+  /** Adds or replaces a webhook, and gives it with its new secret. It needs an admin's token. */
+  public Webhook addWebhook(String name, String url) {
+    return call(
+        WebhooksGrpc.getAddWebhookMethod(),
+        AddWebhookRequest.newBuilder().setName(name).setUrl(url).build());
+  }
+
+  public void removeWebhook(String name) {
+    call(
+        WebhooksGrpc.getRemoveWebhookMethod(),
+        RemoveWebhookRequest.newBuilder().setName(name).build());
   }
 
   /** Makes or resizes a pool, whose size binds once this returns. 0 removes it. */

@@ -31,6 +31,8 @@ import squall.server.partition.Comparisons;
 import squall.server.partition.PartitionMachine;
 import squall.server.route.Partitions;
 import squall.server.suites.SuitesService;
+import squall.server.webhooks.Poster;
+import squall.server.webhooks.WebhooksService;
 
 /**
  * All that a server does for clients and workers, short of the transport. Its services may be
@@ -41,13 +43,14 @@ public final class Front {
   private final Loop loop;
   private final Partitions partitions;
   private final Sessions sessions;
+  private final WebhooksService webhooks;
   private final JobsService jobs;
   private final LeasesService leases;
   private final FleetsService fleets;
   private final ObjectsService objects;
   private final SuitesService suites;
 
-  private Front(Loop loop, Cluster cluster, FrontConfig config, StoreAccess stores) {
+  private Front(Loop loop, Cluster cluster, FrontConfig config, StoreAccess stores, Poster poster) {
     this.loop = loop;
     FrontParts parts = FrontParts.start(loop, cluster, config, stores);
     partitions = parts.partitions();
@@ -55,13 +58,14 @@ public final class Front {
     sessions = new Sessions(parts);
     SurveyedMachines machines = new SurveyedMachines(parts, sessions);
     new PermitBroker(parts, courier, sessions.dispatcher(), machines).start();
+    webhooks = new WebhooksService(parts);
     new WorkerRedirector(parts, sessions).start();
     new Heaps(parts).start();
     new Disks(parts).start();
     new Preemptions(parts, sessions).start();
 
     sessions.onInquiry(new Inquiries(parts, sessions, machines)::answer);
-    jobs = new JobsService(parts, courier, machines);
+    jobs = new JobsService(parts, courier, machines, poster);
     objects = new ObjectsService(parts, courier);
     suites = new SuitesService(parts, courier, machines);
     leases = new LeasesService(parts, sessions);
@@ -70,8 +74,9 @@ public final class Front {
 
   /** Builds a front on its loop, so that none of its tasks runs before it is whole. */
   public static CompletableFuture<Front> start(
-      Loop loop, Cluster cluster, FrontConfig config, StoreAccess stores) {
-    return CompletableFuture.supplyAsync(() -> new Front(loop, cluster, config, stores), loop);
+      Loop loop, Cluster cluster, FrontConfig config, StoreAccess stores, Poster poster) {
+    return CompletableFuture.supplyAsync(
+        () -> new Front(loop, cluster, config, stores, poster), loop);
   }
 
   /** The state machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
@@ -93,7 +98,7 @@ public final class Front {
   }
 
   public List<BindableService> services() {
-    return List.of(jobs, suites, leases, fleets, objects);
+    return List.of(jobs, suites, leases, fleets, objects, webhooks);
   }
 
   public JobsService jobs() {
@@ -102,6 +107,10 @@ public final class Front {
 
   public SuitesService suites() {
     return suites;
+  }
+
+  public WebhooksService webhooks() {
+    return webhooks;
   }
 
   public LeasesService leases() {

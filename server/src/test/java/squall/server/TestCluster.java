@@ -23,6 +23,7 @@ import squall.server.call.Caller;
 import squall.server.host.Divergences;
 import squall.server.host.transport.Positions;
 import squall.server.objects.StoreAccess;
+import squall.server.webhooks.Poster;
 
 /**
  * Real fronts and real partitions on simulated time, with no replication between them. Server n
@@ -49,6 +50,8 @@ public final class TestCluster {
   private long storeMs;
 
   /** Three servers and four partitions. */
+  private Poster poster = (_, _, _) -> new CompletableFuture<>();
+
   public TestCluster() {
     this(1, 3, 4, DEFAULTS);
   }
@@ -82,7 +85,8 @@ public final class TestCluster {
                             "test " + seed,
                             location -> bucket(location.getUrl()),
                             this::reachStore,
-                            Positions.NONE)))
+                            Positions.NONE),
+                        (webhook, eventId, body) -> poster.post(webhook, eventId, body)))
             .toList()
             .stream()
             .map(this::await)
@@ -124,6 +128,10 @@ public final class TestCluster {
   }
 
   /** Who makes the calls from now on. */
+  public void setPoster(Poster poster) {
+    this.poster = poster;
+  }
+
   public void useToken(Token token) {
     this.token = token;
   }

@@ -55,6 +55,7 @@ public final class Facts {
             spec.getKeepLogValue() > 0,
             "Keeps log",
             Text.word(spec.getKeepLog()).replace("keep log ", ""))
+        .add("Notifies", spec.getNotify())
         .add("Folder", spec.getCwd())
         .add("Setup", spec.getSetupScript())
         .add("Finally", spec.getFinallyScript())

@@ -13,7 +13,7 @@ enum Edition {
   private static final List<String> CLIENT_MODULES =
       List.of("java.base", "java.logging", "java.naming", "java.xml", "jdk.unsupported");
   private static final List<String> SERVER_MODULES =
-      List.of("java.sql", "jdk.jcmd", "jdk.jfr", "jdk.management", "jdk.net");
+      List.of("java.net.http", "java.sql", "jdk.jcmd", "jdk.jfr", "jdk.management", "jdk.net");
 
   /** How the names begin of the jars that the client's commands need beyond the worker's. */
   private static final List<String> CLIENT_JARS =

@@ -72,6 +72,13 @@ final class JobOptions {
   private @Nullable String afterEach;
 
   @Option(
+      names = "--notify",
+      paramLabel = "NAME",
+      order = 107,
+      description = "Tell this webhook when the job or sweep ends, or is forecast to be late.")
+  private @Nullable String notify;
+
+  @Option(
       names = "--slots",
       paramLabel = "N",
       order = 110,
@@ -290,6 +297,10 @@ final class JobOptions {
     addSaveTime(spec);
     addSlice(spec.setPreempt(preempt));
     addAfter(spec);
+    if ("".equals(notify)) {
+      throw CliException.usage("--notify is empty. Is a shell variable unset?");
+    }
+    spec.setNotify(Strings.nullToEmpty(notify));
     return spec.build();
   }
 

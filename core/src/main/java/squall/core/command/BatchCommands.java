@@ -71,6 +71,7 @@ final class BatchCommands {
       state.files.claim(batch, order.getSubmit().getFiles());
       if (now.format() >= 3) {
         state.dependants.add(batch);
+        state.dependants.addWebhook(batch);
       } else {
         state.watches.begin(batch);
       }

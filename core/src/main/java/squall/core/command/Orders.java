@@ -130,7 +130,8 @@ public final class Orders {
       case PARCEL -> reply.setChanged(hear(order.getParcel()));
       case DELIVERED -> delivered(order.getDelivered());
       case RECALL -> leases.recall(order.getRecall());
-      case WEBHOOK_STEPS -> {}
+      case WEBHOOK_STEPS ->
+          order.getWebhookSteps().getStepsList().forEach(state.webhookEvents::take);
       case LANE_ROOM -> state.dependants.setRoom(order.getLaneRoom());
       case OBJECTS -> reply.setRuling(state.objects.obey(order.getObjects(), order.getBy()));
       case LEND -> state.policies.lend(order.getLend());

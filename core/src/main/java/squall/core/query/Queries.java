@@ -80,6 +80,8 @@ public final class Queries {
       }
       case ACTIONS -> actions(query.getActions(), reply);
       case OUTBOX -> reply.setOutbox(state.outbox(query.getOutbox()));
+      case WEBHOOK_EVENTS ->
+          reply.addAllWebhookEvents(state.webhookEvents(query.getWebhookEvents()));
       case PLACE -> place(query.getPlace(), reply);
       case LIKE_WORK -> reply.setGetsOn(LikeWork.getsOn(state, query.getLikeWork()));
       case BROKEN_MACHINES -> reply.putAllBrokenAtMs(state.brokenMachines());

@@ -29,6 +29,7 @@ import squall.core.proto.DueEvents;
 import squall.core.proto.Endings;
 import squall.core.proto.LaneRoom;
 import squall.core.proto.Waiting;
+import squall.core.proto.WebhookEvent;
 
 /**
  * The batches here that wait for other jobs. Each is stored under the events that it waits for, and
@@ -36,7 +37,7 @@ import squall.core.proto.Waiting;
  * answer, so a batch goes only by one that was given after it came.
  *
  * <p>A batch that is freed or released while there is no room for its lanes waits in the same way,
- * for the event that there is.
+ * for the event that there is. So does a webhook, under the ID of the batch that it is to hear of.
  */
 public final class Dependants {
   /** Ticks do the bulk, so that callers are not held up while a million dependants are freed. */
@@ -58,6 +59,7 @@ public final class Dependants {
   private final Queues queues;
   private final JobTransitions ledger;
   private final Questions questions;
+  private final WebhookEvents webhookEvents;
   private final ArrayDeque<DueEvents> due;
 
   Dependants(
@@ -67,6 +69,7 @@ public final class Dependants {
       Queues queues,
       JobTransitions ledger,
       Questions questions,
+      WebhookEvents webhookEvents,
       List<DueEvents> due) {
     this.store = store;
     this.now = now;
@@ -74,6 +77,7 @@ public final class Dependants {
     this.queues = queues;
     this.ledger = ledger;
     this.questions = questions;
+    this.webhookEvents = webhookEvents;
     this.due = new ArrayDeque<>(due);
   }
 
@@ -101,6 +105,34 @@ public final class Dependants {
         questions.askAboutAll(sweep);
       }
     }
+  }
+
+  /** Has the webhook of a new batch at home here wait for the sweep, or else for each job. */
+  public void addWebhook(Batch batch) {
+    String webhook = batch.spec().getNotify();
+    if (webhook.isEmpty()) {
+      return;
+    }
+    byte[] waiting = Waiting.newBuilder().setAnyEnd(true).setWebhook(webhook).build().toByteArray();
+    if (batch.header().hasSweep()) {
+      store.put(TableKeys.dependant(batch.id, ALL, batch.id), waiting);
+      questions.askAboutAll(batch.id);
+    } else {
+      batch.all().stream()
+          .forEach(job -> store.put(TableKeys.dependant(batch.id, job, batch.id), waiting));
+      questions.askAboutJobs(batch.id, batch.all());
+    }
+    if (batch.header().getSweep().getOptions().getDeadlineMs() != 0) {
+      webhookEvents.add(news(webhook, batch.id, ALL).setKind(WebhookEvent.Kind.KIND_MAY_BE_LATE));
+    }
+  }
+
+  private static WebhookEvent.Builder news(String webhook, long batch, int event) {
+    return WebhookEvent.newBuilder().setWebhook(webhook).setId(idOf(batch, event));
+  }
+
+  private static String idOf(long batch, int event) {
+    return event == ALL ? BatchIds.sweepText(batch) : new JobId(batch, event).toString();
   }
 
   /** Has each job of a sweep's part wait, if the sweep has an {@code after_each}. */
@@ -264,6 +296,12 @@ public final class Dependants {
 
   private void settle(
       DueEvents.Builder events, int event, long id, Waiting how, BiConsumer<Batch, Act> act) {
+    if (!how.getWebhook().isEmpty()) {
+      store.delete(TableKeys.dependant(id, event, id));
+      boolean passed = events.getProblem().isEmpty() && !events.getUnjudged();
+      webhookEvents.add(news(how.getWebhook(), id, event).setPassed(passed));
+      return;
+    }
     Batch dependant = batches.find(id);
     if (event == EACH && dependant != null) {
       settleEach(events, dependant);
@@ -281,8 +319,7 @@ public final class Dependants {
     }
     Act.Builder verdict = Act.newBuilder().setUnblock(true);
     if (!events.getProblem().isEmpty() && !how.getAnyEnd()) {
-      long batch = events.getBatch();
-      String what = event == ALL ? BatchIds.sweepText(batch) : new JobId(batch, event).toString();
+      String what = idOf(events.getBatch(), event);
       act.accept(
           dependant, verdict.setVerb(Verb.VERB_CANCEL).setReason(reason(what, events)).build());
     } else if (last && !waitForRoom(dependant)) {

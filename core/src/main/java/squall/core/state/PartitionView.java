@@ -32,6 +32,7 @@ import squall.core.proto.SweepsQuery;
 import squall.core.proto.UsageEntry;
 import squall.core.proto.UsageQuery;
 import squall.core.proto.Verdict;
+import squall.core.proto.WebhookEvent;
 
 /** All that a query may ask of a partition. Nothing here changes what it would do next. */
 public final class PartitionView {
@@ -54,6 +55,10 @@ public final class PartitionView {
 
   public boolean awaitsWaiver(Batch sweep) {
     return state.prerequisites.awaitsWaiver(sweep);
+  }
+
+  public List<WebhookEvent> webhookEvents(String webhook) {
+    return state.webhookEvents.next(webhook);
   }
 
   public ApplyContext now() {

@@ -51,6 +51,7 @@ public final class State {
   public final SweepLosses losses;
   public final Prerequisites prerequisites;
   public final Dependants dependants;
+  public final WebhookEvents webhookEvents;
   public final FailureLimits failureLimits;
   public final Policies policies;
   public final Repairs repairs;
@@ -126,7 +127,10 @@ public final class State {
             objects,
             meter);
     Questions questions = new Questions(store, now, outbox);
-    dependants = new Dependants(store, now, batches, queues, ledger, questions, image.getDueList());
+    webhookEvents = new WebhookEvents(store, now, queues);
+    dependants =
+        new Dependants(
+            store, now, batches, queues, ledger, questions, webhookEvents, image.getDueList());
     failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
     wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
     rows = new Rows(store, now, singles, lengths, rowGroups);

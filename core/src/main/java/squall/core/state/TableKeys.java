@@ -1,9 +1,13 @@
 package squall.core.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import squall.core.proto.WebhookEvent;
 
 /** The keys of a partition's store. Each starts with its table's letter; numbers are big-endian. */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here is allocated to fit.
@@ -20,6 +24,7 @@ final class TableKeys {
   static final byte[] BROKEN_MACHINES = {'b'};
   static final byte[] DELETED_KEYS = {'d'};
   static final byte[] CLOSED_BATCHES = {'s'};
+  static final byte[] WEBHOOK_EVENTS = {'@'};
 
   /** The start of the keys of {@link ObjectRecords}. */
   static final byte[] OBJECTS = {'f'};
@@ -142,6 +147,17 @@ final class TableKeys {
   /** A sweep's place in such a list, newest first. */
   static byte[] sweep(byte[] list, long batch) {
     return ByteBuffer.allocate(list.length + 8).put(list).putLong(~batch).array();
+  }
+
+  /** The start of the keys of a webhook's events. */
+  static byte[] webhookEvents(String webhook) {
+    return named('@', ByteString.copyFromUtf8(webhook + " "));
+  }
+
+  static byte[] webhookEvent(WebhookEvent event) {
+    byte[] subject = (event.getId() + " " + event.getKindValue()).getBytes(UTF_8);
+    return Bytes.concat(
+        webhookEvents(event.getWebhook()), Longs.toByteArray(event.getDueMs()), subject);
   }
 
   static byte[] watch(long batch) {

@@ -2,6 +2,7 @@ package squall.server.fleet;
 
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import squall.replication.Answer;
 import squall.replication.Cluster;
@@ -11,13 +12,13 @@ import squall.server.call.Refusal;
 import squall.server.jobs.input.Stamp;
 
 /** Reads and changes the cluster's settings from the front's loop. */
-final class ClusterSettingsClient {
+public final class ClusterSettingsClient {
   private static final int REFRESH_TIMEOUT_MS = 4_000;
 
   private ClusterSettingsClient() {}
 
   /** Completes once this server's copy has every change that was answered before this call. */
-  static CompletableFuture<Answer> refresh(FrontParts parts) {
+  public static CompletableFuture<Answer> refresh(FrontParts parts) {
     return Calls.<Answer>ask(
             done -> parts.cluster().refreshSettings(REFRESH_TIMEOUT_MS, parts.loop(), done))
         .thenApply(answer -> ifDone(answer, "The fleet's settings are out of reach"));
@@ -26,6 +27,12 @@ final class ClusterSettingsClient {
   /** Sets a value, or with null removes it, whatever it was. A repeat changes nothing. */
   static CompletableFuture<Answer> change(
       FrontParts parts, String key, @Nullable ByteString value, Stamp stamp) {
+    return update(parts, key, _ -> value, stamp);
+  }
+
+  /** The same, for a value that follows from the present one. */
+  public static CompletableFuture<Answer> update(
+      FrontParts parts, String key, UnaryOperator<@Nullable ByteString> edit, Stamp stamp) {
     Cluster cluster = parts.cluster();
     return refresh(parts)
         .thenCompose(
@@ -33,6 +40,7 @@ final class ClusterSettingsClient {
               // A repeat goes to the directory too, whose answer waits until all servers have it.
               var _ = stamp.isDoneIn(cluster);
               ByteString expected = cluster.settings().get(key);
+              ByteString value = edit.apply(expected);
               return Calls.<Answer>ask(
                   done ->
                       cluster.changeSetting(

@@ -45,6 +45,7 @@ import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
 import squall.server.jobs.input.Stamp;
 import squall.server.objects.Pins;
+import squall.server.webhooks.WebhookTable;
 
 /** Servers, backups and tokens. Every change is logged with the name of the token that made it. */
 final class AdminService extends AdminGrpc.AdminImplBase {
@@ -195,7 +196,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   public void backup(BackupRequest request, StreamObserver<BackupPage> caller) {
     String by = callerName();
     ByteString cursor = request.getCursor();
-    Set<String> secrets = Set.of(TokenTable.SETTING);
+    Set<String> secrets = Set.of(TokenTable.SETTING, WebhookTable.SETTING);
     Supplier<CompletableFuture<BackupPage>> read =
         () ->
             Calls.<BackupAnswer>ask(done -> node.backUp(cursor, secrets, loop, done))

@@ -29,6 +29,7 @@ import squall.server.host.security.TlsFiles;
 import squall.server.host.security.Tokens;
 import squall.server.host.transport.Connections;
 import squall.server.objects.StoreAccess;
+import squall.server.webhooks.HttpPoster;
 
 /** One server process: its replicas and its front, on real threads, disks and sockets. */
 public final class SquallServer {
@@ -80,7 +81,8 @@ public final class SquallServer {
                 platform.newLoop("front"),
                 node,
                 frontConfig,
-                StoreAccess.real(config.cluster().id(), positions(config, Integer.MAX_VALUE)))
+                StoreAccess.real(config.cluster().id(), positions(config, Integer.MAX_VALUE)),
+                new HttpPoster())
             .join();
     tokens = new Tokens(node, loop);
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

@@ -60,6 +60,9 @@ import squall.server.jobs.read.SweepListing;
 import squall.server.jobs.read.SweepReads;
 import squall.server.jobs.submit.SubmitCalls;
 import squall.server.objects.Downloads;
+import squall.server.webhooks.Deliveries;
+import squall.server.webhooks.Poster;
+import squall.server.webhooks.WebhookRelay;
 
 /**
  * Submitting, watching and steering jobs. Each call has two steps: its request is checked on the
@@ -82,7 +85,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   private final Privacy privacy;
 
   /** Call it on the front's loop. */
-  public JobsService(FrontParts parts, OutboxRelay courier, Machines machines) {
+  public JobsService(FrontParts parts, OutboxRelay courier, Machines machines, Poster poster) {
     loop = parts.loop();
     Finder finder = new Finder(parts.partitions(), courier);
     Obstacles obstacles = new Obstacles(parts, machines);
@@ -90,6 +93,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     jobs = new JobReads(finder, machines);
     sweeps = new SweepReads(loop, finder, obstacles);
     sweepListing = new SweepListing(loop, finder, sweeps);
+    new WebhookRelay(parts, new Deliveries(parts, finder, sweeps, poster)).start();
     listing = new Listing(finder);
     counting = new Counting(loop, finder);
     following = new Following(parts, finder);

@@ -127,7 +127,8 @@ final class WholeServer {
             platform.newLoop("front"),
             node,
             TestCluster.DEFAULTS,
-            new StoreAccess("test", _ -> bucket, platform.newLoop("store"), Positions.NONE));
+            new StoreAccess("test", _ -> bucket, platform.newLoop("store"), Positions.NONE),
+            (_, _, _) -> new CompletableFuture<>());
     await(() -> front.isDone() && node.caughtUp());
     world.runFor(3_000);
     Loop loop = platform.newLoop("host");

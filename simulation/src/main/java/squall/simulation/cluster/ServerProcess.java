@@ -49,7 +49,7 @@ public final class ServerProcess {
     transport = platform.newLoop("transport");
     StoreAccess stores =
         new StoreAccess(config.clusterId(), _ -> stage.bucket(), transport, Positions.NONE);
-    front = Front.start(loop, node, setup.front(), stores);
+    front = Front.start(loop, node, setup.front(), stores, (_, _, _) -> new CompletableFuture<>());
   }
 
   public Node node() {

@@ -19,6 +19,7 @@ import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Repeats;
 import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.objects.OpenUploads;
+import squall.server.webhooks.WebhookTable;
 
 /** The way into a partition that every kind of submission takes. The front's loop owns it. */
 final class Intake {
@@ -88,6 +89,7 @@ final class Intake {
     return contents
         .get()
         .thenCompose(new Dependencies(finder)::check)
+        .thenCompose(new WebhookTable(parts)::check)
         .thenCompose(
             submit -> {
               ByteString key = IdempotencyKeys.orDraw(order.getKey(), parts.loop());

@@ -108,7 +108,8 @@ final class SharedSettings {
     return !After.of(job).isEmpty()
         || job.getKeepCheckpoint()
         || StoreNeeds.any(job)
-        || StoreNeeds.forResult(job);
+        || StoreNeeds.forResult(job)
+        || !job.getNotify().isEmpty();
   }
 
   /** New settings must share half as much again, or each run of like jobs would get its own. */

@@ -1,0 +1,75 @@
+package squall.core.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import squall.core.model.Codecs;
+import squall.core.model.Store;
+import squall.core.proto.Totals;
+import squall.core.proto.WebhookEvent;
+import squall.core.proto.WebhookStep;
+
+/**
+ * What webhooks have yet to be told. Each has a line of its own, in the order of the next tries.
+ */
+public final class WebhookEvents {
+  private static final int IN_PAGE = 32;
+
+  private final Store store;
+  private final ApplyContext now;
+  private final Queues queues;
+
+  WebhookEvents(Store store, ApplyContext now, Queues queues) {
+    this.store = store;
+    this.now = now;
+    this.queues = queues;
+  }
+
+  void add(WebhookEvent.Builder event) {
+    put(event.setAtMs(now.wallMs).setDueMs(now.wallMs).build());
+  }
+
+  public void take(WebhookStep step) {
+    byte[] key = TableKeys.webhookEvent(step.getBefore());
+    if (store.get(key) != null) {
+      store.delete(key);
+      count(-1);
+      if (step.hasAfter()) {
+        put(step.getAfter());
+      }
+    }
+  }
+
+  /** A webhook's next few, or with no name the first of each. */
+  List<WebhookEvent> next(String webhook) {
+    if (!webhook.isEmpty()) {
+      byte[] line = TableKeys.webhookEvents(webhook);
+      return read(line, TableKeys.after(line), IN_PAGE);
+    }
+    List<WebhookEvent> firsts = new ArrayList<>();
+    byte[] from = TableKeys.WEBHOOK_EVENTS;
+    while (firsts.addAll(read(from, TableKeys.after(TableKeys.WEBHOOK_EVENTS), 1))) {
+      from = TableKeys.after(TableKeys.webhookEvents(firsts.getLast().getWebhook()));
+    }
+    return firsts;
+  }
+
+  private List<WebhookEvent> read(byte[] from, byte[] to, int limit) {
+    List<WebhookEvent> events = new ArrayList<>();
+    store.scan(
+        from,
+        to,
+        (_, event) ->
+            events.add(Codecs.parse(WebhookEvent.parser(), event)) && events.size() < limit);
+    return events;
+  }
+
+  private void put(WebhookEvent event) {
+    store.put(TableKeys.webhookEvent(event), event.toByteArray());
+    count(1);
+  }
+
+  private void count(int change) {
+    Totals.Builder totals = queues.changeTotals();
+    totals.setWebhookEvents(totals.getWebhookEvents() + change);
+  }
+}

@@ -1,0 +1,139 @@
+package squall.server.jobs;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.server.jobs.Desk.array;
+import static squall.server.jobs.Desk.assertRefused;
+import static squall.server.jobs.Desk.job;
+import static squall.server.jobs.Desk.queue;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.AddWebhookRequest;
+import squall.api.SubmitRequest;
+import squall.api.SubmitSweepRequest;
+import squall.api.Verb;
+import squall.api.Webhook;
+import squall.server.TestCluster;
+
+class WebhooksTest {
+  private final Desk desk = new Desk();
+  private final TestCluster cluster = desk.cluster;
+  private final ListMultimap<String, String> posted = ArrayListMultimap.create();
+  private String problem = "";
+
+  @BeforeEach
+  void addReceiver() {
+    cluster.setPoster(
+        (webhook, eventId, body) -> {
+          posted.put(eventId, body);
+          return webhook.getName().equals("ci")
+              ? completedFuture(problem)
+              : new CompletableFuture<>();
+        });
+    add("ci", "http://localhost/");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1-3", "1-1100"})
+  void aSweepIsToldOfOnceWhenAllOfItHasEnded(String indexes) {
+    String sweep = desk.submit(notifying(indexes));
+    cluster.advance(5_000);
+    assertThat(posted.keys()).isEmpty();
+
+    desk.run(index -> index == 2 ? 1 : 0);
+    cluster.advance(30_000);
+    assertThat(posted.keys()).containsExactly(sweep + "_ended");
+    assertThat(posted.get(sweep + "_ended").getFirst())
+        .contains("\"passed\":false")
+        .containsPattern("\"failed\": ?1")
+        .doesNotContain("private");
+  }
+
+  @Test
+  void anEventIsRepeatedUntilItIsTakenAndOutlivesItsJob() {
+    problem = "HTTP 500";
+    String event = desk.submit(job("true").setNotify("ci")) + "_ended";
+    desk.run(_ -> 0);
+    desk.deleteQueue("default");
+    for (int spell = 0; spell < 5; spell++) {
+      cluster.advance(170_000);
+      assertThat(posted.removeAll(event)).isNotEmpty();
+    }
+
+    problem = "";
+    cluster.advance(400_000);
+    assertThat(posted.get(event)).singleElement().asString().contains("\"passed\":true");
+  }
+
+  @Test
+  void aSilentReceiverHoldsFewSocketsAndNoOtherUp() {
+    add("silent", "http://127.0.0.1/");
+    List<String> ofLive = List.of();
+    for (String webhook : List.of("silent", "ci")) {
+      var jobs = Collections.nCopies(500, job("true").setNotify(webhook).build());
+      ofLive = desk.submit(SubmitRequest.newBuilder().addAllJobs(jobs));
+    }
+    desk.act(Verb.VERB_CANCEL, queue("default"));
+    cluster.advance(5_000);
+
+    assertThat(posted.keys())
+        .containsAll(ofLive.stream().map(id -> id + "_ended").toList())
+        .hasSizeBetween(501, 532);
+  }
+
+  @Test
+  void onlyASweepThatMissesItsDeadlineIsLate() {
+    SubmitSweepRequest.Builder request = notifying("1-2");
+    request
+        .getOptionsBuilder()
+        .setDeadlineMs(desk.get(desk.submit(job("true"))).getSubmittedMs() + 60_000);
+    String prompt = desk.submit(request);
+    desk.run(_ -> 0);
+    String late = desk.submit(request);
+    cluster.advance(120_000);
+
+    assertThat(posted.keys()).containsExactlyInAnyOrder(prompt + "_ended", late + "_late");
+  }
+
+  @Test
+  void aJobCanNameOnlyAWebhookThatExists() {
+    assertRefused(400, () -> desk.submit(job("true").setNotify("http://localhost/")))
+        .contains("no webhook");
+  }
+
+  @Test
+  void aRepeatedAddGetsTheSameSecret() {
+    assertThat(add("ci", "http://[::1]/")).isEqualTo(add("ci", "http://[::1]/"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "http://ci.invalid/",
+        "http://127.0.0.1.invalid/",
+        "https://a@localhost/",
+        "ftp://localhost/",
+        "https://",
+        ""
+      })
+  void anAddressIsSecureOrOnLoopback(String url) {
+    assertRefused(400, () -> add("other", url));
+  }
+
+  private static SubmitSweepRequest.Builder notifying(String indexes) {
+    return array(indexes).setJob(job("test").setNotify("ci").putEnv("KEY", "private"));
+  }
+
+  private Webhook add(String name, String url) {
+    var request = AddWebhookRequest.newBuilder().setName(name).setUrl(url).setKey(name + url);
+    return cluster.call(cluster.front(1).webhooks()::addWebhook, request.build());
+  }
+}
