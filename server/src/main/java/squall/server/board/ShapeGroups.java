@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import squall.core.proto.Placement;
 import squall.core.proto.Shape;
 
 /**
@@ -32,7 +31,7 @@ final class ShapeGroups {
     Shape.Builder shared =
         shape.toBuilder().clearSetupKey().setMemoryMib(Integer.highestOneBit(shape.getMemoryMib()));
     if (shape.hasPlacement()) {
-      shared.setPlacement(Placement.newBuilder().setRecords(shape.getPlacement().getRecords()));
+      shared.getPlacementBuilder().clearNotOn().clearOnlyOn();
     }
     return byShape.computeIfAbsent(shared.build(), this::add);
   }
