@@ -65,6 +65,7 @@ final class LeaseRules {
   private final Set<Held> secondRuns = new HashSet<>();
   private long calmMs;
   private boolean restored;
+  private boolean lossDeclared;
   private final Set<JobId> secondRunsOfOriginal = new HashSet<>();
 
   /** The time up to the last entry, without outages. An election is no outage. */
@@ -110,6 +111,7 @@ final class LeaseRules {
     workingMs += Math.max(gapMs, shipments.getFirst().commands().getUnledMs());
     lastEntryMs = world.nowMs();
     List<Commands> all = shipments.stream().map(Shipment::commands).toList();
+    lossDeclared |= all.getFirst().getRollCall().getLossTerm() > 0;
     forEachPair(shipments.stream(), replies.stream(), this::renewals);
     forEachPair(shipments.stream(), replies.stream(), this::checkpoints);
     forEachPair(all.stream(), replies.stream(), this::finishes);
@@ -207,7 +209,8 @@ final class LeaseRules {
       secondRuns.add(lease);
     }
     Verdict earned = provisional.get(lease.job);
-    boolean mayHaveStartedOnce = granted.getSpec().getAtMostOnce() && before > 0 && earned == null;
+    boolean mayHaveStartedOnce =
+        granted.getSpec().getAtMostOnce() && (before > 0 || lossDeclared) && earned == null;
     boolean carried =
         granted.hasProvisional()
             ? underReview.containsEntry(lease.job, granted.getProvisional().getExitCode())
