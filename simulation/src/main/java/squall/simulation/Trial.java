@@ -109,6 +109,9 @@ final class Trial {
       nemesis.cause(Fault.POWER_LOSS_EVERYWHERE);
     }
     simulation.verify();
+    List<String> notifying = campaign.notifying();
+    simulation.await(
+        "the webhook", () -> notifying.stream().allMatch(stage.audit().webhooks()::knowsEndOf));
     if (follower != null) {
       simulation.await("the cursor", () -> follower.seen() == simulation.truth().submitted());
     }
@@ -266,6 +269,9 @@ final class Trial {
     }
     if (plan.steering()) {
       stage.repeat(2 * plan.submitGapMs(), storming, steerer::actOnAny);
+    }
+    if (plan.following()) {
+      campaign.addWebhook();
     }
     if (plan.floods()) {
       Flooder flooder = new Flooder(stage, simulation.servers(), simulation.submitter());

@@ -23,6 +23,7 @@ public final class Audit {
   private final Truth truth;
   private final StartRules starts;
   private final CutRules cuts;
+  private final WebhookRules webhooks;
   private final VerdictRules verdicts;
   private final List<LeaseRules> leases;
   private boolean watching = true;
@@ -35,6 +36,7 @@ public final class Audit {
     truth = new Truth(partitions);
     starts = new StartRules(trace, truth);
     verdicts = new VerdictRules(trace);
+    webhooks = new WebhookRules(trace, truth);
     cuts = new CutRules(world, trace, partitions);
     leases =
         IntStream.range(0, partitions)
@@ -57,6 +59,10 @@ public final class Audit {
   /** From now on a server may answer pulses long before it has written or applied an entry. */
   public void expectSlowCommits() {
     leases.forEach(LeaseRules::expectSlowCommits);
+  }
+
+  public WebhookRules webhooks() {
+    return webhooks;
   }
 
   public CutRules cuts() {

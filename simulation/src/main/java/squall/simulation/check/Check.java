@@ -29,6 +29,8 @@ public enum Check {
   RETRIES,
   /** A job with `at_most_once` starts no second time, even in a restored cluster. */
   AT_MOST_ONCE,
+  /** A webhook hears of no end or pass that has not happened. */
+  WEBHOOKS,
   /** A job that failed on a sound machine, and has no retries, does not pass. */
   VERDICTS,
   /** No job is timed out, as none runs for its limit, whatever its slices and wall clocks do. */

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import squall.api.AddWebhookRequest;
 import squall.api.JobSpec;
 import squall.api.Row;
 import squall.api.RowSet;
@@ -11,6 +13,7 @@ import squall.api.StageRowsReply;
 import squall.api.StageRowsRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.SweepOptions;
+import squall.api.Webhook;
 import squall.server.FrontConfig;
 import squall.simulation.check.Check;
 import squall.simulation.client.Submission.Receipt;
@@ -54,6 +57,7 @@ public final class Campaign {
   private final Map<Long, Long> allowancesMs = new HashMap<>();
 
   private boolean hasPools;
+  private String webhook = "";
   private long withheldMs;
 
   public Campaign(Stage stage, Wire wire, Submitter submitter) {
@@ -80,6 +84,26 @@ public final class Campaign {
    */
   public long withheldMs() {
     return withheldMs;
+  }
+
+  /** Once it is added, some submissions name it. */
+  public void addWebhook() {
+    var request =
+        AddWebhookRequest.newBuilder().setName("ci").setUrl("http://localhost/").setKey("ci");
+    wire.<Webhook>demand(
+        "Adding a webhook",
+        Check.WEBHOOKS,
+        (front, caller) -> front.webhooks().addWebhook(request.build(), caller),
+        added -> webhook = added.value().getName());
+  }
+
+  /** The jobs and sweeps whose ends the webhook is to hear of. */
+  public List<String> notifying() {
+    return submitter.receipts().stream()
+        .filter(
+            it -> !stage.audit().truth().job(it.ids().getFirst()).getSpec().getNotify().isEmpty())
+        .flatMap(it -> it.sweep().isEmpty() ? it.ids().stream() : Stream.of(it.sweep()))
+        .toList();
   }
 
   public void submitAny() {
@@ -235,6 +259,7 @@ public final class Campaign {
     if (stage.oneIn(2)) {
       spec.setCheckpointSignal("USR1").setSaveTimeMs(stage.anyScale(100, 2_000));
     }
+    spec.setNotify(!webhook.isEmpty() && stage.oneIn(2) ? webhook : "");
     spec.setAtMostOnce(spec.getRetries() == 0 && stage.oneIn(5));
     return spec.setPreempt(stage.oneIn(3)).build();
   }

@@ -13,6 +13,7 @@ import squall.replication.Node;
 import squall.replication.NodeConfig;
 import squall.replication.ReplicatedStateMachine;
 import squall.server.Front;
+import squall.server.call.Calls;
 import squall.server.host.transport.Positions;
 import squall.server.objects.StoreAccess;
 import squall.simulation.check.Check;
@@ -49,7 +50,18 @@ public final class ServerProcess {
     transport = platform.newLoop("transport");
     StoreAccess stores =
         new StoreAccess(config.clusterId(), _ -> stage.bucket(), transport, Positions.NONE);
-    front = Front.start(loop, node, setup.front(), stores, (_, _, _) -> new CompletableFuture<>());
+    front =
+        Front.start(loop, node, setup.front(), stores, (_, eventId, body) -> post(eventId, body));
+  }
+
+  /** To a receiver that is slow, and sometimes refuses. */
+  private CompletableFuture<String> post(String eventId, String body) {
+    boolean refuses = stage.oneIn(20);
+    if (!refuses) {
+      stage.audit().webhooks().taken(eventId, body);
+    }
+    return Calls.after(transport, stage.anyScale(1, 2_000))
+        .thenApply(_ -> refuses ? "HTTP 500" : "");
   }
 
   public Node node() {
