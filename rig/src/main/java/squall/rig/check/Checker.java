@@ -38,11 +38,11 @@ public final class Checker {
    * Starts an empty history.
    *
    * @param skewMs how far the clocks of any two recorders may differ
-   * @param toleratedServers how many servers can be down while every partition has a majority
+   * @param tolerated in how many zones servers can be down while every partition has a majority
    */
-  public Checker(long skewMs, int toleratedServers, Findings findings) {
+  public Checker(long skewMs, int tolerated, Zones zones, Findings findings) {
     this.skewMs = skewMs;
-    outages = new Outages(toleratedServers);
+    outages = new Outages(tolerated, zones);
     orphans = new Orphans(findings);
     Backlog backlog = new Backlog();
     holders = new Holders(findings, orphans, backlog);

@@ -7,14 +7,18 @@ import java.util.List;
 import java.util.Set;
 import squall.rig.history.ServerChange;
 
-/** The times at which so many servers were out that a partition may have had no majority. */
+/**
+ * The times at which servers were out in so many zones that a partition may have had no majority.
+ */
 final class Outages {
   private record Change(long atMs, String server, boolean down) {}
 
   private final int tolerated;
+  private final Zones zones;
   private final List<Change> changes = new ArrayList<>();
 
-  Outages(int tolerated) {
+  Outages(int tolerated, Zones zones) {
+    this.zones = zones;
     this.tolerated = tolerated;
   }
 
@@ -37,7 +41,7 @@ final class Outages {
       } else {
         down.remove(change.server());
       }
-      if (down.size() > tolerated) {
+      if (down.stream().map(zones::of).distinct().count() > tolerated) {
         long endMs = i + 1 < changes.size() ? changes.get(i + 1).atMs() : untilMs;
         totalMs += Math.max(0, Math.min(endMs, untilMs) - Math.max(change.atMs(), fromMs));
       }

@@ -8,6 +8,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import squall.rig.check.Checker;
+import squall.rig.check.Zones;
 import squall.rig.history.Event;
 import squall.rig.history.ServerChange;
 import squall.rig.part.Part;
@@ -40,6 +41,7 @@ final class Referee {
   Referee(
       Script script,
       Cast cast,
+      Zones zones,
       BlockingQueue<Delivery> deliveries,
       AcceptedIds accepted,
       Observer observer) {
@@ -51,9 +53,9 @@ final class Referee {
     this.observer = observer;
     playing = new HashSet<>(cast.parts());
     score = new Scorekeeper(script.scenario(), script.cluster().servers(), observer::fault);
-    // With three replicas of each partition, any two servers may hold the majority of one.
+    // With three replicas of each partition, any two zones may hold the majority of one.
     int tolerated = script.cluster().servers().size() < 3 ? 0 : 1;
-    checker = new Checker(cast.skewMs(), tolerated, score);
+    checker = new Checker(cast.skewMs(), tolerated, zones, score);
   }
 
   /** Deals with what has arrived, or waits a moment. Returns whether nothing was left. */

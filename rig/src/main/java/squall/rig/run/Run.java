@@ -20,6 +20,7 @@ import squall.api.SetTeamRequest;
 import squall.api.Token;
 import squall.client.ConnectionSettings;
 import squall.client.SquallClient;
+import squall.rig.check.Zones;
 import squall.rig.part.PartId;
 import squall.rig.part.RunClock;
 import squall.rig.part.Script;
@@ -111,12 +112,13 @@ public final class Run {
     try (AcceptedIds accepted = new AcceptedIds(options.dir().resolve("accepted-ids"));
         Statuses statuses = new Statuses(script.cluster());
         Intake intake = new Intake(listen, script, cast.parts(), deliveries, observer::note)) {
+      Zones zones = statuses.zones(script.cluster().servers());
       if (cast.keepers() > 0) {
         intake.announce(
-            new Targets(script, statuses), PartId.all(PartId.Role.SERVER, cast.keepers()));
+            new Targets(script, statuses, zones), PartId.all(PartId.Role.SERVER, cast.keepers()));
       }
       startParts.accept(intake.address());
-      Referee referee = new Referee(script, cast, deliveries, accepted, observer);
+      Referee referee = new Referee(script, cast, zones, deliveries, accepted, observer);
       return new Match(script, options, referee, observer).play(intake, cast, deliveries);
     }
   }

@@ -121,9 +121,10 @@ final class EventReader {
 
   private static ServerFault fault(Table table, String kind, double atS, Pace pace) {
     Target target =
-        switch (table.oneOf("target", "leader", "any", "all")) {
+        switch (table.oneOf("target", "leader", "any", "zone", "all")) {
           case "leader" -> Target.LEADER;
           case "any" -> Target.ANY;
+          case "zone" -> Target.ZONE;
           default -> Target.ALL;
         };
     Effect effect = effect(table, kind);

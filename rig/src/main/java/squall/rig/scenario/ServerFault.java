@@ -11,6 +11,8 @@ public record ServerFault(long atMs, Target target, Effect effect, long forMs, l
   public enum Target {
     LEADER,
     ANY,
+    /** The leader, and every server in its zone. */
+    ZONE,
     ALL
   }
 

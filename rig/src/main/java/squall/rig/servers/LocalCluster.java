@@ -129,7 +129,8 @@ public final class LocalCluster implements AutoCloseable {
     arguments.add("--dir=" + dir.resolve("cluster"));
     arguments.add("--lease=" + options.lease().toMillis() + "ms");
     for (int i = 0; i < urls.size(); i++) {
-      arguments.add("--server=" + name(i) + "=" + urls.get(i).host() + ":" + urls.get(i).port());
+      arguments.add(
+          "--server=" + name(i) + "=" + urls.get(i).host() + ":" + urls.get(i).port() + zone(i));
     }
     if (options.partitions() > 0) {
       arguments.add("--partitions=" + options.partitions());
@@ -213,6 +214,13 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     return true;
+  }
+
+  /** Servers take three zones in turn, if the scenario hits one. */
+  private String zone(int server) {
+    return scenario.serverFaults().stream().anyMatch(it -> it.target() == ServerFault.Target.ZONE)
+        ? "@zone-" + server % 3
+        : "";
   }
 
   private static String name(int server) {

@@ -1,6 +1,7 @@
 package squall.rig.servers;
 
 import io.grpc.StatusRuntimeException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import squall.api.AdminGrpc;
@@ -11,6 +12,7 @@ import squall.client.Channels;
 import squall.client.ConnectionSettings;
 import squall.client.FrameChannel;
 import squall.client.ServerUrl;
+import squall.rig.check.Zones;
 
 /** Asks one particular server what it knows of the cluster. */
 public final class Statuses implements AutoCloseable {
@@ -35,6 +37,15 @@ public final class Statuses implements AutoCloseable {
     } finally {
       channel.close();
     }
+  }
+
+  /** By the first of these servers that answers. */
+  public Zones zones(List<ServerUrl> servers) {
+    return fromAny(servers).map(Zones::in).orElse(Zones.NONE);
+  }
+
+  Optional<ClusterStatus> fromAny(List<ServerUrl> servers) {
+    return servers.stream().map(this::from).flatMap(Optional::stream).findFirst();
   }
 
   /** Whether a server has caught up and serves, by its own account. */

@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import squall.api.ClusterStatus;
 import squall.api.ServerStatus;
 import squall.client.ServerUrl;
+import squall.rig.check.Zones;
 import squall.rig.history.Hit;
 import squall.rig.part.Script;
 import squall.rig.scenario.Seeds;
@@ -24,10 +24,12 @@ public final class Targets {
 
   private final Script script;
   private final Statuses statuses;
+  private final Zones zones;
   private final List<ServerFault> faults;
   private final List<List<ServerUrl>> chosen = new ArrayList<>();
 
-  public Targets(Script script, Statuses statuses) {
+  public Targets(Script script, Statuses statuses, Zones zones) {
+    this.zones = zones;
     this.script = script;
     this.statuses = statuses;
     faults = script.scenario().serverFaults();
@@ -49,13 +51,8 @@ public final class Targets {
     if (fault.target() == ServerFault.Target.ALL || candidates.isEmpty()) {
       return candidates;
     }
-    ClusterStatus status =
-        candidates.stream()
-            .map(statuses::from)
-            .flatMap(Optional::stream)
-            .findFirst()
-            .orElse(ClusterStatus.getDefaultInstance());
-    boolean leader = fault.target() == ServerFault.Target.LEADER;
+    ClusterStatus status = statuses.fromAny(candidates).orElse(ClusterStatus.getDefaultInstance());
+    boolean leader = fault.target() != ServerFault.Target.ANY;
     if (leader) {
       // A tie goes against the later server, since people watch the first one's dashboard.
       Collections.reverse(candidates);
@@ -70,7 +67,12 @@ public final class Targets {
                     .map(ServerStatus::getLeaders)
                     .map(leads -> leader ? leads : 0)
                     .orElse(-1));
-    return List.of(Collections.max(candidates, fitness));
+    ServerUrl first = Collections.max(candidates, fitness);
+    if (fault.target() != ServerFault.Target.ZONE) {
+      return List.of(first);
+    }
+    String zone = zones.of(first.toString());
+    return candidates.stream().filter(server -> zones.of(server.toString()).equals(zone)).toList();
   }
 
   private List<ServerUrl> unharmedAt(long atMs) {

@@ -10,6 +10,7 @@ import static squall.rig.check.Story.succeeded;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
@@ -33,6 +34,7 @@ class CheckerTest {
       new Checker(
           SKEW_MS,
           1,
+          new Zones(Map.of("a", "east", "a2", "east", "b", "west")),
           new Findings() {
             @Override
             public void trouble(String what) {
@@ -266,6 +268,14 @@ class CheckerTest {
     }
 
     @Test
+    void orOnlyOneZone() {
+      story.server("a", ServerChange.Kind.KIND_DOWN);
+      story.server("a2", ServerChange.Kind.KIND_DOWN);
+      orphanStillRunsAfter(61);
+      breaks(5, "61.0 s after its machine vanished");
+    }
+
+    @Test
     void butTimeWithoutAMajorityDoesNotCount() {
       story.server("a", ServerChange.Kind.KIND_DOWN);
       story.server("b", ServerChange.Kind.KIND_DOWN);
@@ -408,7 +418,7 @@ class CheckerTest {
         List<Event> events = new ArrayList<>(story.events());
         Collections.shuffle(events, random);
         events.removeIf(event -> !event.hasBatch() && random.nextInt(4) == 0);
-        Checker fresh = new Checker(SKEW_MS, 1, Findings.NONE);
+        Checker fresh = new Checker(SKEW_MS, 1, Zones.NONE, Findings.NONE);
         events.forEach(fresh::accept);
         assertThat(fresh.finish()).as("seed %d", seed).isEmpty();
       }

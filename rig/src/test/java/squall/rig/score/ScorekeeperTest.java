@@ -11,6 +11,7 @@ import squall.client.ServerUrl;
 import squall.rig.check.Checker;
 import squall.rig.check.Story;
 import squall.rig.check.Story.Holder;
+import squall.rig.check.Zones;
 import squall.rig.history.Batch;
 import squall.rig.history.Calls;
 import squall.rig.history.Event;
@@ -55,7 +56,7 @@ class ScorekeeperTest {
             ScenarioReader.parse(firstKeys + SCENARIO + lastKeys, "test", null, null),
             ServerUrl.parseList("http://a"),
             _ -> {});
-    Checker checker = new Checker(0, 1, score);
+    Checker checker = new Checker(0, 1, Zones.NONE, score);
     for (Event event : story.events()) {
       checker.accept(event);
       score.accept(event);

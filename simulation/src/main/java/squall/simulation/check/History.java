@@ -13,6 +13,7 @@ import squall.rig.check.Checker;
 import squall.rig.check.Evidence;
 import squall.rig.check.Findings;
 import squall.rig.check.Violation;
+import squall.rig.check.Zones;
 import squall.rig.history.Batch;
 import squall.rig.history.Event;
 import squall.rig.history.Mark;
@@ -53,7 +54,7 @@ public final class History {
                 leaseMs < SAFE_LEASE_MS, Check.LEASE_LASTS, "A healthy machine lost one.");
           }
         };
-    checker = new Checker(SKEW_MS, 0, findings);
+    checker = new Checker(SKEW_MS, 0, Zones.NONE, findings);
   }
 
   /** Is told the ID of each job that a worker or a submitter has news of. */

@@ -1,0 +1,52 @@
+#!/usr/bin/env bash
+# Plays one host's part in a run on many hosts. See "Many hosts" in docs/rig.md.
+#
+#   many-hosts.sh server K | fleet K | clients K | checker
+#
+# Every host gets the same variables:
+#   CLUSTER   the folder of `squall cluster init`, whose servers are named s1, s2 and so on
+#   SQUALL_SERVERS   their URLs, in that order
+#   CHECKER   HOST:PORT, where the checker listens
+#   START_AT  when the scenario begins, in Unix time: a minute after the last host is started
+#   SCENARIO, SCALE, FLEET_PARTS, CLIENT_PARTS
+#   RESULTS   a folder for the report, the logs and each second's counters
+#   STATE     a new folder, for a server's data and the checker's list of jobs
+set -euo pipefail
+
+squall=$(dirname "$0")/../squall
+role=${1:?Give a role: server, fleet, clients or checker}
+run=("${SCENARIO:?}" "--scale=${SCALE:?}" "--start-at=${START_AT:?}")
+IFS=, read -ra servers <<<"${SQUALL_SERVERS:?}"
+SQUALL_TOKEN=$(<"${CLUSTER:?}/admin.token")
+export SQUALL_TOKEN
+mkdir -p "${RESULTS:?}" "${STATE:?}"
+
+# They tell a host that is short of CPU, or whose network drops packets, from a slow server.
+record_counters() {
+  while sleep 1; do
+    printf 'time %(%s)T\n'
+    grep -hE '^(cpu |Tcp: [0-9]|Udp: [0-9]|pgpgout )' /proc/stat /proc/net/snmp /proc/vmstat
+  done >"$RESULTS/counters"
+}
+
+part() {
+  "$squall" rig part "${run[@]}" "--checker=${CHECKER:?}" "--dir=$RESULTS" "$@"
+}
+
+record_counters &
+trap 'kill $!' EXIT
+
+case $role in
+  server) part "--part=server:$2/${#servers[@]}" "--config=$CLUSTER/s$2/server.toml" "--data=$STATE/data" ;;
+  fleet) part "--part=fleet:$2/${FLEET_PARTS:?}" --connections-per-server=1000000 ;;
+  clients) part "--part=clients:$2/${CLIENT_PARTS:?}" ;;
+  checker)
+    until "$squall" cluster status --json >"$RESULTS/status" 2>&1 && grep -q '"healthy": *true' "$RESULTS/status"; do
+      ((EPOCHSECONDS < START_AT)) || { cat "$RESULTS/status" && exit 3; }
+      sleep 1
+    done
+    "$squall" rig run "${run[@]}" "--servers=$SQUALL_SERVERS" "--listen=0.0.0.0:${CHECKER##*:}" --keepers \
+      "--fleet-parts=$FLEET_PARTS" "--client-parts=$CLIENT_PARTS" "--dir=$STATE" "--report=$RESULTS/report.json"
+    ;;
+  *) echo "'$role' is no role. Give server, fleet, clients or checker." >&2 && exit 2 ;;
+esac
