@@ -37,7 +37,10 @@ record_counters &
 trap 'kill $!' EXIT
 
 case $role in
-  server) part "--part=server:$2/${#servers[@]}" "--config=$CLUSTER/s$2/server.toml" "--data=$STATE/data" ;;
+  server)
+    cp -a "$CLUSTER/s$2" "$STATE/server"
+    part "--part=server:$2/${#servers[@]}" "--config=$STATE/server/server.toml"
+    ;;
   fleet) part "--part=fleet:$2/${FLEET_PARTS:?}" --connections-per-server=1000000 ;;
   clients) part "--part=clients:$2/${CLIENT_PARTS:?}" ;;
   checker)
