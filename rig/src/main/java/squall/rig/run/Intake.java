@@ -81,7 +81,11 @@ final class Intake implements AutoCloseable {
             });
   }
 
+  /** A run that was cut short has no more faults, which would only hit the reading back. */
   private synchronized void tell(PartId part, Hit hit) {
+    if (!toldToStop.isEmpty()) {
+      return;
+    }
     untold.put(part, hit);
     try {
       if (connected.containsKey(part)) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import squall.client.ConnectionSettings;
 import squall.rig.history.Event;
 import squall.rig.history.Hit;
+import squall.rig.check.Zones;
 import squall.rig.part.Actor;
 import squall.rig.part.Part;
 import squall.rig.part.PartId;
@@ -70,7 +71,7 @@ class IntakeTest {
           Statuses statuses = new Statuses(script.cluster());
           Intake intake =
               new Intake(address, script, keepers, new LinkedBlockingQueue<>(), _ -> {})) {
-        intake.announce(new Targets(script, statuses), keepers);
+        intake.announce(new Targets(script, statuses, Zones.NONE), keepers);
         for (PartId keeper : keepers) {
           Listener listener = new Listener(new LinkedBlockingQueue<>());
           Future<?> _ =
