@@ -14,6 +14,7 @@ package squall.server;
  *     the rest at once
  * @param startedShare the part of the heap that started jobs may fill
  * @param lanesShare the part of the heap that lanes and queues may fill
+ * @param connections how many a server can hold
  */
 public record Thresholds(
     int manyWorkers,
@@ -21,6 +22,19 @@ public record Thresholds(
     int jobsInFlight,
     int smallQueueSlices,
     double startedShare,
-    double lanesShare) {
-  public static final Thresholds DEFAULT = new Thresholds(500, 2_000, 20_000, 1, 0.4, 0.15);
+    double lanesShare,
+    int connections) {
+  public static final Thresholds DEFAULT =
+      new Thresholds(500, 2_000, 20_000, 1, 0.4, 0.15, Integer.MAX_VALUE);
+
+  public Thresholds withConnections(int most) {
+    return new Thresholds(
+        manyWorkers,
+        smallFleetSlots,
+        jobsInFlight,
+        smallQueueSlices,
+        startedShare,
+        lanesShare,
+        most);
+  }
 }

@@ -65,7 +65,7 @@ public final class SquallServer {
             shareOfHeap(512 << 20),
             Runtime.getRuntime().maxMemory(),
             config.heavySaveBytesPerSecond(),
-            Thresholds.DEFAULT);
+            Thresholds.DEFAULT.withConnections(maxConnections(config)));
     Divergences divergences = new Divergences(config.self().name());
     node =
         Node.open(
@@ -214,8 +214,7 @@ public final class SquallServer {
         front::entryMs);
   }
 
-  private static ApiServer.Options apiOptions(
-      ServerConfig config, @Nullable TlsFiles tls, int cores) {
+  private static int maxConnections(ServerConfig config) {
     long files = Connections.openFileLimit();
     int room = Connections.roomUnder(files);
     if (config.maxConnections() > room) {
@@ -223,11 +222,16 @@ public final class SquallServer {
           "max_connections is %d, but the limit of %d open files leaves room for %d."
               .formatted(config.maxConnections(), files, room));
     }
+    return config.maxConnections() == 0 ? room : config.maxConnections();
+  }
+
+  private static ApiServer.Options apiOptions(
+      ServerConfig config, @Nullable TlsFiles tls, int cores) {
     return new ApiServer.Options(
         config.listen(),
         tls,
         Math.clamp(cores / 2, 1, 8),
-        config.maxConnections() == 0 ? room : config.maxConnections(),
+        maxConnections(config),
         shareOfHeap(1 << 30) / 2,
         // Most of these wait outside the heap, where the JVM allows as much again.
         Runtime.getRuntime().maxMemory() / 5,

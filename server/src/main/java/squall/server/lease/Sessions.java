@@ -46,6 +46,9 @@ public final class Sessions {
 
   private static final int SWEEP_MS = 1_000;
 
+  /** When a zone goes, its servers' workers need the places that its machines still hold here. */
+  private static final double NEARLY_FULL = 0.75;
+
   final Loop loop;
   final Partitions partitions;
   final Mailbox mailbox;
@@ -285,6 +288,9 @@ public final class Sessions {
       noteGone(session);
       if (session.heardMs < silentSinceMs) {
         session.close(Refusal.Kind.UNAVAILABLE.because("Nothing was heard for a whole lease."));
+      } else if (count > thresholds.connections() * NEARLY_FULL) {
+        session.close(
+            Refusal.Kind.UNAVAILABLE.because("A renewal is late, and this server is nearly full."));
       }
     }
     loop.schedule(SWEEP_MS, this::sweep);

@@ -1,5 +1,6 @@
 package squall.server.lease;
 
+import java.util.List;
 import squall.api.Order;
 import squall.replication.Cluster;
 import squall.server.FrontParts;
@@ -7,7 +8,8 @@ import squall.server.FrontParts;
 /**
  * Sends workers that have room away from a server that is cut off from a partition, or has gone
  * back in time. A worker leaves by itself only when its own leases cannot be renewed, so an idle
- * one would wait here for ever. A slow server sends all its workers away. The front's loop owns it.
+ * one would wait here for ever. A slow server sends all its workers away, if the others have room.
+ * The front's loop owns it.
  */
 public final class WorkerRedirector {
   private static final int STEP_MS = 1_000;
@@ -21,6 +23,9 @@ public final class WorkerRedirector {
   /** The others are known to be well. */
   private static final int SHARES_IF_SLOW = 3;
 
+  /** The rest of a server's connections are left for callers. */
+  private static final double WORKERS_SHARE = 0.875;
+
   private final FrontParts parts;
   private final Sessions sessions;
   private long stepsCutOff;
@@ -32,7 +37,7 @@ public final class WorkerRedirector {
 
   /** Takes a step, now and from now on. */
   public void start() {
-    boolean slow = parts.cluster().isSlow();
+    boolean slow = parts.cluster().isSlow() && othersHaveRoom();
     boolean cutOff =
         parts.cluster().hasGoneBack()
             || (parts.board().anyStalled()
@@ -47,5 +52,13 @@ public final class WorkerRedirector {
           .forEach(session -> session.order(Order.ORDER_MOVE));
     }
     parts.loop().schedule(STEP_MS, this::start);
+  }
+
+  /** It takes each server to be like this one, as the {@link Balancer} keeps them even. */
+  private boolean othersHaveRoom() {
+    List<Cluster.Member> servers = parts.cluster().members();
+    long others = servers.stream().filter(Cluster.Member::reachable).count() - 1;
+    return (double) sessions.count() * servers.size()
+        <= WORKERS_SHARE * parts.config().thresholds().connections() * Math.max(1, others);
   }
 }

@@ -21,7 +21,7 @@ class ShortJobsTest {
 
   @Test
   void aSlotWaitsAboutABeatForItsNextJob() {
-    var crowded = new Thresholds(MACHINES, 0, 20_000, 1, 0.4, 0.15);
+    var crowded = new Thresholds(MACHINES, 0, 20_000, 1, 0.4, 0.15, Integer.MAX_VALUE);
     var config = new FrontConfig(30_000, 0, 256 << 20, Long.MAX_VALUE, 1 << 20, crowded);
     TestCluster cluster = new TestCluster(1, 1, 3, config);
     JobSpec job = JobSpec.newBuilder().addCommand("" + JOB_MS).build();

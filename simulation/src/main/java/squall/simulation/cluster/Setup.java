@@ -47,6 +47,11 @@ public record Setup(int servers, int replicas, int partitions, FrontConfig front
     return withFront(leaseMs(), backlogLimit(), bytes, front.thresholds());
   }
 
+  public Setup withConnections(int most) {
+    return withFront(
+        leaseMs(), backlogLimit(), bufferBytes(), front.thresholds().withConnections(most));
+  }
+
   public Setup withTuning(Tuning other) {
     return new Setup(servers, replicas, partitions, front, other);
   }
@@ -68,7 +73,8 @@ public record Setup(int servers, int replicas, int partitions, FrontConfig front
             small.jobsInFlight(),
             small.smallQueueSlices(),
             small.startedShare(),
-            small.lanesShare() + bytes / front.heapBytes());
+            small.lanesShare() + bytes / front.heapBytes(),
+            small.connections());
     return withFront(leaseMs(), backlogLimit(), bufferBytes(), larger);
   }
 

@@ -20,6 +20,9 @@ public final class ClientConnection {
       AttributeKey.valueOf(ClientConnection.class, "state");
   private static final int NO_RANK = Integer.MAX_VALUE;
 
+  /** A caller's next call may follow within this. A worker whose stream ended has gone. */
+  private static final long BETWEEN_CALLS_MS = 3_000;
+
   final Channel channel;
   final CallLoop loop;
 
@@ -53,6 +56,8 @@ public final class ClientConnection {
   /** Of the most important call that it has carried. The accepting thread reads it too. */
   private volatile int bestRank = NO_RANK;
 
+  private volatile long unusedFromMs = Long.MAX_VALUE;
+
   ClientConnection(Channel channel, CallLoop loop) {
     this.channel = channel;
     this.loop = loop;
@@ -63,6 +68,18 @@ public final class ClientConnection {
   static boolean carriesWorkersCalls(Channel channel) {
     ClientConnection connection = channel.attr(KEY).get();
     return connection != null && connection.isWorkers();
+  }
+
+  /** With no call open it soon counts as unused, and a full server gives its place away. */
+  void noteOpenCalls(int calls) {
+    unusedFromMs =
+        calls > 0 ? Long.MAX_VALUE : CallLoop.nowMs() + (isWorkers() ? 0 : BETWEEN_CALLS_MS);
+  }
+
+  /** Any thread may ask. */
+  static boolean isUnusedAt(Channel channel, long nowMs) {
+    ClientConnection connection = channel.attr(KEY).get();
+    return connection != null && nowMs >= connection.unusedFromMs;
   }
 
   public EventLoop thread() {

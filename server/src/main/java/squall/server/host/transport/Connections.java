@@ -6,25 +6,34 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import squall.platform.real.RocksStore;
 
 /**
  * Keeps clients' connections clear of the open-file limit. A few more are accepted for a moment, so
  * that they can be told to go elsewhere, or, if they are a worker's, take the place of a caller's.
- * Those that have shown no valid token are bounded by the heap too, and make way for new ones. Any
- * thread may call.
+ * Those that have shown no valid token are bounded by the heap too, and make way for new ones, as
+ * do those with no call open. Any thread may call.
  */
 public final class Connections {
   private static final int MAX_OVER_LIMIT = 128;
 
+  /** A socket that was dropped keeps its file until its own loop has closed it. */
+  private static final int MAX_CLOSING = 64;
+
+  /** How many connections each newcomer looks at for an unused one. */
+  private static final int SEARCHED = 256;
+
   /** The store, the log, the peers, the jars, and connections that are over the limit. */
-  private static final int RESERVED_FILES = RocksStore.MAX_OPEN_FILES + 384 + MAX_OVER_LIMIT;
+  private static final int RESERVED_FILES =
+      RocksStore.MAX_OPEN_FILES + 320 + MAX_OVER_LIMIT + MAX_CLOSING;
 
   private static final long OVER_LIMIT_FOR_S = 3;
 
@@ -46,6 +55,11 @@ public final class Connections {
 
   /** Admitted, with no valid token so far, and since when. Oldest first. */
   private final SequencedMap<Channel, Long> strangers = new LinkedHashMap<>();
+
+  /** Admitted, with a valid token. The search for an unused one goes round them. */
+  private final SequencedSet<Channel> known = new LinkedHashSet<>();
+
+  private final Set<Channel> closing = new HashSet<>();
 
   public Connections(int limit) {
     this.limit = limit;
@@ -79,13 +93,16 @@ public final class Connections {
       admitted.decrementAndGet();
       evict(oldest.getKey());
     }
+    if (admitted.get() >= limit) {
+      evictUnused(nowMs);
+    }
     if (admitted.get() < limit) {
       admitted.incrementAndGet();
       strangers.put(channel, nowMs);
       maybeCallers.add(channel);
     } else {
       if (overLimit.size() >= MAX_OVER_LIMIT) {
-        ClientConnection.drop(overLimit.getFirst());
+        evict(overLimit.getFirst());
       }
       overLimit.add(channel);
       var _ = timers.schedule(() -> dropIfOverLimit(channel), OVER_LIMIT_FOR_S, SECONDS);
@@ -106,31 +123,56 @@ public final class Connections {
         evict(oldest);
       }
     }
-    return !overLimit.contains(channel);
+    return !overLimit.contains(channel) && !closing.contains(channel);
   }
 
   synchronized void showedToken(Channel channel) {
-    strangers.remove(channel);
+    if (strangers.remove(channel) != null) {
+      known.add(channel);
+    }
+  }
+
+  private void evictUnused(long nowMs) {
+    for (int left = Math.min(SEARCHED, known.size()); left > 0; left--) {
+      Channel next = known.getFirst();
+      known.addLast(next);
+      if (ClientConnection.isUnusedAt(next, nowMs)) {
+        admitted.decrementAndGet();
+        evict(next);
+        return;
+      }
+    }
   }
 
   /** Closes one whose place has gone to another. */
   private void evict(Channel channel) {
     strangers.remove(channel);
     maybeCallers.remove(channel);
-    overLimit.add(channel);
+    known.remove(channel);
+    overLimit.remove(channel);
+    closing.add(channel);
+    paceAccepting(channel);
     ClientConnection.drop(channel);
+  }
+
+  /** Otherwise a rush takes the files that the store needs, and that stops the server. */
+  private void paceAccepting(Channel accepted) {
+    accepted.parent().config().setAutoRead(closing.size() < MAX_CLOSING);
   }
 
   private synchronized void dropIfOverLimit(Channel channel) {
     if (overLimit.contains(channel)) {
-      ClientConnection.drop(channel);
+      evict(channel);
     }
   }
 
   private synchronized void closed(Channel channel) {
     strangers.remove(channel);
     maybeCallers.remove(channel);
-    if (!overLimit.remove(channel)) {
+    known.remove(channel);
+    if (closing.remove(channel)) {
+      paceAccepting(channel);
+    } else if (!overLimit.remove(channel)) {
       admitted.decrementAndGet();
     }
   }

@@ -93,6 +93,11 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
     ClientConnection.drop(channel);
   }
 
+  private void forget(int id) {
+    calls.remove(id);
+    connection.noteOpenCalls(calls.size());
+  }
+
   private void check() {
     if (!usedSinceCheck && calls.isEmpty()) {
       ClientConnection.drop(channel);
@@ -151,6 +156,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
     }
     IncomingCall call = IncomingCall.of(endpoint, connection, exchange);
     calls.put(id, call);
+    connection.noteOpenCalls(calls.size());
     if (token.isCompletedExceptionally()) {
       call.fail(Calls.cause(token.exceptionNow()));
     } else {
@@ -233,7 +239,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
           case Frames.MESSAGE -> call.receive(payload);
           case Frames.HALF_CLOSE -> call.halfClose();
           default -> {
-            calls.remove(id);
+            forget(id);
             call.cancel();
           }
         }
@@ -260,14 +266,14 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public CompletableFuture<?> reply(Message reply, Runnable sent) {
-      calls.remove(id);
+      forget(id);
       write(frame(id, Frames.LAST_MESSAGE, reply), sent);
       return ENCODED;
     }
 
     @Override
     public void end(Status status, Metadata trailers, Runnable sent) {
-      calls.remove(id);
+      forget(id);
       if (reader.receiving == id) {
         reader.skipRest();
       }

@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import squall.api.Frames;
 import squall.api.JobRequest;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
@@ -286,6 +287,21 @@ class LoadSheddingTest {
         FrameClient.Answer refusal = late.call(JobsGrpc.getGetJobMethod(), READ);
         assertThat(refusal.status().getDescription()).contains("its limit");
         assertThat(refusal.hintMs()).isPositive();
+      }
+    }
+  }
+
+  @Test
+  void andAnyoneThatOfAWorkerWithNoCallOpen() throws IOException {
+    try (EchoServer small = new EchoServer(1);
+        FrameClient gone = new FrameClient(small, WORKER_PROTOCOL, WORKER)) {
+      gone.frame(
+          gone.call(LeasesGrpc.getWorkMethod(), RENEWAL).call(), Frames.MESSAGE, new byte[] {-1});
+      gone.flush();
+      assertThat(gone.read().status().isOk()).isFalse();
+
+      try (FrameClient user = new FrameClient(small, CLIENT_PROTOCOL, USER)) {
+        assertThat(user.call(JobsGrpc.getGetJobMethod(), READ).status().isOk()).isTrue();
       }
     }
   }
