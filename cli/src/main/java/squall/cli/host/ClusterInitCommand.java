@@ -58,7 +58,7 @@ final class ClusterInitCommand implements Callable<Integer> {
   @Option(
       names = "--partitions",
       paramLabel = "N",
-      description = "Fixed for good. Default: 4 for each server, and at least 12.")
+      description = "Fixed for good. Default: 2 or more for each server, and at least 12.")
   private @Nullable Integer partitions;
 
   @Option(names = "--replicas", paramLabel = "N", description = "1, 3 or 5. Default: 3.")

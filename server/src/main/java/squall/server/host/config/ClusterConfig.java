@@ -62,9 +62,12 @@ public record ClusterConfig(
         randomHex(8), randomHex(32), partitions, replicas, DEFAULT_LEASE, 0, servers);
   }
 
-  /** Enough to spread evenly over the founders, and over a few times as many servers. */
+  /**
+   * Enough to spread evenly over the founders, and over twice as many. Every server sends to every
+   * partition on each beat, so more would cost them all. See journal/nine-servers.md.
+   */
   public static int defaultPartitions(int servers) {
-    return Math.max(12, 4 * servers);
+    return servers * Math.max(2, Math.ceilDiv(12, servers));
   }
 
   public boolean tls() {
