@@ -33,6 +33,11 @@ part() {
   "$squall" rig part "${run[@]}" "--checker=${CHECKER:?}" "--dir=$RESULTS" "$@"
 }
 
+# A pause of the rig's own would be counted against the servers.
+driver() {
+  SQUALL_JAVA_OPTS="-XX:-UseG1GC -XX:-UseCompressedOops -XX:+UseZGC ${SQUALL_JAVA_OPTS:-}" part "$@"
+}
+
 record_counters &
 trap 'kill $!' EXIT
 
@@ -41,8 +46,8 @@ case $role in
     cp -a "$CLUSTER/s$2" "$STATE/server"
     part "--part=server:$2/${#servers[@]}" "--config=$STATE/server/server.toml"
     ;;
-  fleet) part "--part=fleet:$2/${FLEET_PARTS:?}" --connections-per-server=1000000 ;;
-  clients) part "--part=clients:$2/${CLIENT_PARTS:?}" ;;
+  fleet) driver "--part=fleet:$2/${FLEET_PARTS:?}" --connections-per-server=1000000 ;;
+  clients) driver "--part=clients:$2/${CLIENT_PARTS:?}" ;;
   checker)
     until "$squall" cluster status --json >"$RESULTS/status" 2>&1 && grep -q '"healthy": *true' "$RESULTS/status"; do
       ((EPOCHSECONDS < START_AT)) || { cat "$RESULTS/status" && exit 3; }
