@@ -242,6 +242,8 @@ public final class Partition {
   private void addHints(Commands commands, Replies.Builder replies) {
     if (commands.hasHintsSince()) {
       replies.setHints(state.queues.hints(commands.getHintsSince()));
+    } else if (commands.getOrdersCount() > 0) {
+      replies.setHints(state.queues.totalsHint().setTotalsOnly(true));
     }
   }
 

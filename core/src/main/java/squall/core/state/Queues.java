@@ -247,13 +247,15 @@ public final class Queues {
     return changedAt > version || version > now.index;
   }
 
+  public Hints.Builder totalsHint() {
+    return Hints.newBuilder()
+        .setVersion(now.index)
+        .setTotals(totals)
+        .setBranch(now.branch.getSeed());
+  }
+
   public Hints hints(long since) {
-    Hints.Builder hints =
-        Hints.newBuilder()
-            .setSince(since)
-            .setVersion(now.index)
-            .setTotals(totals)
-            .setBranch(now.branch.getSeed());
+    Hints.Builder hints = totalsHint().setSince(since);
     boolean known = queueChanges.reachesBackTo(since) && laneChanges.reachesBackTo(since);
     if (since == 0 || since > now.index || !known) {
       queues.values().forEach(queue -> hints.addQueues(queue.hint()));

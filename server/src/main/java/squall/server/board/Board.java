@@ -114,7 +114,7 @@ public final class Board implements HintListener {
   @Override
   public void heard(int partition, Hints hints) {
     PartitionHints view = partitions.get(partition);
-    view.heardMs = loop.nowMs();
+    view.heardMs = hints.getTotalsOnly() ? view.heardMs : loop.nowMs();
     view.diskShort = hints.getDiskShort();
     view.memory = hints.getMemory();
     boolean granted = view.grants();
@@ -122,7 +122,9 @@ public final class Board implements HintListener {
     // A full picture is taken even if it seems old: after a loss of data, versions start again.
     boolean rewound = hints.getFull() && hints.getSince() > hints.getVersion();
     boolean branched = hints.getBranch() != view.branch;
-    if (branched && !hints.getFull()) {
+    if (hints.getTotalsOnly()) {
+      view.takeTotals(hints);
+    } else if (branched && !hints.getFull()) {
       view.version = 0; // What it has may be of a lost history, so it asks for everything.
     } else if (hints.getVersion() > view.version || rewound || branched) {
       view.branch = hints.getBranch();
@@ -319,7 +321,7 @@ public final class Board implements HintListener {
 
   private void apply(PartitionHints view, Hints hints) {
     view.version = hints.getVersion();
-    view.totals = hints.getTotals();
+    view.takeTotals(hints);
     if (hints.getFull()) {
       dropAllBut(view, hints);
     }

@@ -11,8 +11,8 @@ import squall.server.call.SharedRead;
 import squall.server.route.Partitions;
 
 /**
- * Keeps the board current. Hints come with the answer to every entry, so a busy server never asks;
- * a quiet one leaves a question with each partition, to be answered when something changes.
+ * Keeps the board current. Hints come with the answers to entries, so a busy server never asks; a
+ * quiet one leaves a question with each partition, to be answered when something changes.
  */
 public final class HintPoller {
   /** Hints that are younger than this need no question. */

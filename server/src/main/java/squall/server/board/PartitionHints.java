@@ -2,6 +2,7 @@ package squall.server.board;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import squall.core.proto.Hints;
 import squall.core.proto.MemoryUse;
 import squall.core.proto.Totals;
 
@@ -29,9 +30,19 @@ final class PartitionHints {
   boolean cramped;
   MemoryUse memory = MemoryUse.getDefaultInstance();
 
+  /** Totals come more often than queues and lanes. */
+  private long totalsVersion;
+
   PartitionHints(int number) {
     this.number = number;
     bit = 1L << Math.min(number, 63);
+  }
+
+  void takeTotals(Hints hints) {
+    if (hints.getFull() || (hints.getBranch() == branch && hints.getVersion() > totalsVersion)) {
+      totals = hints.getTotals();
+      totalsVersion = hints.getVersion();
+    }
   }
 
   /** Whether it is worth asking for jobs. */

@@ -26,6 +26,17 @@ final class CommandBatch {
     return contents.stream().anyMatch(waiting -> waiting.command instanceof GrantJobs);
   }
 
+  /** The board must show what a grant or an action did by the time that it is answered. */
+  boolean needsHints() {
+    for (Waiting waiting : contents) {
+      Traffic traffic = waiting.command.traffic();
+      if (traffic == Traffic.GRANTS || traffic == Traffic.ACTIONS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   ByteString encode(Commands.Builder commands) {
     EntryLayout.Writer shipment = new EntryLayout.Writer();
     for (Waiting waiting : contents) {

@@ -104,6 +104,16 @@ public final class Linger {
     return Math.max(next(nowMs), roundUp(lastSentMs + 1, everyMs));
   }
 
+  /**
+   * A crowded server asks what has changed in queues and lanes only as often as its grants leave.
+   * Each answer repeats all that those still on their way will say. See journal/nine-servers.md.
+   */
+  boolean hintsAreDue(long lastAskedMs, long nowMs) {
+    return periodMs < SLOWEST_MS
+        || jobsAreShort
+        || nowMs >= roundUp(lastAskedMs + 1, periodMs * BEATS_FOR_GRANTS);
+  }
+
   /** With a quick beat it is the wait for earlier answers that gathers commands. */
   int entriesInFlight() {
     return 2 + periodMs * 2 / 5;

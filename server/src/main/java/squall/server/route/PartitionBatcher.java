@@ -61,6 +61,7 @@ final class PartitionBatcher {
   boolean leaderless;
 
   private long lastSentMs;
+  private long hintsAskedMs;
   private long lastTookMs;
   private long pausedUntilMs;
   private long sendAtMs = Long.MAX_VALUE;
@@ -247,10 +248,11 @@ final class PartitionBatcher {
     lastSentMs = shipment.sentMs;
     inFlight.add(shipment);
     Commands.Builder commands =
-        Commands.newBuilder()
-            .setWallMs(loop.wallMs())
-            .setLeaseMs(config.leaseMs())
-            .setHintsSince(hints.version(partition));
+        Commands.newBuilder().setWallMs(loop.wallMs()).setLeaseMs(config.leaseMs());
+    if (shipment.needsHints() || beat.hintsAreDue(hintsAskedMs, shipment.sentMs)) {
+      hintsAskedMs = shipment.sentMs;
+      commands.setHintsSince(hints.version(partition));
+    }
     cluster.propose(
         partition,
         shipment.encode(commands),
