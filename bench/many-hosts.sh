@@ -35,7 +35,7 @@ part() {
 
 # A pause of the rig's own would be counted against the servers.
 driver() {
-  SQUALL_JAVA_OPTS="-XX:-UseG1GC -XX:-UseCompressedOops -XX:+UseZGC ${SQUALL_JAVA_OPTS:-}" part "$@"
+  SQUALL_JAVA_OPTS="-XX:-UseG1GC -XX:-UseCompressedOops -XX:+UseZGC -Xmx8g ${SQUALL_JAVA_OPTS:-}" part "$@"
 }
 
 record_counters &
