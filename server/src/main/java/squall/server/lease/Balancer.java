@@ -17,7 +17,7 @@ public final class Balancer {
   /** A worker hears of it with its next answer, a few censuses later, so each moves only a part. */
   private static final int ROUNDS_TO_EVEN = 6;
 
-  private static final int MOST_IN_ROUND = 1_000;
+  private static final int MOST_IN_ROUND = 250;
 
   /** A server that workers have fled may not be able to take them back yet. */
   private static final int CALM_MS = 5_000;
