@@ -33,11 +33,6 @@ part() {
   "$squall" rig part "${run[@]}" "--checker=${CHECKER:?}" "--dir=$RESULTS" "$@"
 }
 
-# A pause of the rig's own would be counted against the servers.
-driver() {
-  SQUALL_JAVA_OPTS="-XX:-UseG1GC -XX:-UseCompressedOops -XX:+UseZGC -Xmx8g ${SQUALL_JAVA_OPTS:-}" part "$@"
-}
-
 record_counters &
 trap 'kill $!' EXIT
 
@@ -46,8 +41,12 @@ case $role in
     cp -a "$CLUSTER/s$2" "$STATE/server"
     part "--part=server:$2/${#servers[@]}" "--config=$STATE/server/server.toml"
     ;;
-  fleet) driver "--part=fleet:$2/${FLEET_PARTS:?}" --connections-per-server=1000000 ;;
-  clients) driver "--part=clients:$2/${CLIENT_PARTS:?}" ;;
+  fleet) part "--part=fleet:$2/${FLEET_PARTS:?}" --connections-per-server=1000000 --threads=3 ;;
+  clients)
+    # A pause of their own would be counted against the servers. Machines make too much garbage for this.
+    export SQUALL_JAVA_OPTS="-XX:-UseG1GC -XX:-UseCompressedOops -XX:+UseZGC -Xmx8g ${SQUALL_JAVA_OPTS:-}"
+    part "--part=clients:$2/${CLIENT_PARTS:?}"
+    ;;
   checker)
     until "$squall" cluster status --json >"$RESULTS/status" 2>&1 && grep -q '"healthy": *true' "$RESULTS/status"; do
       ((EPOCHSECONDS < START_AT)) || { cat "$RESULTS/status" && exit 3; }
