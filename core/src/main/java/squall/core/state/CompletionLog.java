@@ -20,6 +20,9 @@ import squall.core.proto.PlacedRun;
 public final class CompletionLog {
   private static final int JOBS_IN_BLOCK = 4_096;
 
+  /** A reader parses a whole block, however few of its runs it wants. */
+  private static final int RUNS_IN_BLOCK = 512;
+
   /** Up to this many indexes take less room as a list than as a bitmap. */
   static final int JOBS_IN_LIST = 16;
 
@@ -162,7 +165,7 @@ public final class CompletionLog {
 
   private void advance(int jobs) {
     end += jobs;
-    if (end - open.getFirstPosition() >= JOBS_IN_BLOCK) {
+    if (end - open.getFirstPosition() >= JOBS_IN_BLOCK || open.getRunsCount() >= RUNS_IN_BLOCK) {
       save();
     }
   }
