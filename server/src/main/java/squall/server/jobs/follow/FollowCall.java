@@ -117,6 +117,11 @@ final class FollowCall {
     if (!isNearEnd()) {
       return readInTurn(shared.searches, Following.FULL_PAGE);
     }
+    // Waiting cannot make a full page fuller, and its caller would fall behind until it had to
+    // search.
+    if (knownJobs() >= DEFAULT_PAGE) {
+      return readInTurn(shared.fetches, Following.FULL_PAGE);
+    }
     CompletableFuture<Boolean> turn = shared.reserve(target.scope(), asks.size(), patienceMs());
     if (turn == null) {
       return Calls.after(loop, patienceMs()).thenApply(_ -> answer(List.of(), true));
