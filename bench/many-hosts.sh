@@ -41,7 +41,7 @@ case $role in
     cp -a "$CLUSTER/s$2" "$STATE/server"
     part "--part=server:$2/${#servers[@]}" "--config=$STATE/server/server.toml"
     ;;
-  fleet) part "--part=fleet:$2/${FLEET_PARTS:?}" --connections-per-server=1000000 --threads=3 ;;
+  fleet) part "--part=fleet:$2/${FLEET_PARTS:?}" --connections-per-server=1000000 ;;
   clients)
     # A pause of their own would be counted against the servers. Machines make too much garbage for this.
     export SQUALL_JAVA_OPTS="-XX:-UseG1GC -XX:-UseCompressedOops -XX:+UseZGC -Xmx8g ${SQUALL_JAVA_OPTS:-}"

@@ -77,7 +77,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("peers", true), EpollIoHandler.newFactory());
     this.listener = bind(local);
-    loops.forEach(loop -> tick.pace(loop, Tick.SHORT_MS));
+    // A call passes here eight times, so only a server with few cores saves them by resting.
+    if (threads == 1) {
+      tick.pace(loops.next(), Tick.SHORT_MS);
+    }
   }
 
   @Override
