@@ -34,6 +34,9 @@ public final class ToyMachine implements StreamObserver<ServerMessage> {
   /** Its jobs stopped being movable just after it said that they were. */
   public boolean lingers;
 
+  /** Unless 0, it times its jobs, and reports each this long after it has freed its slots. */
+  public int withholdsMs;
+
   private final Hello hello;
   private final Loop loop;
   private final StreamObserver<WorkerMessage> server;
@@ -108,7 +111,18 @@ public final class ToyMachine implements StreamObserver<ServerMessage> {
   private void complete(Lease lease) {
     if (running.remove(lease)) {
       var result = CompleteRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
-      send(WorkerMessage.newBuilder().addReports(Report.newBuilder().setComplete(result)));
+      Runnable report =
+          () ->
+              send(WorkerMessage.newBuilder().addReports(Report.newBuilder().setComplete(result)));
+      if (withholdsMs == 0) {
+        report.run();
+      } else {
+        result
+            .setRanMs(Long.parseLong(lease.getCommandList().getLast()))
+            .setWithheldMs(withholdsMs);
+        send(WorkerMessage.newBuilder());
+        loop.schedule(withholdsMs, report);
+      }
     }
   }
 

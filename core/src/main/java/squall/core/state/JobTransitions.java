@@ -467,7 +467,7 @@ public final class JobTransitions {
       AttemptClock.Reading end =
           clock.end(job, verdict.getOutcome() == Outcome.OUTCOME_CANCELLED ? null : verdict);
       end.leastRunMs().ifPresent(record::setLeastRunMs);
-      meter.charge(job, clock.likelyMs(job, end.runTime(job), verdict.getOutcome()));
+      meter.charge(job, end.runTime(job), verdict.getOutcome());
       Verdict kept = objects.keepFiles(job, verdict);
       record
           .setVerdict(kept.getRanMs() == 0 ? kept : kept.toBuilder().clearRanMs().build())
@@ -506,7 +506,7 @@ public final class JobTransitions {
   private void endAttempt(Started job, Attempt.Builder attempt) {
     countMissedSave(job, attempt.getCause());
     long heldMs = job.heldBeforeMs() + RunTime.of(attempt).ms();
-    meter.charge(job, clock.likelyMs(job, RunTime.of(attempt), attempt.getOutcome()));
+    meter.charge(job, RunTime.of(attempt), attempt.getOutcome());
     attempts.add(job, attempt.build());
     objects.abandoned(job);
     halt(job);

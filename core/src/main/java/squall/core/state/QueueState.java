@@ -32,6 +32,9 @@ public final class QueueState {
   /** What its running attempts have been charged so far. See {@link SlotMeter}. */
   long advanceSlotMs;
 
+  /** As in {@link QueueHint}. */
+  long unusedSlotMs;
+
   /**
    * Some or all of its batches that have held or blocked jobs. Replicas that were upgraded at
    * different times differ in it, so it only answers a query, and decides nothing.
@@ -51,6 +54,7 @@ public final class QueueState {
     this(stored.getName());
     unfinished = stored.getUnfinished();
     advanceSlotMs = stored.getAdvanceSlotMs();
+    unusedSlotMs = stored.getUnusedSlotMs();
     setAside.addAll(stored.getSetAsideList());
     policy = stored.hasPolicy() ? stored.getPolicy() : null;
     permits = stored.hasPermits() ? new Permits(stored.getPermits()) : null;
@@ -62,7 +66,8 @@ public final class QueueState {
             .setName(name)
             .setUnfinished(unfinished)
             .addAllSetAside(setAside)
-            .setAdvanceSlotMs(advanceSlotMs);
+            .setAdvanceSlotMs(advanceSlotMs)
+            .setUnusedSlotMs(unusedSlotMs);
     if (policy != null) {
       stored.setPolicy(policy);
     }
@@ -115,7 +120,8 @@ public final class QueueState {
             .setName(name)
             .setUnfinished(unfinished)
             .setRunning(running)
-            .setRunningSlots(runningSlots);
+            .setRunningSlots(runningSlots)
+            .setUnusedSlotMs(unusedSlotMs);
     if (policy != null) {
       hint.setPolicy(policy);
     }

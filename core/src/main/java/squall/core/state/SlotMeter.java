@@ -11,6 +11,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import squall.api.Limits;
+import squall.api.Outcome;
+import squall.api.RunTime;
 import squall.core.model.Store;
 import squall.core.model.TeamKeys;
 import squall.core.proto.StoredMeter;
@@ -26,6 +28,9 @@ public final class SlotMeter {
   private static final long HOUR_MS = 3_600_000;
   private static final int HOURS_IN_DAY = 24;
   private static final int MOST_UNFILED = 1_000;
+
+  /** More than this comes of an outage, and says nothing of the next jobs. */
+  private static final int MOST_UNUSED_MS = 4_000;
 
   /** Between these, readings are a millisecond apart for each running job. */
   private static final int SHORTEST_PAUSE_MS = 1_000;
@@ -75,14 +80,28 @@ public final class SlotMeter {
     }
   }
 
-  /** For an attempt that is about to end, having run this long. */
-  void charge(Started job, long ms) {
+  /** For an attempt that is about to end. */
+  void charge(Started job, RunTime known, Outcome outcome) {
     if (isOn()) {
       QueueState queue = queues.change(job.batch.queue());
-      long slotMs = ms * job.slots();
+      long slotMs = clock.likelyMs(job, known, outcome) * job.slots();
       long paid = queue.running == 1 ? queue.advanceSlotMs : Math.min(slotMs, queue.advanceSlotMs);
       queue.advanceSlotMs -= paid;
       add(queue, slotMs - paid);
+      if (!known.atLeast()) {
+        countUnused(queue, job, known.ms());
+      }
+    }
+  }
+
+  /** The lease clock's steps err either way, and cancel out. */
+  private void countUnused(QueueState queue, Started job, long ranMs) {
+    long unusedMs =
+        Math.clamp(
+            now.clockMs - job.startedClockMs() - ranMs, -2L * ApplyContext.TICK_MS, MOST_UNUSED_MS);
+    queue.unusedSlotMs += unusedMs * job.slots();
+    if (queue.team != null) {
+      queue.team.unusedSlotMs += unusedMs * job.slots();
     }
   }
 

@@ -45,6 +45,8 @@ public final class Board implements HintListener {
   /** The partition that keeps queues' settings and the brake, and tells the others. */
   public static final int POLICY_HOME = 0;
 
+  private static final int AGEING_MS = 500;
+
   private final Loop loop;
   private final List<PartitionHints> partitions;
   private final Map<String, QueueView> queues = new LinkedHashMap<>();
@@ -61,6 +63,11 @@ public final class Board implements HintListener {
   private Consumer<QueueView> cappedListener = _ -> {};
 
   private @Nullable String diskShortage;
+
+  /** Those whose shares change with time. One that is given nothing has no hints to tell it so. */
+  private final Set<QueueView> ageing = new LinkedHashSet<>();
+
+  private long agedMs = Long.MIN_VALUE;
   private boolean prefixChanged;
   private long lastLine;
   private long grants;
@@ -328,6 +335,10 @@ public final class Board implements HintListener {
     for (QueueHint hint : hints.getQueuesList()) {
       update(named(hint.getName()), view, hint);
     }
+    if (view.heardMs >= agedMs + AGEING_MS) {
+      agedMs = view.heardMs;
+      ageing.removeIf(queue -> queue.age(agedMs));
+    }
     if (prefixChanged) {
       assignTeams();
     }
@@ -377,6 +388,9 @@ public final class Board implements HintListener {
         queue.isTeam()
             && !hint.getPolicy().getQueuePrefix().equals(part.hint.getPolicy().getQueuePrefix());
     queue.update(part, hint, view.heardMs);
+    if (!queue.used.isExact()) {
+      ageing.add(queue);
+    }
     changed(queue, view);
     noteIfCapped(queue);
     // What a lane claims of one kind of permits depends on the others.

@@ -36,6 +36,8 @@ public final class QueueView {
   private long unfinished;
   private long running;
   private long runningSlots;
+
+  final UsedSlots used = new UsedSlots();
   long secondRunOfferedMs = Long.MIN_VALUE / 2;
   private final PassedOver passedOver = new PassedOver();
 
@@ -95,6 +97,11 @@ public final class QueueView {
 
   void update(QueuePart part, QueueHint now, long nowMs) {
     QueueHint before = part.hint;
+    used.advance(nowMs, runningSlots);
+    // A part's total starts again when it has had no jobs.
+    if (before.getRunning() > 0 && now.getUnusedSlotMs() != 0) {
+      used.addUnused(now.getUnusedSlotMs() - before.getUnusedSlotMs());
+    }
     if (running > 0) {
       ranWidth = runningSlots / running;
       ranMs = nowMs;
@@ -106,6 +113,7 @@ public final class QueueView {
     if (before.hasPolicy() && now.getCalls() > before.getCalls()) {
       passedOver.heard(now.getPassedOverList(), nowMs);
     }
+
     part.setHint(now, nowMs);
     if (part.partition() == Board.POLICY_HOME) {
       policy = now.getPolicy();
@@ -119,6 +127,13 @@ public final class QueueView {
           .filter(lane -> lane.partition() == part.partition())
           .forEach(part::list);
     }
+  }
+
+  /** Lets time pass for its share. Returns whether more would make no difference. */
+  boolean age(long nowMs) {
+    used.advance(nowMs, runningSlots);
+    markStale(watchers);
+    return used.isExact();
   }
 
   /** Takes note of a change in one part. Returns whether that may start jobs again. */
@@ -202,9 +217,9 @@ public final class QueueView {
     return ~closedPartitions | PartitionHints.SHARED_BIT;
   }
 
-  /** Slots held for each unit of weight. The queue with the least is served first. */
+  /** Slots in use for each unit of weight. The queue with the least is served first. */
   double share() {
-    return (double) (runningSlots + pendingSlots) / weight();
+    return used.of(runningSlots + pendingSlots) / weight();
   }
 
   /**

@@ -114,6 +114,35 @@ class TeamsTest {
   }
 
   @Test
+  void aTeamOfShortJobsLosesNothingByTheSecondForWhichResultsAreWithheld() {
+    set(team("a"));
+    set(team("b"));
+    submitVaried("a-long", 3_000);
+    for (int i = 0; i < 3; i++) {
+      submitVaried("b-short", 500);
+    }
+    fleet.add(6, 16);
+    fleet.machines.forEach(machine -> machine.withholdsMs = 1_000);
+    cluster.advance(15_000);
+
+    assertThat(meanSlots("a-", 15_000, 96)).isCloseTo(48, withinPercentage(2));
+  }
+
+  @Test
+  void aTeamThatHadTheWholeFleetIsNotHeldToThatOnceItRunsNothing() {
+    set(team("a"));
+    set(team("b").setWeight(7));
+    fleet.add(4, 8);
+    fleet.machines.forEach(machine -> machine.withholdsMs = 1_000);
+    fleet.sweep(job("a-1", 2_000), 2_000);
+    cluster.advance(20_000);
+    submitVaried("b-1", 2_000);
+    cluster.advance(50_000);
+
+    assertThat(meanSlots("a-", 10_000, 32)).isBetween(3.0, 5.0);
+  }
+
+  @Test
   void theLimitCountsSlotsOverAllQueuesAndExplainNamesIt() {
     fleet.add(3, 16);
     set(team("a").setMaxSlots(10));
