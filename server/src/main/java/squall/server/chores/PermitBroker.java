@@ -58,6 +58,7 @@ public final class PermitBroker {
   private final SequencedSet<QueueView> called = new LinkedHashSet<>();
 
   private final SequencedSet<QueueView> uncalled = new LinkedHashSet<>();
+  private final Set<QueueView> deferred = new HashSet<>();
   private boolean reviewPlanned;
 
   public PermitBroker(
@@ -73,9 +74,22 @@ public final class PermitBroker {
     parts.loop().schedule(TURN_MS, this::turn);
   }
 
+  /** A team's review takes time for each of its queues, so one with many has fewer. */
   private void reviewSoon(QueueView queue) {
-    changed.add(queue);
-    planReview();
+    int delayMs = queue.isTeam() ? Math.min(TURN_MS, queue.lines().size()) : 0;
+    if (delayMs <= REVIEW_DELAY_MS) {
+      changed.add(queue);
+      planReview();
+    } else if (deferred.add(queue)) {
+      parts
+          .loop()
+          .schedule(
+              delayMs,
+              () -> {
+                deferred.remove(queue);
+                review(queue);
+              });
+    }
   }
 
   private void planReview() {
@@ -196,9 +210,10 @@ public final class PermitBroker {
 
   /** In the order in which they should get its permits. */
   private Iterable<LaneView> claimants(QueueView queue, QueuePart part) {
+    Iterable<LaneView> lanes = part.claimants();
     return Iterables.concat(
-        Iterables.filter(part.claimants(), lane -> !isResting(queue, lane)),
-        Iterables.filter(part.claimants(), lane -> isResting(queue, lane)));
+        Iterables.filter(lanes, lane -> !isResting(queue, lane)),
+        Iterables.filter(lanes, lane -> isResting(queue, lane)));
   }
 
   private boolean isResting(QueueView queue, LaneView lane) {
