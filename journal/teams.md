@@ -1,0 +1,44 @@
+# Teams
+
+A team with seven queues got 14 of 16 running jobs against a team with one. A cap of two jobs let two wide jobs take every slot.
+
+## A team is kept as a pool is
+
+It is a queue with no jobs of its own, whose policy has a prefix. Its permits count slots. So notices, generations, repairs after a loss,
+backups and the broker all serve it as they are. A new prefix is a new generation, since running jobs then change their team.
+
+Prefixes may not nest. With "the longest wins", a change to one team would move jobs out of another, whose permits would need issuing anew too.
+
+On the board a team is one `Rival` in each group, and ranks its own queues. With its share in each queue's rank, every grant would have moved all its queues.
+
+## Wide jobs under a limit
+
+Permits of one slot each can starve a wide job in two ways: narrow jobs take each as it comes back, or two partitions each hold half.
+So a team saves up for one wide lane at a time (`WideTurn`). A choice that sticks until the job starts was rejected on paper: two servers could stick to
+different lanes, and hold half the permits each for ever. The choice is therefore a function of the board.
+
+Saving for a job that fits no machine left a team with 5.8 of its 8 slots, although such a lane rests between tries. Asking the servers whether any machine
+fits (`WideFits`) brought that above 7.
+
+## Leases are not slots in use
+
+The rig showed shares of 25.21% and 74.79% for weights 1 and 3, and we took that for done. Real workers with jobs of a few seconds then missed by far.
+A worker frees a slot at once, but reports the result a second later, and leases short jobs ahead. So a job of 0.3 s counted for four times what it used.
+
+The first team's share of `usage`, in percent, on 32 slots of real workers over 45 s, one run each. Equal lengths make jobs end in waves. Varied ones are from half to 1.5 times as long.
+
+| Job lengths, and the right share | 3.1 s and 1.3 s: 50 | 2.3 s and 0.3 s: 25 | Both 2 s: 25 |
+|---|---|---|---|
+| Equal lengths: by leases | 59.0 | 53.4 | 26.2 |
+| Less the mean of unused slots over 5 s | 66.3 | 56.6 | 25.7 |
+| And swings damped by 0.9, up to the unused slots | 59.2 | 37.4 | 27.7 |
+| Over 20 s, and swings of up to three times that (kept) | 53.1 | 29.2 | 25.6 |
+| Varied lengths: the third design | 50.8 | 30.5 | 25.7 |
+| Varied lengths: the one kept | 49.9 | 25.3 | 24.9 |
+
+Taking off the unused slots alone made it worse. The count of short jobs swings, and long jobs keep what they gain at each swing. Damping is bounded by the
+unused slots, so it does nothing when jobs are long, where an overshoot would last.
+
+On toy machines, damping by 0.97 left one team with 5.6% for 25%. A team that is given nothing has no hints, so its estimate never aged. The board now ages estimates by itself.
+
+Jobs that all take the same few seconds still miss by 3 to 4 points. Feedback on the charged time itself should close that, and was not built.

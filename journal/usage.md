@@ -1,0 +1,19 @@
+# Usage
+
+Usage summed from an export was 58 slot-seconds of a true 106, since a job keeps 20 attempts. `delete` erased it too.
+
+An attempt is charged by the entry that ends it, behind the fence, so that happens once. The question was how to count those that still run.
+
+| Design | Verdict |
+|---|---|
+| Running slots times the lease clock | Free, but a lost attempt is charged for a whole lease after its machine went, or else usage must go down again |
+| Charge at each renewal | Exact, but a renewal touches neither its batch nor its queue today, and there are 200,000 a second |
+| Scan the running jobs now and then, up to their last renewals | Built. Scans are a millisecond apart for each running job, from 1 s to 30 s |
+
+A queue remembers only the sum that its running attempts have been charged. An end uses that up first, and the next scan restores it.
+
+Periods are kept by their count. Pruning by age would let one jump of a wall clock erase a year.
+
+Ticks did not carry the lease's length. So a lost attempt's `least_run_ms` ran to its expiry, and not to its last renewal. The partition's own tests had put the length in every entry.
+
+`scenarios/teams.toml` kills a server and then a zone. The servers charged 87,642 and 211,270 slot-seconds where the rig counted 87,509 and 210,821: 0.15% and 0.21% more.
