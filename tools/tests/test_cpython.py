@@ -41,6 +41,9 @@ class CpythonTest(unittest.TestCase):
             contextlib.closing(Fleet(cluster)) as fleet,
         ):
             variables = environment(cluster, cluster.token, STORE=str(self.folder / "store"))
+            # A backup needs the store, which has the long lists of cases, to outlast the cluster.
+            (objects := self.folder / "objects").mkdir()
+            subprocess.run(["squall", "store", "set", objects.as_uri()], env=variables, check=True)
             self.release_while_killing(variables, client, fleet)
             attempts = [each for job in client.results(TESTS) for each in job.raw["attempts"]]
             lost = {each["worker"] for each in attempts if each["outcome"] == "OUTCOME_LOST"}
