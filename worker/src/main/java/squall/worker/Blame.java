@@ -10,6 +10,7 @@ import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import squall.api.CaseReports;
 import squall.api.Finding;
 import squall.api.Finding.Stage;
 import squall.api.Inquiry;
@@ -255,6 +256,8 @@ final class Blame {
 
   private static boolean mayComeOfMachine(HeldLease lease, AttemptResult ending) {
     return ending.outcome() == Outcome.OUTCOME_LAUNCH_FAILED
+        || (ending.outcome() == Outcome.OUTCOME_FAILED
+            && CaseReports.fails(ending.stored().getReport()))
         || (ending.outcome() == Outcome.OUTCOME_UNSPECIFIED
             && !lease.skipOn.contains(ending.exitCode())
             && !lease.retryOn.contains(ending.exitCode()));

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Cause;
 import squall.api.Outcome;
+import squall.api.Stored;
 
 /** Trouble on a machine is never a verdict, and a verdict that was earned is never erased. */
 class VerdictsTest {
@@ -36,6 +37,25 @@ class VerdictsTest {
     time.advance(20_000);
     assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
     assertThat(job.attempts.getFirst().getDetail()).contains("exited with code " + exitCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "0, true"})
+  void aFailedCaseIsProvisionalLikeAFailedExit(int failedCases, boolean isFinal) {
+    FakeMachine machine = machine(2);
+    List<FakeJob> jobs = cluster.sweep(2, 60_000);
+    time.advance(500);
+    Stored.Builder stored = Stored.newBuilder();
+    stored.getReportBuilder().getCountsBuilder().setFailed(failedCases);
+
+    machine
+        .copies
+        .getFirst()
+        .endIn(0, AttemptResult.of(OUTCOME_FAILED, -1, "").withStored(stored.build()));
+    time.advance(1_500);
+
+    assertThat(jobs.stream().anyMatch(job -> job.outcomes().contains(OUTCOME_FAILED)))
+        .isEqualTo(isFinal);
   }
 
   @Test
