@@ -97,6 +97,10 @@ class SuitesTest extends OnACluster {
     cluster.squall("waive", now, "--reason=known").ok();
     assertThat(cluster.squall("compare", old, now, "--cases").ok())
         .contains("test=adc crc  (passed -> waived");
+
+    cluster.squall("rerun", now, "--set=test=bus", "--wait").ok();
+    assertThat(cluster.squall("compare", old, now).ok())
+        .contains("test=adc  (passed -> waived", "test=bus  (absent -> passed");
   }
 
   @Test
