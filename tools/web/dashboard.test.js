@@ -35,10 +35,13 @@ test("only a good token signs in", async () => {
   await row("Servers", "server-3").waitFor();
 });
 
-test("a job's files and its whole log can be downloaded", async () => {
+test("a job's files and its whole log can be downloaded by whoever may submit it", async () => {
   const script = "echo hello; echo one > a.txt; echo two > b.txt; seq 400000 > large.txt";
   const id = cluster.run(script, "--output=*.txt", "--keep-log=always");
   await signIn(id);
+  await card("Files").getByRole("button", { name: "b.txt" }).click();
+  await sees(card("Files"), "only in the queues where it may submit");
+  await signIn(id, cluster.squall("token", "create", "owner", "--queue-prefix=default"));
 
   const lines = Array.from({ length: 400_000 }, (_, i) => `${i + 1}\n`).join("");
   const expected = { "b.txt": "two\n", "large.txt": lines, [`${id}.log`]: "hello\n" };

@@ -67,6 +67,7 @@ class PrivacyTest {
             cluster.call(jobs::getJob, job),
             cluster.call(jobs::getJobs, GetJobsRequest.newBuilder().addIds(job.getId()).build()),
             cluster.call(jobs::listJobs, ListJobsRequest.getDefaultInstance()),
+            cluster.call(jobs::listJobs, ListJobsRequest.newBuilder().setEncoded(true).build()),
             cluster.call(jobs::follow, FollowRequest.getDefaultInstance()),
             cluster.call(jobs::getSweep, GetSweepRequest.newBuilder().setId(sweep).build()),
             cluster.call(jobs::listSweeps, ListSweepsRequest.getDefaultInstance()))

@@ -14,8 +14,10 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import squall.api.Job;
 import squall.api.JobSpec;
+import squall.api.ListJobsReply;
 import squall.api.Sweep;
 import squall.api.Token;
 import squall.core.model.FieldCursor;
@@ -30,6 +32,8 @@ public record HiddenValues(Token token) {
   private static final Descriptor SPEC = JobSpec.getDescriptor();
   private static final Descriptor VARIABLE =
       SPEC.findFieldByNumber(JobSpec.ENV_FIELD_NUMBER).getMessageType();
+  private static final FieldDescriptor ENCODED_JOBS =
+      ListJobsReply.getDescriptor().findFieldByNumber(ListJobsReply.ENCODED_JOBS_FIELD_NUMBER);
   private static final Set<Descriptor> ON_THE_WAY =
       Set.of(Job.getDescriptor(), Sweep.getDescriptor(), SPEC, VARIABLE);
 
@@ -50,19 +54,26 @@ public record HiddenValues(Token token) {
     }
     ByteArrayOutputStream out = new ByteArrayOutputStream(message.length + HIDDEN.length);
     for (FieldCursor at = new FieldCursor(message, 0); !at.isDone(); at.next()) {
-      FieldDescriptor field = type.findFieldByNumber(at.number());
+      Descriptor held = heldIn(type.findFieldByNumber(at.number()));
       if (type.equals(VARIABLE) && at.number() == MAP_VALUE) {
         out.writeBytes(field(MAP_VALUE, HIDDEN));
-      } else if (field != null
-          && field.getType() == FieldDescriptor.Type.MESSAGE
-          && ON_THE_WAY.contains(field.getMessageType())) {
+      } else if (held != null && ON_THE_WAY.contains(held)) {
         byte[] inner = Arrays.copyOfRange(message, at.body(), at.end());
-        out.writeBytes(field(at.number(), hide(inner, field.getMessageType())));
+        out.writeBytes(field(at.number(), hide(inner, held)));
       } else {
         out.write(message, at.start(), at.end() - at.start());
       }
     }
     return out.toByteArray();
+  }
+
+  private static @Nullable Descriptor heldIn(@Nullable FieldDescriptor field) {
+    if (ENCODED_JOBS.equals(field)) {
+      return Job.getDescriptor();
+    }
+    return field != null && field.getType() == FieldDescriptor.Type.MESSAGE
+        ? field.getMessageType()
+        : null;
   }
 
   private static String queue(byte[] spec) {
