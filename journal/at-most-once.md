@@ -1,7 +1,7 @@
 # Jobs that start at most once
 
 Under Snakemake, a job whose worker was killed ran again, found its half-written output, said "Nothing to be done" and passed.
-Only the engine can clean up before a retry, so it must hear of the loss.
+Only the engine can clean up before a retry, so it must hear of the loss. With the setting taken out of the profile, its test ends with one output of three cut short, and Snakemake passes.
 
 ## Who fails the job
 
