@@ -307,9 +307,9 @@ public final class Partition {
     return state.imageBytes();
   }
 
-  /** Moves some checkpoints out of entries up to this one, and returns whether none is left. */
-  public boolean releaseSome(long through) {
-    return state.checkpoints.moveSome(through);
+  /** Does a slice of the next {@link #save}, and returns whether that will now be quick. */
+  public boolean prepareSave(long through) {
+    return state.checkpoints.moveSome(through) && state.started.writeAhead();
   }
 
   /** Puts all that it needs into the store, and stops referring to entries up to the one given. */

@@ -99,9 +99,9 @@ public final class TestPartition {
       reopen();
     }
 
-    boolean releaseSome(long through) {
+    boolean prepareSave(long through) {
       boolean[] done = {false};
-      store.inSave(() -> done[0] = partition.releaseSome(through));
+      store.inSave(() -> done[0] = partition.prepareSave(through));
       return done[0];
     }
 

@@ -37,11 +37,11 @@ final class WriteAheadTest {
     shard.apply(saves, Collections.nCopies(2_000, old).toArray(ByteString[]::new));
     long through = shard.steady.store.log.lastKey();
 
-    assertThat(shard.steady.releaseSome(through)).isFalse();
+    assertThat(shard.steady.prepareSave(through)).isFalse();
     shard.checkpoint(leases.getFirst(), 2, "new");
     shard.checkpoint(leases.getLast(), 2, "new");
     shard.complete(leases.get(1), 0, "");
-    while (!shard.steady.releaseSome(through)) {}
+    while (!shard.steady.prepareSave(through)) {}
     shard.steady.restart(through);
 
     shard.advance(TestPartition.LEASE_MS + 3_000);

@@ -46,7 +46,7 @@ public interface ReplicatedStateMachine {
    * Does a little of what a {@link #save} that releases these commands would, so that the save is
    * quick. It is called again, between commands, until it returns true.
    */
-  default boolean releaseSome(long through) {
+  default boolean prepareSave(long through) {
     return true;
   }
 

@@ -5,6 +5,8 @@ import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -191,7 +193,7 @@ public final class Batch {
     ended = succeeded.getCardinality() + failed.getCardinality() + cancelledCount();
   }
 
-  BatchProgress progress() {
+  byte[] encodeProgress() {
     BatchProgress.Builder progress =
         BatchProgress.newBuilder()
             .setTotal(total)
@@ -213,7 +215,15 @@ public final class Batch {
     }
     awaited.forEach((to, events) -> progress.putAwaited(to, Codecs.encode(events)));
     failedAfter.forEach((newer, jobs) -> progress.putFailedAfter(newer, Codecs.encode(jobs)));
-    if (holdsHeader) {
+    if (headerBytes != null) {
+      var field =
+          UnknownFieldSet.Field.newBuilder()
+              .addLengthDelimited(UnsafeByteOperations.unsafeWrap(headerBytes));
+      progress.setUnknownFields(
+          UnknownFieldSet.newBuilder()
+              .addField(BatchProgress.HEADER_FIELD_NUMBER, field.build())
+              .build());
+    } else if (holdsHeader) {
       progress.setHeader(header());
     }
     for (Bucket bucket : buckets) {
@@ -237,7 +247,7 @@ public final class Batch {
         (reason, jobs) ->
             progress.addCancelled(
                 Cancelled.newBuilder().setReason(reason).setJobs(Codecs.encode(jobs))));
-    return (usage == null ? progress : progress.setUsage(usage.encode())).build();
+    return (usage == null ? progress : progress.setUsage(usage.encode())).build().toByteArray();
   }
 
   /** It may be read from the store, as may all that follows from it. */

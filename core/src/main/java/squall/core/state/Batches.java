@@ -377,7 +377,7 @@ public final class Batches {
     if (batch.dirty) {
       batch.dirty = false;
       decrees.stamp(batch);
-      store.put(TableKeys.progress(batch.id), batch.progress().toByteArray());
+      store.put(TableKeys.progress(batch.id), batch.encodeProgress());
       tallies.update(batch, batch.storedCounts());
       if (batch.hasStarted()) {
         recount(batch);

@@ -21,10 +21,13 @@ import squall.core.proto.Image;
  * The started jobs as the store holds them. Their pages are grouped in chunks, and a chunk is
  * stored as a list of parts: its whole rows, and then what each later save found changed. So saves
  * cost what the jobs did, however often they come. Chunks take turns to be written whole again.
+ * Those of a large table are written a few at a time ahead of the save, which adds only what has
+ * changed since.
  */
 public final class StartedImage {
   private static final int PAGES_IN_CHUNK = 32;
-  private static final int MOST_PARTS = 8;
+  private static final int CHUNKS_IN_SLICE = 4;
+  private static final int TURNS = 8;
 
   /** Its deadline, and its share of the chunks whose turn it is. */
   private static final int LEAST_BYTES_FOR_A_JOB = 16;
@@ -33,11 +36,16 @@ public final class StartedImage {
   private final StartedJobs started;
   private final Checkpoints checkpoints;
   private final OldStartedImage old;
+  private final FastByteArrayOutputStream scratch = new FastByteArrayOutputStream();
 
   /** By chunk. */
   private final IntArrayList partCounts;
 
   private int turn;
+
+  /** So many chunks have been written ahead of the next save. */
+  private int chunksAhead;
+
   private boolean fromSnapshot;
 
   StartedImage(Store store, StartedJobs started, Checkpoints checkpoints, Image image) {
@@ -72,6 +80,16 @@ public final class StartedImage {
     }
   }
 
+  /** Writes a slice, and returns whether no more than another is left for the save. */
+  public boolean writeAhead() {
+    if (chunks() - chunksAhead <= CHUNKS_IN_SLICE) {
+      return true;
+    }
+    saveChunks(chunksAhead, chunksAhead + CHUNKS_IN_SLICE, 2);
+    chunksAhead += CHUNKS_IN_SLICE;
+    return false;
+  }
+
   void save(long releaseThrough) {
     checkpoints.moveToStore(releaseThrough);
     old.delete();
@@ -79,12 +97,9 @@ public final class StartedImage {
       store.delete(TableKeys.CHECKPOINTS_COPIED);
       fromSnapshot = false;
     }
-    turn = (turn + 1) % MOST_PARTS;
-    partCounts.size(Math.ceilDiv(started.pageCount(), PAGES_IN_CHUNK));
-    FastByteArrayOutputStream scratch = new FastByteArrayOutputStream();
-    for (int chunk = 0; chunk < partCounts.size(); chunk++) {
-      partCounts.set(chunk, saveChunk(chunk, scratch));
-    }
+    saveChunks(0, chunks(), 1);
+    chunksAhead = 0;
+    turn = (turn + 1) % TURNS;
     while (!partCounts.isEmpty() && partCounts.topInt() == 0) {
       partCounts.popInt();
     }
@@ -96,8 +111,19 @@ public final class StartedImage {
     put.accept(TableKeys.CHECKPOINTS_COPIED, () -> new byte[1]);
   }
 
+  private int chunks() {
+    return Math.ceilDiv(started.pageCount(), PAGES_IN_CHUNK);
+  }
+
+  private void saveChunks(int from, int to, int partsInSave) {
+    partCounts.size(chunks());
+    for (int chunk = from; chunk < to; chunk++) {
+      partCounts.set(chunk, saveChunk(chunk, partsInSave));
+    }
+  }
+
   /** Returns how many parts the chunk then has. */
-  private int saveChunk(int chunk, FastByteArrayOutputStream scratch) {
+  private int saveChunk(int chunk, int partsInSave) {
     StartedPage[] pages = new StartedPage[PAGES_IN_CHUNK];
     int jobs = 0;
     int changed = 0;
@@ -107,10 +133,11 @@ public final class StartedImage {
       changed += pages[i].changedJobs();
     }
     int before = partCounts.getInt(chunk);
-    boolean whole = before == MOST_PARTS || chunk % MOST_PARTS == turn || 2 * changed >= jobs;
+    boolean hasTurn = before >= TURNS * partsInSave || chunk % TURNS == turn;
+    boolean whole = (hasTurn && chunk >= chunksAhead) || 2 * changed >= jobs;
     int parts = whole ? 0 : before;
     if (jobs > 0) {
-      store.put(TableKeys.startedPart(chunk, parts++), encode(pages, whole, scratch));
+      store.put(TableKeys.startedPart(chunk, parts++), encode(pages, whole));
     }
     for (int unused = parts; unused < before; unused++) {
       store.delete(TableKeys.startedPart(chunk, unused));
@@ -118,8 +145,7 @@ public final class StartedImage {
     return parts;
   }
 
-  private static byte[] encode(
-      StartedPage[] pages, boolean whole, FastByteArrayOutputStream scratch) {
+  private byte[] encode(StartedPage[] pages, boolean whole) {
     scratch.reset();
     try {
       CodedOutputStream out = CodedOutputStream.newInstance(scratch);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of up to 64 started jobs, and which of their fields have changed since the last save.
- * Deadlines lie apart: renewals change them all, so each save writes them all.
+ * Deadlines lie apart, since a renewal changes nothing else.
  */
 final class StartedPage {
   static final int ROWS = Long.SIZE;
@@ -38,6 +38,7 @@ final class StartedPage {
   // A bit for each row.
   private long used;
   private long changed;
+  private long renewed;
 
   int size() {
     return Long.bitCount(used);
@@ -69,6 +70,7 @@ final class StartedPage {
   void remove(int row) {
     used &= ~(1L << row);
     changed &= used;
+    renewed &= used;
     clear(row);
   }
 
@@ -139,6 +141,7 @@ final class StartedPage {
   }
 
   void setDeadlineMs(int row, long deadlineMs) {
+    renewed |= 1L << row;
     deadlinesMs[row] = deadlineMs;
   }
 
@@ -177,12 +180,15 @@ final class StartedPage {
       changedFields[row] = 0;
     }
     long lastMs = 0;
-    for (long rows = used; rows != 0; rows &= rows - 1) {
+    long timed = whole ? used : renewed;
+    out.writeUInt64NoTag(timed);
+    for (long rows = timed; rows != 0; rows &= rows - 1) {
       long deadlineMs = deadlinesMs[Long.numberOfTrailingZeros(rows)];
       out.writeSInt64NoTag(deadlineMs - lastMs);
       lastMs = deadlineMs;
     }
     changed = 0;
+    renewed = 0;
   }
 
   /** Takes what one {@link #write} wrote. After the last, the jobs need {@link #findBatches}. */
@@ -196,7 +202,7 @@ final class StartedPage {
       readRow(in, Long.numberOfTrailingZeros(rows));
     }
     long lastMs = 0;
-    for (long rows = used; rows != 0; rows &= rows - 1) {
+    for (long rows = in.readUInt64(); rows != 0; rows &= rows - 1) {
       lastMs += in.readSInt64();
       deadlinesMs[Long.numberOfTrailingZeros(rows)] = lastMs;
     }

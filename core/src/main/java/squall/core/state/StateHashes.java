@@ -5,7 +5,9 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.Codecs;
@@ -30,6 +32,9 @@ public final class StateHashes {
 
   private static final int JOBS_IN_SAMPLE = 32;
   private static final int BYTES_IN_SAMPLE = 256 << 10;
+
+  /** Each costs several reads of the store, which every replica makes at the same moment. */
+  private static final int BATCHES_IN_SAMPLE = 4;
 
   /** Every other sample is from this many of the jobs that ended last. */
   private static final int RECENT_JOBS = 10_000;
@@ -110,11 +115,15 @@ public final class StateHashes {
     long from = Math.max(0, end - 1 - Math.floorMod(seed, among));
     List<JobId> jobs = new ArrayList<>();
     state.journal.read(from, block -> list(block, from, jobs));
+    Set<Long> batches = new HashSet<>();
     long bytes = 0;
     for (int i = 0; i < jobs.size() && bytes < BYTES_IN_SAMPLE; i++) {
       JobId job = jobs.get(i);
       Batch batch = state.batches.find(job.batch());
       if (batch != null && !batch.hasDeleted(job.index())) {
+        if (batches.add(batch.id) && batches.size() > BATCHES_IN_SAMPLE && state.now.format >= 9) {
+          return;
+        }
         hasher.putLong(job.batch()).putInt(job.index());
         bytes += addEnded(hasher, batch, job.index());
       }

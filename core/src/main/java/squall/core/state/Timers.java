@@ -1,6 +1,9 @@
 package squall.core.state;
 
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +15,9 @@ public final class Timers {
   private static final int MIN_LOOK_AHEAD_MS = 1_000;
   private static final int SPARED_FOR_EACH_MS = 3;
 
-  private record Due(long atMs, long batch, int index) implements Comparable<Due> {
+  private record Due(long batch, int index) implements Comparable<Due> {
     @Override
     public int compareTo(Due other) {
-      if (atMs != other.atMs) {
-        return Long.compare(atMs, other.atMs);
-      }
       return batch != other.batch
           ? Long.compare(batch, other.batch)
           : Integer.compare(index, other.index);
@@ -26,7 +26,9 @@ public final class Timers {
 
   private final StartedJobs started;
   private final ApplyContext now;
-  private final PriorityQueue<Due> soon = new PriorityQueue<>();
+
+  /** By deadline. Those of one tick fit in the processor's cache, where a whole zone's do not. */
+  private final NavigableMap<Long, Queue<Due>> soon = new TreeMap<>();
 
   /** Every deadline up to here is in {@code soon}, among others that no longer hold. */
   private long horizonMs = -1;
@@ -67,20 +69,25 @@ public final class Timers {
       soon.clear();
       started.forEachDueBy(horizonMs, this::note);
     }
-    while (!soon.isEmpty() && soon.element().atMs <= now.clockMs) {
-      Due first = soon.element();
+    while (!soon.isEmpty() && soon.firstKey() <= now.clockMs) {
+      var earliest = soon.firstEntry();
+      Due first = earliest.getValue().element();
       Started job = started.find(first.batch, first.index);
-      if (job != null && job.hasDeadline() && job.deadlineMs() == first.atMs) {
+      if (job != null && job.hasDeadline() && job.deadlineMs() == earliest.getKey()) {
         return job;
       }
-      soon.remove();
+      earliest.getValue().remove();
+      if (earliest.getValue().isEmpty()) {
+        soon.remove(earliest.getKey());
+      }
     }
     return null;
   }
 
   private void note(Started job) {
     if (job.deadlineMs() <= horizonMs && job.hasDeadline()) {
-      soon.add(new Due(job.deadlineMs(), job.batchId(), job.index));
+      soon.computeIfAbsent(job.deadlineMs(), _ -> new PriorityQueue<>())
+          .add(new Due(job.batchId(), job.index));
     }
   }
 }

@@ -23,6 +23,7 @@ import squall.core.proto.StoredStarted;
 final class StartedJobsTest {
   private final Random random = new Random(1);
   private final MemoryStore store = new MemoryStore();
+  private int jobsInBatch = 300;
   private StartedJobs table = new StartedJobs();
   private final Map<JobId, StoredStarted> expected = new HashMap<>();
   private List<Batch> batches = batches();
@@ -49,6 +50,35 @@ final class StartedJobsTest {
       assertThat(image.partCounts()).allMatch(parts -> parts <= 8);
       assertThat(store.keys).hasSize(image.partCounts().stream().mapToInt(it -> it).sum());
     }
+  }
+
+  @Test
+  void chunksThatWereWrittenAheadAreReadBackAsTheyWereAtTheSave() {
+    jobsInBatch = 1_500;
+    for (int round = 0; round < 24; round++) {
+      int percentKept = new int[] {100, 30, 0, 90}[round / 6];
+      changeAtRandom(round % 6 == 0 ? 40_000 : 300, percentKept);
+      while (!image.writeAhead()) {
+        changeAtRandom(2_000, percentKept);
+      }
+      image.save(0);
+      if (random.nextInt(3) == 0) {
+        restart();
+        assertHoldsWhatIsExpected();
+      }
+      assertThat(store.keys).hasSize(image.partCounts().stream().mapToInt(it -> it).sum());
+    }
+  }
+
+  @Test
+  void writingAheadLeavesTheSaveOnlyItsLastSlice() {
+    jobsInBatch = 1_500;
+    changeAtRandom(100_000, 100);
+    while (!image.writeAhead()) {}
+    long aheadBytes = store.bytes();
+    image.save(0);
+
+    assertThat(store.bytes() - aheadBytes).isLessThan(aheadBytes / 2);
   }
 
   @Test
@@ -100,7 +130,7 @@ final class StartedJobsTest {
   private void changeAtRandom(int changes, int percentKept) {
     for (int i = 0; i < changes; i++) {
       Batch batch = batches.get(random.nextInt(batches.size()));
-      JobId id = new JobId(batch.id, random.nextInt(300));
+      JobId id = new JobId(batch.id, random.nextInt(jobsInBatch));
       Started job = batch.started(id.index());
       assertThat(job != null).isEqualTo(expected.containsKey(id));
       if (random.nextInt(100) < percentKept) {

@@ -1,6 +1,7 @@
 package squall.platform.real;
 
 import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,17 +10,20 @@ import java.util.function.Supplier;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 
 /** How RocksDB is set up. Memory is at most three write buffers and the cache: 448 MiB. */
 final class RocksSettings {
   private static final long MIB = 1 << 20;
   private static final long WRITE_BUFFER_BYTES = 64 * MIB;
   private static final long CACHE_BYTES = 256 * MIB;
+  private static final int BACKGROUND_JOBS = 3;
 
   private static final Supplier<Boolean> LIBRARY = Suppliers.memoize(RocksSettings::unpackAndLoad);
 
@@ -99,9 +103,20 @@ final class RocksSettings {
     options
         .setBytesPerSync(MIB)
         .setStrictBytesPerSync(true)
-        .setMaxBackgroundJobs(3)
+        .setMaxBackgroundJobs(BACKGROUND_JOBS)
         .setAllowFAllocate(false)
         .setAvoidUnnecessaryBlockingIO(true);
+  }
+
+  /**
+   * They inherit this thread's priority. RocksDB's own lower one would let a busy server starve
+   * them.
+   */
+  private static void startThreads() {
+    Niceness.lowerThisThread();
+    Env.getDefault()
+        .setBackgroundThreads(1, Priority.HIGH)
+        .setBackgroundThreads(BACKGROUND_JOBS - 1, Priority.LOW);
   }
 
   /** Left to itself, RocksDB deletes its copy only at a clean exit, so each crash would leak it. */
@@ -113,6 +128,7 @@ final class RocksSettings {
       } finally {
         OwnFolders.delete(folder);
       }
+      Uninterruptibles.joinUninterruptibly(Thread.ofPlatform().start(RocksSettings::startThreads));
       return true;
     } catch (IOException e) {
       throw new UncheckedIOException("could not unpack RocksDB into " + LibraryFolder.current(), e);

@@ -24,6 +24,9 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   /** How much may gather in the keyspace while a save is being written. */
   private static final int BUFFERS_BEFORE_WAITING = 4;
 
+  /** And while one is being prepared, whose own bytes are most of that. */
+  private static final int BUFFERS_WHILE_PREPARING = 8;
+
   /** The leader, which waits for entries. */
   interface Audience {
     boolean wantsAnswer(long index);
@@ -47,6 +50,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   private long spentMs;
 
   private long lastSaveMs;
+  private long preparingMs;
   private long savedAtMs = Long.MIN_VALUE / 2;
   private boolean due;
   private boolean closed;
@@ -101,14 +105,23 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     }
   }
 
+  /** Takes a step toward a save that is due. Entries are applied between the steps. */
   void saveIfDue() {
-    if (!keyspace.saving()
-        && (keyspace.bufferedBytes() >= saveBytes()
-            || machine.wantsSave()
-            || seat.site.replay.saveDue(
-                unsavedWorkMs(), lastSaveMs, seat.loop.nowMs() - savedAtMs))) {
+    if (keyspace.saving() || !isSaveDue()) {
+      return;
+    }
+    long beganMs = seat.loop.nowMs();
+    boolean ready = machine.prepareSave(0);
+    preparingMs += seat.loop.nowMs() - beganMs;
+    if (ready || keyspace.bufferedBytes() >= saveBytes() * BUFFERS_WHILE_PREPARING) {
       save(0, () -> {});
     }
+  }
+
+  private boolean isSaveDue() {
+    return keyspace.bufferedBytes() >= saveBytes()
+        || machine.wantsSave()
+        || seat.site.replay.saveDue(unsavedWorkMs(), lastSaveMs, seat.loop.nowMs() - savedAtMs);
   }
 
   private long unsavedWorkMs() {
@@ -121,8 +134,8 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   }
 
   /** Prepares a {@link #release}, and returns whether that is done. */
-  boolean releaseSome(long through) {
-    return closed || through <= saved.getReleased() || machine.releaseSome(through);
+  boolean prepareSave(long through) {
+    return closed || through <= saved.getReleased() || machine.prepareSave(through);
   }
 
   /**
@@ -200,7 +213,8 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     machine.save(record.getReleased());
     Supplier<List<Change>> frozen = keyspace.freeze();
     seat.site.saves.increment();
-    lastSaveMs = seat.loop.nowMs() - beganMs;
+    lastSaveMs = preparingMs + seat.loop.nowMs() - beganMs;
+    preparingMs = 0;
     // An entry may be applied before it is synced here, and the saved state may refer to it.
     log.afterSync(
         () -> {

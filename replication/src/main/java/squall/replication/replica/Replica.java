@@ -212,7 +212,7 @@ public final class Replica {
     long through = log.lastIndexIn(segment);
     if (current == null) {
       done.accept(phase != Phase.SWITCHING);
-    } else if (through <= current.applied() && !current.releaseSome(through)) {
+    } else if (through <= current.applied() && !current.prepareSave(through)) {
       seat.loop.execute(() -> release(segment, done));
     } else if (through <= current.applied()) {
       current.release(through, done);

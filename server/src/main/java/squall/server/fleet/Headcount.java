@@ -43,7 +43,7 @@ final class Headcount {
       byVersion.merge(session.hello().getVersion(), 1, Integer::sum);
       for (var label : session.hello().getLabelsMap().entrySet()) {
         String name = label.getKey() + "=" + label.getValue();
-        add(byLabel.computeIfAbsent(name, _ -> FleetCounts.newBuilder()), session.counts());
+        session.countInto(byLabel.computeIfAbsent(name, _ -> FleetCounts.newBuilder()));
       }
     }
     Stream<Machine> machines =
@@ -91,7 +91,9 @@ final class Headcount {
   }
 
   static FleetCounts total(Stream<Session> sessions) {
-    return sum(sessions.map(Session::counts));
+    FleetCounts.Builder total = FleetCounts.newBuilder();
+    sessions.forEach(session -> session.countInto(total));
+    return total.build();
   }
 
   static FleetCounts sum(Stream<FleetCounts> parts) {

@@ -311,16 +311,13 @@ public final class Session implements Pull.Taker, Credits.Asker {
     return status;
   }
 
-  /** What it adds to the fleet's counts. */
-  public FleetCounts counts() {
-    return FleetCounts.newBuilder()
-        .setMachines(1)
-        .setIdleMachines(busySlots == 0 ? 1 : 0)
-        .setSlots(slots)
-        .setBusySlots(busySlots)
-        .setQuarantined(quarantined ? 1 : 0)
-        .setDraining(isDraining() ? 1 : 0)
-        .build();
+  public void countInto(FleetCounts.Builder sum) {
+    sum.setMachines(sum.getMachines() + 1)
+        .setIdleMachines(sum.getIdleMachines() + (busySlots == 0 ? 1 : 0))
+        .setSlots(sum.getSlots() + slots)
+        .setBusySlots(sum.getBusySlots() + busySlots)
+        .setQuarantined(sum.getQuarantined() + (quarantined ? 1 : 0))
+        .setDraining(sum.getDraining() + (isDraining() ? 1 : 0));
   }
 
   public Pull pull() {

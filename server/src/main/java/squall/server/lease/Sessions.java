@@ -1,8 +1,9 @@
 package squall.server.lease;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +80,10 @@ public final class Sessions {
   private final Overload overload;
   private final int leaseMs;
   private final Thresholds thresholds;
-  private final Map<Long, Session> open = new LinkedHashMap<>();
+
+  /** They lie in an array, so a walk over all need not wait for memory at each. */
+  private final Long2ObjectMap<Session> open = new Long2ObjectLinkedOpenHashMap<>();
+
   private final Map<String, Session> newestByMachine = new HashMap<>();
   private Consumer<Session> onJoin = _ -> {};
   private Predicate<Hello> drained = _ -> false;

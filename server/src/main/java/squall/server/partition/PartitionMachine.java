@@ -222,8 +222,8 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public boolean releaseSome(long through) {
-    return partition.releaseSome(through);
+  public boolean prepareSave(long through) {
+    return partition.prepareSave(through);
   }
 
   @Override

@@ -87,8 +87,8 @@ final class WatchedMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public boolean releaseSome(long through) {
-    return machine.releaseSome(through);
+  public boolean prepareSave(long through) {
+    return machine.prepareSave(through);
   }
 
   @Override
