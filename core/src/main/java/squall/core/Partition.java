@@ -107,7 +107,7 @@ public final class Partition {
       state.timers.chargeLeases(commands.getUnledMs());
     }
     if (commands.hasTickMs()) {
-      overdue = leases.tick(commands.getTickMs());
+      overdue = leases.tick(commands.getTickMs(), commands.getGentleTick());
       state.meter.chargeRunning(state.ledger.running());
       state.wholeQueues.rewriteSome();
       state.pruner.pruneSome();
@@ -275,6 +275,10 @@ public final class Partition {
   /** Whether the last tick left expired leases, or dependants that are due, for the next. */
   public boolean hasOverdue() {
     return overdue || orders.isBehind();
+  }
+
+  public boolean hasExpiredLeases() {
+    return overdue;
   }
 
   /** A check for its leader to propose, which lacks only a seed and the leader's name. */

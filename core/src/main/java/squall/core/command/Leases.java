@@ -278,9 +278,10 @@ public final class Leases {
   }
 
   /** Advances the lease clock, and returns whether it left deadlines that have passed. */
-  public boolean tick(int elapsedMs) {
+  public boolean tick(int elapsedMs, boolean gently) {
     ledger.advanceClock(elapsedMs);
-    for (int expired = 0; expired < EXPIRIES_IN_TICK; expired++) {
+    int most = Math.ceilDiv(EXPIRIES_IN_TICK, gently ? 4 : 1);
+    for (int expired = 0; expired < most; expired++) {
       Started job = timers.nextDue();
       if (job == null) {
         return false;

@@ -20,6 +20,9 @@ final class Ticker {
   /** The pause between slices of a mass expiry, in which other commands get through. */
   private static final int SLICE_PAUSE_MS = 5;
 
+  /** For this part of a lease, a mass expiry comes in small slices and takes half of the time. */
+  private static final int GENTLE_PARTS_OF_LEASE = 4;
+
   private static final int TICKS_IN_CHECK = 5;
 
   private final Partition partition;
@@ -34,6 +37,9 @@ final class Ticker {
   private long tickedAtMs;
   private long countedMs;
   private int unansweredMs;
+
+  /** When a tick last left nothing overdue. */
+  private long caughtUpMs = Long.MIN_VALUE / 2;
 
   Ticker(Partition partition, Leadership leadership, Loop loop, String server, int leaseMs) {
     this.partition = partition;
@@ -88,7 +94,7 @@ final class Ticker {
     countedMs = majorityMs;
     tickedAtMs = loop.nowMs();
     if (running && !stopped && elapsedMs > 0) {
-      Commands.Builder tick = Commands.newBuilder().setTickMs(elapsedMs);
+      Commands.Builder tick = Commands.newBuilder().setTickMs(elapsedMs).setGentleTick(isGentle());
       if (++ticks % TICKS_IN_CHECK == 0) {
         tick.setCheck(partition.nextCheck().setSeed(loop.random().nextLong()).setLeader(server));
       }
@@ -99,13 +105,23 @@ final class Ticker {
   private void propose(Commands.Builder tick) {
     int elapsedMs = tick.setWallMs(loop.wallMs()).setLeaseMs(leaseMs).getTickMs();
     unansweredMs += elapsedMs;
-    leadership.propose(EntryLayout.encode(tick.build(), List.of()), _ -> answered(elapsedMs));
+    long sentMs = loop.nowMs();
+    leadership.propose(
+        EntryLayout.encode(tick.build(), List.of()),
+        _ -> answered(elapsedMs, loop.nowMs() - sentMs));
   }
 
-  private void answered(int elapsedMs) {
+  private void answered(int elapsedMs, long tookMs) {
     unansweredMs -= elapsedMs;
-    if (unansweredMs == 0 && partition.hasOverdue()) {
-      loop.schedule(SLICE_PAUSE_MS, this::tick);
+    if (!partition.hasOverdue()) {
+      caughtUpMs = loop.nowMs();
+    } else if (unansweredMs == 0) {
+      boolean rests = isGentle() && partition.hasExpiredLeases();
+      loop.schedule(Math.max(SLICE_PAUSE_MS, rests ? tookMs : 0), this::tick);
     }
+  }
+
+  private boolean isGentle() {
+    return loop.nowMs() - caughtUpMs < leaseMs / GENTLE_PARTS_OF_LEASE;
   }
 }
