@@ -6,6 +6,7 @@
   <description>Raft groups, their shared log, snapshots, recovery and placement. Knows nothing of jobs.</description>
 
   <dependencies>
+    <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId></dependency>
     <dependency><groupId>squall</groupId><artifactId>squall-platform</artifactId></dependency>
     <dependency><groupId>io.microraft</groupId><artifactId>microraft</artifactId><version>0.9</version></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>

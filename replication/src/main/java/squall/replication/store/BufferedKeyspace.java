@@ -72,7 +72,7 @@ public final class BufferedKeyspace implements Keyspace {
   public Supplier<List<Change>> freeze() {
     Layer frozen = layers.getLast();
     layers.add(new Layer(frozen));
-    return () -> frozen.changes(keys);
+    return frozen.changes(keys);
   }
 
   /** The store has taken the oldest frozen layer. */

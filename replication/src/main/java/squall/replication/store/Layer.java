@@ -26,7 +26,7 @@ final class Layer implements OrderedReads {
    * Each value is its bytes, or a {@link Later}. They outlive several collections, each of which
    * copies every object, so bytes have no wrapper.
    */
-  private final TreeMap<byte[], Object> writes = new TreeMap<>(Arrays::compareUnsigned);
+  private final Writes writes = new Writes();
 
   /** Disjoint ranges that hide what is below, from each start to its end. */
   private final TreeMap<byte[], byte[]> cleared = new TreeMap<>(Arrays::compareUnsigned);
@@ -58,7 +58,7 @@ final class Layer implements OrderedReads {
     if (!before(from, to)) {
       return;
     }
-    writes.subMap(from, to).clear();
+    writes.clear(from, to);
     Map.Entry<byte[], byte[]> left = cleared.floorEntry(from);
     Map.Entry<byte[], byte[]> right = cleared.floorEntry(to);
     byte[] start = left != null && !before(left.getValue(), from) ? left.getKey() : from;
@@ -79,7 +79,7 @@ final class Layer implements OrderedReads {
 
   @Override
   public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-    Merge merge = new Merge(from, visitor);
+    Merge merge = new Merge(from, to, visitor);
     for (byte[] at = from; before(at, to) && !merge.stopped; ) {
       byte[] hiddenUntil = clearedUntil(at);
       byte[] edge = hiddenUntil != null ? hiddenUntil : cleared.higherKey(at);
@@ -93,11 +93,14 @@ final class Layer implements OrderedReads {
   }
 
   /** In the order in which the store must make them. The layer must no longer be written to. */
-  List<Change> changes(StoreKeys keys) {
-    List<Change> changes = new ArrayList<>(cleared.size() + writes.size() + 1);
-    cleared.forEach((from, to) -> changes.add(new DeleteRange(keys.wrap(from), keys.wrap(to))));
-    writes.forEach((key, write) -> changes.add(new Put(keys.wrap(key), valueOf(write))));
-    return changes;
+  Supplier<List<Change>> changes(StoreKeys keys) {
+    Iterable<Map.Entry<byte[], Object>> puts = writes.frozen();
+    return () -> {
+      List<Change> changes = new ArrayList<>();
+      cleared.forEach((from, to) -> changes.add(new DeleteRange(keys.wrap(from), keys.wrap(to))));
+      puts.forEach(put -> changes.add(new Put(keys.wrap(put.getKey()), valueOf(put.getValue()))));
+      return changes;
+    };
   }
 
   private byte @Nullable [] clearedUntil(byte[] key) {
@@ -125,12 +128,14 @@ final class Layer implements OrderedReads {
   /** Visits the keys from below, with this layer's among them. The visitor may write as it goes. */
   private final class Merge implements BiPredicate<byte[], byte[]> {
     private final BiPredicate<byte[], byte[]> visitor;
+    private final byte[] to;
     private byte @Nullable [] own;
     boolean stopped;
 
-    Merge(byte[] from, BiPredicate<byte[], byte[]> visitor) {
+    Merge(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
       this.visitor = visitor;
-      this.own = writes.ceilingKey(from);
+      this.to = to;
+      this.own = writes.next(from, true, to);
     }
 
     @Override
@@ -153,7 +158,7 @@ final class Layer implements OrderedReads {
     private void visitOwn(byte[] key) {
       byte[] value = valueOf(requireNonNull(writes.get(key)));
       stopped = value != null && !visitor.test(key, value);
-      own = writes.higherKey(key);
+      own = writes.next(key, false, to);
     }
   }
 }

@@ -21,6 +21,9 @@ final class Variables {
   /** In the list that {@link #sorted} takes. */
   private static final int NUMBERS_FOR_EACH = 4;
 
+  /** A harness writes its variables in the same order each time, so this is tried first. */
+  private static volatile int[] lastOrder = {};
+
   final byte[] bytes;
 
   private Variables(byte[] bytes) {
@@ -35,25 +38,39 @@ final class Variables {
    */
   static @Nullable Variables sorted(byte[] job, IntArrayList places) {
     int[] at = places.elements();
-    IntArrayList order = new IntArrayList(places.size() / NUMBERS_FOR_EACH);
-    int size = 0;
-    for (int i = 0; i < places.size(); i += NUMBERS_FOR_EACH) {
-      order.add(i);
-      size += at[i + 3] - at[i];
-    }
     IntComparator byName =
         (a, b) -> Arrays.compare(job, at[a + 1], at[a + 2], job, at[b + 1], at[b + 2]);
-    IntArrays.mergeSort(order.elements(), 0, order.size(), byName);
-    byte[] bytes = new byte[size];
-    ByteBuffer sorted = ByteBuffer.wrap(bytes);
-    for (int place = 0; place < order.size(); place++) {
-      int i = order.getInt(place);
-      if (place > 0 && byName.compare(order.getInt(place - 1), i) == 0) {
+    int[] order = lastOrder;
+    if (order.length * NUMBERS_FOR_EACH != places.size() || !rises(order, byName)) {
+      order = new int[places.size() / NUMBERS_FOR_EACH];
+      Arrays.setAll(order, place -> place * NUMBERS_FOR_EACH);
+      IntArrays.mergeSort(order, byName);
+      if (!rises(order, byName)) {
         return null;
       }
+      if (order.length > 1) {
+        lastOrder = order;
+      }
+    }
+    int size = 0;
+    for (int i : order) {
+      size += at[i + 3] - at[i];
+    }
+    byte[] bytes = new byte[size];
+    ByteBuffer sorted = ByteBuffer.wrap(bytes);
+    for (int i : order) {
       sorted.put(job, at[i], at[i + 3] - at[i]);
     }
     return new Variables(bytes);
+  }
+
+  private static boolean rises(int[] order, IntComparator byName) {
+    for (int place = 1; place < order.length; place++) {
+      if (byName.compare(order[place - 1], order[place]) >= 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   int size() {
