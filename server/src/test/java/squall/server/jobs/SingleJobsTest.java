@@ -1,5 +1,6 @@
 package squall.server.jobs;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.JobState.JOB_STATE_CANCELLED;
 import static squall.api.JobState.JOB_STATE_QUEUED;
@@ -20,6 +21,8 @@ import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.SubmitRequest;
+import squall.core.model.BatchIds;
+import squall.core.model.JobId;
 
 /** Jobs that come one by one share batches and settings, which no caller may notice. */
 class SingleJobsTest {
@@ -34,7 +37,11 @@ class SingleJobsTest {
             .setSelector(id(ids.get(50)))
             .setPriority(0));
 
-    assertThat(ids.stream().map(id -> id.substring(0, id.length() - 2)).distinct().count())
+    assertThat(
+            ids.stream()
+                .map(id -> requireNonNull(JobId.parse(id, BatchIds.MAX_PARTITIONS)).batch())
+                .distinct()
+                .count())
         .isLessThan(30);
     List<Lease> leases = desk.lease(60);
     assertThat(leases).hasSize(60);
