@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
  * A sorted map that sorts only what is asked for in order. The keys with one first byte are a
  * <em>table</em>, which is hashed until then. Most tables are only ever asked for single keys.
  */
+@SuppressWarnings("UndefinedEquals") // Both kinds of table compare keys by their bytes.
 final class Writes {
   private static final int TABLES = 256;
 
   private static final Hash.Strategy<byte[]> BY_CONTENT =
       new Hash.Strategy<>() {
-        /** That of Arrays would give many keys that end in two numbers the same hash. */
+        // That of Arrays would give many keys that end in two numbers the same hash.
         @Override
         public int hashCode(byte[] key) {
           int hash = 0;
@@ -33,7 +34,7 @@ final class Writes {
         }
 
         @Override
-        public boolean equals(byte[] one, byte[] other) {
+        public boolean equals(byte @Nullable [] one, byte @Nullable [] other) {
           return Arrays.equals(one, other);
         }
       };
