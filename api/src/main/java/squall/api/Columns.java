@@ -124,6 +124,9 @@ public final class Columns {
       boolean exact = row.containsKey(name) || (open > 0 && argument.charAt(open - 1) == '$');
       String value =
           name.equals(INDEX) ? Integer.toString(index) : (exact ? row : anyCase.get()).get(name);
+      if (value != null && close - open + 1 == argument.length()) {
+        return value;
+      }
       if (value != null) {
         filled.append(argument, copied, open).append(value);
         copied = close + 1;

@@ -10,7 +10,7 @@ import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
 import com.google.protobuf.WireFormat;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,7 @@ final class Schema {
 
     private final FieldDescriptor descriptor;
 
-    private final Map<Integer, byte[]> constants = new HashMap<>();
+    private final byte[][] constants;
 
     /** Looked up late, since a type may hold itself. */
     private @Nullable Schema schema;
@@ -81,10 +81,12 @@ final class Schema {
       isMap = descriptor.isMapField();
       isOptional = descriptor.hasPresence();
       label = ('"' + descriptor.getJsonName() + "\":").getBytes(UTF_8);
-      if (type == FieldDescriptor.Type.ENUM) {
-        for (EnumValueDescriptor value : descriptor.getEnumType().getValues()) {
-          constants.put(value.getNumber(), ('"' + value.getName() + '"').getBytes(UTF_8));
-        }
+      List<EnumValueDescriptor> values =
+          type == FieldDescriptor.Type.ENUM ? descriptor.getEnumType().getValues() : List.of();
+      int highest = values.stream().mapToInt(EnumValueDescriptor::getNumber).max().orElse(-1);
+      constants = new byte[highest + 1][];
+      for (EnumValueDescriptor value : values) {
+        constants[value.getNumber()] = ('"' + value.getName() + '"').getBytes(UTF_8);
       }
     }
 
@@ -99,7 +101,7 @@ final class Schema {
 
     /** In quotes. Null for a number that the enumeration lacks. */
     byte @Nullable [] constant(int number) {
-      return constants.get(number);
+      return number >= 0 && number < constants.length ? constants[number] : null;
     }
   }
 }

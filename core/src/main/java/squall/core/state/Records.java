@@ -30,6 +30,9 @@ public final class Records {
   /** Past this many, the oldest is written ahead of the save. */
   private static final int MAX_OPEN_PIECES = 1_024;
 
+  /** After so many reads of one group, the next is expected to be read whole too. */
+  private static final int READS_OF_A_LISTING = 16;
+
   private record Group(long batch, int number) {}
 
   private final Store store;
@@ -43,6 +46,7 @@ public final class Records {
   private final Int2ObjectMap<ByteString> cached = new Int2ObjectOpenHashMap<>();
   private long cachedBatch;
   private int cachedGroup;
+  private int cachedReads;
 
   /** A whole group is worth reading when a second of its jobs is asked for. */
   private @Nullable Group lastAsked;
@@ -76,7 +80,7 @@ public final class Records {
     }
     if (cachedBatch != batch || cachedGroup != index >> GROUP_SHIFT) {
       Group group = new Group(batch, index >> GROUP_SHIFT);
-      boolean alone = !group.equals(lastAsked);
+      boolean alone = !group.equals(lastAsked) && cachedReads < READS_OF_A_LISTING;
       lastAsked = group;
       // Most jobs end apart from their neighbours, and so have a piece in their own name.
       Ended own = alone ? inOwnName(batch, index) : null;
@@ -85,6 +89,7 @@ public final class Records {
       }
       readGroup(batch, group.number);
     }
+    cachedReads = Math.min(cachedReads + 1, READS_OF_A_LISTING);
     ByteString stored = cached.get(index);
     return stored == null ? null : Codecs.parse(Ended.parser(), stored);
   }
@@ -158,6 +163,7 @@ public final class Records {
 
   private void readGroup(long batch, int group) {
     cached.clear();
+    cachedReads = 0;
     cachedBatch = 0;
     store.scan(
         TableKeys.ended(batch, (long) group << GROUP_SHIFT),
