@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /**
@@ -34,14 +35,21 @@ public final class Tick {
 
   /** Has an event loop keep the tick from now on. */
   public void pace(EventExecutor loop, int restMs) {
-    loop.execute(new Turns(loop, restMs));
+    pace(loop, restMs, () -> false);
+  }
+
+  /** The same, but it does not rest while it is hurried, which it asks on its own thread. */
+  public void pace(EventExecutor loop, int restMs, BooleanSupplier hurried) {
+    loop.execute(new Turns(loop, restMs, hurried));
   }
 
   private final class Turns implements Runnable {
     private final EventExecutor loop;
     private final int restMs;
+    private final BooleanSupplier hurried;
 
-    Turns(EventExecutor loop, int restMs) {
+    Turns(EventExecutor loop, int restMs, BooleanSupplier hurried) {
+      this.hurried = hurried;
       this.loop = loop;
       this.restMs = restMs;
     }
@@ -57,8 +65,12 @@ public final class Tick {
     }
 
     private void rest() {
-      LockSupport.parkNanos(MILLISECONDS.toNanos(restMs));
-      var _ = loop.schedule(this, 0, MILLISECONDS);
+      if (hurried.getAsBoolean()) {
+        var _ = loop.schedule(this, restMs, MILLISECONDS);
+      } else {
+        LockSupport.parkNanos(MILLISECONDS.toNanos(restMs));
+        var _ = loop.schedule(this, 0, MILLISECONDS);
+      }
     }
   }
 }

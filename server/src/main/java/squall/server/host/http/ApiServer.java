@@ -8,6 +8,7 @@ import io.grpc.ServerServiceDefinition;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -202,10 +203,12 @@ public final class ApiServer implements AutoCloseable {
     return guard.openStreams();
   }
 
-  /** Its count of workers turns the tick on, and their loops keep it. */
+  /** Its count of workers turns the tick on, and all its loops keep it. */
   public void drive(Tick tick) {
     tick.follow(guard::openStreams);
     workerLoops.forEach(loop -> tick.pace(loop, Tick.LONG_MS));
+    callerLoops.forEach(
+        loop -> tick.pace(loop, Tick.LONG_MS, () -> guard.isHurried((EventLoop) loop)));
   }
 
   @Override

@@ -70,6 +70,11 @@ public final class CallGuard {
     return new ClientConnection(channel, loopOf(channel.eventLoop()));
   }
 
+  /** Whether handshakes or large messages, which take many turns, are under way on this loop. */
+  public boolean isHurried(EventLoop thread) {
+    return loopOf(thread).isHurried();
+  }
+
   /** Throws a refusal unless this server takes such a call on that connection. */
   public void check(ClientConnection connection, Access access, Tokens.Pass pass) {
     if (shut) {
