@@ -28,8 +28,8 @@ final class Handover {
   /** A full disk is more pressing, and waits only for the others' next measure of their own. */
   private static final long FULL_MS = 500;
 
-  private static final int RETURN_STEPS = 5;
-  private static final int RETURN_STEP_PERCENT = 10;
+  private static final int RETURN_STEPS = 12;
+  private static final int RETURN_STEP_PERCENT = 4;
 
   private final ReplicaContext seat;
   private final GroupLog log;

@@ -50,6 +50,11 @@ public final class Dispatcher {
   /** A grant is cut short at this many times the bytes that it is expected to have. */
   private static final int SURPRISE = 4;
 
+  /** Past this, a whole fleet's first grants would hold up every call behind them for a second. */
+  private static final int SLOW_ENTRY_MS = 120;
+
+  private static final int PARTS_WHILE_SLOW = 8;
+
   private final Loop loop;
   private final Board board;
   private final Partitions partitions;
@@ -198,7 +203,8 @@ public final class Dispatcher {
   }
 
   private boolean hasRoom() {
-    return jobsInFlight < maxJobsInFlight && bytesInFlight < maxBytesInFlight;
+    int parts = partitions.entryMs() > SLOW_ENTRY_MS ? PARTS_WHILE_SLOW : 1;
+    return jobsInFlight * parts < maxJobsInFlight && bytesInFlight < maxBytesInFlight;
   }
 
   /** Wakes only as many parked pulls as the work needs, and returns how many. */

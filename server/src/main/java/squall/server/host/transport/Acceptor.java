@@ -51,6 +51,9 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   /** A caller's handshake is followed by this many times as long for the loop's other work. */
   private static final int CALLERS_REST = 2;
 
+  /** Each begins only at its loop's next turn, and a busy loop may have just twenty a second. */
+  private static final int CALLERS_AT_ONCE_PER_LOOP = 16;
+
   private static final long LONGEST_REST_NANOS = 5_000_000;
   private static final int RUSH_MS = 250;
   private static final int SILENT_S = 90;
@@ -96,7 +99,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     this.tls = tls;
     this.http = http;
     this.workers = new Line(workers, WORKERS_AT_ONCE_PER_LOOP, 0);
-    this.callers = new Line(callers, 1, CALLERS_REST);
+    this.callers = new Line(callers, CALLERS_AT_ONCE_PER_LOOP, CALLERS_REST);
   }
 
   @Override
@@ -142,13 +145,21 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final class Line {
     final EventLoopGroup loops;
     final SequencedSet<Arrival> waiting = new LinkedHashSet<>();
+    final int atOncePerLoop;
     final int rest;
     int free;
 
     Line(Loops loops, int atOncePerLoop, int rest) {
+      this.atOncePerLoop = atOncePerLoop;
       this.rest = rest;
       this.loops = loops.group();
       free = atOncePerLoop * loops.count();
+    }
+
+    /** How long a place stays empty, so that all of them together take what a lone one would. */
+    long restNanos(long tookNanos) {
+      long aloneNanos = Math.min(rest * tookNanos, LONGEST_REST_NANOS);
+      return atOncePerLoop * aloneNanos + (atOncePerLoop - 1) * aloneNanos / Math.max(1, rest);
     }
 
     void advance() {
@@ -282,12 +293,8 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         serve(connection);
         channel.pipeline().fireChannelRegistered().fireChannelRead(first).fireChannelReadComplete();
       } finally {
-        long restNanos = requireNonNull(line).rest * (System.nanoTime() - beganNanos);
-        var _ =
-            listener
-                .executor()
-                .schedule(
-                    this::handshakeOver, Math.min(restNanos, LONGEST_REST_NANOS), NANOSECONDS);
+        long restNanos = requireNonNull(line).restNanos(System.nanoTime() - beganNanos);
+        var _ = listener.executor().schedule(this::handshakeOver, restNanos, NANOSECONDS);
       }
     }
 

@@ -202,7 +202,7 @@ final class CallQueue {
 
   /** A call that was begun has its answer. */
   void answered(IncomingCall call) {
-    window.leave(call);
+    window.answered(call);
     if (waiting > 0) {
       loop.wake();
     }

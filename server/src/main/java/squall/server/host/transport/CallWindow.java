@@ -27,11 +27,21 @@ final class CallWindow {
    */
   private static final int HEAVY_CHANGES_SHARE = 3;
 
+  /**
+   * Other work can make a server slow, as in a cold start, and to narrow the window of changes
+   * would then only starve them. So it keeps room for as many as are answered in this time.
+   */
+  private static final double LATELY_MS = 500;
+
+  private static final int MOST_EARNED = 1_024;
+
   private final CallClass callClass;
   private final ArrayDeque<IncomingCall> begun = new ArrayDeque<>();
   private int size;
   private int calls;
   private int heavyCalls;
+  private double answeredLately;
+  private long adaptedMs;
   private long round;
   private int callsInRound;
 
@@ -60,7 +70,12 @@ final class CallWindow {
     begun.add(call);
   }
 
-  void leave(IncomingCall call) {
+  void answered(IncomingCall call) {
+    answeredLately += callClass == CallClass.CHANGE && !call.heavy ? 1 : 0;
+    leave(call);
+  }
+
+  private void leave(IncomingCall call) {
     if (call.inWindow) {
       call.inWindow = false;
       call.connection.changesInProgress -= callClass == CallClass.CHANGE ? 1 : 0;
@@ -72,7 +87,9 @@ final class CallWindow {
   /** Sets its size, and frees the places of calls that wait for something else. */
   void adapt(Load load, long nowMs) {
     long delayMs = load.delayMs();
-    size = callClass.window(delayMs);
+    answeredLately *= Math.exp(-Math.abs(nowMs - adaptedMs) / LATELY_MS);
+    adaptedMs = nowMs;
+    size = Math.max(callClass.window(delayMs), Math.min(MOST_EARNED, (int) answeredLately));
     long open = load.openRound();
     callsInRound = open == round ? callsInRound : 0;
     round = open;

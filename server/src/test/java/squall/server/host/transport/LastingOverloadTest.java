@@ -62,6 +62,17 @@ class LastingOverloadTest {
   }
 
   @Test
+  void aServerThatOtherWorkMakesSlowRefusesNoSubmission() {
+    SimulatedPort port = new SimulatedPort(20_000);
+    port.beatMs = 250;
+    Crowd submitters = new Crowd(port, port.submit, 500, 800);
+
+    run(port, submitters);
+
+    assertThat(submitters.hintsMs.getCount()).isZero();
+  }
+
+  @Test
   void anElectionDelaysHeavyReadersAndRefusesNone() {
     SimulatedPort port = new SimulatedPort(20_000);
     Crowd readers = new Crowd(port, port.read, 3, 2_500);
