@@ -147,13 +147,16 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     final SequencedSet<Arrival> waiting = new LinkedHashSet<>();
     final int atOncePerLoop;
     final int rest;
+    final int loopCount;
     int free;
+    int onTheirWay;
 
     Line(Loops loops, int atOncePerLoop, int rest) {
       this.atOncePerLoop = atOncePerLoop;
       this.rest = rest;
       this.loops = loops.group();
-      free = atOncePerLoop * loops.count();
+      loopCount = loops.count();
+      free = atOncePerLoop * loopCount;
     }
 
     /** How long a place stays empty, so that all of them together take what a lone one would. */
@@ -162,9 +165,21 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       return atOncePerLoop * aloneNanos + (atOncePerLoop - 1) * aloneNanos / Math.max(1, rest);
     }
 
+    /** A loop may be stuck, so it is sent one. The rest can still be told to go elsewhere. */
     void advance() {
-      while (free > 0 && !waiting.isEmpty()) {
+      advanceTo(loopCount);
+    }
+
+    /** A loop has just taken one, so it is sent as many as there are places for. */
+    void arrived() {
+      onTheirWay--;
+      advanceTo(Integer.MAX_VALUE);
+    }
+
+    private void advanceTo(int mostOnTheirWay) {
+      while (free > 0 && onTheirWay < mostOnTheirWay && !waiting.isEmpty()) {
         free--;
+        onTheirWay++;
         boolean rush = CallLoop.nowMs() - waiting.getFirst().acceptedMs > RUSH_MS;
         (rush ? waiting.removeLast() : waiting.removeFirst()).handOver(this);
       }
@@ -270,6 +285,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
               _ -> {
                 moved = true;
                 if (!channel.isActive()) {
+                  from.onTheirWay--;
                   handshakeOver();
                 } else {
                   var _ = from.loops.register(channel);
@@ -293,7 +309,8 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         serve(connection);
         channel.pipeline().fireChannelRegistered().fireChannelRead(first).fireChannelReadComplete();
       } finally {
-        long restNanos = requireNonNull(line).restNanos(System.nanoTime() - beganNanos);
+        listener.executor().execute(requireNonNull(line)::arrived);
+        long restNanos = line.restNanos(System.nanoTime() - beganNanos);
         var _ = listener.executor().schedule(this::handshakeOver, restNanos, NANOSECONDS);
       }
     }

@@ -71,7 +71,7 @@ final class CallWindow {
   }
 
   void answered(IncomingCall call) {
-    answeredLately += callClass == CallClass.CHANGE && !call.heavy ? 1 : 0;
+    answeredLately += callClass == CallClass.CHANGE && call.inWindow && !call.heavy ? 1 : 0;
     leave(call);
   }
 
