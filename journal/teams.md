@@ -42,3 +42,14 @@ unused slots, so it does nothing when jobs are long, where an overshoot would la
 On toy machines, damping by 0.97 left one team with 5.6% for 25%. A team that is given nothing has no hints, so its estimate never aged. The board now ages estimates by itself.
 
 Jobs that all take the same few seconds still miss by 3 to 4 points. Feedback on the charged time itself should close that, and was not built.
+
+## Cost
+
+Java samples of two servers under `release-day-short.toml` at x0.25, with its 420 queues in three teams, and a limit on the team of 300 queues:
+
+| Code | Share |
+|---|---|
+| Usage, while it still scanned, and the estimate of used slots. Only these run without teams | 0.9% |
+| Ranking queues within teams, in place of ranking them in their group | 1.5% |
+| The broker, reviewing the limited team after every change | 10.2% |
+| The same, at most once in as many milliseconds as the team has lines, up to 100 | 3.5% |

@@ -8,9 +8,10 @@ An attempt is charged by the entry that ends it, behind the fence, so that happe
 |---|---|
 | Running slots times the lease clock | Free, but a lost attempt is charged for a whole lease after its machine went, or else usage must go down again |
 | Charge at each renewal | Exact, but a renewal touches neither its batch nor its queue today, and there are 200,000 a second |
-| Scan the running jobs now and then, up to their last renewals | Built. Scans are a millisecond apart for each running job, from 1 s to 30 s |
+| Scan the running jobs now and then, up to their last renewals | Built first. It took 0.8% of the Java samples, but stopped every replica for 15 to 21 ms at x1.3, all at once |
+| Running slots times the lease clock of a lease ago, less the sum of their starts | Kept. No walk, and it charges no time that a lost machine may not have run. It lags by 30 to 40 s |
 
-A queue remembers only the sum that its running attempts have been charged. An end uses that up first, and the next scan restores it.
+A queue remembers only the sum that its running attempts have been charged. An end uses that up first, and the next reading restores it.
 
 Periods are kept by their count. Pruning by age would let one jump of a wall clock erase a year.
 

@@ -538,6 +538,7 @@ public final class JobTransitions {
     long slots = (long) change * job.slots();
     QueueState queue = queues.change(job.batch.queue());
     queue.countRunning(change, slots, restored);
+    queue.startedSlotMs += slots * job.startedClockMs();
     queues.countInTeam(queue, change, slots, restored);
     if (!job.batch.poolKey().isEmpty()) {
       QueueState counted = queues.change(job.batch.poolKey());

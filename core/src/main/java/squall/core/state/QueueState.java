@@ -32,6 +32,9 @@ public final class QueueState {
   /** What its running attempts have been charged so far. See {@link SlotMeter}. */
   long advanceSlotMs;
 
+  /** Over its running jobs: slots times the start, on the lease clock. */
+  long startedSlotMs;
+
   /** As in {@link QueueHint}. */
   long unusedSlotMs;
 

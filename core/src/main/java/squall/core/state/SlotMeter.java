@@ -2,17 +2,16 @@ package squall.core.state;
 
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.RunTime;
+import squall.core.model.PoolKeys;
 import squall.core.model.Store;
 import squall.core.model.TeamKeys;
 import squall.core.proto.StoredMeter;
@@ -21,8 +20,9 @@ import squall.core.proto.UsageQuery;
 
 /**
  * Charges each attempt's slot time to its queue. The entry that ends an attempt charges all of it,
- * so that happens once. Every few seconds running attempts are charged in advance, up to their last
- * renewals, and later ends use up that advance first. See journal/usage.md.
+ * so that happens once. Every few seconds running attempts are charged in advance, up to a lease
+ * ago, when their machines were surely alive, and later ends use up that advance first. See
+ * journal/usage.md.
  */
 public final class SlotMeter {
   private static final long HOUR_MS = 3_600_000;
@@ -35,12 +35,15 @@ public final class SlotMeter {
   /** Between these, readings are a millisecond apart for each running job. */
   private static final int SHORTEST_PAUSE_MS = 1_000;
 
-  private static final int LONGEST_PAUSE_MS = 30_000;
+  private static final int LONGEST_PAUSE_MS = 10_000;
+
+  /** With that pause, it keeps usage under a minute behind, however long a lease is. */
+  private static final int LONGEST_DOUBT_MS = 45_000;
 
   private final ApplyContext now;
   private final AttemptClock clock;
   private final Queues queues;
-  private final StartedJobs started;
+
   private final UsagePeriods hours;
   private final UsagePeriods days;
 
@@ -50,10 +53,10 @@ public final class SlotMeter {
   private long hour;
   private long readMs;
 
-  SlotMeter(Store store, ApplyContext now, Queues queues, StartedJobs started, StoredMeter stored) {
+  SlotMeter(Store store, ApplyContext now, Queues queues, StoredMeter stored) {
     this.now = now;
     this.queues = queues;
-    this.started = started;
+
     clock = new AttemptClock(now);
     hours = new UsagePeriods(store, 'h', Limits.USAGE_HOURS + 1, stored.getHoursList());
     days = new UsagePeriods(store, 'd', Limits.USAGE_DAYS + 1, stored.getDaysList());
@@ -115,18 +118,12 @@ public final class SlotMeter {
     if (now.wallMs / HOUR_MS != hour || unfiled.size() > MOST_UNFILED) {
       file();
     }
-    var soFar = new Object2LongOpenHashMap<String>();
-    started.forEachWithDeadline(
-        job -> {
-          if (job.isRunning()) {
-            soFar.addTo(job.batch.queue(), clock.renewedMs(job) * job.slots());
-          }
-        });
-    for (var each : soFar.object2LongEntrySet()) {
-      QueueState queue = Objects.requireNonNull(queues.find(each.getKey()));
-      if (each.getLongValue() > queue.advanceSlotMs) {
-        add(queue, each.getLongValue() - queue.advanceSlotMs);
-        queue.advanceSlotMs = each.getLongValue();
+    long untilMs = now.clockMs - Math.min(now.leaseMs + ApplyContext.TICK_MS, LONGEST_DOUBT_MS);
+    for (QueueState queue : queues.all()) {
+      long soFar = queue.runningSlots * untilMs - queue.startedSlotMs;
+      if (soFar > queue.advanceSlotMs && !queue.isTeam && !PoolKeys.isPool(queue.name)) {
+        add(queue, soFar - queue.advanceSlotMs);
+        queue.advanceSlotMs = soFar;
       }
     }
   }

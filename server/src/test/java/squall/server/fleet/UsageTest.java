@@ -67,7 +67,7 @@ class UsageTest {
     fleet.add(1, 2);
     String id = fleet.submit(job("q", 100_000).setSlots(2), 1).getFirst();
     cluster.advance(60_000);
-    assertThat(slotSeconds()).isBetween(100.0, 120.0);
+    assertThat(slotSeconds()).isBetween(56.0, 60.0);
 
     fleet.machines.getFirst().vanish();
     cluster.advance(45_000);
