@@ -1,10 +1,12 @@
 package squall.cli.compare;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import squall.api.Case;
 import squall.api.CaseReports;
@@ -21,6 +23,21 @@ import squall.core.compare.Side;
 
 /** One of the two things that the command compares itself, because at least one is an export. */
 record Operand(String id, JobSource jobs) implements Side, Closeable {
+  /** The bulk of an exported job. */
+  private static final Set<String> NOT_NEEDED =
+      Set.of(
+          "command",
+          "env",
+          "submittedBy",
+          "submittedMs",
+          "worker",
+          "startedMs",
+          "cpuMs",
+          "peakMemoryMib",
+          "epoch",
+          "data",
+          "detail");
+
   /** What is shaped like a sweep's ID may still be a file's name. */
   static boolean isExport(String given) {
     return Files.exists(Path.of(given)) || given.contains("/") || given.contains(".");
@@ -28,7 +45,8 @@ record Operand(String id, JobSource jobs) implements Side, Closeable {
 
   static Operand ofExport(String file) throws IOException {
     ExportedJobs jobs =
-        ExportedJobs.read(Path.of(file), Selector.newBuilder().setWithReruns(true).build());
+        ExportedJobs.read(
+            Path.of(file), Selector.newBuilder().setWithReruns(true).build(), Operand::isNeeded);
     Operand operand = new Operand(jobs.selector().getId(), jobs);
     if (Selectors.isNarrowed(jobs.selector())) {
       operand.close();
@@ -36,6 +54,10 @@ record Operand(String id, JobSource jobs) implements Side, Closeable {
           "%s holds only some jobs of its sweep. Export all of them, with no filter.", file);
     }
     return operand;
+  }
+
+  private static boolean isNeeded(FieldDescriptor field) {
+    return !NOT_NEEDED.contains(field.getJsonName());
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.google.common.primitives.ImmutableLongArray;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ import squall.core.proto.Scope;
  */
 final class Excerpt implements ExportFile.Visitor {
   private final Spool spool;
+  private final Predicate<FieldDescriptor> fields;
   private final Map<String, Sweep> sweeps = new HashMap<>();
 
   /** By sweep: each job's index, above its number in the spool. */
@@ -58,9 +61,15 @@ final class Excerpt implements ExportFile.Visitor {
   private long unfinished;
   private boolean lacksFailedAfter;
 
-  Excerpt(Selector asked, Spool spool) {
+  Excerpt(Selector asked, Spool spool, Predicate<FieldDescriptor> fields) {
     this.asked = asked;
     this.spool = spool;
+    this.fields = fields;
+  }
+
+  @Override
+  public boolean wants(FieldDescriptor field) {
+    return fields.test(field);
   }
 
   @Override

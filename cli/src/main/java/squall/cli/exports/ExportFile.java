@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.CharConversionException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -29,6 +30,11 @@ public final class ExportFile {
 
   /** Is given the lines in their order, before the file is known to be whole. */
   public interface Visitor {
+    /** Passing over a field is several times as fast as reading it. */
+    default boolean wants(FieldDescriptor field) {
+      return true;
+    }
+
     default void header(Selector exported, long madeMs) {}
 
     /** The ID of the cluster that it came from. */
@@ -52,7 +58,7 @@ public final class ExportFile {
     this.file = file;
     this.json = json;
     this.visitor = visitor;
-    messages = new JsonMessages(json);
+    messages = new JsonMessages(json, visitor::wants);
   }
 
   public static void read(Path file, Visitor visitor) throws IOException {

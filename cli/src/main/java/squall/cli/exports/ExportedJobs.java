@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Counts;
 import squall.api.FailuresReply;
@@ -50,9 +51,15 @@ public final class ExportedJobs implements JobSource, Closeable {
 
   /** Reads the whole file, so that one which is not whole gives no answer at all. */
   public static ExportedJobs read(Path file, Selector asked) throws IOException {
+    return read(file, asked, _ -> true);
+  }
+
+  /** The same, but its messages keep only some fields. */
+  public static ExportedJobs read(Path file, Selector asked, Predicate<FieldDescriptor> fields)
+      throws IOException {
     Spool spool = new Spool();
     try {
-      Excerpt excerpt = new Excerpt(asked, spool);
+      Excerpt excerpt = new Excerpt(asked, spool, fields);
       ExportFile.read(file, excerpt);
       Optional<String> gap = excerpt.gap();
       if (gap.isPresent()) {

@@ -16,19 +16,22 @@ import com.google.protobuf.Value;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import squall.cli.output.ProtoJson;
 
 /**
- * Reads back what {@link ProtoJson} writes, and passes over fields that it does not know.
+ * Reads back what {@link ProtoJson} writes, and passes over fields that it does not know or want.
  * Protobuf's own parser cannot take its input from a stream of many messages.
  */
 final class JsonMessages {
   private final JsonParser json;
+  private final Predicate<FieldDescriptor> wanted;
   private final Map<Descriptor, Map<String, FieldDescriptor>> fields = new HashMap<>();
 
   private boolean metFailedAfter;
 
-  JsonMessages(JsonParser json) {
+  JsonMessages(JsonParser json, Predicate<FieldDescriptor> wanted) {
+    this.wanted = wanted;
     this.json = json;
   }
 
@@ -145,7 +148,10 @@ final class JsonMessages {
   private Map<String, FieldDescriptor> fieldsOf(Message.Builder message) {
     return fields.computeIfAbsent(
         message.getDescriptorForType(),
-        type -> type.getFields().stream().collect(toMap(FieldDescriptor::getJsonName, f -> f)));
+        type ->
+            type.getFields().stream()
+                .filter(wanted)
+                .collect(toMap(FieldDescriptor::getJsonName, f -> f)));
   }
 
   private void expect(boolean holds, String what) throws IOException {
