@@ -15,3 +15,5 @@ Found by a tester, a model.
 | A new format number in exports | The old command writes exports too, with the old number |
 | The batch's number, a dash and the index | The old `export` would ask for one job of 1,024 before it overwrote the only record of the others |
 | A serial number for each index | Up to 1,024 times as many are used, so a restored cluster is that much likelier to repeat one |
+
+**Cost.** Such an ID has up to 19 characters, where it had 15, and `LostHistoryTest` now allows that. Those of 0.3.0 had up to 18. Its 70 bits do not fit in 15 characters of the released form.

@@ -236,7 +236,7 @@ final class LostHistoryTest {
     Lab other = unwatched(2, 1);
     String id = submit(one);
 
-    assertThat(submit(other)).isNotEqualTo(id).matches("[a-z0-9-]{1,15}");
+    assertThat(submit(other)).isNotEqualTo(id).matches("[a-z0-9-]{1,19}");
     assertThat(other.sim.ask(Lab.getJob(id)).code()).isEqualTo(NOT_FOUND);
   }
 

@@ -383,6 +383,9 @@ public final class Batches {
         recount(batch);
       } else {
         unpin(batch);
+        if (batch.holdsSingles()) {
+          addRecent(batch); // Its next job is likely to come soon.
+        }
       }
     }
   }
@@ -429,14 +432,18 @@ public final class Batches {
                 Objects.requireNonNull(headers.apply(id), "A batch's header is missing"));
     Batch batch = new Batch(id, header, progress, settings, started);
     decrees.catchUp(batch);
+    addRecent(batch);
+    return batch;
+  }
+
+  private void addRecent(Batch batch) {
     batch.tallied = batch.storedCounts();
     batch.countedBytes = batch.footprint();
     recentBytes += batch.countedBytes;
     while (!recent.isEmpty() && (recent.size() >= RECENT || recentBytes > cacheBytes)) {
       removeRecent(recent.firstLongKey());
     }
-    recent.put(id, batch);
-    return batch;
+    recent.put(batch.id, batch);
   }
 
   private static byte[] inQueue(Batch batch) {
