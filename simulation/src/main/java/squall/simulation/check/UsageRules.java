@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import squall.api.Attempt;
 import squall.api.Job;
+import squall.api.JobState;
 import squall.api.RunTime;
 import squall.core.Partition;
 import squall.core.proto.UsageEntry;
@@ -14,9 +15,12 @@ import squall.core.proto.UsageEntry;
 public final class UsageRules {
   private static final int KEPT_ATTEMPTS = 20;
 
+  /** What is promised for an attempt that still runs. One that has ended has no lag. */
+  private static final long LAG_MS = 60_000;
+
   private UsageRules() {}
 
-  /** These must be all the jobs that there have been, and must have ended. */
+  /** These must be all the jobs that there have been. */
   public static void check(Trace trace, Truth truth, List<Job> jobs, int leaseMs) {
     List<UsageEntry> usage = truth.usageByQueue();
     long unseenMs = Partition.TICK_MS + leaseMs / 3L;
@@ -39,6 +43,14 @@ public final class UsageRules {
               long least = sum(own, job -> RunTime.of(job).ms() * job.getSpec().getSlots());
               long most =
                   least + unseenMs * sum(own, job -> untimed(job) * job.getSpec().getSlots());
+              least -=
+                  LAG_MS
+                      * sum(
+                          own,
+                          job ->
+                              job.getState() == JobState.JOB_STATE_RUNNING
+                                  ? job.getSpec().getSlots()
+                                  : 0);
               trace.count("queues charged to the millisecond", least == most && least > 0 ? 1 : 0);
               trace.require(
                   least <= charged && charged <= most,
