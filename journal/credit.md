@@ -58,8 +58,6 @@ was 174 ms, which misses its gate.
 | Light: up to 16 KiB and 256 bytes a second | For all together, one message ahead | At its level. On a healthy cluster that is at once, on an answer that goes anyway |
 | Heavy: all others | For each queue, when it has one | At its level or `checkpoint_mib_per_s`, whichever is lower, in equal shares for the queues that wait |
 
-The **level** is in bytes a second. A second is slow if an entry takes over 400 ms, or most partitions have no leader. From the third such second in a row,
-each halves the level, starting from what is used. Otherwise it
-grows by half, up to four times what is used, but only by a twentieth once it is a quarter above the use that last made entries slow. Under 2 MiB/s, use is not blamed.
-Light saves that have waited are granted at an eighth of the level while most links hold an entry older than 120 ms.
+The **level** is in bytes a second. A second is slow if an entry takes over 400 ms, or most partitions have no leader. From the third such second in a row the level falls.
+[How it falls and rises](stalls-under-load.md#credit-swung) has since been changed.
 The level never falls so low that a worker's light saves wait over about five minutes. See `Credits`.

@@ -11,7 +11,7 @@ for finding faults, and are no measure of capacity. No promise broke, and no hea
 | `zone-squeeze-short` x2 | 165 | 2.6 | 5.5 s | 58 s | 8,261 | 16 s |
 | x3, where the rig fell behind | 419 | 3.0 | 12 s | 105 s | 160,288 | 26 s |
 
-No run met every gate. Two things stand out, and neither has been traced:
+No run met every gate. Two things stand out. [The second was credit](../stalls-under-load.md).
 
 - **The cold start.** Servers take 16 to 51 s to catch up with the load.
 - **Stalls every 30 s.** At x2 the p99 rose to 2 to 6 s at 61, 91, 121 and 151 s, and was 50 to 150 ms in most windows between. The release day has them too.
