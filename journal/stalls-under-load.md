@@ -47,7 +47,7 @@ A thread looked at each loop every 3 ms, and noted the stack of any task that la
 | A state check reads 32 ended jobs, on all replicas at once | 87, up to 36 ms | It stops at the fifth batch | 13, up to 21 ms |
 | A tick expires 1,000 leases | 87, up to 30 ms | 250 at a time, with a rest as long as the last took. Deadlines have a heap for each tick, and a batch's header is stored without being encoded again | 8, up to 18 ms |
 | The census makes a message for each session | 12, up to 27 ms | It adds in place, and sessions lie in an array | 2, up to 12 ms |
-| A recall reads every lease, just after a server's death | 7, up to 63 ms | None | 14, up to 42 ms |
+| A recall reads every lease, just after a server's death | 7, up to 63 ms | A bit for each lease that has yet to be renewed | Not measured |
 
 Copying a page before its first change would let another thread encode the save. But renewals change every page within moments, so that copies the whole table each time.
 

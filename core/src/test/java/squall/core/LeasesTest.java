@@ -262,6 +262,16 @@ class LeasesTest {
   }
 
   @Test
+  void aGentleTickExpiresAQuarterAsMany() {
+    long batch = shard.submit(TestPartition.jobs(spec(), 600));
+    assertThat(shard.lease(600)).hasSize(600);
+    shard.advance(TestPartition.LEASE_MS);
+    shard.apply(Commands.newBuilder().setTickMs(1_000).setGentleTick(true));
+
+    assertThat(shard.counts(batch).getQueued()).isEqualTo(250);
+  }
+
+  @Test
   void aMassExpiryComesInSlices() {
     long batch = shard.submit(TestPartition.jobs(spec(), 2_500));
     assertThat(shard.lease(2_500)).hasSize(2_500);

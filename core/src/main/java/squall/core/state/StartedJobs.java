@@ -231,6 +231,6 @@ public final class StartedJobs {
 
   /** Visits those whose holder has not been heard from since this shipment granted them. */
   public void forEachShippedIn(long shipment, Consumer<Started> visitor) {
-    forEachWithin(Column.SHIPMENT, shipment, shipment, visitor);
+    forEachPage(page -> page.forEachShippedIn(shipment, visitor));
   }
 }

@@ -40,6 +40,9 @@ final class StartedPage {
   private long changed;
   private long renewed;
 
+  /** At least the rows that have a shipment. */
+  private long shipped = -1L;
+
   int size() {
     return Long.bitCount(used);
   }
@@ -105,6 +108,15 @@ final class StartedPage {
     }
   }
 
+  void forEachShippedIn(long shipment, Consumer<Started> visitor) {
+    for (long rows = used & shipped; rows != 0; rows &= rows - 1) {
+      int row = Long.numberOfTrailingZeros(rows);
+      if (get(row, Column.SHIPMENT) == shipment) {
+        visitor.accept(job(row));
+      }
+    }
+  }
+
   void forEachDueBy(long clockMs, Consumer<Started> visitor) {
     for (int row = 0; row < ROWS; row++) {
       if (deadlinesMs[row] <= clockMs && (used & 1L << row) != 0) {
@@ -133,6 +145,9 @@ final class StartedPage {
     if (word != words[at]) {
       noteChange(row, FIRST_WORD << column.word());
       words[at] = word;
+      if (column.word() == Column.SHIPMENT.word()) {
+        shipped = word == 0 ? shipped & ~(1L << row) : shipped | 1L << row;
+      }
     }
   }
 
