@@ -80,6 +80,9 @@ choose_flags() {
       # Each message changes a few old objects far apart, and the collector scans a card for each.
       flags+=(-XX:GCCardSizeInBytes=128)
       use_cache "$1/server.aot"
+      # With training's profiles, code skips its slow, profiling form. The usual factors would leave
+      # what training found lukewarm unoptimised for minutes. See journal/cold-start.md.
+      flags+=(-XX:Tier0ProfileDelayFactor=1 -XX:Tier2ProfileDelayFactor=1)
       return
       ;;
     worker)
@@ -117,16 +120,15 @@ choose_flags() {
     -Dio.netty.jfr.enabled=false -Dpicocli.disable.closures=true
     '-Dpicocli.converters.excludes=java.sql.*' -Dhttp.maxConnections=16)
   use_cache "$cache"
+  # Compiling all that training found hot would cost a short command more than it saves.
+  flags+=(-XX:-AOTReplayTraining)
 }
 
 # Adds to `flags` those for the start-up cache $1, which may be still to make.
 use_cache() {
   # Adapters are machine code for one processor, and a release's caches move to others.
   flags+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching)
-  # Compiling all that training found hot would cost a short command more than it saves, and a
-  # server gains little: 4 to 11% of its first minute's CPU, for up to 4% more afterwards. Turn it
-  # on once a JDK caches compiled code too. See journal/cold-start.md.
-  [[ ! -f $1 ]] || flags+=("-XX:AOTCache=$1" '-Xlog:aot*=off:stderr' -XX:-AOTReplayTraining)
+  [[ ! -f $1 ]] || flags+=("-XX:AOTCache=$1" '-Xlog:aot*=off:stderr')
 }
 
 # Makes the cache that starts commands quickly, for the build in the folder $1. They run
