@@ -41,6 +41,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import squall.platform.real.Tick;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.TokenCheck;
 import squall.server.host.transport.Acceptor;
@@ -202,6 +203,14 @@ public final class ApiServer implements AutoCloseable {
 
   public int workers() {
     return guard.openStreams();
+  }
+
+  /** Its count of workers turns the tick on, and all its loops keep it. */
+  public void drive(Tick tick) {
+    tick.follow(guard::openStreams);
+    workerLoops.forEach(loop -> tick.pace(loop, Tick.LONG_MS));
+    callerLoops.forEach(
+        loop -> tick.pace(loop, Tick.LONG_MS, () -> guard.isHurried((EventLoop) loop)));
   }
 
   @Override
