@@ -13,7 +13,7 @@ import java.util.concurrent.Executors;
 
 /** Has a few threads make a stream's chunks, and writes those in order. One thread calls it. */
 final class ChunkWriter implements AutoCloseable {
-  private static final int THREADS = 4;
+  private static final int THREADS = Math.min(Runtime.getRuntime().availableProcessors(), 8);
   private static final int CHUNKS_IN_HAND = 2 * THREADS;
 
   /** A part of the stream. Several threads make theirs at once. */
