@@ -14,7 +14,7 @@ Three servers under one load, each with its own setting: `zone-squeeze-short.tom
 | Loops rest 2 ms, and the log 4 | 1.39 | 0.332 | 0.189 | 0.068 | 264 | 6,900 |
 | Peers' and callers' loops rest 2 ms too | 1.27 | 0.325 | 0.135 | 0.068 | 261 | 5,200 |
 
-The second server's workers' loops took 0.03 more than the others', so its true gain is nearer 0.06. Resting the callers' loops gained 0.012 here and nothing under `release-day-short.toml`, so they do not rest.
+The second server's workers' loops took 0.03 more than the others', so its true gain is nearer 0.06. Resting the callers' loops gained 0.012 here and nothing under `release-day-short.toml`, so at first they did not rest.
 
 ## Choices
 
@@ -22,3 +22,14 @@ The second server's workers' loops took 0.03 more than the others', so its true 
 - **It is on from 2,500 workers on a server.** The rate of wake-ups would be the obvious signal. But a few callers who each wait for an answer make that rate high too, and a tick would then cap what they get done.
   So an idle or small cluster runs the code that it ran before, and its latency cannot have changed.
 - A rest ends at the loop's next timer, so beats and deadlines keep their time.
+
+## Callers' loops, later
+
+Once [Armeria was gone](bare-netty.md), resting did pay. Three servers of 2 cores under one load, `release-day-short.toml` at x0.5:
+
+| Rest | None | 2 ms | 4 ms |
+|---|---|---|---|
+| Cores of the callers' loop | 0.205 | 0.167 | 0.131 |
+
+They rest for 4 ms. In that run the medians were 3 to 4 ms above those of a run with no rest.
+A loop reads one record of a connection in a turn, and a handshake takes several turns. So it does not rest within 20 ms of a new connection, a full read or a large page.

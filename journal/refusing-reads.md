@@ -13,8 +13,18 @@ The ration is spent only while reads wait over 100 ms, or 512 of them do. So it 
 
 The first try renewed a ration only while the queue had never been empty. It was dropped on reading: calls that came together expire together, which empties a short queue.
 
+| Servers of 2 cores, one run each | Refused | Neither answered nor refused |
+|---|---|---|
+| A cold start at x0.5, before | 52,342 | 42,381 |
+| After, with bare Netty; and another run | 25,933; 73,005 | 0; 0 |
+| After, at x1 on crowded cores: the first 29 s, with a rig that fell behind | | 58,165 |
+| The other 56 s of that overload | About 10,000 a second | 0 |
+
+`bench/overload.py` itself was not run again. `poll-storm.toml` ran once, and missed the submissions' p99 in its last window, at 130 ms.
+
 ## A stuck loop
 
 When one signal of load replaced credit, four cases of `LoadSheddingTest` got another workload, and a stuck loop could swallow 512 reads where it had taken 128.
-Now at most 192 reads and 256 changes begin on a loop while one round is under way. Rounds rest for 20 ms after their end, and nothing is counted then, so this caps no throughput.
+Now, while one round is under way, a loop begins no more calls than it did in about the half second before, or 192 reads and 256 changes if that is more. Rounds rest for 20 ms after their end, and nothing is counted then.
+The bound was first fixed at those numbers. By arithmetic, that held reads back at x2 whenever a round took 60 ms.
 The four cases are as they were, and two more bound what a stuck loop swallows.

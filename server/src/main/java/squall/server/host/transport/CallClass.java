@@ -54,8 +54,8 @@ enum CallClass {
     return this == CHANGE || this == READ;
   }
 
-  /** How many may begin on one loop while a round of the {@link Load} has yet to return. */
-  int mostInRound() {
+  /** How many may always begin on one loop while a round of the {@link Load} has yet to return. */
+  int leastInRound() {
     return switch (this) {
       case READ -> 192;
       case CHANGE -> 256;

@@ -9,8 +9,8 @@ import java.util.ArrayDeque;
  * <p>A call that takes far longer than the partitions do is waiting for something else, such as a
  * leader or a job. It gives up its place, or a few such calls would shut out all others.
  *
- * <p>The load shows a stuck loop only after a while. So only so many calls begin during one round,
- * and the rest stay where they can still be refused.
+ * <p>The load shows a stuck loop only after a while. So no more calls begin during one round than
+ * have lately, and the rest stay where they can still be refused.
  */
 final class CallWindow {
   private static final int SHORTEST_STAY_MS = 200;
@@ -43,14 +43,15 @@ final class CallWindow {
   private double answeredLately;
   private long adaptedMs;
   private long round;
-  private int callsInRound;
+  private long leftInRound = Long.MAX_VALUE;
+  private double begunLately;
 
   CallWindow(CallClass callClass) {
     this.callClass = callClass;
   }
 
   boolean hasRoom() {
-    return calls < size && callsInRound < callClass.mostInRound();
+    return calls < size && leftInRound > 0;
   }
 
   /** Whether heavy connections have less than one part in so many of their share. */
@@ -65,7 +66,8 @@ final class CallWindow {
     call.begunMs = nowMs;
     call.connection.changesInProgress += callClass == CallClass.CHANGE ? 1 : 0;
     calls++;
-    callsInRound += round == 0 ? 0 : 1;
+    leftInRound--;
+    begunLately++;
     heavyCalls += heavy ? 1 : 0;
     begun.add(call);
   }
@@ -87,12 +89,17 @@ final class CallWindow {
   /** Sets its size, and frees the places of calls that wait for something else. */
   void adapt(Load load, long nowMs) {
     long delayMs = load.delayMs();
-    answeredLately *= Math.exp(-Math.abs(nowMs - adaptedMs) / LATELY_MS);
+    double kept = Math.exp(-Math.abs(nowMs - adaptedMs) / LATELY_MS);
+    answeredLately *= kept;
+    begunLately *= kept;
     adaptedMs = nowMs;
     size = Math.max(callClass.window(delayMs), Math.min(MOST_EARNED, (int) answeredLately));
     long open = load.openRound();
-    callsInRound = open == round ? callsInRound : 0;
-    round = open;
+    if (open != round) {
+      round = open;
+      leftInRound =
+          open == 0 ? Long.MAX_VALUE : Math.max(callClass.leastInRound(), (long) begunLately);
+    }
     long stayMs;
     if (callClass == CallClass.PAGE) {
       stayMs = Long.MAX_VALUE; // A page holds megabytes for as long as it takes.
