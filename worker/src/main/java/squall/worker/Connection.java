@@ -14,8 +14,11 @@ import squall.api.WorkerMessage;
 final class Connection {
   private static final long PATIENCE_MS = 4_000;
 
-  /** A new machine that has picked a silent server must still have work within a second. */
-  private static final long FIRST_PATIENCE_MS = 700;
+  /**
+   * A new machine that has picked a silent server must still have work within a second. From
+   * another region, the next server takes 400 ms of that.
+   */
+  private static final long FIRST_PATIENCE_MS = 500;
 
   private static final long BACKOFF_MS = 2_000;
   private static final long FIRST_BACKOFF_MS = 20;
