@@ -53,6 +53,23 @@ class MembershipTest {
   }
 
   @Test
+  void aDeadServersReplicasAreRebuiltInItsZone() {
+    var cluster = new SimCluster(1, List.of("x", "x", "y", "y", "z", "z"), 12, 3, Tuning.TINY);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+
+    cluster.box("f").losePower();
+
+    cluster.within(
+        60_000,
+        () -> {
+          List<PartitionView> partitions = cluster.box("a").view().partitions();
+          assertThat(partitions).allMatch(p -> p.voters().isEmpty() || zones(cluster, p) == 3);
+          return partitions.stream().allMatch(p -> p.voters().contains("e"));
+        });
+  }
+
+  @Test
   void replicasSpreadAcrossZonesAndMoveToANewOne() {
     var cluster = new SimCluster(1, List.of("x", "x", "y", "y"), 8, 3, Tuning.TINY);
     cluster.boxes().forEach(Box::start);

@@ -90,10 +90,15 @@ final class Layout {
 
   /** Adds a replica: in a new zone, then on the least loaded, then beside unfamiliar servers. */
   boolean addBest(int group, List<String> candidates) {
+    return addBest(group, candidates, "");
+  }
+
+  /** The same for a replica that is to replace one, whose zone is then free again. */
+  boolean addBest(int group, List<String> candidates, String replaced) {
     Optional<String> best =
         takers(group, candidates).stream()
             .min(
-                Comparator.<String>comparingLong(server -> zoneMates(group, server))
+                Comparator.<String>comparingLong(server -> zoneMatesAfter(group, replaced, server))
                     .thenComparingInt(this::load)
                     .thenComparingLong(server -> groupsShared(group, server)));
     best.ifPresent(server -> add(group, server));
@@ -114,7 +119,7 @@ final class Layout {
       List<String> held = movable.test(group) ? servers(group) : List.of();
       for (String from : held.stream().filter(among::contains).toList()) {
         for (String to : takers(group, among)) {
-          long matesAfter = zoneMates(group, to) - (sameZone(from, to) ? 1 : 0);
+          long matesAfter = zoneMatesAfter(group, from, to);
           int loadGain = group < partitions ? load(from) - load(to) - 1 : 0;
           moves.add(new Move(group, from, to, zoneMates(group, from) - matesAfter, loadGain));
         }
@@ -197,6 +202,10 @@ final class Layout {
     return servers.get(group).stream()
         .filter(other -> !other.equals(server) && sameZone(other, server))
         .count();
+  }
+
+  private long zoneMatesAfter(int group, String from, String to) {
+    return zoneMates(group, to) - (sameZone(from, to) ? 1 : 0);
   }
 
   private boolean sameZone(String one, String other) {

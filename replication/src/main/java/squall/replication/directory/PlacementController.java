@@ -133,7 +133,8 @@ public final class PlacementController {
               || DiskRoom.ranOut(roster, group, server);
       if (roster.lost(server)
           || (unwanted
-              && (layout.servers(group).size() > wanted || layout.addBest(group, steady)))) {
+              && (layout.servers(group).size() > wanted
+                  || layout.addBest(group, steady, server)))) {
         layout.remove(group, server);
       }
     }
