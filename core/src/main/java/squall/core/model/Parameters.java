@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
-import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Axis;
 import squall.api.Columns;
@@ -51,23 +50,11 @@ public final class Parameters {
     int stride = 1;
     for (Axis axis : sweep.getProductList().reversed()) {
       if (axis.getName().equalsIgnoreCase(column)) {
-        return onAxis(axis, stride, values, among);
+        return new AxisFilter(axis, stride, values).pick(among);
       }
       stride *= axis.getValuesCount();
     }
     return rows.apply(Iterables.indexOf(sweep.getColumnsList(), column::equalsIgnoreCase), among);
-  }
-
-  private static RoaringBitmap onAxis(
-      Axis axis, int stride, Set<String> values, RoaringBitmap among) {
-    RoaringBitmap found = new RoaringBitmap();
-    for (IntIterator indexes = among.getIntIterator(); indexes.hasNext(); ) {
-      int index = indexes.next();
-      if (values.contains(axis.getValues((index - 1) / stride % axis.getValuesCount()))) {
-        found.add(index);
-      }
-    }
-    return found;
   }
 
   /** About the most that a job's values weigh, of those that are in the definition itself. */

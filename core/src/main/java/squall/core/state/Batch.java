@@ -2,6 +2,7 @@ package squall.core.state;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -607,11 +608,12 @@ public final class Batch {
       all = RoaringBitmap.bitmapOfRange(0, nextIndex());
       all.andNot(deleted);
     } else if (all == null) {
-      RoaringBitmap union = queuedInBuckets();
-      union.or(cancelled());
-      union.or(succeeded);
-      union.or(failed);
-
+      Iterable<RoaringBitmap> sets =
+          Iterables.concat(
+              Lists.transform(buckets, Bucket::jobs),
+              cancelledByReason.values(),
+              List.of(succeeded, failed));
+      RoaringBitmap union = RoaringBitmap.or(sets.iterator());
       started().forEach(job -> union.add(job.index));
       union.runOptimize();
       all = union;

@@ -35,6 +35,7 @@ public final class NoticeOutbox {
   private final Store store;
   private final ApplyContext now;
   private final Queues queues;
+  private final Batches batches;
 
   /** By addressee: the numbers of its notices, each of which is stored once. */
   private final List<ArrayDeque<Long>> waiting;
@@ -54,10 +55,11 @@ public final class NoticeOutbox {
   private long last;
   private int policies;
 
-  NoticeOutbox(Store store, ApplyContext now, Queues queues, StoredOutbox stored) {
+  NoticeOutbox(Store store, ApplyContext now, Queues queues, Batches batches, StoredOutbox stored) {
     this.store = store;
     this.now = now;
     this.queues = queues;
+    this.batches = batches;
     last = stored.getLast();
     policies = stored.getPolicies();
     heard = byPartition(stored.getHeardList());
@@ -229,9 +231,17 @@ public final class NoticeOutbox {
   OutboxState state(OutboxQuery query) {
     OutboxState.Builder state = OutboxState.newBuilder().setLast(last);
     if (query.hasTo()) {
-      return state.setParcel(parcel(query.getTo())).build();
+      Parcel parcel = parcel(query.getTo()).build();
+      long jobs = parcel.getNoticesList().stream().mapToLong(this::jobsToWalk).sum();
+      return state.setParcel(parcel).setJobsToWalk(jobs).build();
     }
     return state.addAllAddressees(addressees()).setChanged(changed(query.getSequence())).build();
+  }
+
+  /** The parts of a sweep are about equal. */
+  private int jobsToWalk(Notice notice) {
+    Batch part = notice.hasAct() ? batches.find(notice.getSweep()) : null;
+    return part == null ? 0 : part.total();
   }
 
   private Parcel.Builder parcel(int to) {

@@ -102,7 +102,7 @@ public final class State {
     attempts = new Attempts(store, now);
     provisionalResults = new ProvisionalResults(store);
     reviews = new ReviewTable(store);
-    outbox = new NoticeOutbox(store, now, queues, image.getOutbox());
+    outbox = new NoticeOutbox(store, now, queues, batches, image.getOutbox());
     losses = new SweepLosses(store, now);
     prerequisites = new Prerequisites(store, now, batches, families, outbox, losses);
     lengths = new LengthIndex(store);

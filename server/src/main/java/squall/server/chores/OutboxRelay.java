@@ -37,6 +37,9 @@ public final class OutboxRelay {
    */
   private static final int GREETINGS_AT_ONCE = 16;
 
+  /** About a third of the pace at which a replica acts on a sweep with scattered states. */
+  private static final int JOBS_IN_MS = 30_000;
+
   private record Route(int home, int to) {}
 
   private final FrontParts parts;
@@ -182,7 +185,14 @@ public final class OutboxRelay {
             outbox ->
                 outbox.getParcel().getNoticesCount() == 0
                     ? completedFuture(outbox.getLast())
-                    : carry(route, outbox.getParcel()));
+                    : turnOf(route, outbox.getJobsToWalk())
+                        .thenCompose(_ -> carry(route, outbox.getParcel())));
+  }
+
+  /** Partitions share threads, so they act on a huge sweep in turn, with other work between. */
+  private CompletableFuture<Boolean> turnOf(Route route, long jobs) {
+    long waitMs = Math.floorMod(route.to - route.home, partitions.count()) * (jobs / JOBS_IN_MS);
+    return waitMs == 0 ? completedFuture(true) : Calls.after(parts.loop(), waitMs);
   }
 
   private CompletableFuture<Long> carry(Route route, Parcel parcel) {
