@@ -67,6 +67,7 @@ def figures(report: Any) -> dict[str, object]:
         "Longest requeue, s": report["requeueS"]["max"],
         "Healthy leases lost": report["healthyLeasesLost"],
         "Violations and troubles": len(report["violations"]) + len(report["troubles"]),
+        "Gates missed": len(report["gatesMissed"]),
         "Rig kept up": report["rig"]["keptUp"],
     }
 
@@ -77,7 +78,7 @@ def main() -> None:
     )
     parser.add_argument("checkouts", nargs="+", type=lambda text: Path(text).resolve())
     parser.add_argument("--runs", type=int, default=3, help="of each checkout, in turn")
-    parser.add_argument("--capacity", type=float, default=0.2, help="of servers of 2 cores")
+    parser.add_argument("--capacity", type=float, default=0.4, help="of servers of 2 cores")
     parser.add_argument("--full", action="store_true", help="run x1 on servers of 4 cores instead")
     parser.add_argument("--port", type=int, default=22400, help="the first of 40")
     options = parser.parse_args()

@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import squall.client.ConnectionSettings;
@@ -29,6 +30,7 @@ import squall.rig.traffic.Senders;
 /** Runs all the parts on this machine: as threads if the load is small, or else as processes. */
 final class LocalParts implements AutoCloseable {
   private static final int MACHINES_IN_PROCESS = 25_000;
+  private static final double ENDINGS_PER_MS_IN_PROCESS = 30;
   private static final double CALLS_PER_MS_IN_PROCESS = 5;
 
   private static final double CALLS_PER_MS_OF_FOLLOWER = 0.005;
@@ -51,7 +53,9 @@ final class LocalParts implements AutoCloseable {
         options.fleet().realWorkers() ? 0 : options.fleet().connections(machines, servers);
     // A vanished machine keeps its socket for a while after another has taken its place.
     long forSockets = Math.ceilDiv(sockets * 3 / 2, openFileLimit() * 9 / 10);
-    long fleet = Math.max(forSockets, Math.ceilDiv(machines, MACHINES_IN_PROCESS));
+    long forJobs = (long) Math.ceil(endingsPerMs(scenario, machines) / ENDINGS_PER_MS_IN_PROCESS);
+    long fleet =
+        Math.max(Math.max(forSockets, forJobs), Math.ceilDiv(machines, MACHINES_IN_PROCESS));
     double callsPerMs =
         scenario.followers() * CALLS_PER_MS_OF_FOLLOWER
             + scenario.sources().stream().mapToDouble(LocalParts::load).sum();
@@ -136,6 +140,17 @@ final class LocalParts implements AutoCloseable {
           }
         };
     Thread.ofPlatform().daemon().name("rig-" + part).start(play);
+  }
+
+  /** At most so many jobs of the bulks end, over the whole run. */
+  private static double endingsPerMs(Scenario scenario, int machines) {
+    double slots = (double) machines * Collections.max(scenario.fleet().shapeSlots());
+    return scenario.sources().stream()
+        .mapToDouble(
+            it ->
+                Math.min(
+                    (double) it.count() / scenario.durationMs(), slots / it.recipe().run().minMs()))
+        .sum();
   }
 
   /** Every 50 jobs in a batch cost about as much as its call. */

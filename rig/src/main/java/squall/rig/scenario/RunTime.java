@@ -4,6 +4,8 @@ import java.util.random.RandomGenerator;
 
 /** How long a source's jobs work. Draws are cut to the bounds by drawing again. */
 public sealed interface RunTime {
+  double minMs();
+
   double drawMs(RandomGenerator random);
 
   /** Any time between the bounds is as likely as any other. */
