@@ -61,7 +61,7 @@ Now a request over 16 KiB waits as bytes, and one thread for each class parses a
 Credit, a fixed window and followers all shared one limit of 128 reads on a loop. A call spends most of its time waiting for a beat, so 3,000 reads a second filled it at 43 ms, on a server with processor to spare.
 
 Now `Load` is the one signal, and each class's window is a function of it: wide while work waits under 60 ms (120 for changes), and falling as the square of the delay, to 32 reads and 96 changes.
-It has no state, so it cannot stay shut after a pause. Credit is gone: a call behind a stuck loop keeps its place, since the round's age counts as delay. Followers have a window of their own, and leave it once they have passed the loops.
+That needs no state, so it cannot stay shut after a pause. Changes may also [earn more room](cold-start.md#where-a-cold-starts-seconds-go). Credit is gone: a call behind a stuck loop keeps its place, since the round's age counts as delay. Followers have a window of their own, and leave it once they have passed the loops.
 A flood's share of changes is what it was, and a connection with 96 in progress counts as one, since in a wide window its calls might never wait.
 
 `release-day-short.toml` at x0.5 on three servers of 2 cores, one run: of 823,387 reads none timed out, and their worst p99 was 82 ms. 42,146 were refused in the cold start, and 133 in the second after a server died.

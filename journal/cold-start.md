@@ -28,7 +28,7 @@ Even a refusal costs 1.7 ms in the interpreter. The quick compiler needs about 4
 | No optimising compiler at all | 92%, but the server would stay slow for good |
 
 The cache can also replay the compiler's profile from training. In `poll-storm.toml` that warmed servers sooner, but left them slower: the worst p99 was 70 to 75 ms
-against 45 to 56 ms without it, in three runs each. We suspect that JDK 25 puts off optimising whatever training found lukewarm. It is off.
+against 45 to 56 ms without it, in three runs each. We suspect that JDK 25 puts off optimising whatever training found lukewarm. It was left off at first.
 
 The cache costs the build about 15 s, and 100 MB unpacked.
 
@@ -48,7 +48,7 @@ only the profiles are cached and the compiler still has all its work to do.
 | From 70 to 100 s | 1.32 | | 1.38, 1.31 |
 | The same at x0.5 | 0.85 | | 0.88, 0.88 |
 
-So it stays off. No job was refused in the cold start of `zone-squeeze-short.toml` at x1. `release-day.toml` at x1 does not fit on those cores, so whether its cold start refuses jobs was not measured there.
+So it stayed off then. No job was refused in the cold start of `zone-squeeze-short.toml` at x1. `release-day.toml` at x1 does not fit on those cores, so whether its cold start refuses jobs was not measured there.
 
 | The collector, at x1, before saves became cheap | Its cores | Pauses in 40 s | Median, ms | Longest |
 |---|---|---|---|---|
@@ -62,4 +62,64 @@ A larger young generation saves CPU, but one pause would use most of a submissio
 
 One server was dead at x1, and another was killed and started at once, on those same ten cores. It listened after 2.5 s, of which the log took 0.2. Every partition had a leader after 6.6 s. But a count of
 all jobs, with a limit of a second, was first answered after **17.5 s**, and 46,000 submissions were refused. Of the new process's first 36 s of CPU the compilers took 13, applying 5.2 and opening the images 2.2.
-`ReplayBudget` was then halved, which cheap saves allow. The restart has not been measured since.
+`ReplayBudget` was then halved, which cheap saves allow.
+
+### Warm servers lead
+
+The same on three servers of 2 cores, under `release-day-short.toml` at x0.5, one run each. The new process had won 7 of 13 elections, since it had the longer logs of what it led. It could answer for none until it had replayed them,
+and its replicas' loop got 18% of its CPU: the compilers took 36%, and connections, many of them workers that the others sent it, 25%. But a majority needs only its log.
+
+Now a server that has not caught up hands what it wins to a warm one, and is sent no workers. Its partitions return one at a time, over twice the time that it took to catch up, so an idle cluster waits no longer than before. These were not measured apart.
+
+| | Before | After |
+|---|---|---|
+| With one server dead: submissions flow again after | 18 s | 7 to 8 s |
+| Their p99 is first under 1 s after | 29 s | 9 s, and stays there from 12 s |
+| Refused | 28,871 | 9,231 |
+| With both others up: it catches up in | 19 s | 13 s |
+| Seconds with a p99 over 100 ms as partitions return, and the worst | 8, 288 ms | 4, **409 ms** |
+
+In that run three partitions returned at once. One at a time has run only on simulated time.
+
+## Where a cold start's seconds go
+
+Same set-up. For 15 s hardly a job was accepted, and we blamed the compilers. But with no optimising compiler the servers idled a third of the time, and accepted no more. **The rig was the limit:** 1,400 clients made up to three handshakes each with the JDK's TLS on two threads,
+and each connection checked the same signature again. It then brought 15 s of load at once. With that mended the load came sooner, and *more* was refused.
+
+| A server's first 27 s | Share of CPU |
+|---|---|
+| The optimising compiler, for about 5,000 methods | 31% |
+| The quick compiler | 8% |
+| The interpreter | 7% |
+| Handshakes, of which a sixth deflated the same certificates | 8% |
+| The collector | 4% |
+| Zeroing new pages | under 1% |
+
+Leaders were even from the first second. Every refusal was a submission that had waited 4 s to begin, for three reasons:
+
+1. **Callers' handshakes went one to a turn of their loop,** and a cold loop has few turns. So callers arrived late, with their backlogs. Sixteen may now go together, for the same share of the loop's time.
+2. **The window of changes narrowed to 96 for delay that other work caused.** At 300 ms that is 320 calls a second, where 830 arrive. It now keeps room for as many as it answered in the last half second.
+3. **Each front had 20,000 grants in flight,** which is about a second of the replicas' time. It now has an eighth of that while entries take over 120 ms.
+
+Single runs, each with the rows above it unless it says otherwise. Counts this small vary severalfold from run to run.
+
+| | Jobs refused | Reads refused | Fleet full after |
+|---|---|---|---|
+| As it was, in four runs | 14 to 525 | 23,000 to 37,000 | 24 to 30 s |
+| The rig's cheaper handshakes | 3,760 | 71,000 | 25 s |
+| First forms of 2 and 3, and the optimising compiler at nice 10 | 2,064 | 58,000 | 24 s |
+| First forms of 1, 2 and 3 | 426 | 41,000 | 22 s |
+| Their final forms, no deflating, and bare Netty | 247 | 49,000 | 23 s |
+| **Training's profiles, with factors of 1,** in two runs | **0 and 12** | 27,000 and 14,000 | 22 and 18 s |
+
+The profiles save little CPU in all, as we had found. But they move it from the threads that serve calls to the compiler's: the callers' loop took 14 to 22% of a core, and not 20 to 31%. From 35 s on a server took no more than without them.
+
+| Not kept | |
+|---|---|
+| The optimising compiler at nice 10 | Alone, 5,406 refused. In place of the profiles, 1; beside them, 12. It needs that thread's ID from `/proc` |
+| Its thresholds eight times higher | In 30 s it saved 5.1 s, and the slower code cost 4.6 |
+| Fewer of its loop optimisations | It took no less |
+| A fixed window of 1,024 changes, up to 300 ms | It failed four tests of lasting overload |
+| Slowing workers' handshakes while calls are late | Not built. A server cannot tell a new worker from one whose leases are running out. A worker could say so in its TLS hello |
+
+`submit-flood.toml` and `connection-flood.toml` met every gate with the first forms, once each, with worst p99s of 38 and 52 ms.

@@ -9,8 +9,9 @@ import java.util.function.IntSupplier;
 
 /**
  * While it is on, a server's loops rest between their turns, so that each turn finds many messages
- * and nobody has to wake them. That costs each call a few milliseconds, so it is for servers with
- * many workers, which gain little from a quicker answer. See journal/one-tick.md.
+ * and nobody has to wake them. That saves up to a tenth of its CPU, but costs a submission 16 ms
+ * and doubles the p99. So it is for servers whose workers nearly fill their cores. See
+ * journal/one-tick.md.
  */
 public final class Tick {
   /** For loops that a call passes several times. */
@@ -19,7 +20,7 @@ public final class Tick {
   /** For those whose turns cost the most: workers' sockets, and the log's syncs. */
   public static final int LONG_MS = 4;
 
-  private static final int MANY_WORKERS = 2_500;
+  private static final int MANY_WORKERS = 5_500 * Runtime.getRuntime().availableProcessors();
   private static final int REVIEW_MS = 1_000;
 
   private volatile IntSupplier workers = () -> 0;

@@ -28,7 +28,7 @@ class TickTest {
 
   @Test
   void aRestEndsWithTheNextTimerWhichStillGoesBehindTheTasksThatHaveCome() {
-    tick.follow(() -> 10_000);
+    tick.follow(() -> Integer.MAX_VALUE);
     AtomicInteger done = new AtomicInteger();
     CompletableFuture<Integer> seen = new CompletableFuture<>();
     try (ThreadLoop loop = new ThreadLoop("many", tick, HOUR_MS, failure::complete)) {
