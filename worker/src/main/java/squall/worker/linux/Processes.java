@@ -23,6 +23,9 @@ public final class Processes {
   /** Its place in /proc/PID/stat, counted from the field after the name. */
   private static final int EXIT_STATUS = 49;
 
+  private static final int FLAGS = 6;
+  private static final long FORKED_WITHOUT_EXEC = 0x40;
+
   private Processes() {}
 
   /** A process's resident memory, now and at its highest. */
@@ -109,6 +112,14 @@ public final class Processes {
     return Self.asOwnerOf(process, () -> read(process + "/" + file));
   }
 
+  /** Whether it is not asleep, and has run no program of its own since it was forked. */
+  public static boolean isBusyFork(int pid) {
+    String[] fields = statFields(read("/proc/" + pid + "/stat"));
+    return fields.length > FLAGS
+        && !fields[0].equals("S")
+        && (Long.parseLong(fields[FLAGS]) & FORKED_WITHOUT_EXEC) != 0;
+  }
+
   /** One that has ended runs no more either. */
   public static boolean isStopped(int pid) {
     return "TtZX0".contains(field(read("/proc/" + pid + "/status"), "State:"));
@@ -123,13 +134,17 @@ public final class Processes {
 
   /** As a shell would give it, for one that has ended and is not yet collected. Otherwise -1. */
   public static int exitCode(int pid) {
-    String stat = readAsOwner(pid, "stat");
-    String[] fields = stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1);
+    String[] fields = statFields(readAsOwner(pid, "stat"));
     if (!fields[0].equals("Z")) {
       return -1;
     }
     int status = Integer.parseInt(fields[EXIT_STATUS]);
     return (status & 0x7f) == 0 ? status >> 8 : 128 + (status & 0x7f);
+  }
+
+  /** Those after the name, which may hold anything. */
+  private static String[] statFields(String stat) {
+    return stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1);
   }
 
   private static boolean lists(int pid, String name, Signal signal) {

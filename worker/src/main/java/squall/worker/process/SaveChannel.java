@@ -374,7 +374,7 @@ final class SaveChannel
     if (search != null) {
       search.cancel();
     }
-    if (sealed || send(findSaver(signal), saveMs)) {
+    if (sealed || send(findSaver(signal).filter(it -> tries == 1 || !it.mayBeStarting()), saveMs)) {
       return;
     }
     if (tries > 1) {

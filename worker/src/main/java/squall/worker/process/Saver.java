@@ -71,6 +71,15 @@ record Saver(int pid, Signal signal, List<Integer> ancestors, boolean mayOnlyTid
     return Processes.hasHandler(pid, Signal.VTALRM);
   }
 
+  /**
+   * Between its fork and its exec, a child has its parent's handlers, and is about to lose them.
+   */
+  boolean mayBeStarting() {
+    return !ancestors.isEmpty()
+        && Processes.hasHandler(ancestors.getLast(), signal)
+        && (Processes.isBusyFork(pid) || !takes(pid, signal));
+  }
+
   /** Whether that process is neither this one nor stopped above it. */
   boolean isBystander(int other) {
     return other != pid && !ancestors.contains(other);

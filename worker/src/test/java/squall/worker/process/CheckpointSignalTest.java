@@ -65,6 +65,19 @@ class CheckpointSignalTest extends Bench {
     assertThat(job.decided).isNull();
   }
 
+  @Test
+  void aChildThatIsAboutToRunItsProgramDoesNotTakeItsParentsSignal() throws Exception {
+    String child =
+        "(trap : USR1; sleep 0.1; echo ready; until [ -e $DIR/go ]; do :; done; exec sleep 60)";
+    Job job = ready("trap : EXIT; trap 'save last; exit' USR1; " + child + " & wait", spec("USR1"));
+
+    assertThat(job.run.askToSave()).isTrue();
+    Files.createFile(dir.resolve("go"));
+
+    assertThat(job.end().cause()).isEqualTo(CAUSE_UNSPECIFIED);
+    assertThat(job.saves).containsExactly("last");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '@',
