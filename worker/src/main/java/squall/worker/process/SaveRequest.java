@@ -22,6 +22,11 @@ final class SaveRequest {
   /** How long a process that may only be tidying up is given to show otherwise. */
   private static final long TIDY_UP_MS = 2_000;
 
+  /**
+   * A handler that passes on the code of a command that we killed would seem to have been killed.
+   */
+  private static final long UNDISTURBED_MS = 700;
+
   interface Listener {
     /** The signal is about to be sent. */
     void onSignalling();
@@ -100,8 +105,13 @@ final class SaveRequest {
 
   /** Ends whatever the saver may wait for, but not the saver: a TERM would hide how it ends. */
   void awaitSaversEnd(Runnable then) {
-    tree.members().stream().filter(saver::isBystander).forEach(Signal.TERM::sendTo);
-    awaitSaversEnd(loop.nowMs() + TIDY_UP_MS, then);
+    long untilMs = loop.nowMs() + TIDY_UP_MS;
+    awaitSaversEnd(
+        loop.nowMs() + UNDISTURBED_MS,
+        () -> {
+          tree.members().stream().filter(saver::isBystander).forEach(Signal.TERM::sendTo);
+          awaitSaversEnd(untilMs, then);
+        });
   }
 
   private void awaitSaversEnd(long untilMs, Runnable then) {

@@ -45,6 +45,7 @@ class CheckpointSignalTest extends Bench {
           TERM @ trap 'sleep 0.2; kill -0 $! && save last' TERM; sh $DIR/test & wait
           USR1 @ trap : EXIT; trap 'save last; exit' USR1; sleep 60 & echo ready; wait
           USR1 @ trap : EXIT; trap 'save last' USR1; sleep 60 & echo ready; wait; wait; save wrong
+          USR1 @ trap : EXIT; trap 'sleep 0.2 & save last; wait $!; exit $?' USR1; sleep 60 & echo ready; wait
           USR1 @ sh $DIR/saves; save wrong
           USR1 @ eval 'trap : EXIT'; timeout 99 sh $DIR/saves; save wrong
           TERM @ exec timeout 99 sh $DIR/saves
