@@ -25,6 +25,21 @@ Three rules keep an unread report from passing:
 Shipped files are dated one second before the folder, so that no write can leave their time. A resumed job may unpack reports as old as its first attempt.
 A job that copies an old report without its time cannot be told from one that wrote it.
 
+## A skip never erases a failed case
+
+Real pytest jobs failed a case, and then skipped, `xfail`ed or omitted it. All passed, by a rerun or by a retry.
+
+| Option | Why not, or why |
+|---|---|
+| Compare counts | Skipping the failed case and running another leaves them equal |
+| Compare names in the partition or in `Fold` | Past 8 KiB, the passed cases are only in the store |
+| **The lease names what failed, and the worker fails each such case that it has not passed** | Chosen. The later run itself fails, so no gate, dependant or export needs a rule |
+
+Names take at most 2 KiB. Past that, a digest stands for all the cases that ran. A rerun that fails while another runs is in no lease, so the partition fails a pass that was not held to it.
+Some "cases" exist only when they fail: pytest's module that cannot be imported, and its second entry for a teardown. Nothing could clear those, so the reader marks them.
+
+A job that skipped all its cases counted as passed, so `compare` called it fixed. It is now skipped.
+
 ## What the tools write
 
 The samples beside `ReadersTest` came from the real tools.

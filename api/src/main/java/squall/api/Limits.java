@@ -57,6 +57,9 @@ public final class Limits {
   /** The test cases that a result holds itself, serialized. */
   public static final int LISTED_CASES_BYTES = 8 << 10;
 
+  /** What one failed run asks of later ones, serialized. */
+  public static final int FAILED_CASES_BYTES = 2 << 10;
+
   /** All of one job's test cases, serialized. */
   public static final int STORED_CASES_BYTES = 16 << 20;
 

@@ -257,7 +257,8 @@ final class Blame {
   private static boolean mayComeOfMachine(HeldLease lease, AttemptResult ending) {
     return ending.outcome() == Outcome.OUTCOME_LAUNCH_FAILED
         || (ending.outcome() == Outcome.OUTCOME_FAILED
-            && CaseReports.fails(ending.stored().getReport()))
+            && CaseReports.fails(ending.stored().getReport())
+            && !ending.stored().getReport().getEarlierFailureStands())
         || (ending.outcome() == Outcome.OUTCOME_UNSPECIFIED
             && !lease.skipOn.contains(ending.exitCode())
             && !lease.retryOn.contains(ending.exitCode()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static squall.cli.testing.TestCluster.eventually;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ObjectArrays;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,6 +104,50 @@ class SuitesTest extends OnACluster {
         .contains("test=adc  (passed -> waived", "test=bus  (absent -> passed");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2_000})
+  void aRerunClearsAFailureOnlyByPassingItsCase(int others) throws Exception {
+    yard.worker("w", "--slots", "4");
+    String sweep = failsOnce(others, "--product=then=skip,omit,pass");
+    yard.endedSweep(sweep);
+
+    assertThat(cluster.squall("rerun", sweep, "--wait").exitCode()).isEqualTo(1);
+
+    assertThat(List.of("skip", "omit", "pass"))
+        .map(it -> cluster.squall("wait", sweep, "--with-reruns", "--where=then=" + it).exitCode())
+        .containsExactly(1, 1, 0);
+    assertThat(cluster.squall("failures", sweep, "--with-reruns").ok())
+        .containsPattern("2 jobs, .*: crc");
+    assertThat(cluster.squall("wait", yard.submit("true", "--after=" + sweep)).exitCode())
+        .isEqualTo(1);
+
+    cluster.squall("rerun", sweep, "--where=then=skip", "--set=then=omit", "--wait").ok();
+    cluster.squall("waive", sweep, "--reason=known").ok();
+    cluster.squall("rerun", sweep, "--where=then=skip", "--wait").ok();
+  }
+
+  @Test
+  void aRetryClearsAFailureOnlyByPassingItsCase() throws Exception {
+    yard.worker("w", "--slots", "4");
+
+    assertThat(yard.endedSweep(failsOnce(1, "--product=then=skip,omit,pass", "--retries=1")))
+        .map(Job::getState)
+        .containsExactly(
+            JobState.JOB_STATE_FAILED, JobState.JOB_STATE_FAILED, JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void aJobThatSkipsAllItsCasesHasFixedNothing() throws Exception {
+    yard.worker("w");
+    String old = night(1, "adc", "adc");
+    String now = yard.submit("echo '1..0 # SKIP no board'", "--report=tap:-", "--product=test=adc");
+    yard.endedSweep(old);
+    yard.endedSweep(now);
+
+    assertThat(cluster.squall("compare", old, now))
+        .matches(it -> it.exitCode() == 1 && it.out().contains("failed -> skipped"));
+  }
+
   @Test
   void aJobThatFailsOutsideItsCasesIsShownBesideThem() throws Exception {
     yard.worker("w");
@@ -153,6 +198,17 @@ class SuitesTest extends OnACluster {
     assertThat(yard.client.cases(ended))
         .map(Case::getState)
         .containsExactly(CaseState.CASE_STATE_FAILED);
+  }
+
+  private String failsOnce(int others, String... options) {
+    String script =
+        """
+        echo 1..%d; seq -f 'ok %%g' %d
+        mkdir $DIR/{then} && echo not ok - crc && exit
+        case {then} in skip) echo 'ok - crc # SKIP';; omit) echo ok - adc;; *) echo ok - crc;; esac
+        """
+            .formatted(others + 1, others);
+    return yard.submit(script, ObjectArrays.concat("--report=tap:-", options));
   }
 
   private String night(int cases, String tests, String broken) {

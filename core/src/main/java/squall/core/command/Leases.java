@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
+import squall.api.CaseReport;
 import squall.api.JobSpec;
 import squall.api.Outcome;
 import squall.api.Retries;
@@ -21,6 +22,7 @@ import squall.core.state.Batches;
 import squall.core.state.Checkpoints;
 import squall.core.state.FailureLimits;
 import squall.core.state.JobTransitions;
+import squall.core.state.PartitionView;
 import squall.core.state.Records;
 import squall.core.state.Started;
 import squall.core.state.State;
@@ -44,6 +46,7 @@ public final class Leases {
 
   private static final int DETAIL_BYTES = 1_024;
 
+  private final PartitionView view;
   private final ApplyContext now;
   private final Batches batches;
   private final JobTransitions ledger;
@@ -55,6 +58,7 @@ public final class Leases {
   final Reviews reviews;
 
   public Leases(State state) {
+    view = new PartitionView(state);
     now = state.now;
     batches = state.batches;
     ledger = state.ledger;
@@ -124,7 +128,7 @@ public final class Leases {
       return Ruling.RULING_ACCEPTED;
     }
     Verdict verdict =
-        CaseVerdicts.judge(job, withSkip(job, AtMostOnce.limit(job, finish.getVerdict())));
+        CaseVerdicts.judge(view, job, withSkip(job, AtMostOnce.limit(job, finish.getVerdict())));
     boolean inDoubt = verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT;
     if (finish.hasForReview() && inDoubt) {
       reviews.onFailure(job, machine(job, finish), finish.getForReview());
@@ -148,13 +152,14 @@ public final class Leases {
       ledger.forgetLosses(job);
     }
     if (now.format() >= 4 && isFailureInDoubt(job.batch.spec(), finish)) {
-      ledger.requeue(job, attempt(job, verdict).setFailedInDoubt(true), 0);
+      Attempt.Builder failure = withFailedCases(attempt(job, verdict), finish.getForReview());
+      ledger.requeue(job, failure.setFailedInDoubt(true), 0);
     } else if (isRelease(verdict) && verdict.getSliced() && job.batch.sliceMs() != 0) {
       ledger.endSlice(job, attempt(job, verdict));
     } else if (isRelease(verdict)) {
       ledger.requeue(job, attempt(job, verdict), 0);
     } else if (chargeRetry(job, verdict)) {
-      Attempt.Builder failure = attempt(job, verdict);
+      Attempt.Builder failure = withFailedCases(attempt(job, verdict), verdict);
       if (now.format() >= 4) {
         int cut = JobViews.output(verdict).size() - failure.getDetailBytes().size();
         failure.setDetailOffset(verdict.getOutputOffset() + cut);
@@ -397,6 +402,11 @@ public final class Leases {
     return ledger
         .stopClock(job, JobViews.withVerdict(job.attempt(), verdict), verdict)
         .setDetail(tail(JobViews.output(verdict)));
+  }
+
+  private static Attempt.Builder withFailedCases(Attempt.Builder attempt, Verdict failure) {
+    CaseReport report = failure.getStored().getReport();
+    return report.hasFailedCases() ? attempt.setFailedCases(report.getFailedCases()) : attempt;
   }
 
   static String tail(ByteString text) {

@@ -186,7 +186,7 @@ final class Tests {
       if (run.job.getParamsMap().equals(job.getParamsMap())
           && Fold.haveSameInputs(run.job.getSpec(), job.getSpec())) {
         run.cases.join().stream()
-            .filter(one -> one.getState() == CaseState.CASE_STATE_FAILED)
+            .filter(one -> one.getState() == CaseState.CASE_STATE_FAILED && !one.getFixture())
             .map(one -> new Test(run.job, one.getName(), Mark.of(run.job), one.getMessage(), 0))
             .forEach(test -> failures.put(test.name, test));
       }

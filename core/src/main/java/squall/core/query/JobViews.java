@@ -72,7 +72,13 @@ public final class JobViews {
         + (state.now().format() < 3 ? 0 : settings.columnBytes())
         + job.checkpointSize()
         + (job.hasProvisionalResult() ? resultBytesAtMost() : 0)
-        + (long) ATTEMPT_BYTES * job.attemptCount();
+        + (long) ATTEMPT_BYTES * job.attemptCount()
+        + (settings.shape().getReports() ? failedCasesBytesAtMost(job) : 0);
+  }
+
+  private long failedCasesBytesAtMost(Started job) {
+    int runs = job.attemptCount() + state.failedAt(job.batch, job.index).size();
+    return (Limits.FAILED_CASES_BYTES + 64L) * runs;
   }
 
   private int resultBytesAtMost() {
@@ -91,6 +97,7 @@ public final class JobViews {
             .setAttempt(job.epoch() - job.skippedEpochs())
             .setTtlMs(state.now().leaseMs())
             .setLosses(job.losses());
+    FailedRuns.of(state, job).forEach(own::putFailedRuns);
     state.attempts(job).forEach(own::addAttempts);
     if (batch.header().hasSweep()) {
       own.setIndex(job.index).putAllParams(params).addAllCommand(command(batch, job.index, params));

@@ -69,8 +69,7 @@ final class ObjectReads {
     if (!record.getVerdict().hasStored()) {
       return;
     }
-    ResultFiles kept = state.objects().files(batch, record.getIndex());
-    Stored stored = kept == null ? record.getVerdict().getStored() : kept.getStored();
+    Stored stored = stored(state, batch, record);
     if (stored.getFiles().hasList()) {
       result.setFileList(stored.getFiles().getList());
     }
@@ -86,6 +85,11 @@ final class ObjectReads {
         .setFileBytes(stored.getFiles().getBytes())
         .setLacksFiles(stored.getLacksFiles())
         .putAllInputDigests(stored.getInputDigestsMap());
+  }
+
+  static Stored stored(PartitionView state, long batch, Ended record) {
+    ResultFiles kept = state.objects().files(batch, record.getIndex());
+    return kept == null ? record.getVerdict().getStored() : kept.getStored();
   }
 
   private boolean isUsed(SourceInQueues use) {

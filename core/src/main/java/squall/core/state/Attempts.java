@@ -40,10 +40,10 @@ final class Attempts {
     List<Attempt> all = new ArrayList<>(of(job));
     all.add(attempt);
     while (all.size() >= KEPT) {
-      boolean marksFlaky =
-          all.getFirst().getFailedInDoubt()
-              && all.stream().skip(1).noneMatch(Attempt::getFailedInDoubt);
-      int place = marksFlaky ? 1 : 0;
+      int place = 0;
+      while (place < all.size() - 2 && bearsOnVerdict(all, place)) {
+        place++;
+      }
       Attempt dropped = all.remove(place);
       if (now.format >= 8) {
         Attempt next = all.get(place);
@@ -52,6 +52,14 @@ final class Attempts {
       }
     }
     write(job, all);
+  }
+
+  /** Whether it names cases that a pass must have, or alone makes a pass flaky. */
+  private static boolean bearsOnVerdict(List<Attempt> all, int place) {
+    Attempt attempt = all.get(place);
+    return attempt.hasFailedCases()
+        || (attempt.getFailedInDoubt()
+            && all.stream().skip(place + 1L).noneMatch(Attempt::getFailedInDoubt));
   }
 
   /** Marks the attempts that failed in doubt of a machine, which has been found broken. */

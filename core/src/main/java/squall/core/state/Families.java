@@ -20,7 +20,7 @@ public final class Families {
   /** By sweep: the jobs that this entry has failed, if it has reruns or is one. */
   private final Map<Long, RoaringBitmap> failed = new TreeMap<>();
 
-  /** Of the family that last had a failure, by its eldest's ID. It only saves reading. */
+  /** Of the family that was last looked at, by its eldest's ID. It only saves reading. */
   private Map<Long, List<Span>> spans = Map.of();
 
   /** A member has no job here outside these indexes. */
@@ -54,6 +54,23 @@ public final class Families {
     return members;
   }
 
+  List<Batch> failedAt(Batch sweep, int index) {
+    if (!hasRelatives(sweep)) {
+      return List.of();
+    }
+    long at = Integer.toUnsignedLong(index);
+    return spansOf(eldest(sweep)).stream()
+        .filter(span -> span.first <= at && at <= span.last)
+        .map(span -> batches.find(span.id))
+        .filter(Objects::nonNull)
+        .filter(member -> member.failed.contains(index))
+        .toList();
+  }
+
+  private static boolean hasRelatives(Batch batch) {
+    return batch.isRerun() || !batch.reruns.isEmpty();
+  }
+
   public void add(Batch sweep) {
     forgetSpans(sweep);
     Batch original = original(sweep);
@@ -72,7 +89,7 @@ public final class Families {
   }
 
   void failed(Batch batch, int index) {
-    if (batch.isRerun() || !batch.reruns.isEmpty()) {
+    if (hasRelatives(batch)) {
       failed.computeIfAbsent(batch.id, _ -> new RoaringBitmap()).add(index);
     }
   }

@@ -10,6 +10,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Attempt;
+import squall.api.CaseCounts;
 import squall.api.Cause;
 import squall.api.Durations;
 import squall.api.Outcome;
@@ -372,7 +373,10 @@ public final class JobTransitions {
     Batch batch = job.batch;
     boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
     if (succeeded) {
-      batch.addSucceeded(job.index, hasFailedBefore(job), verdict.getExitCode() != 0);
+      CaseCounts cases = verdict.getStored().getReport().getCounts();
+      boolean skipped =
+          verdict.getExitCode() != 0 || (cases.getTotal() > 0 && cases.getPassed() == 0);
+      batch.addSucceeded(job.index, hasFailedBefore(job), skipped);
     } else {
       batch.addFailed(job.index);
     }

@@ -53,6 +53,11 @@ public final class PartitionView {
     return Branches.isNewLoss(lossTerm, state.now.branch) || state.losses.mayLackRuns(sweep);
   }
 
+  /** The members of a sweep's family whose job at an index has failed, oldest first. */
+  public List<Batch> failedAt(Batch sweep, int index) {
+    return state.families.failedAt(sweep, index);
+  }
+
   public boolean awaitsWaiver(Batch sweep) {
     return state.prerequisites.awaitsWaiver(sweep);
   }

@@ -123,6 +123,10 @@ public final class References {
         "Bytes in a report's `cases` (store a list instead)", bytes, Limits.LISTED_CASES_BYTES);
     Checks.atMost(
         "Characters in a report's `problem`", report.getProblem().length(), PROBLEM_CHARS);
+    Checks.atMost(
+        "Bytes in `failed_cases`",
+        report.getFailedCases().getSerializedSize(),
+        Limits.FAILED_CASES_BYTES);
     Checks.inRange("bytes", report.getList().getBytes(), Limits.STORED_CASES_BYTES);
     Checks.inRange("passed", counts.getPassed(), Limits.STORED_CASES_BYTES);
     Checks.inRange("failed", counts.getFailed(), Limits.STORED_CASES_BYTES);

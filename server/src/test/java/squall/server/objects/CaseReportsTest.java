@@ -14,6 +14,7 @@ import squall.api.Case;
 import squall.api.CaseCounts;
 import squall.api.CaseReport;
 import squall.api.CaseState;
+import squall.api.FailedCases;
 import squall.api.GetSweepRequest;
 import squall.api.JobSpec;
 import squall.api.JobState;
@@ -21,6 +22,7 @@ import squall.api.Lease;
 import squall.api.ListCasesRequest;
 import squall.api.NewObject;
 import squall.api.ObjectRef;
+import squall.api.RerunRequest;
 import squall.api.Stored;
 import squall.api.SubmitRequest;
 import squall.api.Verb;
@@ -103,6 +105,38 @@ class CaseReportsTest {
   }
 
   @Test
+  void aRetryHearsOfAFailedCaseHoweverManyAttemptsCameBetween() {
+    desk.submit(suite.setRetries(1).addRetryOn(75).setRetryOnLimit(30));
+    depot.complete(depot.lease(), 1, crcFailed());
+    for (int excused = 0; excused < 25; excused++) {
+      depot.pass(61_000);
+      depot.complete(depot.lease(), 75, Stored.newBuilder());
+    }
+    depot.pass(61_000);
+
+    assertThat(depot.lease().getAttempts(0).getFailedCases().getNamesList()).containsExactly("crc");
+  }
+
+  @Test
+  void aPassClearsNoFailureThatItWasNotHeldTo() {
+    String sweep = desk.submit(array("1").setJob(suite));
+    depot.complete(depot.lease(), 1, crcFailed());
+    for (String key : List.of("a", "b")) {
+      desk.call(
+          JobsService::rerun,
+          RerunRequest.newBuilder().setSelector(Desk.id(sweep)).setKey(key).build());
+    }
+    List<Lease> both = depot.leaseAll();
+    assertThat(both.getLast().getFailedRunsMap()).containsOnlyKeys(sweep + ":1");
+
+    depot.complete(both.getFirst(), 1, crcFailed());
+    depot.complete(
+        both.getLast(), 0, Stored.newBuilder().setReport(report(1, 0).addHeldTo(sweep + ":1")));
+
+    assertThat(desk.get(both.getLast().getJobId()).getState()).isEqualTo(JobState.JOB_STATE_FAILED);
+  }
+
+  @Test
   void aStoredListIsReadUntilItsJobIsDeleted() {
     String id = desk.submit(suite);
     Lease lease = depot.lease();
@@ -120,6 +154,11 @@ class CaseReportsTest {
     desk.act(Verb.VERB_DELETE, Desk.id(id));
     depot.pass(Depot.TEN_MINUTES_MS);
     assertThat(depot.objects()).isEmpty();
+  }
+
+  private static Stored.Builder crcFailed() {
+    return Stored.newBuilder()
+        .setReport(report(0, 1).setFailedCases(FailedCases.newBuilder().addNames("crc")));
   }
 
   private static Case.Builder one(CaseState state) {

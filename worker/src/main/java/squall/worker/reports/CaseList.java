@@ -15,6 +15,7 @@ import squall.api.CaseCounts;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.CaseState;
+import squall.api.Lease;
 import squall.api.Limits;
 
 /** Gathers what one attempt's reports say, in bounded memory. For one thread at a time. */
@@ -33,6 +34,8 @@ public final class CaseList {
   private final Map<String, Integer> usesOfNames = new HashMap<>();
   private long bytes;
   private String problem = "";
+  private List<String> heldTo = List.of();
+  private boolean earlierFailureStands;
 
   /** Takes what blanks the job's secrets out of a text. */
   public CaseList(UnaryOperator<String> mask) {
@@ -51,6 +54,43 @@ public final class CaseList {
             .setMessage(hasRoom ? cut(line(found.getMessage()), MESSAGE_CHARS) : "")
             .setDetail(hasRoom ? cut(mask.apply(found.getDetail()).strip(), DETAIL_CHARS) : "")
             .build();
+    keep(kept);
+  }
+
+  /**
+   * For a command that has passed: fails each case that failed before, unless it has passed now.
+   */
+  void holdTo(Lease lease) {
+    if (counts.getFailed() > 0 || !problem.isEmpty()) {
+      return;
+    }
+    EarlierFailures.Standing standing = EarlierFailures.after(lease, cases);
+    heldTo = List.copyOf(lease.getFailedRunsMap().keySet());
+    earlierFailureStands = !standing.cases().isEmpty() || !standing.problem().isEmpty();
+    if (!earlierFailureStands) {
+      return;
+    }
+    List<Case> others =
+        cases.stream().filter(it -> !standing.cases().containsKey(it.getName())).toList();
+    cases.clear();
+    counts.clear();
+    bytes = 0;
+    others.forEach(this::keep);
+    standing
+        .cases()
+        .forEach(
+            (name, where) ->
+                keep(
+                    Case.newBuilder()
+                        .setName(name)
+                        .setState(CaseState.CASE_STATE_FAILED)
+                        .setMessage("It was skipped or left out, so its earlier failure stands")
+                        .setDetail("It failed in " + where + ".")
+                        .build()));
+    fail(standing.problem());
+  }
+
+  private void keep(Case kept) {
     bytes += size(kept);
     if (bytes > Limits.STORED_CASES_BYTES) {
       fail(
@@ -91,7 +131,15 @@ public final class CaseList {
         kept = asManyAsFit(Iterables.filter(brief, CaseList::hasFailed));
       }
     }
-    return CaseReport.newBuilder().setCounts(counts).setProblem(problem).addAllCases(kept).build();
+    CaseReport.Builder report =
+        CaseReport.newBuilder()
+            .setCounts(counts)
+            .setProblem(problem)
+            .addAllCases(kept)
+            .addAllHeldTo(heldTo)
+            .setEarlierFailureStands(earlierFailureStands);
+    return (counts.getFailed() > 0 ? report.setFailedCases(EarlierFailures.of(cases)) : report)
+        .build();
   }
 
   /** A sentence for the job's output, or "" if no case has failed. */
@@ -106,7 +154,12 @@ public final class CaseList {
         String.join(", ", names) + (counts.getFailed() > names.size() ? " and more" : "");
     return names.isEmpty()
         ? ""
-        : "%d of %d cases failed: %s.".formatted(counts.getFailed(), counts.getTotal(), named);
+        : "%d of %d cases failed%s: %s."
+            .formatted(
+                counts.getFailed(),
+                counts.getTotal(),
+                earlierFailureStands ? " before, and did not run now" : "",
+                named);
   }
 
   private static boolean hasFailed(Case one) {

@@ -21,6 +21,10 @@ public final class JunitReader {
   /** The parser holds a whole tag or comment in memory. */
   private static final int TAG_BYTES = 8 << 20;
 
+  /** What Surefire, Gradle and unittest call a failure of a whole class. */
+  private static final Set<String> FIXTURES =
+      Set.of("", "initializationError", "executionError", "setUpClass", "tearDownClass");
+
   private final XMLStreamReader xml;
   private final Meter input;
   private final String source;
@@ -28,6 +32,8 @@ public final class JunitReader {
 
   /** Those of flaky cases too, which some tools count in a suite's totals. */
   private int failures;
+
+  private String lastFailed = "";
 
   private JunitReader(Meter input, String source, CaseList cases) throws XMLStreamException {
     XMLInputFactory parsers = XMLInputFactory.newDefaultFactory();
@@ -109,6 +115,7 @@ public final class JunitReader {
                     .distinct()
                     .collect(Collectors.joining(".")))
             .setRunMs((int) (number("time") * 1_000 + 0.5));
+    String ownName = attribute("name").strip();
     String status = Ascii.toLowerCase(attribute("status"));
     String output = "";
     while (nextChild()) {
@@ -123,9 +130,19 @@ public final class JunitReader {
       }
     }
     found.setState(withStatus(found, status));
-    boolean saysNothing =
-        found.getState() == CaseState.CASE_STATE_FAILED && found.getDetail().isBlank();
+    boolean failed = found.getState() == CaseState.CASE_STATE_FAILED;
+    found.setFixture(failed && isFixture(found, ownName));
+    lastFailed = failed ? found.getName() : "";
+    boolean saysNothing = failed && found.getDetail().isBlank();
     return saysNothing ? found.setDetail(output) : found;
+  }
+
+  /** pytest lists a module that it cannot load, and repeats a failed test for its teardown. */
+  private boolean isFixture(Case.Builder found, String ownName) {
+    return FIXTURES.contains(ownName)
+        || found.getMessage().equals("collection failure")
+        || (found.getName().equals(lastFailed)
+            && found.getMessage().startsWith("failed on teardown"));
   }
 
   /** CTest fails a test that it could not start, but writes it as skipped. */

@@ -47,6 +47,8 @@ public record ReportFiles(
     }
     if (cases.isEmpty() && !optional) {
       cases.fail("its reports hold no case");
+    } else if (!optional) {
+      cases.holdTo(lease);
     }
   }
 

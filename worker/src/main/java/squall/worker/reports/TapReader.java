@@ -31,6 +31,9 @@ public final class TapReader {
   private String verdict = "";
 
   private boolean anyFailed;
+  private boolean anyResult;
+
+  /** A job may run prove more than once. */
   private boolean allPassed;
 
   private TapReader(CaseList cases) {
@@ -72,7 +75,10 @@ public final class TapReader {
       verdict = next.group(2);
       stream = new TapStream(program + ": ", cases);
     } else if (line.startsWith("Result: ")) {
-      allPassed = line.equals("Result: PASS") || line.equals("Result: NOTESTS");
+      allPassed =
+          (allPassed || !anyResult)
+              && (line.equals("Result: PASS") || line.equals("Result: NOTESTS"));
+      anyResult = true;
     } else if ((stream.isEmpty() || stream.hasMetPlan())
         && verdict.isEmpty()
         && PASSED.matcher(line).matches()) {

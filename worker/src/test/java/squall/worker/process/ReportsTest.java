@@ -53,6 +53,48 @@ class ReportsTest extends Bench {
     assertThat(end.trouble()).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1 1 900, true",
+    "900 -1 1, true",
+    "1 1 950, true",
+    "1 1 899, false",
+    "2 1 901, false"
+  })
+  void aRetryMustPassEvenMoreFailedCasesThanCanBeNamed(String range, boolean passes)
+      throws Exception {
+    AttemptResult first = run(job("tap:-", "echo 1..900; seq -f 'not ok - c%g' 900"));
+    Lease.Builder retry =
+        job("tap:r", "seq -f 'ok - c%g' " + range + " > r; echo 1..$(wc -l < r) >> r");
+    retry
+        .addAttemptsBuilder()
+        .setFailedInDoubt(true)
+        .setFailedCases(first.stored().getReport().getFailedCases());
+
+    assertThat(run(retry).succeeded()).isEqualTo(passes);
+  }
+
+  @Test
+  void aRetryThatSkipsAllItsCasesClearsNoCrash() throws Exception {
+    Lease.Builder retry = job("tap:-", "echo '1..0 # SKIP no board'");
+    retry.addAttemptsBuilder().setOutcome(Outcome.OUTCOME_FAILED).setExitCode(139);
+
+    assertThat(run(retry).succeeded()).isFalse();
+  }
+
+  @Test
+  void aModuleThatCouldNotBeLoadedIsNoCaseForARetryToPass() throws Exception {
+    String write = "echo \"<testsuite><testcase name=%s</testcase></testsuite>\" > r";
+    AttemptResult first =
+        run(job("junit:r", write.formatted("'m'><error message='collection failure'/>")));
+    Lease.Builder rerun =
+        job("junit:r", write.formatted("'m.crc'>"))
+            .putFailedRuns("s1:1", first.stored().getReport().getFailedCases());
+
+    assertThat(first.succeeded()).isFalse();
+    assertThat(run(rerun).succeeded()).isTrue();
+  }
+
   @Test
   void aReportThatWasShippedCountsOnlyOnceTheJobHasWrittenIt() throws Exception {
     var stale =
