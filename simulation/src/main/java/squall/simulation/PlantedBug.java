@@ -26,7 +26,8 @@ record PlantedBug(Variant variant, Check check, String only) {
         String text = Files.readString(file);
         Matcher check = CHECK.matcher(text);
         if (!check.find()) {
-          throw new IOException(file + " needs a line \"Caught by: CHECK\". See docs/testing.md.");
+          throw new IOException(
+              file + " needs a line \"Caught by: CHECK\". See simulation/README.md.");
         }
         Matcher only = ONLY.matcher(text);
         bugs.add(
