@@ -9,6 +9,7 @@ Eight were refused only for `--mail-type`, `--qos`, `--exclude`, `--clusters` or
 They showed what a manual does not: `--out=` and `--mail-typ=`, `--mem=100Mb`, `--tasks-per-node`, `-n 4` for four cores, and comments after values.
 
 Many call `srun` for their one task. With none on the worker, such a script prints "not found" and may pass. So a stand-in is shipped, which kills the job if it is asked for more.
+It was first only on `PATH`, which `#!/bin/bash -l` resets, and such a script did pass. Bash now gets it as an exported function too.
 
 `--output` is a plain redirection, and the files' ends are printed afterwards. `tee` was rejected: a background child would hold its pipe open.
 Windows line ends are refused, as Slurm refuses them.

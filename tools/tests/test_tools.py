@@ -34,11 +34,12 @@ rule write:
 SBATCH = """#!/bin/bash
 #SBATCH --array=0-4:2 -c 2 --job-name=fw
 #SBATCH --output="%x %2a.out" --error=%A_%a.err
+PATH=/usr/bin:/bin  # As a login shell sets it.
 srun -n 1 --cpu-bind=cores echo $SLURM_ARRAY_TASK_ID/$SLURM_ARRAY_TASK_COUNT $SLURM_CPUS_PER_TASK $1
 echo "$SLURM_JOB_ID" >&2
 [ $SLURM_ARRAY_TASK_ID != 2 ] || exit 3
 [ $SLURM_ARRAY_TASK_ID != 4 ] || srun -n 2 true
-true
+touch "ended-$SLURM_ARRAY_TASK_ID"
 """
 
 
@@ -58,6 +59,8 @@ class SbatchTest(unittest.TestCase):
 
             codes = {job.index: job.result.exit_code for job in client.results(sweep) if job.result}
             self.assertEqual({0: 0, 2: 3, 4: 137}, codes)
+            self.assertEqual(["ended-0"], [it.name for it in Path(name).glob("ended-*")])
+            self.assertIn("cannot honour", client.logs(f"{sweep}:4"))
             self.assertEqual("2/3 2 quick\n", Path(name, "fw 02.out").read_text())
             self.assertEqual(f"{sweep}_2\n", Path(name, f"{sweep}_2.err").read_text())
             self.assertEqual(f"0/3 2 quick\n{sweep}_0\n", client.logs(f"{sweep}:0"))

@@ -92,6 +92,29 @@ class SbatchTest {
     assertThat(submit(lines, "--sbatch-ignore", name).exitCode()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--mem=1G --mem-per-cpu=4G",
+        "--gres=gpu:1 --gpus=4",
+        "--gres=gpu:a100:1,gpu:v100:1",
+        "--constraint=gpu --gres=gpu:a100:1",
+        "--ntasks=8 --ntasks-per-node=4"
+      })
+  void directivesThatCannotBothBeHonouredAreRefused(String directives) throws IOException {
+    assertThat(submit("#SBATCH " + directives).err()).contains("cannot be honoured");
+  }
+
+  @Test
+  void memoryForEachCoreFollowsTheCommandLineAndALaterRequeueCounts() throws IOException {
+    String lines = "#SBATCH --mem-per-cpu=1G --no-requeue --requeue\n#PBS -t 1-5";
+
+    assertThat(submit(lines, "--slots=4").err()).contains("'#PBS -t 1-5' is skipped");
+    JobSpec job = cluster.received(SubmitRequest.class).getLast().getJobs(0);
+    assertThat(job.getMemoryMib()).isEqualTo(4_096);
+    assertThat(job.getAtMostOnce()).isFalse();
+  }
+
   @Test
   void aScriptThatWouldNotRunAsWrittenIsRefused() throws IOException {
     assertThat(submit("set -e\r\nfalse\r\n").err()).contains("carriage returns");

@@ -44,6 +44,8 @@ final class Header {
       inHeader &= line.isBlank() || line.strip().startsWith("#");
       if (inHeader && line.startsWith(MARK)) {
         read(line);
+      } else if (inHeader && (line.startsWith("#PBS") || line.startsWith("#BSUB"))) {
+        warnings.add("'%s' is skipped, though Slurm reads it.".formatted(line.strip()));
       } else if (line.strip().startsWith(MARK)) {
         warnings.add(
             "'%s' is indented or follows a command, so it is skipped, as Slurm skips it."
@@ -90,6 +92,9 @@ final class Header {
       refusals.add("--" + name + (value.isEmpty() ? ": it needs a value" : ": it takes no value"));
     } else {
       values.put(known.get(), value);
+      if (known.get() == Directive.REQUEUE) {
+        values.remove(Directive.NO_REQUEUE);
+      }
     }
   }
 }

@@ -44,7 +44,12 @@ public final class SbatchOption {
     }
     CommandLine parser = submit.commandLine();
     ParseResult typed = parser.getParseResult();
-    SlurmScript script = new SlurmScript(file, ignored, typed.hasMatchedOption("--cwd"));
+    SlurmScript script =
+        new SlurmScript(
+            file,
+            ignored,
+            typed.hasMatchedOption("--cwd"),
+            typed.matchedOptionValue("--slots", ""));
     Set<String> given = new HashSet<>();
     for (OptionSpec option : typed.matchedOptions()) {
       option.stringValues().forEach(value -> given.add(setting(option, value)));

@@ -31,7 +31,8 @@ public final class SlurmScript {
   private final Header header;
   private final Translation translation;
 
-  SlurmScript(Path file, List<String> ignored, boolean hasCwd) throws IOException {
+  SlurmScript(Path file, List<String> ignored, boolean hasCwd, String typedSlots)
+      throws IOException {
     name = String.valueOf(file.getFileName());
     try (InputStream in = java.nio.file.Files.newInputStream(file)) {
       data = ByteString.copyFrom(in.readNBytes(Limits.FILES_BYTES + 1));
@@ -41,7 +42,7 @@ public final class SlurmScript {
     }
     script = Script.ofProgram(shipped(name, data));
     header = new Header(data.toStringUtf8(), ignored);
-    translation = new Translation(header, hasCwd);
+    translation = new Translation(header, hasCwd, typedSlots);
     if (translation.tasks() > 1 && script.mentions("srun")) {
       header.refusals.add("--ntasks=%d: srun runs one task here".formatted(translation.tasks()));
     }

@@ -6,6 +6,7 @@ import static squall.cli.slurm.SlurmValues.match;
 import com.google.common.base.Splitter;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,18 +28,22 @@ final class Translation {
 
   private final Header header;
   private final boolean sharesFolder;
+  private final String slots;
+  private final Map<String, String> needs = new HashMap<>();
   private long tasks = 1;
   private long cpusPerTask = 1;
   private String openMode = "truncate";
   private String output = NO_FILE;
   private @Nullable String error;
 
-  Translation(Header header, boolean hasCwd) {
+  /** {@code typedSlots} is the command line's --slots, or empty. */
+  Translation(Header header, boolean hasCwd, String typedSlots) {
     this.header = header;
     sharesFolder = hasCwd || header.values.containsKey(Directive.CHDIR);
     COUNTS.forEach(this::add);
+    slots = typedSlots.isEmpty() ? Long.toString(tasks * cpusPerTask) : typedSlots;
     header.values.keySet().stream().filter(it -> !COUNTS.contains(it)).forEach(this::add);
-    options.put("--slots", Long.toString(tasks * cpusPerTask));
+    options.put("--slots", slots);
   }
 
   long tasks() {
@@ -63,12 +68,20 @@ final class Translation {
 
   private void translate(Directive directive, String value) {
     switch (directive) {
-      case NTASKS, NTASKS_PER_NODE -> tasks = count(value);
+      case NTASKS_PER_NODE -> tasks = count(value);
+      case NTASKS -> {
+        if (header.values.containsKey(Directive.NTASKS_PER_NODE) && count(value) > tasks) {
+          throw new IllegalArgumentException("with --ntasks-per-node, that is several machines");
+        }
+        tasks = count(value);
+      }
       case CPUS_PER_TASK -> cpusPerTask = count(value);
       case NODES -> match("0*1(-\\d+)?", value, "a job runs on one machine");
-      case MEM -> options.put("--memory", SlurmValues.mebibytes(value) + "M");
-      case MEM_PER_CPU ->
-          options.put("--memory", SlurmValues.mebibytes(value) * tasks * cpusPerTask + "M");
+      case MEM -> need("--memory", "", SlurmValues.mebibytes(value) + "M");
+      case MEM_PER_CPU -> {
+        match("\\d++", slots, "--slots must then be a number");
+        need("--memory", "", SlurmValues.mebibytes(value) * count(slots) + "M");
+      }
       case TIME -> options.put("--timeout", SlurmValues.seconds(value) + "s");
       case JOB_NAME -> options.put("--name", value);
       case COMMENT -> options.put("--tag", "comment=" + value);
@@ -103,6 +116,16 @@ final class Translation {
     }
   }
 
+  /** Adds what several directives may ask for, and must then agree on. */
+  private void need(String option, String key, String value) {
+    String before = needs.putIfAbsent(option + key, value);
+    if (before != null && !before.equals(value)) {
+      throw new IllegalArgumentException(
+          "the script also asks for %s %s%s".formatted(option, key, before));
+    }
+    options.put(option, key + value);
+  }
+
   private void addArray(String value) {
     MatchResult array = match("([-\\d,:]++)(?:%(\\d++))?", value, "write it as 1,5-9:2%4");
     options.put("--array", array.group(1));
@@ -113,7 +136,7 @@ final class Translation {
 
   private void addFeature(String feature) {
     match("[\\w.-]++", feature, "features can be joined only by &");
-    options.put("--require", feature + "=true");
+    need("--require", feature + "=", "true");
   }
 
   private void addDependency(String value) {
@@ -144,9 +167,9 @@ final class Translation {
         match("(\\w++)(?::(?!\\d++$)([\\w.-]++))?(?::(\\d{1,4}))?", value, "write NAME[:TYPE][:N]");
     long count = times * (parts.group(3) == null ? 1 : Long.parseLong(parts.group(3)));
     if (count > 0 && !value.equalsIgnoreCase("none")) {
-      options.put("--use", parts.group(1) + "=" + count);
+      need("--use", parts.group(1) + "=", Long.toString(count));
       if (parts.group(2) != null) {
-        options.put("--require", parts.group(1) + "=" + parts.group(2));
+        need("--require", parts.group(1) + "=", parts.group(2));
       }
     }
   }
