@@ -75,6 +75,23 @@ final class TrueFailuresTest {
   }
 
   @Test
+  void aRetryAwaitsNoOtherJobOfItsSweepIfNoneRuns() {
+    fleet.fails = lease -> lease.getAttempt() == 1;
+    fleet.failMs = 2_000;
+    IntStream.range(0, 3).forEach(_ -> fleet.sound(4));
+    fleet.submit(
+        3,
+        sweep -> {
+          sweep.getJobBuilder().setRetries(1);
+          sweep.getOptionsBuilder().setMaxRunning(1);
+        });
+    lab.sim.await("a start", () -> fleet.runs == 1);
+    lab.sim.runFor(4_000);
+
+    assertThat(fleet.runs).isEqualTo(2);
+  }
+
+  @Test
   void retriesOfASmallSweepThatFailsEverywhereResumeFromTheirLastSaves() {
     for (int i = 0; i < 2; i++) {
       fleet

@@ -231,6 +231,14 @@ final class Blame {
       return;
     }
     long nowMs = scheduler.nowMs();
+    boolean heldInSweep = finding.getStage() == Stage.STAGE_HELD && failure.lease.kind.isSweep();
+    if (heldInSweep && !finding.getAlone() && !failure.hasCompany) {
+      failure.hasCompany = true;
+      if (defersRetry(failure, nowMs) && !looksSound(failure)) {
+        failure.askAtMs = nowMs; // Once those others have had the time to get on.
+        return;
+      }
+    }
     failure.hear(finding, nowMs);
     long pauseMs = Math.clamp((nowMs - failure.waitsSinceMs) / 4, REVIEW_MS, LONGEST_SILENCE_MS);
     failure.askAtMs = nowMs + (failure.isOpen() ? pauseMs : REVIEW_MS);
@@ -426,13 +434,9 @@ final class Blame {
         failure.rounds > 0
             && nowMs - failure.endedAtMs < COMPANY_MS
             && Evidence.weigh(open().toList(), ProvisionalFailure::refutations) >= Evidence.ENOUGH;
-    // One that uses a retry gets no second run until there are several, or its sweep gets on
-    // elsewhere.
     boolean doubtMayCome =
-        failure.lease.hasRetryLeft
-            && failedInARow < SEVERAL
-            && (hasOthersLike(failure) || (failure.lease.kind.isSweep() && !looksSound(failure)))
-            && nowMs - failure.endedAtMs < Math.min(failure.outlastMs(), 5_000);
+        defersRetry(failure, nowMs)
+            && (hasOthersLike(failure) || (failure.hasCompany && !looksSound(failure)));
     boolean moreMayCome =
         room.busySlots() > 0
             && failedInARow < SEVERAL
@@ -443,6 +447,13 @@ final class Blame {
         || doubtMayCome
         || moreMayCome
         || runs(failure::isVouchedForBy);
+  }
+
+  /** A second run comes before a retry once several fail here, or its sweep gets on elsewhere. */
+  private boolean defersRetry(ProvisionalFailure failure, long nowMs) {
+    return failure.lease.hasRetryLeft
+        && failedInARow < SEVERAL
+        && nowMs - failure.endedAtMs < Math.min(failure.outlastMs(), 5_000);
   }
 
   private boolean isRefuted() {

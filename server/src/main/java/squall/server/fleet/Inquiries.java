@@ -78,6 +78,7 @@ public final class Inquiries {
         .setStage(status.getStage())
         .setRefuted(status.getRefuted())
         .setLikeWorkPassed(status.getLikeWorkPassed())
+        .setAlone(status.getAlone())
         .setFailedOn(status.getFailedOnCount());
     if (status.getStage() != Stage.STAGE_HELD && status.getStage() != Stage.STAGE_WAITING) {
       return completedFuture(finding.build());
