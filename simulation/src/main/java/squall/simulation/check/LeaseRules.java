@@ -63,6 +63,10 @@ final class LeaseRules {
   private final SetMultimap<JobId, Integer> underReview = HashMultimap.create();
 
   private final Set<Held> secondRuns = new HashSet<>();
+
+  /** For each job with {@code at_most_once}, the epoch under which it may have started. */
+  private final Map<JobId, Integer> onlyStarts = new HashMap<>();
+
   private long calmMs;
   private boolean restored;
   private boolean lossDeclared;
@@ -186,6 +190,8 @@ final class LeaseRules {
         stale("A result or a release", lease);
       } else if (end.getVerdict().getOutcome() != Outcome.OUTCOME_RELEASED) {
         provisional.remove(lease.job);
+      } else if (end.getVerdict().getUnstarted()) {
+        onlyStarts.remove(lease.job, lease.epoch);
       }
     }
   }
@@ -209,8 +215,13 @@ final class LeaseRules {
       secondRuns.add(lease);
     }
     Verdict earned = provisional.get(lease.job);
+    boolean once = granted.getSpec().getAtMostOnce();
     boolean mayHaveStartedOnce =
-        granted.getSpec().getAtMostOnce() && (before > 0 || lossDeclared) && earned == null;
+        once && (onlyStarts.containsKey(lease.job) || lossDeclared) && earned == null;
+    if (once && !granted.hasProvisional()) {
+      boolean first = onlyStarts.put(lease.job, lease.epoch) == null;
+      trace.require(first, Check.AT_MOST_ONCE, "%s lets its job start again.", lease);
+    }
     boolean carried =
         granted.hasProvisional()
             ? underReview.containsEntry(lease.job, granted.getProvisional().getExitCode())
