@@ -140,6 +140,20 @@ Conviction needs what it needed, so the odds above hold. A test on simulated tim
 What is left: a failure still stands at once if nothing of its sweep has passed or outlasted it by then, and so do single jobs' first four.
 The price: in a sweep whose other jobs get on, one that needs its last second's save to pass its retry can now fail, as it already did from the fifth in a row. `--retry-on` is for that, and keeps the save.
 
+## A failing sweep under a cap
+
+Seed 101 needed 335 s after its storm, of the 300 allowed. Nothing was stuck. A sweep of nine jobs that always fail, with one retry and a cap of 1, came four times, and a backlog limit of 6 put those nearly in a row.
+Each took about 105 s: 36 for its own work, 40 for second runs, up to 20 for the wait above, and the rest for the hold on each exit.
+
+| Option | |
+|---|---|
+| **No wait before a retry if no other job of the sweep runs** | Built: none could get on. The servers say so, for one more inquiry. 316 s |
+| Three machines settle a failure under a cap too, where up to eight now try it | Not built: three broken machines would then fail sound jobs |
+| No second runs once one job has failed everywhere | Not built, for the same reason |
+
+The rest is what the manual promises, and the check was wrong to count it against jobs that the backlog limit had rightly not let in: a few more reruns would fail any scheduler.
+With a backlog limit, `JobDeadlines` now gives each job the 300 s from the calm or from its acceptance. The clock for them all stops only while the backlog is full and a submission waits. Other seeds are judged as before.
+
 ## How long a second run is awaited
 
 If a machine leaves, is drained or vanishes first, its provisional failures stand. They also stand if no other machine has room in time. That wait stops while a job is held.

@@ -108,9 +108,13 @@ public final class Simulation {
   /** More than the usual patience lasts only while jobs go on ending. */
   void await(String what, long patienceMs, BooleanSupplier condition) {
     long deadlineMs = stage.nowMs() + patienceMs;
+    await(what, () -> stage.nowMs() > deadlineMs, condition);
+  }
+
+  private void await(String what, BooleanSupplier overdue, BooleanSupplier condition) {
     long endedMs = stage.nowMs();
     while (!condition.getAsBoolean()) {
-      if (stage.nowMs() > Math.min(deadlineMs, endedMs + PATIENCE_MS)) {
+      if (overdue.getAsBoolean() || stage.nowMs() > endedMs + PATIENCE_MS) {
         giveUp(what);
       }
       long unfinished = truth().unfinished();
@@ -152,7 +156,7 @@ public final class Simulation {
   void awaitEnd(long extraMs) {
     await(
         "every job to end",
-        PATIENCE_MS + extraMs,
+        new JobDeadlines(stage, submitter, PATIENCE_MS + extraMs)::anyMissed,
         () -> submitter.isIdle() && truth().unfinished() == 0);
   }
 
