@@ -20,7 +20,7 @@ final class Credits {
   /** However small, a save costs about as much as this many bytes. */
   private static final int SMALLEST_BYTES = 256;
 
-  private static final Credit AMPLE = Credit.newBuilder().setBytes(LARGEST_BYTES).build();
+  static final Credit AMPLE = Credit.newBuilder().setBytes(LARGEST_BYTES).build();
 
   /** The rate goes no further ahead of use than this, so that a fleet's return is gradual. */
   private static final int HEADROOM = 4;

@@ -181,10 +181,13 @@ public final class Session implements Pull.Taker, Credits.Asker {
     (rides ? answers.next() : answers.soon()).addCredits(credit);
   }
 
-  /** At once, or the saves would come seconds after the server had found room for them. */
+  /**
+   * At once, or the saves would come seconds after the server had found room for them. Light ones
+   * may all come, or each that was made meanwhile would cost three more messages.
+   */
   @Override
   public void grant(Credit credit) {
-    answers.soon().addCredits(credit);
+    answers.soon().addCredits(credit.getQueue().isEmpty() ? Credits.AMPLE : credit);
   }
 
   @Override
