@@ -90,7 +90,7 @@ One simulated run in eight ends with `FilesTrial`. Three planted bugs were each 
 
 ## The cost of an output
 
-The aim is that an output in every result of `zone-squeeze.toml` costs the servers at most a tenth more CPU. That scenario has not been run so. A harsher one was, once each way:
+The aim is that an output in every result of `zone-squeeze.toml` costs the servers at most a tenth more CPU. It is missed. One run each way of its first 130 s, at x1 on a busy host, gave 0.96 core a server against 0.75, or 29% more. A harsher one came first:
 4,000 machines, 5,000 jobs of 5 to 20 s a second, and S3 addresses. Three servers on six cores used 1.67 cores without outputs, and 2.63 with them and with a profiler on one server.
-That is about 190 µs a result, or 57% more, so the aim is probably missed. Each result adds a call, a share of a read, a signature and a row on each replica.
+That is about 190 µs a result, or 57% more. Each result adds a call, a share of a read, a signature and a row on each replica.
 The first thing to try is to ask for the address on the worker's stream.

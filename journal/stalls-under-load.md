@@ -37,6 +37,13 @@ At x1.3 the echo then came 10 s sooner. It peaked at 138 MB/s over 3 s, with 17%
 
 We first let a worker that had been readmitted pass the rate altogether. In `CreditsTest` twice the rate then got through.
 
+## After a server's death
+
+At x3 on 4 cores, with only that change, submissions still stalled for 5 s, from 5 to 15 s after the kill, and checkpoints took 31 s at p99. Two more changes followed, which were not measured alone:
+
+- Late credit was for the bytes that were asked. Saves that had been made meanwhile did not fit, so the worker asked again, over and over: its server's loops for workers took 0.65 core instead of 0.18. It is now for a whole message.
+- A dead server's workers all return within one period, each with two periods' saves. While entries queue, their first requests for credit are now put off at random, for up to two periods.
+
 ## Long tasks
 
 A thread looked at each loop every 3 ms, and noted the stack of any task that lasted. At x1.3, so x3 has 2.3 times the leases and sessions:
@@ -62,5 +69,7 @@ A young pause took about 22 ms, whether eden held 100 MB or 450. At x1.4, over 3
 | As it was | 25 | 22 ms | 44 | 588 |
 | Promote at once | 26 | 20 | 42 | 522 |
 | Promote at the second, with a fixed young generation of 512 MiB | 14 | 36 | 46 | 414 |
+
+A goal of 12 ms with promotion at the second gave a median of 17 ms against 23, and the same in all. Without concurrent refinement a server saved 0.04 core, and paused a fifth to a third longer. We changed no flag.
 
 Half of a pause scans about 38,000 cards. So pauses follow the sessions and writes that were touched, and not the bytes of garbage. That is why the arrays of entries and of workers' messages, 55 MB/s at x1, are still not pooled.
