@@ -14,6 +14,8 @@ Unless it says otherwise, each figure here is of one run, with TLS, on three ser
 | All jobs save at once | Each has a random phase |
 | The machines' hours, which are saved every 30 s | Nothing showed at those times in 130 s at x1 |
 
+Other programs' writes can stall the log all the same: when the kernel once wrote out 7 GB of them, a server synced 3 to 10 times a second for 5 s.
+
 ## Credit swung
 
 Counters for each second showed it. At x1.5, whose log takes 59 MB/s:
@@ -39,10 +41,11 @@ We first let a worker that had been readmitted pass the rate altogether. In `Cre
 
 ## After a server's death
 
-At x3 on 4 cores, with only that change, submissions still stalled for 5 s, from 5 to 15 s after the kill, and checkpoints took 31 s at p99. Two more changes followed, which were not measured alone:
+At x3 on 4 cores, with only that change, submissions still stalled for 5 s, from 5 to 15 s after the kill, and checkpoints took 31 s at p99. Two more changes followed:
 
 - Late credit was for the bytes that were asked. Saves that had been made meanwhile did not fit, so the worker asked again, over and over: its server's loops for workers took 0.65 core instead of 0.18. It is now for a whole message.
-- A dead server's workers all return within one period, each with two periods' saves. While entries queue, their first requests for credit are now put off at random, for up to two periods.
+  At x1.5 the echo then peaked at 117 MB/s, with 3 submissions of 2,300 over 100 ms, though those loops still reached 0.55 for a second.
+- A dead server's workers all return within one period, each with two periods' saves. While entries queue, their first requests for credit are now put off at random, for up to two periods. That was not measured.
 
 ## Long tasks
 
@@ -73,3 +76,8 @@ A young pause took about 22 ms, whether eden held 100 MB or 450. At x1.4, over 3
 A goal of 12 ms with promotion at the second gave a median of 17 ms against 23, and the same in all. Without concurrent refinement a server saved 0.04 core, and paused a fifth to a third longer. We changed no flag.
 
 Half of a pause scans about 38,000 cards. So pauses follow the sessions and writes that were touched, and not the bytes of garbage. That is why the arrays of entries and of workers' messages, 55 MB/s at x1, are still not pooled.
+
+## How far the floor is
+
+At x1.2 a server takes 0.99 core and makes 173 MB/s of garbage. A program with only the same TLS and syncs takes 0.19 core at x1. Replicas have a quarter of the CPU, workers' sockets a sixth, and the front, peers and callers a tenth each.
+At x1.5, with one server dead, the worst windows are those of the mass expiry. Marking, a compaction and the compiler then fill both cores, and a fifth of the submissions take over 100 ms.
