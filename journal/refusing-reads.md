@@ -20,7 +20,12 @@ The first try renewed a ration only while the queue had never been empty. It was
 | After, at x1 on crowded cores: the first 29 s, with a rig that fell behind | | 58,165 |
 | The other 56 s of that overload | About 10,000 a second | 0 |
 
-`bench/overload.py` itself was not run again. `poll-storm.toml` ran once, and missed the submissions' p99 in its last window, at 130 ms.
+`bench/overload.py` itself was not run again. `poll-storm.toml` ran once, and missed the submissions' p99 in its last window, at 130 ms. The code before had 147.
+
+## Slow entries are not always overload
+
+On nine machines whose entries took 300 ms, reads took 3.4 s while the servers were half idle: their window falls as the square of an entry's time, just when each needs its place for longer.
+So while a server's own loops are quick, up to 6,000 reads a second on a loop keep the room that they have been using. This is tested on simulated time only.
 
 ## A stuck loop
 

@@ -27,6 +27,10 @@ After [bare Netty](bare-netty.md) and [the tick](one-tick.md) the profile is fla
 Of a submission, sockets and TLS take 12%, compaction 12, waking threads 10, the job's split and checks 8, the log 7 and the key's look-up 6.
 Of a read, sockets and TLS take 22%, waking threads 17, and RocksDB 15.
 
+`delete --queue` of 500,000 cancelled single jobs took 1.6 s in one run, with no change for it.
+`results` of 3 million took 11.5 and 10.7 s on ten cores of a busy host, just after the servers' start, and `export` 11.7 s. The aims are 6 and 8.
+The command needs 23 to 27 s of CPU, or 43 with compression, and the servers about 30, so both are short of cores. Eight threads in place of four showed no clear gain.
+
 ## Not built
 
 - **A cheaper look-up of a new key.** RocksDB's part is 2% of a release day. A filter in the heap would need all 147 million keys, and a scan at each start. For followers to trust the leader, it would have to know the keys in entries that it has yet to apply.

@@ -27,6 +27,8 @@ final class CallWindow {
    */
   private static final int HEAVY_CHANGES_SHARE = 3;
 
+  private static final int HEAVY_READS_SHARE = 2;
+
   /**
    * Other work can make a server slow, as in a cold start, and to narrow the window of changes
    * would then only starve them. So it keeps room for as many as are answered in this time.
@@ -34,6 +36,10 @@ final class CallWindow {
   private static final double LATELY_MS = 500;
 
   private static final int MOST_EARNED = 1_024;
+
+  // So do reads, up to this many lately, while rounds this quick show that the loops have time.
+  private static final int MODEST_READS = 3_000;
+  private static final int QUICK_ROUND_MS = 20;
 
   private final CallClass callClass;
   private final ArrayDeque<IncomingCall> begun = new ArrayDeque<>();
@@ -56,7 +62,8 @@ final class CallWindow {
 
   /** Whether heavy connections have less than one part in so many of their share. */
   boolean hasRoomForHeavy(int parts) {
-    int share = callClass.isRead() ? size / 2 : callClass.leastWindow / HEAVY_CHANGES_SHARE;
+    int share =
+        callClass.isRead() ? size / HEAVY_READS_SHARE : callClass.leastWindow / HEAVY_CHANGES_SHARE;
     return heavyCalls < share / parts;
   }
 
@@ -94,6 +101,11 @@ final class CallWindow {
     begunLately *= kept;
     adaptedMs = nowMs;
     size = Math.max(callClass.window(delayMs), Math.min(MOST_EARNED, (int) answeredLately));
+    if (callClass == CallClass.READ
+        && begunLately < MODEST_READS
+        && load.roundMs() < QUICK_ROUND_MS) {
+      size = Math.max(size, HEAVY_READS_SHARE * Math.min(MOST_EARNED, (int) begunLately));
+    }
     long open = load.openRound();
     if (open != round) {
       round = open;

@@ -73,6 +73,20 @@ class LastingOverloadTest {
   }
 
   @Test
+  void anIdleServerWhoseEntriesAreSlowRefusesNoRead() {
+    SimulatedPort port = new SimulatedPort(20_000);
+    Crowd readers = new Crowd(port, port.read, 2, 2_000);
+    port.beatMs = 20;
+    pass(port, 2, readers);
+    port.beatMs = 300;
+
+    run(port, readers);
+
+    assertThat(readers.hintsMs.getCount()).isZero();
+    assertThat(readers.answered / MEASURE_S).isGreaterThan(1_980);
+  }
+
+  @Test
   void anElectionDelaysHeavyReadersAndRefusesNone() {
     SimulatedPort port = new SimulatedPort(20_000);
     Crowd readers = new Crowd(port, port.read, 3, 2_500);
