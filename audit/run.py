@@ -20,10 +20,11 @@ from audit.load.campaigns import Capper, Chainer, Holder, Retrier, Triager
 from audit.load.crowd import Crowd, Member
 from audit.load.deleters import Archiver, Deleter
 from audit.load.followers import CommandFollower, Follower
+from audit.load.integrators import Integrator
 from audit.load.json_workers import CampaignWorker, JsonWorker, Saver, SteadyWorker, Zombie
 from audit.load.large_queues import BulkWorker, Steerer
 from audit.load.outsiders import Outsider
-from audit.load.pipelines import Gater, Pooler, Rerunner
+from audit.load.pipelines import Gater, Pooler, Rerunner, TeamLead
 from audit.load.real_workers import RealFleet
 from audit.load.stored_files import Builder, Wrecker
 from audit.load.suites import Reclaimer, SuiteRunner
@@ -61,7 +62,7 @@ _MIXED = _Load(
     },
     {JsonWorker: 12, Zombie: 8, CampaignWorker: 16},
 )
-_PIPELINES = _Load({Pooler: 4, Gater: 4}, {CampaignWorker: 16})
+_PIPELINES = _Load({Pooler: 4, Gater: 4, TeamLead: 2}, {CampaignWorker: 16})
 _LARGE_QUEUES = _Load(
     {Steerer: 2, Submitter: 1, Reader: 1, Canceller: 1, SteadyWorker: 2, Saver: 8},
     {BulkWorker: 12, JsonWorker: 2, Zombie: 4},
@@ -143,7 +144,7 @@ def _invite(crowd: Crowd, plan: Plan) -> list[Outsider]:
     if plan.fleet:
         kinds += [SuiteRunner, Reclaimer, Tester]
     if plan.files:
-        kinds += [Builder, Wrecker]
+        kinds += [Builder, Wrecker, Integrator, Integrator]
     outsiders = [kind(crowd) for kind in kinds]
     for outsider in outsiders:
         crowd.repeat(outsider.step, crowd.winding_down)
@@ -180,5 +181,8 @@ def _take_census(crowd: Crowd, outsiders: list[Outsider]) -> None:
     note("census", jobs=[job["id"] for job in api.all_jobs()])
     actions = [one for one in api.all_actions() if one["by"] not in crowd.unrecorded]
     note("actions", actions=actions)
+    for by in ("team", "queue"):
+        usage = api.persist(f"/v1/usage?by=USAGE_BY_{by.upper()}")
+        note("usage", by=by, rows=usage.reply.get("rows", []))
     for sweep in crowd.sweeps:
         api.settle(f"/v1/sweeps/{sweep}")

@@ -17,6 +17,7 @@ _NEED_A_PARTITION = (
     "/v1/pools",
     "/v1/queues",
     "/v1/query/",
+    "/v1/teams",
     "/v1/tokens",
 )
 

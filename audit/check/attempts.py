@@ -35,6 +35,13 @@ def attempts(history: History) -> Iterator[str]:
             real = job.on_real_workers
             if not (_as_run(job, view, attempt) if real else _as_reported(job, attempt)):
                 yield f"{job.id} shows {attempt}, which is not what its holder reported"
+        if job.on_real_workers and _repeats_a_failure(job, shown):
+            yield f"{job.id} shows more failures than its runs had: {list(shown.values())}"
+
+
+def _repeats_a_failure(job: Job, shown: dict[int, Json]) -> bool:
+    recorded: int = sum(one.get("outcome") == "OUTCOME_FAILED" for one in shown.values())
+    return recorded > 1 and recorded > sum(job.real_exit_code(epoch) != 0 for epoch in shown)
 
 
 def _lapses(history: History) -> list[Span]:

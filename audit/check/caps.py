@@ -1,4 +1,4 @@
-"""Checks that no more leases are live at once than a cap or a pool allows."""
+"""Checks that no more leases are live at once than a cap, a pool or a team allows."""
 
 import math
 from collections import defaultdict
@@ -90,3 +90,17 @@ def pools(history: History) -> Iterator[str]:
         if len(live) > size:
             ids = [one.job_id for one in live]
             yield f"the pool {pool} has a size of {size}, but {ids} all ran after {live[-1].grant}"
+
+
+def team_moments(history: History) -> Iterator[tuple[str, int, int, Call]]:
+    """At each grant to a team: its name, the highest limit it may have had, and its slots."""
+    for team, settings in history.teams.items():
+        for live in _crowds(history.jobs_of_team(team)):
+            limit = max(one.calls[0].body["maxSlots"] for one in _in_force(settings, live))
+            yield team, limit, sum(history.jobs[one.job_id].slots for one in live), live[-1].grant
+
+
+def team_limits(history: History) -> Iterator[str]:
+    for team, limit, slots, grant in team_moments(history):
+        if slots > limit:
+            yield f"the team {team} may hold {limit} slots, but held {slots} after {grant}"

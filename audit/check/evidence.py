@@ -10,10 +10,12 @@ from audit.check import (
     cursors,
     files,
     fleet,
+    integrations,
     leases,
     paces,
     queues,
     real_jobs,
+    teams,
 )
 from audit.check.history import History, epoch_of, sequence_of
 from audit.check.requests import queue_of
@@ -23,7 +25,15 @@ _LARGE = 3000
 
 
 def evidence(history: History) -> dict[str, float]:
-    parts = (_of_jobs, _of_machines, _of_campaigns, _of_queues, _of_servers, _of_restores)
+    parts = (
+        _of_jobs,
+        _of_machines,
+        _of_campaigns,
+        _of_teams,
+        _of_queues,
+        _of_servers,
+        _of_restores,
+    )
     return {name: amount for part in parts for name, amount in part(history).items()}
 
 
@@ -106,6 +116,26 @@ def _of_campaigns(history: History) -> dict[str, float]:
         "calls beyond a token's rights": statuses[403],
         "calls with a revoked token": statuses[401],
         "actions on record": sum(len(note.facts["actions"]) for note in record.noted("actions")),
+    }
+
+
+def _of_teams(history: History) -> dict[str, float]:
+    gates, bills = integrations.gates(history), list(teams.bills(history))
+    once = [job for gate in gates if gate["once"] for job in gate["jobs"]]
+    peeks = Counter(note.facts["status"] for note in history.record.noted("peek"))
+    return {
+        "grants that filled a team's limit": sum(
+            slots == limit for _, limit, slots, _ in caps.team_moments(history)
+        ),
+        "rows of usage": len(bills),
+        "of those, known to a tenth": sum(one.most_s < 1.1 * one.least_s for one in bills),
+        "strangers' reads answered": peeks[200],
+        "strangers' reads refused": peeks[403],
+        "jobs with reports": sum(len(gate["jobs"]) for gate in gates),
+        "jobs to run at most once": len(once),
+        "of those, interrupted": sum(map(integrations.interrupted, once)),
+        "ends to be told": len(gates),
+        "events heard": len(history.record.noted("event")),
     }
 
 

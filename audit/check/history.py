@@ -106,6 +106,10 @@ class Job:
         return next((epoch_of(view["result"]) for _, view in self.views if "result" in view), None)
 
     @property
+    def slots(self) -> int:
+        return int(self.spec.get("slots", 1))
+
+    @property
     def worker_kind(self) -> str:
         return str(self.spec.get("require", {}).get("kind"))
 
@@ -172,6 +176,7 @@ class History:
         self.tokens: dict[str, Json] = {}
         self.revokes: dict[str, list[Call]] = defaultdict(list)
         self.pools: dict[str, list[Action]] = defaultdict(list)
+        self.teams: dict[str, list[Action]] = defaultdict(list)
         self._actions: dict[object, Action] = {}
         self._by_id: dict[str, list[Job]] = defaultdict(list)
         self._by_queue: dict[str, list[Job]] = defaultdict(list)
@@ -194,6 +199,11 @@ class History:
         else:
             jobs = list(self.jobs.values())
         return [job for job in jobs if passes(job.spec, selector)]
+
+    def jobs_of_team(self, team: str) -> list[Job]:
+        prefix = self.teams[team][0].calls[0].body["queuePrefix"]
+        queues = [queue for queue in self._by_queue if queue.startswith(prefix)]
+        return [job for queue in queues for job in self._by_queue[queue]]
 
     def may_be_revoked(self, token: str, by: float) -> bool:
         return any(revoke.start < by for revoke in self.revokes.get(token, []))
@@ -241,6 +251,8 @@ class History:
                 self._note_action(call, "set queue", {"queue": call.body["name"]})
             case ["pools"] if call.request and not call.refused:
                 self.pools[call.body["name"]].append(Action("set pool", {}, [call]))
+            case ["teams"] if call.request and not call.refused:
+                self._note_team(call)
             case ["tokens"] if call.ok and call.request:
                 self.tokens[call.body["name"]] = call.body
             case ["tokens", "revoke"] if not call.refused:
@@ -249,6 +261,13 @@ class History:
     def _note_action(self, call: Call, verb: str, selector: Json) -> None:
         key = call.body.get("key") or id(call)
         self._actions.setdefault(key, Action(verb, selector)).calls.append(call)
+
+    def _note_team(self, call: Call) -> None:
+        """One caller sets each team, so the copies of a call follow one another."""
+        settings = self.teams[call.body["name"]]
+        if not settings or settings[-1].calls[0].body != call.body:
+            settings.append(Action("set team", {}))
+        settings[-1].calls.append(call)
 
     @staticmethod
     def _sort_by_verb(job: Job, verb: str, call: Call) -> None:

@@ -96,7 +96,8 @@ def _label(by: str, verb: str, selector: Json) -> str:
 
 
 def _deeds(history: History) -> dict[str, list[_Deed]]:
-    actions = history.actions + [one for settings in history.pools.values() for one in settings]
+    settings = (*history.pools.values(), *history.teams.values())
+    actions = history.actions + [one for changes in settings for one in changes]
     deeds = [_Deed(action, action.done < math.inf) for action in actions]
     for job in history.jobs.values():
         # The cancel of a single job need not show unless it is what ended the job.

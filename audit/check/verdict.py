@@ -12,6 +12,7 @@ from audit.check import (
     files,
     fleet,
     gates,
+    integrations,
     jobs,
     leases,
     paces,
@@ -20,6 +21,7 @@ from audit.check import (
     rights,
     steering,
     submissions,
+    teams,
 )
 from audit.check.history import History
 
@@ -81,6 +83,12 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "outputs": files.outputs,
     "inputs": files.inputs,
     "stored-resumption": files.stored_resumption,
+    "team-limits": caps.team_limits,
+    "usage": teams.usage,
+    "privacy": teams.privacy,
+    "at-most-once": integrations.at_most_once,
+    "cases": integrations.cases,
+    "events": integrations.events,
     "backup-cut": backups.cut,
     "backup-contents": backups.contents,
     "backup-fencing": backups.fencing,

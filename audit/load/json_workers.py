@@ -33,6 +33,7 @@ class JsonWorker:
         self.held: Json = {}
         self.sequence = 0
         self.ttl_s = 0.0
+        self.granted_at = 0.0
         self._exits: list[str] = []
         self._saved: Json = {}
 
@@ -41,6 +42,7 @@ class JsonWorker:
 
     def step(self) -> None:
         call = self.api.call("/v1/leases", {"worker": self._name, "waitMs": 500} | self.offer())
+        self.granted_at = time.monotonic()
         if not call.ok:
             time.sleep(0.1)
         for lease in call.reply.get("leases", []):
@@ -107,6 +109,10 @@ class CampaignWorker(JsonWorker):
             finish = self.release if roll > 0.9 else self.complete
             if finish().in_doubt:
                 finish()
+
+    def _report(self, verb: str, **fields: object) -> Call:
+        ran_ms = int(1000 * (time.monotonic() - self.granted_at))
+        return super()._report(verb, ranMs=ran_ms, **fields)
 
 
 class SteadyWorker(JsonWorker):

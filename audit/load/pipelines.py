@@ -1,4 +1,4 @@
-"""Engineers who share pools, and gate pipelines with skips, waivers and reruns."""
+"""Engineers who share pools and limits, and gate pipelines with skips, waivers and reruns."""
 
 from audit.api import state_of
 from audit.load.campaigns import Engineer
@@ -21,6 +21,27 @@ class Pooler(Engineer):
             self.insist("/v1/pools", {"name": pool, "size": size})
             self.watch(whole, 1, 4)
         self.act("CANCEL", {"id": sweep})
+
+
+class TeamLead(Engineer):
+    """Fills a team's limit from two queues, with narrow and wide jobs, and moves it as they run."""
+
+    def campaign(self) -> None:
+        # No team's prefix may start with another's.
+        self.queue += "-team"
+        self._limit(self.dice.randint(4, 8))
+        sweep = self.sweep(self.some_size(), queue=f"{self.queue}-other", priority=4)
+        for _ in range(8):
+            self.submit(2, slots=self.dice.randint(1, 2), priority=4)
+        for slots in (3, self.dice.randint(4, 6), 2):
+            self.watch({"queue": self.queue}, 1, 4)
+            self._limit(slots)
+        self.watch({"queue": self.queue}, 1, 4)
+        self.act("CANCEL", {"id": sweep})
+
+    def _limit(self, slots: int) -> None:
+        team = {"name": self.queue, "queuePrefix": self.queue, "maxSlots": slots}
+        self.insist("/v1/teams", team | {"key": self.mark()})
 
 
 class Gater(Engineer):

@@ -59,6 +59,15 @@ def left_by_the_lost(says_so: bool = True, ran_at: int = 2) -> Story:
     return story
 
 
+def recorded_late(fails_until: int) -> Story:
+    """The first attempt's provisional failure is recorded after the second's has stood."""
+    story = ran("machine_in_doubt", 3, 3, fails_until=fails_until)
+    job = story.record.calls[-1].reply["jobs"][0]
+    job["attempts"][0] |= {"failedInDoubt": True, "exitCode": 3}
+    job["result"]["output"] = "first 1\n"
+    return story
+
+
 def cancelled_while_queued(grants: int, shown: int) -> Story:
     story = Story().submit(job=spec(require={"kind": "real"}))
     job = view("cancelled", grants, attempts=attempts(*["released"] * grants)[-shown:])
@@ -190,6 +199,7 @@ PLANTED: dict[str, dict[str, Story]] = {
         "a cancelled job shows too few attempts": cancelled_while_queued(25, 18),
         "a real worker's success is dropped": ran(0, 0),
         "a real command fails that cannot": ran(3, 0),
+        "one provisional failure is recorded twice": recorded_late(fails_until=1),
         "an epoch skips after a restart": skipped(rebooted=False),
         "an attempt is left out": skipped(attempt=2),
     },
@@ -258,6 +268,7 @@ LAWFUL: dict[str, Story] = {
     "slow servers cost a healthy worker a short lease": lost_by_the_unharmed(5, slow=True),
     "a real job passes on its retry": ran(3, "lost", 0, fails_until=1),
     "the next holder records a lost one's failure": left_by_the_lost(),
+    "an older provisional failure is recorded last": recorded_late(fails_until=2),
     "a job is cancelled after many attempts": cancelled_while_queued(25, 19),
     "an epoch skips after a reboot": skipped(),
     "a zombie is refused": moved()

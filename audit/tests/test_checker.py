@@ -14,6 +14,7 @@ from audit.tests import (
     operator_stories,
     pipeline_stories,
     queue_stories,
+    team_stories,
 )
 
 BOOKS = (
@@ -24,6 +25,7 @@ BOOKS = (
     pipeline_stories,
     fleet_stories,
     file_stories,
+    team_stories,
 )
 PLANTED = [(check, stories) for book in BOOKS for check, stories in book.PLANTED.items()]
 LAWFUL = [named for book in BOOKS for named in book.LAWFUL.items()]
