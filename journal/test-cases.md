@@ -36,6 +36,7 @@ Real pytest jobs failed a case, and then skipped, `xfail`ed or omitted it. All p
 | **The lease names what failed, and the worker fails each such case that it has not passed** | Chosen. The later run itself fails, so no gate, dependant or export needs a rule |
 
 Names take at most 2 KiB. Past that, a digest stands for all the cases that ran. A rerun that fails while another runs is in no lease, so the partition fails a pass that was not held to it.
+A first version held a rerun only to results, and passed one whose original had failed the case in an earlier attempt.
 Some "cases" exist only when they fail: pytest's module that cannot be imported, and its second entry for a teardown. Nothing could clear those, so the reader marks them.
 
 A job that skipped all its cases counted as passed, so `compare` called it fixed. It is now skipped.

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import squall.api.FailedCases;
+import squall.api.Retries;
 import squall.core.filter.Fold;
 import squall.core.model.JobId;
 import squall.core.model.Parameters;
@@ -16,7 +17,7 @@ import squall.core.state.Started;
 public final class FailedRuns {
   private FailedRuns() {}
 
-  /** By job ID, oldest first. */
+  /** As in a lease. */
   public static Map<String, FailedCases> of(PartitionView state, Started job) {
     if (!job.batch.settings().shape().getReports()) {
       return Map.of();
@@ -28,9 +29,11 @@ public final class FailedRuns {
           && !other.waived().contains(job.index)
           && Fold.haveSameInputs(other.spec(), job.batch.spec())
           && params(state, other, job.index).equals(params(state, job.batch, job.index))) {
-        runs.put(
-            new JobId(other.id, job.index).toString(),
-            ObjectReads.stored(state, other.id, record).getReport().getFailedCases());
+        String id = new JobId(other.id, job.index).toString();
+        runs.put(id, ObjectReads.stored(state, other.id, record).getReport().getFailedCases());
+        record.getEarlierList().stream()
+            .filter(it -> it.hasFailedCases() && Retries.isFailure(it, other.spec()))
+            .forEach(it -> runs.put(id + " epoch " + it.getEpoch(), it.getFailedCases()));
       }
     }
     return Collections.unmodifiableMap(runs);

@@ -77,7 +77,7 @@ public final class JobViews {
   }
 
   private long failedCasesBytesAtMost(Started job) {
-    int runs = job.attemptCount() + state.failedAt(job.batch, job.index).size();
+    int runs = job.attemptCount() + FailedRuns.of(state, job).size();
     return (Limits.FAILED_CASES_BYTES + 64L) * runs;
   }
 

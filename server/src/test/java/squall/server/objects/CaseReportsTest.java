@@ -118,6 +118,18 @@ class CaseReportsTest {
   }
 
   @Test
+  void aRerunHearsOfACaseThatFailedBeforeTheLastAttempt() {
+    String sweep = desk.submit(array("1").setJob(suite.setRetries(1)));
+    depot.complete(depot.lease(), 1, crcFailed());
+    depot.pass(5_000);
+    depot.complete(depot.lease(), 139, Stored.newBuilder());
+    desk.call(JobsService::rerun, RerunRequest.newBuilder().setSelector(Desk.id(sweep)).build());
+
+    assertThat(depot.lease().getFailedRunsMap())
+        .containsValue(crcFailed().getReport().getFailedCases());
+  }
+
+  @Test
   void aPassClearsNoFailureThatItWasNotHeldTo() {
     String sweep = desk.submit(array("1").setJob(suite));
     depot.complete(depot.lease(), 1, crcFailed());
