@@ -33,6 +33,23 @@ Below is that mix with no faults, on three servers of 2 quiet cores, one short r
 The idle runs had only 120 submissions, so one stall, which was not traced, sets a p99. We had guessed that the tick costs a few milliseconds. It costs 16, and here saved nothing that stood out from the noise.
 So waking wins wherever there is processor to spare. The commit "Wake every loop for each message" has no tick at all. It was reverted for the sake of the tenth that the first table shows; the two were not compared near saturation.
 
+## What it costs callers
+
+The median submission of `release-day.toml` at x0.2 had risen from 16 to 25 ms. That load has 2,667 workers on a server, and the tick began at 2,500.
+Below is that mix with no faults, on three servers of 2 quiet cores, one short run each. Without the tick no loop rested; with it, all but the callers'.
+
+| Load | | Submission: median, p99, ms | Read | A server's cores |
+|---|---|---|---|---|
+| Nearly idle, with the tick forced on | Tick | 22, 32 | 11, 20 | |
+| | Wake | 6, 131 | 3, 112 | |
+| x0.2, still compiling | Tick | 24, 49 | 16, 36 | 0.71 |
+| | Wake | 8, 28 | 7, 16 | 0.75 |
+| x0.5 | Tick | 27, 63 | 17, 46 | 0.86 |
+| | Wake | 10, 31 | 8, 25 | 0.79 |
+
+The idle runs had only 120 submissions, so one stall, which was not traced, sets a p99. We had guessed that the tick costs a few milliseconds. It costs 16, and here saved nothing that stood out from the noise.
+So waking wins wherever there is processor to spare. The commit "Wake every loop for each message" has no tick at all. It was reverted for the sake of the tenth that the first table shows; the two were not compared near saturation.
+
 ## Choices
 
 - **A rest after each turn of work, and not a shared clock.** On a shared clock each hand-off takes a whole tick, and a submission has about eight. After a rest it takes half of one, or none if the loop has fallen asleep.
