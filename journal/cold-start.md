@@ -73,13 +73,14 @@ Now a server that has not caught up hands what it wins to a warm one, and is sen
 
 | | Before | After |
 |---|---|---|
-| With one server dead: submissions flow again after | 18 s | 7 to 8 s |
+| With one server dead: submissions are accepted at their full rate after | 18 s | 7 to 8 s |
 | Their p99 is first under 1 s after | 29 s | 9 s, and stays there from 12 s |
 | Refused | 28,871 | 9,231 |
 | With both others up: it catches up in | 19 s | 13 s |
 | Seconds with a p99 over 100 ms as partitions return, and the worst | 8, 288 ms | 4, **409 ms** |
 
-In that run three partitions returned at once. One at a time has run only on simulated time.
+In that run three partitions returned at once. A later run had them return one at a time, training's profiles, and no tick. The full rate was back after 7 s, with 7,935 refused.
+With both others up it caught up in 8 s, with one second at 200 ms meanwhile and one at 150 ms afterwards.
 
 ## Where a cold start's seconds go
 
@@ -123,3 +124,9 @@ The profiles save little CPU in all, as we had found. But they move it from the 
 | Slowing workers' handshakes while calls are late | Not built. A server cannot tell a new worker from one whose leases are running out. A worker could say so in its TLS hello |
 
 `submit-flood.toml` and `connection-flood.toml` met every gate with the first forms, once each, with worst p99s of 38 and 52 ms.
+
+With [the tick off](one-tick.md#what-it-costs-callers) too, three cold starts refused 0, 0 and 16 jobs. One of them ran all of `release-day-short.toml` at x0.5, and met every gate: the worst p99s were 67 ms for submissions and 52 for reads, where they had been 103 and 74.
+The first seconds' submissions still took up to 18 s, with the rig's four cores full. On three servers of 4 cores, x1 refused 14,316 jobs before the three mends and the profiles.
+There is little slack: where other work took a third or more of the servers' cores, runs without the profiles refused from 27 to 19,616.
+
+The audit's `quarter-core-start` failed `outcomes` in three runs at load averages over 60: with the profiles, without them, and before any change from "Warm servers lead" on. The server answered 90 to 92% of its calls, but had not caught up in 120 s. It was not run on quiet cores.
