@@ -106,6 +106,18 @@ final class CrowdsTest {
     assertThat(lab.truth.requeued()).isZero();
   }
 
+  @Test
+  void newMachinesSpendOnlyHalfASecondOnEachServerOfALostZone() {
+    Lab lab = new Lab(Setup.standard(1).withServers(6));
+    lab.submit(100, ENDLESS);
+    lab.servers().subList(4, 6).forEach(server -> server.host().pause());
+    lab.sim.runFor(5_000);
+
+    var _ = lab.workers(100, 1);
+
+    assertThat(lab.msUntil(() -> lab.truth.running() == 100)).isBetween(1_000L, 1_500L);
+  }
+
   private static int workersAt(SimServer server) {
     return requireNonNull(server.process()).workers();
   }

@@ -152,7 +152,8 @@ final class Connection {
     if (owner.holdsLeases()) {
       return Math.min(PATIENCE_MS, leaseMs / 4);
     }
-    if (!everHeard && failures == 0 && servers.count() > 1) {
+    // A lost zone silences a third of the servers.
+    if (!everHeard && 3 * failures < servers.count() && servers.count() > 1) {
       return FIRST_PATIENCE_MS;
     }
     // With nothing at stake, outwait a handshake on a machine that is starved of CPU.
