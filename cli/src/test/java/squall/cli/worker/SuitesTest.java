@@ -1,6 +1,7 @@
 package squall.cli.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.cli.testing.TestCluster.eventually;
 
 import com.google.common.collect.Iterables;
@@ -9,6 +10,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -198,6 +200,28 @@ class SuitesTest extends OnACluster {
     assertThat(yard.client.cases(ended))
         .map(Case::getState)
         .containsExactly(CaseState.CASE_STATE_FAILED);
+  }
+
+  /** See journal/bugs/case-failed-before-a-resume.md. */
+  @Test
+  @Tag("known-issue")
+  void aCaseThatFailedBeforeASaveOutlivesItsMachine() throws Exception {
+    Process first = yard.worker("first");
+    String script =
+        """
+        [ -e $SQUALL_CHECKPOINT ] && echo ok - adc && echo 1..1 && exit
+        echo not ok - crc; echo 1 > new; mv new $SQUALL_CHECKPOINT; sleep 600
+        """;
+    String job = yard.submit(script, "--report=tap:-");
+    eventually(() -> yard.client.job(job).hasCheckpoint());
+    first.destroyForcibly().waitFor();
+    yard.worker("second");
+
+    JobState state = yard.ended(job).getState();
+
+    assertThatThrownBy(
+            () -> assertThat(state).as("the verdict").isEqualTo(JobState.JOB_STATE_FAILED))
+        .hasMessageContaining("the verdict");
   }
 
   private String failsOnce(int others, String... options) {

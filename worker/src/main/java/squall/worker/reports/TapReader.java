@@ -74,6 +74,9 @@ public final class TapReader {
       program = next.group(1);
       verdict = next.group(2);
       stream = new TapStream(program + ": ", cases);
+    } else if (line.startsWith("Bailout called.")) {
+      // prove may still say "Result: PASS", of the programs that it has run.
+      cases.fail("prove says '" + line + "'");
     } else if (line.startsWith("Result: ")) {
       allPassed =
           (allPassed || !anyResult)

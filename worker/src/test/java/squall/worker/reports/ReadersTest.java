@@ -95,6 +95,7 @@ class ReadersTest {
           1..1;ok;Bail out! no power                               | +1                  | no power
           1..1;ok 1;not ok: crc                                    | +1, -: crc          | has 2
           a.t .. ok;Files=1, Tests=1,  0 wallclock;Result: FAIL    | +a.t                | Result: PASS
+          Bailout called.;a.t .. ok;Files=1, Tests=1, 0;Result: PASS | +a.t              | Bailout
           Result: FAIL;a.t .. ok;Files=1, Tests=1, 0;Result: PASS  | +a.t                | Result: PASS
           """)
   void tapPassesOnlyIfItsPlanIsMet(String lines, String cases, @Nullable String problem)
