@@ -124,7 +124,7 @@ test("failures beyond the groups listed are counted", async () => {
 
   await card("Campaigns").getByRole("link", { name: "various" }).click();
 
-  await sees(card("Failures, by cause"), "3 more failed in other ways");
+  await sees(card("Failures, by cause"), "And 3 smaller groups.");
 });
 
 test("names, parameters and output stay text", async () => {
