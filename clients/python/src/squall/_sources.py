@@ -33,7 +33,7 @@ def pack() -> bytes:
 
 
 def _sources() -> Iterator[tuple[str, Path]]:
-    for name, module in list(sys.modules.items()):
+    for name, module in sys.modules.copy().items():
         file = Path(getattr(module, "__dict__", {}).get("__file__") or "")
         if file.suffix != ".py" or not file.is_file():
             continue
