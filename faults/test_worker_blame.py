@@ -4,6 +4,7 @@ import signal
 
 from driver.waiting import until
 
+from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 SAVES_ITS_FINDING = """
@@ -11,6 +12,30 @@ SAVES_ITS_FINDING = """
     code=0; [ "$SQUALL_WORKER" = broken ] && code=1
     echo $code > "$TMPDIR/next"; mv "$TMPDIR/next" "$SQUALL_CHECKPOINT"
     sleep 6; exit $code"""
+
+PASSES_FROM_ITS_SAVE = """
+    [ -e "$SQUALL_CHECKPOINT" ] && exit 0
+    echo half > "$TMPDIR/next"; mv "$TMPDIR/next" "$SQUALL_CHECKPOINT"; exit 1"""
+
+
+class RetryTest(WorkerTest):
+    def assert_all_pass(self, text: str, slots: int, jobs: int) -> None:
+        for _ in range(3):
+            self.worker("--slots", slots)
+        fleet = "/v1/query/fleet"
+        until(lambda: self.one.ok(fleet, {})["total"].get("machines") == 3, 60, "workers connect")
+        sweep = self.script(text, "--array", f"1-{jobs}", "--retries", 1)
+        waited = self.one.squall("wait", sweep, check=False)
+        self.assertEqual(waited.returncode, 0, f"sound jobs failed: {waited.stdout}")
+
+    def test_a_job_that_saves_and_fails_passes_its_retry(self) -> None:
+        self.assert_all_pass(
+            f"[ $((SQUALL_INDEX % 2)) = 1 ] && exit 0 {PASSES_FROM_ITS_SAVE}", 1, 8
+        )
+
+    @KnownIssue("second-run-takes-the-retry", "sound jobs failed", sometimes=True)
+    def test_so_do_many_in_a_row(self) -> None:
+        self.assert_all_pass(PASSES_FROM_ITS_SAVE, 8, 24)
 
 
 class BlameTest(WorkerTest):

@@ -134,11 +134,11 @@ The earlier 20 sweeps had a chance of 32% of drawing none. The later 38 could ex
 |---|---|
 | Drop the last save of each failure that stands unvouched | Fails a job that saves, exits with 1 and counts on its retry to go on, even on one machine. The flaky case stays |
 | A second run in place of every first retry | Fails that job on two machines |
-| **A second run, if the job's sweep gets on elsewhere and not on this machine** | Built. Such a failure first waits 2 to 5 s for that to show |
+| A second run, if the job's sweep gets on elsewhere and not on this machine | Built as 0b4f7e98, and taken back |
 
-Conviction needs what it needed, so the odds above hold. A test on simulated time failed sound jobs under caps of 2 and 4, and now fails none.
-What is left: a failure still stands at once if nothing of its sweep has passed or outlasted it by then, and so do single jobs' first four.
-The price: in a sweep whose other jobs get on, one that needs its last second's save to pass its retry can now fail, as it already did from the fifth in a row. `--retry-on` is for that, and keeps the save.
+With that, a test on simulated time that had failed sound jobs under caps of 2 and 4 failed none. We guessed that its price was small.
+On real processes it was not. Three sound workers ran eight jobs, five of which saved, exited with 1 and would pass their retry. Two failed, in three runs of three. Before the change none did, and 0.3.0 failed 0, 1 and 1.
+A sound fleet is the common case, so the retry comes first again. The same still happens [from the fifth failure in a row](bugs/second-run-takes-the-retry.md).
 
 ## A failing sweep under a cap
 
@@ -162,6 +162,6 @@ If a machine leaves, is drained or vanishes first, its provisional failures stan
 |---|---|
 | Like work is getting on well elsewhere | As long as that lasts |
 | The machine has failed five jobs and never passed one, or one of its failures has passed elsewhere | An hour |
-| The job has a retry left, and its machine is not yet suspect. It is once the job's sweep gets on elsewhere but not there | No time: the retry follows |
+| The job has a retry left, and its machine is not yet suspect | No time: the retry follows |
 | A lone job outside a sweep | A second |
 | Otherwise | About 20 s, and after one such wait a second |

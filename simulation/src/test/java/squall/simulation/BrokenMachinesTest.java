@@ -16,7 +16,6 @@ import squall.api.FailuresRequest;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Verb;
-import squall.simulation.client.Fate;
 import squall.simulation.client.SimWorker;
 
 /** No sound job fails because of the machine that it was given. */
@@ -166,25 +165,6 @@ final class BrokenMachinesTest {
 
     awaitRightVerdicts();
     assertThat(fleet.jobs()).noneMatch(Job::getFlaky);
-  }
-
-  /** Under a cap its failures come too slowly to be several before the first is due its retry. */
-  @ParameterizedTest
-  @ValueSource(ints = {2, 4})
-  void noRetryResumesFromAFalseFindingWhileItsSweepGetsOnElsewhere(int cap) {
-    fleet.fails = lease -> lease.getCheckpoint().getSequence() > 0;
-    SimWorker sound = fleet.sound(cap / 2);
-    fleet.submit(
-        20,
-        sweep -> {
-          sweep.getJobBuilder().setRetries(1);
-          sweep.getOptionsBuilder().setMaxRunning(cap);
-        });
-    fleet.lab.sim.await("a full machine", () -> sound.running() == cap / 2);
-    fleet.broken(3).decideFates(_ -> new Fate(10, 127, true));
-
-    awaitRightVerdicts();
-    assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_SUCCEEDED);
   }
 
   @Test

@@ -14,7 +14,6 @@ import squall.api.Job;
 import squall.api.JobState;
 import squall.api.SubmitReply;
 import squall.api.Verb;
-import squall.simulation.client.Fate;
 import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
 import squall.simulation.client.Submission;
@@ -72,40 +71,6 @@ final class TrueFailuresTest {
     assertThat(fleet.jobs())
         .extracting(Job::getState)
         .containsOnly(retries == 1 ? JobState.JOB_STATE_FAILED : JobState.JOB_STATE_SUCCEEDED);
-  }
-
-  @Test
-  void aRetryAwaitsNoOtherJobOfItsSweepIfNoneRuns() {
-    fleet.fails = lease -> lease.getAttempt() == 1;
-    fleet.failMs = 2_000;
-    IntStream.range(0, 3).forEach(_ -> fleet.sound(4));
-    fleet.submit(
-        3,
-        sweep -> {
-          sweep.getJobBuilder().setRetries(1);
-          sweep.getOptionsBuilder().setMaxRunning(1);
-        });
-    lab.sim.await("a start", () -> fleet.runs == 1);
-    lab.sim.runFor(4_000);
-
-    assertThat(fleet.runs).isEqualTo(2);
-  }
-
-  @Test
-  void retriesOfASmallSweepThatFailsEverywhereResumeFromTheirLastSaves() {
-    for (int i = 0; i < 2; i++) {
-      fleet
-          .sound(2)
-          .decideFates(
-              lease ->
-                  lease.getCheckpoint().getSequence() > 0
-                      ? new Fate(10, 0)
-                      : new Fate(10, 1, true));
-    }
-    fleet.submit(4, sweep -> sweep.getJobBuilder().setRetries(1));
-    var _ = fleet.awaitVerdicts(60_000);
-
-    assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_SUCCEEDED);
   }
 
   @ParameterizedTest

@@ -231,14 +231,6 @@ final class Blame {
       return;
     }
     long nowMs = scheduler.nowMs();
-    boolean heldInSweep = finding.getStage() == Stage.STAGE_HELD && failure.lease.kind.isSweep();
-    if (heldInSweep && !finding.getAlone() && !failure.hasCompany) {
-      failure.hasCompany = true;
-      if (defersRetry(failure, nowMs) && !looksSound(failure)) {
-        failure.askAtMs = nowMs; // Once those others have had the time to get on.
-        return;
-      }
-    }
     failure.hear(finding, nowMs);
     long pauseMs = Math.clamp((nowMs - failure.waitsSinceMs) / 4, REVIEW_MS, LONGEST_SILENCE_MS);
     failure.askAtMs = nowMs + (failure.isOpen() ? pauseMs : REVIEW_MS);
@@ -434,9 +426,12 @@ final class Blame {
         failure.rounds > 0
             && nowMs - failure.endedAtMs < COMPANY_MS
             && Evidence.weigh(open().toList(), ProvisionalFailure::refutations) >= Evidence.ENOUGH;
-    boolean doubtMayCome =
-        defersRetry(failure, nowMs)
-            && (hasOthersLike(failure) || (failure.hasCompany && !looksSound(failure)));
+    // One that uses a retry gets no second run until there are several, so it lets them come.
+    boolean severalMayCome =
+        failure.lease.hasRetryLeft
+            && failedInARow < SEVERAL
+            && hasOthersLike(failure)
+            && nowMs - failure.endedAtMs < Math.min(failure.outlastMs(), 5_000);
     boolean moreMayCome =
         room.busySlots() > 0
             && failedInARow < SEVERAL
@@ -444,16 +439,9 @@ final class Blame {
             && nowMs - failure.endedAtMs < Math.min(2 * failure.ranMs, QUICK_MS / 2);
     return !isDoubtful(failure)
         || relapsesMayCome
-        || doubtMayCome
+        || severalMayCome
         || moreMayCome
         || runs(failure::isVouchedForBy);
-  }
-
-  /** A second run comes before a retry once several fail here, or its sweep gets on elsewhere. */
-  private boolean defersRetry(ProvisionalFailure failure, long nowMs) {
-    return failure.lease.hasRetryLeft
-        && failedInARow < SEVERAL
-        && nowMs - failure.endedAtMs < Math.min(failure.outlastMs(), 5_000);
   }
 
   private boolean isRefuted() {

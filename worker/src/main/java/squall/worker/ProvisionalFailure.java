@@ -25,9 +25,6 @@ final class ProvisionalFailure {
   /** The servers were sent it, so that it outlives this machine. */
   boolean posted;
 
-  /** The servers have said that other jobs of its sweep may be running. */
-  boolean hasCompany;
-
   /** How often the job has failed here and passed elsewhere, and then come back. */
   int rounds;
 

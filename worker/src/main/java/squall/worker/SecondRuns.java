@@ -59,14 +59,7 @@ final class SecondRuns {
     boolean sawLikeWork = nowMs - failure.sawLikeWorkAtMs < 2 * patientMs;
     boolean suspect =
         machine.refuted() || (machine.failsAll() && (machine.othersOpen() || sawLikeWork));
-    // A retry would resume from what this machine found, and leave none for a flaky test.
-    boolean oddOneOut =
-        failure.lease.kind.isSweep()
-            && !machine.sound()
-            && (sawLikeWork || found.getLikeWorkPassed());
-    boolean mayRetry =
-        failure.lease.hasRetryLeft && !failure.lease.isSecondRun && !failure.referred;
-    if (mayRetry && !suspect && !oddOneOut) {
+    if (failure.lease.hasRetryLeft && !failure.lease.isSecondRun && !failure.referred && !suspect) {
       return 0;
     }
     boolean lone = !failure.lease.kind.isSweep() && !suspect;

@@ -146,7 +146,7 @@ final class Reviews {
       of(job).getFailuresList().forEach(failure -> status.addFailedOn(failure.getWorker()));
     } else if (job.isRunning() && job.epoch() == inquiry.getEpoch()) {
       String machine = MachineIds.of(job.worker(), inquiry.getInstance());
-      status.setStage(Stage.STAGE_HELD).addFailedOn(machine).setAlone(runsAlone(job));
+      status.setStage(Stage.STAGE_HELD).addFailedOn(machine);
       without(of(job), machine)
           .getFailuresList()
           .forEach(failure -> status.addFailedOn(failure.getWorker()));
@@ -157,12 +157,6 @@ final class Reviews {
         .setLikeWorkPassed(sweepPasses || of(job).getPassedEpoch() != 0)
         .setShape(ledger.shape(job))
         .setQueue(job.batch.queue());
-  }
-
-  private static boolean runsAlone(Started job) {
-    return BatchIds.isSweep(job.batch.id)
-        && !BatchIds.isSpread(job.batch.id)
-        && job.batch.counts(true).getRunning() == 1;
   }
 
   /** The machine was found broken, so its failure of this job, if it has one, does not count. */

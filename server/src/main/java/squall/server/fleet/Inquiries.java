@@ -78,7 +78,6 @@ public final class Inquiries {
         .setStage(status.getStage())
         .setRefuted(status.getRefuted())
         .setLikeWorkPassed(status.getLikeWorkPassed())
-        .setAlone(status.getAlone())
         .setFailedOn(status.getFailedOnCount());
     if (status.getStage() != Stage.STAGE_HELD && status.getStage() != Stage.STAGE_WAITING) {
       return completedFuture(finding.build());

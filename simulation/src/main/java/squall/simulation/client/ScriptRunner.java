@@ -63,10 +63,6 @@ final class ScriptRunner implements Runner {
     if (fate == null) {
       copy.work();
     } else {
-      if (fate.savesFirst()) {
-        var _ = copy.progress.advance();
-        scheduler.execute(() -> events.saved(copy.progress.checkpoint()));
-      }
       String output = Evidence.output(lease.getJobId(), lease.getEpoch(), fate.exitCode());
       scheduler.schedule(
           fate.afterMs(), () -> copy.exitAsAProcess(AttemptResult.exited(fate.exitCode(), output)));
