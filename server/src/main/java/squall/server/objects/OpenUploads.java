@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import squall.api.Input;
 import squall.api.StoreNeeds;
 import squall.core.model.BatchIds;
@@ -16,7 +17,8 @@ import squall.core.model.ObjectName;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.NewBatch;
 import squall.core.proto.ObjectsOrder;
-import squall.core.proto.ObjectsQuery;
+import squall.core.proto.PartsQuery;
+import squall.core.proto.Query;
 import squall.core.proto.Ruling;
 import squall.core.proto.Submit;
 import squall.server.FrontParts;
@@ -42,13 +44,7 @@ public record OpenUploads(FrontParts parts) {
     if (headers.isEmpty()) {
       return save.get();
     }
-    List<ObjectName.Uploaded> objects =
-        headers.stream()
-            .flatMap(header -> header.getSpec().getInputsList().stream())
-            .map(Input::getFiles)
-            .flatMap(files -> ObjectName.in(files).stream())
-            .map(name -> (ObjectName.Uploaded) References.parse(name))
-            .toList();
+    List<ObjectName.Uploaded> objects = headers.stream().flatMap(OpenUploads::uploadedIn).toList();
     long rerunOf = headers.getFirst().getSweep().getRerunOf();
     return parts
         .store()
@@ -95,11 +91,21 @@ public record OpenUploads(FrontParts parts) {
    * has gone.
    */
   private CompletableFuture<Boolean> keepForRerun(String upload, String by, long original) {
-    return new PartitionRecords(parts.partitions())
-        .select(
-            List.of(ObjectName.inputsOf(upload)),
-            _ -> BatchIds.home(original),
-            ObjectsQuery.Builder::setUsed)
-        .thenCompose(used -> used.isEmpty() ? keep(upload, by) : completedFuture(false));
+    PartsQuery.Builder header = PartsQuery.newBuilder().addBatches(original).setHeader(true);
+    return parts
+        .partitions()
+        .query(BatchIds.home(original), Query.newBuilder().setParts(header).build())
+        .thenCompose(
+            reply ->
+                uploadedIn(reply.getParts(0).getHeader()).anyMatch(it -> it.upload().equals(upload))
+                    ? completedFuture(false)
+                    : keep(upload, by));
+  }
+
+  private static Stream<ObjectName.Uploaded> uploadedIn(BatchHeader header) {
+    return header.getSpec().getInputsList().stream()
+        .map(Input::getFiles)
+        .flatMap(files -> ObjectName.in(files).stream())
+        .map(name -> (ObjectName.Uploaded) References.parse(name));
   }
 }

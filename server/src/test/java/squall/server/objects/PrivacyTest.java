@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import squall.api.ActRequest;
 import squall.api.DownloadRequest;
 import squall.api.FollowRequest;
 import squall.api.GetJobsRequest;
@@ -26,6 +27,7 @@ import squall.api.Stored;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Token;
+import squall.api.Verb;
 import squall.server.TestCluster;
 import squall.server.jobs.JobsService;
 
@@ -128,6 +130,29 @@ class PrivacyTest {
     cluster.call(jobs::getFiles, job);
     depot.call(ObjectsService::download, asItsWorker);
     assertOnlyForItsOwner(depot.finish(lease, 0));
+  }
+
+  @Test
+  void noRerunOfAStrangerTakesAnUploadAsItsInput() {
+    cluster.call(
+        jobs::act,
+        ActRequest.newBuilder()
+            .setVerb(Verb.VERB_HOLD)
+            .setSelector(Selector.newBuilder().setQueue(spec.getQueue()))
+            .build());
+    var inEveryPartition = SubmitSweepRequest.newBuilder().setJob(spec).setIndexes("1-100000");
+    cluster.call(jobs::submitSweep, inEveryPartition.build());
+    cluster.useToken(STRANGERS.getFirst());
+    String own = sweep(job("a-main", depot.input("own")).build());
+    RerunRequest rerun =
+        RerunRequest.newBuilder()
+            .setSelector(Selector.newBuilder().setId(own))
+            .addInputs(input)
+            .build();
+    depot.complete(depot.lease(), 1, Stored.newBuilder());
+
+    assertThatThrownBy(() -> cluster.call(jobs::rerun, rerun))
+        .hasMessageContaining("another token's");
   }
 
   @Test
