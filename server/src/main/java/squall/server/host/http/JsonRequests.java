@@ -62,7 +62,8 @@ final class JsonRequests {
 
   private static <T> T unescape(String text, Function<QueryStringDecoder, T> part) {
     try {
-      return part.apply(new QueryStringDecoder(new String(text.getBytes(ISO_8859_1), UTF_8)));
+      String sent = new String(text.getBytes(ISO_8859_1), UTF_8);
+      return part.apply(QueryStringDecoder.builder().semicolonIsNormalChar(true).build(sent));
     } catch (IllegalArgumentException e) {
       throw invalid("The URL is not valid", e.getMessage());
     }

@@ -341,6 +341,11 @@ class JsonApiTest {
     assertReply(server.post(USER, "/v1/jobs/j1/cancel", "{\"id\":\"j1\"}"), 200, "j1");
   }
 
+  @Test
+  void aSemicolonDoesNotEndAParameter() {
+    assertReply(server.get(USER, "/v1/jobs/j1?id=j1;j2"), 400, "j1;j2");
+  }
+
   /** As `curl --http2` sends a large body. */
   @Test
   void anOfferToUpgradeDoesNotHideTheCallForTheBody() throws IOException {
