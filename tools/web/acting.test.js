@@ -1,7 +1,7 @@
 // What whoever is on duty can do from the dashboard.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { rmSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { browse, enter, page, sees, signIn } from "./browser.js";
 import { Cluster } from "./cluster.js";
@@ -124,6 +124,37 @@ test("a waiver asks again if more jobs have failed than were shown", async () =>
   await page.goto(`/#/${sweep}:2`);
   await sees(page.locator("main"), /by duty-\d+ at .*: <b>bug<\/b> 4711/);
 });
+
+for (const [verb = "", ...options] of [
+  ["waive", "--reason=known"],
+  ["rerun", "--wait"],
+]) {
+  test(`a waiver asks again if a new failure takes the place of one that others ${verb}`, async () => {
+    const mark = `${cluster.work}/${verb}-{index}`;
+    const script = `until [ -s ${mark} ]; do sleep 0.1; done; exit $(cat ${mark})`;
+    /** @param {number} index @param {number} code */
+    const exit = (index, code) => writeFileSync(mark.replace("{index}", `${index}`), `${code}`);
+    exit(1, 1);
+    exit(2, 1);
+    const sweep = cluster.run(script, "--array=1-2");
+    rmSync(mark.replace("{index}", "2"));
+    const second = cluster.squall("rerun", sweep, "--indexes=2");
+    await onDuty(sweep);
+    await begin("Waive", "1 job");
+    await page.getByLabel("Reason").fill("only about the first");
+    exit(1, 0);
+    cluster.squall(verb, sweep, "--indexes=1", ...options);
+    exit(2, 1);
+    assert.throws(() => cluster.squall("wait", second, "--timeout=1m"), { status: 1 });
+
+    await button("Waive").click();
+
+    await sees(dialog(), /Look at them first|Waived/);
+    assert.ok(!status(second).waived);
+    await finish("Waive", "Waived");
+    assert.equal(status(second).waived, 1);
+  });
+}
 
 test("one job of a sweep is rerun and waived from its own page", async () => {
   const sweep = cluster.run("false", "--array=1-3");

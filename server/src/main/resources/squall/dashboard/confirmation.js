@@ -5,9 +5,10 @@ import { textField } from "./controls.js";
 import { alerts, element, fill, muted } from "./dom.js";
 import { commandLine, counted } from "./format.js";
 
-/** @import { Action, Selector } from "./types.js" */
+/** @import { Action, Counts, Selector } from "./types.js" */
 
 const UNANSWERED = "The server did not answer. Try again: nothing will be done twice.";
+const CHANGED = "The failures have changed meanwhile. Look at them first.";
 
 /** @param {Action} action @param {Selector} selector @param {HTMLElement} beside It goes with that element's page. */
 export function confirmation(action, selector, beside) {
@@ -23,26 +24,23 @@ export function confirmation(action, selector, beside) {
   form.append(fields, outcome, element("div.row", agree, back));
   const dialog = Object.assign(document.createElement("dialog"), { ariaLabel: action.name });
 
-  /** The number that the viewer has been shown. @type {number | undefined} */
+  /** What the viewer was last asked about. @type {{ jobs: number, failures: string } | undefined} */
   let shown;
 
-  const recount = async () => action.touches(await call("query/count", selector));
+  const failuresNow = async () => (action.changesVerdict ? failuresMark(selector) : "");
 
-  /** @param {number} jobs */
-  async function ask(jobs) {
+  async function ask() {
+    const failures = await failuresNow();
+    const jobs = action.touches(await call("query/count", selector));
     fill(effect, ...(await action.effect(selector)));
     fill(question, `${action.name} ${counted(jobs, "job")}?`);
-    shown = jobs;
+    shown = { jobs, failures };
   }
 
   async function take() {
-    const jobs = shown === undefined || action.changesVerdict ? await recount() : shown;
-    if (shown === undefined || jobs > shown) {
-      fill(
-        outcome,
-        ...alerts(shown ? ["More jobs have failed meanwhile. Look at them first."] : []),
-      );
-      return ask(jobs);
+    if (!shown || shown.failures !== (await failuresNow())) {
+      fill(outcome, ...alerts(shown ? [CHANGED] : []));
+      return ask();
     }
     const request = { key, selector, ...(action.changesVerdict && { reason: reason.value }) };
     fill(outcome, element("p", ...(await action.send(request))));
@@ -59,7 +57,7 @@ export function confirmation(action, selector, beside) {
     await step().catch((failure) =>
       fill(outcome, ...alerts([failure instanceof Refused ? failure.message : UNANSWERED])),
     );
-    agree.disabled = shown === 0 && !action.reversible;
+    agree.disabled = shown?.jobs === 0 && !action.reversible;
   }
 
   form.onsubmit = (event) => {
@@ -71,7 +69,18 @@ export function confirmation(action, selector, beside) {
   dialog.append(form);
   beside.closest("#page")?.append(dialog);
   dialog.showModal();
-  void attempt(async () => ask(await recount()));
+  void attempt(ask);
+}
+
+/**
+ * It changes with each new failure, even one that takes the place of a waived or rerun job.
+ * @param {Selector} selector
+ */
+async function failuresMark({ whereNot = [], ...rest }) {
+  const withWaived = { ...rest, whereNot: whereNot.filter(({ key }) => !/^state$/i.test(key)) };
+  /** @type {Counts & { reruns?: number }} */
+  const { failed, reruns } = await call("query/count", withWaived);
+  return `${failed} ${reruns}`;
 }
 
 /** In the words of the command line. @param {Selector} selector */

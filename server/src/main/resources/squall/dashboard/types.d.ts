@@ -218,7 +218,7 @@ export interface Action {
   touches: (counts: Counts) => number;
   /** It may be taken even if it changes no job that is there now. */
   reversible?: boolean;
-  /** It needs a reason, and is asked anew if more jobs have come under it. */
+  /** It needs a reason, and is asked anew if the failures have changed. */
   changesVerdict?: boolean;
   effect: (selector: Selector) => Promise<(Node | string)[]>;
   send: (request: { key: string; selector: Selector }) => Promise<(Node | string)[]>;
