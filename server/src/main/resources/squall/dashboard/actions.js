@@ -81,6 +81,7 @@ const ACTIONS = [
     changesVerdict: true,
     effect: async () => [
       "They stay failed, but pass the gate. Reports give your name and reason. It cannot be undone.",
+      " Failed runs of the same tests in reruns are waived too, so the total may be higher.",
     ],
     send: act("VERB_WAIVE", "Waived"),
   },
