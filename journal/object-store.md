@@ -57,6 +57,7 @@ That alone left a hole: disks newer than the position were not found out, and de
 | A report or submission that names an object is acknowledged only after a position that covers it is in the store | Taken |
 
 Each server writes under a name of its own, ten times a second when busy, and the collector shows them all. Such an answer waits for the store, so while that is down it is "try again".
+An unmounted folder at first gave "not found" instead, which workers took for a lost lease: one that came and went stopped six jobs of six.
 A reader can see the result one write earlier than its worker hears of it.
 
 ## Backups

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
@@ -48,6 +49,7 @@ public final class TestCluster {
   private Token token = Token.newBuilder().setName("tester").build();
   private boolean diskShort;
   private long storeMs;
+  private Optional<String> position = Optional.empty();
 
   /** Three servers and four partitions. */
   private Poster poster = (_, _, _) -> new CompletableFuture<>();
@@ -85,7 +87,7 @@ public final class TestCluster {
                             "test " + seed,
                             location -> bucket(location.getUrl()),
                             this::reachStore,
-                            Positions.NONE),
+                            new FixedPosition()),
                         (webhook, eventId, body) -> poster.post(webhook, eventId, body)))
             .toList()
             .stream()
@@ -218,5 +220,20 @@ public final class TestCluster {
       throw failure;
     }
     return future.join();
+  }
+
+  /** From now on, an answer that names an object waits until the store holds a position. */
+  public void issuePositions() {
+    position = Optional.of("position");
+  }
+
+  private final class FixedPosition implements Positions {
+    @Override
+    public Optional<String> issue() {
+      return position;
+    }
+
+    @Override
+    public void require(String position) {}
   }
 }

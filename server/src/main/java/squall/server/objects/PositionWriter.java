@@ -88,8 +88,7 @@ final class PositionWriter {
         .sendFirst(
             PATIENCE_MS,
             bucket -> {
-              // A folder that is not mounted must not be made.
-              var _ = bucket.stat(StoreHealth.marker(place.getAnchor()));
+              StoreHealth.checkMounted(bucket, place);
               bucket.write(path, position.getBytes(UTF_8));
               return true;
             });

@@ -139,22 +139,26 @@ public final class StoreHealth {
     loop.schedule(failures < FAILURES_TO_BE_DOWN ? AGAIN_MS : PROBE_EVERY_MS, this::probe);
   }
 
-  /** A folder that is not mounted may look like an empty one, so the marker must be there first. */
   static CompletableFuture<Boolean> probe(BucketLink link, Place place, boolean writes) {
     return link.sendFirst(
         PATIENCE_MS,
         bucket -> {
-          if (!hasMarker(bucket, place.getAnchor())) {
-            throw new IOException(
-                ("it lacks %s. If it is a folder, mount it. If it has moved or was emptied, run"
-                        + " `squall store set`")
-                    .formatted(marker(place.getAnchor())));
-          }
+          checkMounted(bucket, place);
           if (writes) {
             mark(bucket, place.getFolder());
           }
           return true;
         });
+  }
+
+  /** A folder that is not mounted may look like an empty one, so the marker must be there first. */
+  static void checkMounted(Bucket bucket, Place place) throws IOException {
+    if (!hasMarker(bucket, place.getAnchor())) {
+      throw new IOException(
+          ("it lacks %s. If it is a folder, mount it. If it has moved or was emptied, run"
+                  + " `squall store set`")
+              .formatted(marker(place.getAnchor())));
+    }
   }
 
   static boolean hasMarker(Bucket bucket, String folder) throws IOException {

@@ -8,6 +8,8 @@ import static squall.server.jobs.Desk.job;
 import static squall.server.objects.Depot.by;
 import static squall.server.objects.Depot.object;
 
+import com.google.common.collect.Iterables;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -307,6 +309,34 @@ class ObjectsTest {
     depot.cluster.setStoreMs(0);
     depot.pass(10_000);
     assertThat(depot.lease().getJobId()).isEqualTo(waiting);
+  }
+
+  @Test
+  void whileTheStoreIsUnmountedAReportIsToBeRepeated() throws IOException {
+    desk.submit(job("simulate").addOutputs("out"));
+    Lease lease = depot.lease();
+    ObjectRef checkpoint = depot.uploadCheckpoint(lease, 1);
+    Stored.Builder stored = Stored.newBuilder().setFiles(depot.files(by(lease), "binary"));
+    assertWaitsForMount(() -> depot.save(lease, 1, checkpoint));
+    assertWaitsForMount(() -> depot.complete(lease, 0, stored));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key", ""})
+  void whileTheStoreIsUnmountedNoInputIsAcknowledged(String key) throws IOException {
+    var request = SubmitRequest.newBuilder().setKey(key);
+    request.addJobs(job("test").addInputs(depot.input("vectors")));
+    assertWaitsForMount(() -> desk.submit(request));
+  }
+
+  /** A folder that is not mounted looks like one without its marker. */
+  private void assertWaitsForMount(Runnable call) throws IOException {
+    depot.cluster.issuePositions();
+    String marker = Iterables.find(depot.bucket.names(), name -> name.endsWith("/README"));
+    depot.bucket.delete(List.of(depot.bucket.stat(marker)));
+    assertRefused(503, call).contains("mount it");
+    depot.bucket.write(marker, new byte[1]);
+    call.run();
   }
 
   @Test
