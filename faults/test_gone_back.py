@@ -11,6 +11,7 @@ from driver.waiting import until
 
 from faults.case import FaultTest
 from faults.cluster import Cluster
+from faults.verdicts import KnownIssue
 
 CLIENT = """
 import time, squall
@@ -156,6 +157,22 @@ class GoneBackTest(FaultTest):
         cluster.await_health()
         cluster.squall("fetch", job, "--out", fetched)
         self.assertEqual((fetched / "image").read_text(), "firmware\n")
+
+    @KnownIssue("result-read-before-its-note", "shown before the store has its note")
+    def test_no_stored_file_is_shown_while_an_old_disk_would_delete_it(self) -> None:
+        cluster = self.cluster("a")
+        store = self.host.new_folder("store")
+        cluster.squall("store", "set", store.as_uri())
+        cluster.stop("a", signal.SIGTERM)
+        notes = next(store.glob("*/README")).with_name("positions")
+        shutil.rmtree(notes, ignore_errors=True)
+        notes.touch()  # Now the store takes files, but no note.
+        cluster.start("a")
+        cluster.worker("--slots", 1)
+        job = cluster.submitted("--output", "image", "--", "sh", "-c", "echo firmware > image")
+
+        waited = cluster.squall("wait", job, "--timeout", "45s", check=False)
+        self.assertNotEqual(waited.returncode, 0, "it is shown before the store has its note")
 
     def test_a_single_server_on_an_old_disk_is_found_out_by_a_command_that_waits(self) -> None:
         cluster = self.cluster("a")
