@@ -216,8 +216,9 @@ final class LeaseRules {
     }
     Verdict earned = provisional.get(lease.job);
     boolean once = granted.getSpec().getAtMostOnce();
+    boolean livedThroughLoss = lossDeclared && lease.epoch > 1;
     boolean mayHaveStartedOnce =
-        once && (onlyStarts.containsKey(lease.job) || lossDeclared) && earned == null;
+        once && (onlyStarts.containsKey(lease.job) || livedThroughLoss) && earned == null;
     if (once && !granted.hasProvisional()) {
       boolean first = onlyStarts.put(lease.job, lease.epoch) == null;
       trace.require(first, Check.AT_MOST_ONCE, "%s lets its job start again.", lease);

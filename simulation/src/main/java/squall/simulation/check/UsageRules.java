@@ -15,8 +15,11 @@ import squall.core.proto.UsageEntry;
 public final class UsageRules {
   private static final int KEPT_ATTEMPTS = 20;
 
-  /** What is promised for an attempt that still runs. One that has ended has no lag. */
+  /** A running attempt is charged a lease late, and at most this. An ended one has no lag. */
   private static final long LAG_MS = 60_000;
+
+  /** The most that an outage adds to a lease. */
+  private static final long OUTAGE_MS = 1_000;
 
   private UsageRules() {}
 
@@ -44,7 +47,7 @@ public final class UsageRules {
               long most =
                   least + unseenMs * sum(own, job -> untimed(job) * job.getSpec().getSlots());
               least -=
-                  LAG_MS
+                  Math.min(leaseMs + OUTAGE_MS, LAG_MS)
                       * sum(
                           own,
                           job ->
