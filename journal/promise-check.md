@@ -118,6 +118,60 @@ No run lost acknowledged work or passed a job wrongly, and no requeue took over 
   That is 12 in 2,280 tests, against 1 in 1,200 above. They come in bunches, four sweeps in all, and [it was chance](other-machines-judge.md#a-retry-that-came-too-soon).
 - **The audit's own fault.** It did not know that a second run's pass stands for the retry, nor that an older provisional failure may be recorded after a later one. Both verdicts were right, and it now allows just those cases.
 
+## With teams, reports and webhooks
+
+The promises were listed anew from the manual, by a model that did not read the product's code. These are new:
+
+| Promise | Check |
+|---|---|
+| No job starts that would take its team past `--max-slots` | `team-limits` |
+| Each attempt and job is charged once, to its queue and its team | `usage` |
+| A token reads no `--env` value, checkpoint or file where it may not submit | `privacy` |
+| An `--at-most-once` job never starts twice | `at-most-once` |
+| A failed case or an unmet plan fails its job, and counts of cases add up | `cases` |
+| Each end is told to its webhook until taken, under one ID, signed, with the right `passed` | `events` |
+| Shares by weight; the limit for second runs and preemption; usage, and single starts, after a delete or a restore | Not checked here |
+| JUnit, long lists of cases, a retry that skips a case, `compare`; `late` events, and those after waivers or reruns | Not checked here |
+| Files reached through a job's inputs; Snakemake, `--sbatch` and `Executor` | Not checked here |
+
+The load average was 60 to 115 on 32 cores. Unless it says otherwise, a run had `--files --fleet --pipelines` and a lease of 15 s. Its faults are listed below.
+
+| Seed | Cluster | Calls | Jobs with reports | At most once, and of those interrupted | Ends told | Broken |
+|---|---|---|---|---|---|---|
+| 311 | `three`, without the new checks | 149,152 | | | | None |
+| 312 | `three`, 10 s, no `--fleet` | 30,350 | 37 | 31, 0 | 7 | None |
+| 313 | `four-tls` | 150,991 | 111 | 58, 4 | 31 | `blame`, twice in 660 tests |
+| 314 | `three` | 140,190 | 122 | 91, 7 | 37 | None |
+| 315 | `five` | 178,723 | 151 | 90, 11 | 41 | None |
+| 316 | `narrow`, 5 s, no options | 63,842 | | | | None |
+
+| Seeds | Faults |
+|---|---|
+| 311, 314 | Those of seed 215 |
+| 312 | `kill kill-all cut-off` |
+| 313 | `kill-all old-disk damaged-disk flood-under-fire callers-leave deaf-callers rolling-restart backup no-leader lost-for-good freeze-all` |
+| 315 | `kill reboot-all only-copy-away cut-one-way lossy-link late-settings move-under-fire die-in-finally hung-syncs` |
+| 316 | `freeze-all freeze-two ambush stutter-beside-healthy empty-disk` |
+
+No run lost acknowledged work or passed a job wrongly. The audit's own calls are JSON, so it says little of gRPC.
+
+- **Both breaches of `blame`** are the stated limit: under a cap, a retry resumed from a broken machine's false save. That run still had [the second run before a retry](other-machines-judge.md), which did not prevent them.
+- **`usage` is exact only for attempts that a worker timed.** Doubling each charge of seed 315 would be caught in 482 of its 570 rows.
+- **Two bugs that testers found meanwhile** were beyond this load: a rerun that named another queue's input files, and [a result read before its position is stored](bugs/result-read-before-its-note.md).
+
+The same model checked the tests that had changed:
+
+| Test | Finding |
+|---|---|
+| The audit's `epochs_that_ran` | Looser: one provisional failure could be recorded twice, and fail a job with a retry. A planted story passed. It is now caught |
+| `LeaseRules` | Looser: after any declared loss, even a later job could be called interrupted. Now its epoch must have skipped |
+| `UsageRules` | Allowed a running attempt 60 s of lag at any lease. Now a lease and 1 s; two cases with outages need up to 0.4 s of that second |
+| `JobDeadlines`, for seed 101 | As strict for each accepted job. Looser in total, by the time in which a full backlog keeps a submission out. Kept, but the seed takes 316 s and would fail the old limit of 300 |
+| `WebhookRules`, and teams in `StartRules` | New. They miss a pass that is told as a failure, and a limit while it changes. The audit checks both |
+| `LostHistoryTest`, `GatheringTest` | IDs may have 19 characters, not 15, and saves no longer gather twice. Both follow intended changes |
+| Cuts by nftables in `faults/` | As strict. With the rule that drops packets removed, `CutTest` fails |
+| `LoadSheddingTest` | Back to its earlier workloads. Three of the four replaced cases were run too, and pass |
+
 ## What the fixes before 0.3.0 cost in speed
 
 `./squall rig bench --server-cpus 0-7 --driver-cpus 8-15 --measure 15s`, in turn, on an idle machine of 32 AMD EPYC cores:
