@@ -39,9 +39,10 @@ class SlowServerTest(FaultTest):
         for _ in range(10):
             cluster.squall("submit", "--", "true", env={"SQUALL_SERVERS": url})
 
-    def test_a_server_that_cannot_reach_its_own_port_says_so(self) -> None:
+    def test_a_server_that_cannot_reach_its_own_port_starts_all_the_same(self) -> None:
         cluster = Cluster(self.host, "a")
         self.host.run("nft", _DROP.format(port("a")))
         cluster.start("a")
-        self.assertNotEqual(cluster.servers["a"].wait(), 0)
-        self.assertIn("Let the firewall allow that", cluster.servers["a"].log)
+        until(lambda: "Caught up" in cluster.servers["a"].log, 90, "it has started")
+        self.host.run("nft", "flush ruleset")
+        cluster.await_health()
