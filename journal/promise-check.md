@@ -134,7 +134,7 @@ The promises were listed anew from the manual, by a model that did not read the 
 | JUnit, long lists of cases, a retry that skips a case, `compare`; `late` events, and those after waivers or reruns | Not checked here |
 | Files reached through a job's inputs; Snakemake, `--sbatch` and `Executor` | Not checked here |
 
-The load average was 60 to 115 on 32 cores. Unless it says otherwise, a run had `--files --fleet --pipelines` and a lease of 15 s. Its faults are listed below.
+The load average was 30 to 115 on 32 cores. Unless it says otherwise, a run had `--files --fleet --pipelines` and a lease of 15 s. Its faults are listed below.
 
 | Seed | Cluster | Calls | Jobs with reports | At most once, and of those interrupted | Ends told | Broken |
 |---|---|---|---|---|---|---|
@@ -144,10 +144,11 @@ The load average was 60 to 115 on 32 cores. Unless it says otherwise, a run had 
 | 314 | `three` | 140,190 | 122 | 91, 7 | 37 | None |
 | 315 | `five` | 178,723 | 151 | 90, 11 | 41 | None |
 | 316 | `narrow`, 5 s, no options | 63,842 | | | | None |
+| 317 | `three`, at `43e26ca3`, after the last fixes | 176,906 | 104 | 64, 8 | 29 | None |
 
 | Seeds | Faults |
 |---|---|
-| 311, 314 | Those of seed 215 |
+| 311, 314, 317 | Those of seed 215 |
 | 312 | `kill kill-all cut-off` |
 | 313 | `kill-all old-disk damaged-disk flood-under-fire callers-leave deaf-callers rolling-restart backup no-leader lost-for-good freeze-all` |
 | 315 | `kill reboot-all only-copy-away cut-one-way lossy-link late-settings move-under-fire die-in-finally hung-syncs` |
