@@ -52,3 +52,6 @@ The worker's profile is flat: four `mkdir`s are a third of its event loop, and c
 would change that, which [confinement](confinement.md) rules out. That was not tried.
 
 The rig counts a job's work from its grant. A job that waits is credited early, but only once, so goodput over a run is unchanged by that.
+
+A later look found 594 and 851 no-ops a second, and changed nothing. The kernel has 42% of the worker's 1.4 ms, which with the job's own 1.2 leaves 0.8 ms for the rest of
+the worker and three servers. Removing folders is 19% of the worker, looking up hidden paths 6%, collecting garbage 4% and exceptions' stack traces 3%.
