@@ -125,6 +125,25 @@ test("a waiver asks again if more jobs have failed than were shown", async () =>
   await sees(page.locator("main"), /by duty-\d+ at .*: <b>bug<\/b> 4711/);
 });
 
+test("a waiver leaves out a job that fails while the call is on its way", async () => {
+  const script = `until [ {index} = 1 -o -e ${cluster.work}/late ]; do sleep 0.1; done; exit 1`;
+  const sweep = cluster.submit(script, "--array=1-2");
+  assert.throws(() => cluster.squall("wait", `${sweep}:1`, "--timeout=1m"), { status: 1 });
+  await onDuty(sweep);
+  await begin("Waive", "1 job");
+  await page.getByLabel("Reason").fill("only about the first");
+  const held = new Promise((resolve) => page.route("**/v1/actions", resolve, { times: 1 }));
+
+  await button("Waive").click();
+  const route = await held;
+  writeFileSync(`${cluster.work}/late`, "");
+  assert.throws(() => cluster.squall("wait", `${sweep}:2`, "--timeout=1m"), { status: 1 });
+  await route.continue();
+
+  await sees(dialog(), "Waived 1 job.");
+  assert.equal(status(sweep).waived, 1);
+});
+
 for (const [verb = "", ...options] of [
   ["waive", "--reason=known"],
   ["rerun", "--wait"],

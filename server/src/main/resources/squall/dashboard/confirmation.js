@@ -12,8 +12,6 @@ const CHANGED = "The failures have changed meanwhile. Look at them first.";
 
 /** @param {Action} action @param {Selector} selector @param {HTMLElement} beside It goes with that element's page. */
 export function confirmation(action, selector, beside) {
-  // One key for all tries, so that a repeat gets the first answer.
-  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   const [question, effect] = [element("h2", "Counting…"), element("p")];
   const outcome = element("output.stack");
   const reason = Object.assign(textField("reason", "Known bug 4711"), { required: true });
@@ -24,7 +22,10 @@ export function confirmation(action, selector, beside) {
   form.append(fields, outcome, element("div.row", agree, back));
   const dialog = Object.assign(document.createElement("dialog"), { ariaLabel: action.name });
 
-  /** What the viewer was last asked about. @type {{ jobs: number, failures: string } | undefined} */
+  /**
+   * What the viewer was last asked about. Each try sends the same, and so gets the first answer.
+   * @type {{ jobs: number, failures: string, key: string, beforeCursor?: string } | undefined}
+   */
   let shown;
 
   const failuresNow = async () => (action.changesVerdict ? failuresMark(selector) : "");
@@ -34,15 +35,21 @@ export function confirmation(action, selector, beside) {
     const jobs = action.touches(await call("query/count", selector));
     fill(effect, ...(await action.effect(selector)));
     fill(question, `${action.name} ${counted(jobs, "job")}?`);
-    shown = { jobs, failures };
+    shown = { jobs, failures, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
   }
 
   async function take() {
+    if (shown && action.changesVerdict) {
+      // The recount sees each failure up to here, and the servers leave out the later ones.
+      shown.beforeCursor ??= (await call("query/follow", { fromNow: true, brief: true })).cursor;
+    }
     if (!shown || shown.failures !== (await failuresNow())) {
       fill(outcome, ...alerts(shown ? [CHANGED] : []));
       return ask();
     }
-    const request = { key, selector, ...(action.changesVerdict && { reason: reason.value }) };
+    const { key, beforeCursor } = shown;
+    const waiver = action.changesVerdict && { reason: reason.value, beforeCursor };
+    const request = { key, selector, ...waiver };
     fill(outcome, element("p", ...(await action.send(request))));
     for (const spent of [question, effect, fields, agree]) {
       spent.remove();

@@ -106,12 +106,12 @@ public record Family(List<Batch> members) {
     chosenFrom.members.forEach(member -> anyFailed.or(RoaringBitmap.and(among, member.failed())));
     Map<Long, RoaringBitmap> runs = new TreeMap<>();
     for (Share share : chosenFrom.pick(anyFailed, selection)) {
-      RoaringBitmap chosen = RoaringBitmap.and(share.jobs, share.batch.failed());
+      RoaringBitmap chosen = selection.failed(share.batch, share.jobs);
       for (Batch member : members) {
         if (!RoaringBitmap.intersects(chosen, member.failed())) {
           continue;
         }
-        RoaringBitmap failed = RoaringBitmap.and(chosen, member.failed());
+        RoaringBitmap failed = selection.failed(member, chosen);
         runs.computeIfAbsent(member.id, _ -> new RoaringBitmap())
             .or(Fold.sameTests(selection.jobsOf(share.batch), selection.jobsOf(member), failed));
       }

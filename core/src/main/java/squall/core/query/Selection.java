@@ -12,11 +12,21 @@ public final class Selection {
   private final PartitionView partition;
   private final RowFilters rows;
   private final Conditions conditions;
+  private final EndedBefore endedBefore;
 
   Selection(PartitionView partition, RowFilters rows, Filter filter) {
     this.partition = partition;
     this.rows = rows;
     conditions = new Conditions(filter);
+    endedBefore =
+        filter.getFailedBeforeCount() == 0
+            ? EndedBefore.ALL
+            : EndedBefore.of(partition, filter.getFailedBefore(partition.now().partition));
+  }
+
+  /** Those of some jobs that have failed, before the filter's place if it has one. */
+  RoaringBitmap failed(Batch batch, RoaringBitmap among) {
+    return endedBefore.among(batch.id, RoaringBitmap.and(among, batch.failed()));
   }
 
   /** Callers must not change the result. */

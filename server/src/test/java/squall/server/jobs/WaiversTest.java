@@ -11,6 +11,7 @@ import static squall.server.jobs.Desk.queue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
 import squall.api.Action;
@@ -20,6 +21,7 @@ import squall.api.Condition;
 import squall.api.Counts;
 import squall.api.FailuresReply;
 import squall.api.FailuresRequest;
+import squall.api.FollowRequest;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Lease;
@@ -160,6 +162,45 @@ class WaiversTest {
         .containsExactly(2L, 1L);
     assertThat(desk.waive(folded.clone().putWhere("firmware", "new"), "also")).isEqualTo(1);
     assertThat(counts(folded).getWaived()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false", "1500, false", "1500, true"})
+  void aWaiverWithACursorLeavesOutLaterFailures(int size, boolean ofQueue) {
+    String sweep = desk.submit(array("1-" + size));
+    desk.act(Verb.VERB_HOLD, id(sweep).setIndexes("90-100"));
+    desk.run(index -> index <= 80 ? 1 : 0);
+    String cursor = cursorOfNow();
+    desk.rerun(id(sweep).setIndexes("1"));
+    desk.act(Verb.VERB_RELEASE, id(sweep));
+    desk.run(_ -> 1);
+
+    assertThat(desk.act(waiverBefore(cursor).setSelector(ofQueue ? queue("default") : id(sweep))))
+        .isEqualTo(80);
+    assertThat(counts(id(sweep).setWithReruns(true)))
+        .extracting(Counts::getFailed, Counts::getWaived)
+        .containsExactly(91L, 79L);
+  }
+
+  @Test
+  void aCursorIsOnlyForAWaiverAndMustBeOne() {
+    Selector.Builder job = id(desk.submit(job("test")));
+    ActRequest.Builder hold = waiverBefore(cursorOfNow()).setVerb(Verb.VERB_HOLD).clearReason();
+
+    assertRefused(400, () -> desk.act(waiverBefore("now").setSelector(job))).contains("cursor");
+    assertRefused(400, () -> desk.act(hold.setSelector(job))).contains("only for VERB_WAIVE");
+  }
+
+  private String cursorOfNow() {
+    return desk.call(JobsService::follow, FollowRequest.newBuilder().setFromNow(true).build())
+        .getCursor();
+  }
+
+  private static ActRequest.Builder waiverBefore(String cursor) {
+    return ActRequest.newBuilder()
+        .setVerb(Verb.VERB_WAIVE)
+        .setReason("seen")
+        .setBeforeCursor(cursor);
   }
 
   @Test

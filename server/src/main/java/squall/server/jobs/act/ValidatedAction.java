@@ -18,6 +18,7 @@ import squall.core.model.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.Order;
 import squall.server.jobs.find.Target;
+import squall.server.jobs.follow.Following;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.IdempotencyKeys;
@@ -40,6 +41,9 @@ record ValidatedAction(Target target, int named, Act act, Action audit, Order st
             ? Target.foldable(request.getSelector(), partitions)
             : Target.of(request.getSelector(), partitions);
     checkReason(request);
+    if (verb != Verb.VERB_WAIVE && !request.getBeforeCursor().isEmpty()) {
+      throw INVALID.because("`before_cursor` is only for VERB_WAIVE.");
+    }
     String queue = target.scope().getQueue();
     if (target.batch() == 0 && queue.isEmpty()) {
       throw INVALID.because("An action needs a selector with an `id` or a `queue`.");
@@ -56,6 +60,10 @@ record ValidatedAction(Target target, int named, Act act, Action audit, Order st
       case VERB_WAIVE -> {
         act.setWaiver(Waiver.newBuilder().setBy(token.getName()).setReason(request.getReason()));
         act.setWithReruns(target.withReruns());
+        if (!request.getBeforeCursor().isEmpty()) {
+          act.getFilterBuilder()
+              .addAllFailedBefore(Following.places(request.getBeforeCursor(), partitions));
+        }
         audit.setDetail(request.getReason());
       }
       case VERB_WAIVE_LOSS -> {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.FollowReply;
 import squall.api.FollowRequest;
+import squall.core.proto.JournalPlace;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.Scope;
@@ -76,6 +77,18 @@ public final class Following {
   /** Checks the request, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<FollowReply>> follow(FollowRequest request) {
     return new FollowCall(this, request)::start;
+  }
+
+  /** Where a cursor stands in each partition, whatever it was given out for. */
+  public static List<JournalPlace> places(String cursor, int partitions) {
+    return Place.decode(Source.placesIn(cursor), partitions).stream()
+        .map(
+            at ->
+                JournalPlace.newBuilder()
+                    .setPosition(at.position)
+                    .setBranchTag(at.branchTag)
+                    .build())
+        .toList();
   }
 
   /** What tells a partition from that of another cluster. */
