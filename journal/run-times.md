@@ -33,3 +33,7 @@ A job lists 20 attempts, and one with slices may make more. So an attempt that i
 - A lost attempt's bound may be short by the time between two renewals.
 - A sweep's `heldMs` still counts a lost attempt until its lease ended. The forecast needs that, as it counts such a job as running.
 - Entries of formats up to 7 are replayed by the old rule.
+
+## CPU time and memory
+
+These are the last attempt's. A peak under about 100 MiB is known only from samples, so a job that ends within 50 ms shows none.

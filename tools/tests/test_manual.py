@@ -75,7 +75,7 @@ class PagesTest(InAFolder):
             examples("campaigns.md", "Submit"),
             examples("campaigns.md", "Act"),
             "squall release $sweep; squall fleet brake off",
-            examples("campaigns.md", "Gate"),
+            examples("campaigns.md", "The verdict"),
             examples("campaigns.md", "Keep the record"),
             **self.address,
         )
