@@ -66,3 +66,16 @@ A flood's share of changes is what it was, and a connection with 96 in progress 
 
 `release-day-short.toml` at x0.5 on three servers of 2 cores, one run: of 823,387 reads none timed out, and their worst p99 was 82 ms. 42,146 were refused in the cold start, and 133 in the second after a server died.
 The election had narrowed the window, and a paused reader was refused after only 125 ms. Its first pause now lasts as long as a read may wait; `LastingOverloadTest` shows that, but the run was not repeated.
+
+## The bounds on memory
+
+| Limit | Past it |
+|---|---|
+| For each class, a twentieth of the heap (12 to 512 MiB) for open calls | 429, for the connections and tokens that hold most. A worker moves to another server with its jobs |
+| A tenth of the heap's size for replies to reads that have not been taken | Pages get shorter, and then 429. A connection that has taken nothing for 5 s is closed |
+| A fifth of the heap's size for other replies, such as leases | The slowest connections are closed, and the leases that they had not received run out |
+| A tenth of the heap's size for refusals, health checks and the dashboard; a fortieth without a valid token | The connections that hold most are closed |
+| 32 settings of queues and pools that have yet to reach every partition | 429. A hold, a release or the brake is always taken |
+| 10 KiB and a minute for a request that is no call | 413 or 503 |
+| One connection without a valid token for each 128 KiB of heap | The oldest is closed |
+| 1,000,000 values in a request, and fewer with a heap under 512 MiB | 413 |

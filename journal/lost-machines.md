@@ -24,3 +24,5 @@ Joins were short by the same four. The likely cause is that they had joined the 
 
 **A first form was wrong.** It took the first census as the whole fleet. A server that starts may hear only itself at first, and would then have counted every other server's
 machines as joins. Now a server that is older than the listener brings its machines with it.
+
+**Workers that move.** One that changes servers counts as neither lost nor retired, and one that comes back after it was counted as lost is a join.
