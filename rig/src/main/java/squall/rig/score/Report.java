@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import squall.rig.check.Violation;
 
-/** What a run showed. docs/rig.md explains each field; a figure with no samples is null. */
+/** What a run showed. rig/README.md explains each field; a figure with no samples is null. */
 public record Report(
     double scale,
     double speed,
