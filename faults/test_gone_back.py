@@ -1,8 +1,10 @@
 """Workers and clients find out servers that have gone back in time."""
 
+import os
 import shutil
 import signal
 import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -11,7 +13,6 @@ from driver.waiting import until
 
 from faults.case import FaultTest
 from faults.cluster import Cluster
-from faults.verdicts import KnownIssue
 
 CLIENT = """
 import time, squall
@@ -158,21 +159,38 @@ class GoneBackTest(FaultTest):
         cluster.squall("fetch", job, "--out", fetched)
         self.assertEqual((fetched / "image").read_text(), "firmware\n")
 
-    @KnownIssue("result-read-before-its-note", "shown before the store has its note")
-    def test_no_stored_file_is_shown_while_an_old_disk_would_delete_it(self) -> None:
+    def test_an_old_disk_deletes_no_file_that_was_shown_without_a_note(self) -> None:
         cluster = self.cluster("a")
-        store = self.host.new_folder("store")
+        store, fetched = self.host.new_folder("store"), self.host.new_folder("fetched")
         cluster.squall("store", "set", store.as_uri())
         cluster.stop("a", signal.SIGTERM)
+        old_disk = snapshot(cluster, cluster.data("a"))
         notes = next(store.glob("*/README")).with_name("positions")
         shutil.rmtree(notes, ignore_errors=True)
         notes.touch()  # Now the store takes files, but no note.
         cluster.start("a")
-        cluster.worker("--slots", 1)
+        worker = cluster.worker("--slots", 1)
         job = cluster.submitted("--output", "image", "--", "sh", "-c", "echo firmware > image")
+        cluster.squall("wait", job, "--timeout", "45s")
+        worker.stop(signal.SIGKILL)
+        cluster.stop("a")
+        true_disk = snapshot(cluster, cluster.data("a"))
 
-        waited = cluster.squall("wait", job, "--timeout", "45s", check=False)
-        self.assertNotEqual(waited.returncode, 0, "it is shown before the store has its note")
+        # Garbage that seems to come after the boot shows when the collector has been there.
+        output = next(store.glob("*/outputs/*/*/*"))
+        garbage = output.with_name(output.name + "-later")
+        garbage.touch()
+        os.utime(garbage, (time.time() + 3600,) * 2)
+        old_disk()
+        cluster.start("a", {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
+        until(lambda: not garbage.exists(), 120, "the old disk's collector has swept")
+        cluster.stop("a", signal.SIGTERM)
+        true_disk()
+        cluster.start("a", {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
+
+        cluster.await_health()
+        cluster.squall("fetch", job, "--out", fetched)
+        self.assertEqual((fetched / "image").read_text(), "firmware\n")
 
     def test_a_single_server_on_an_old_disk_is_found_out_by_a_command_that_waits(self) -> None:
         cluster = self.cluster("a")

@@ -58,7 +58,25 @@ That alone left a hole: disks newer than the position were not found out, and de
 
 Each server writes under a name of its own, ten times a second when busy, and the collector shows them all. Such an answer waits for the store, so while that is down it is "try again".
 An unmounted folder at first gave "not found" instead, which workers took for a lost lease: one that came and went stopped six jobs of six.
-A reader can see the result one write earlier than its worker hears of it.
+
+## What a branch holds
+
+A reader sees a result one write earlier than its worker does. If that write never came, [old disks deleted files that a user had seen](bugs/result-read-before-its-note.md).
+
+| Option | Why not |
+|---|---|
+| Reads wait for the position too | No such result could be read while the store is down, and every kind of read, dependant and webhook would need the rule |
+| Write a position before the report is proposed | A copy that is made between the two still lacks the result |
+| Write the objects' names before the report is proposed, and keep what is so claimed | A server that dies leaves claims which nobody can settle, so every crash would keep garbage |
+| Keep what was written before each start of a process, or each election | So would every restart, and a snapshot that is resumed has neither |
+| Keep what was written before the partition's latest [branch](ids-and-epochs.md), for a week | Taken |
+
+Old disks always begin a branch, and so does a reboot of most servers, which looks the same from within. The collector then writes a marker, so only the store's clock says what came before.
+We had twice rejected this, as keeping all older garbage for good. But a collector that keeps up has only minutes of garbage: the attempts that the reboot cut short, and each running job's last checkpoint or two.
+The bulk would be the outputs and inputs of jobs that are deleted later, so the litter of a delete is marked, and passes the hold. If a backup pins those just then, they wait for the week's end.
+Another branch starts the week again.
+
+We had hoped that this would make the wait for a position needless. It does not: machines that are rolled back with their memory begin no branch, and a stray copy may run beside the real servers.
 
 ## Backups
 

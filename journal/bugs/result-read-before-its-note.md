@@ -1,16 +1,16 @@
-# A result can be read before the store has its note
+# Old disks deleted the files of a result that had been read
 
-**Open.** It can lose files. Found by a tester, a model, on three real servers.
+Found by a tester, a model, on three real servers.
 
-**Trigger.** A job's outputs are uploaded, but the position that covers its result is not written: the store fails just then, or the server dies.
-`squall wait` reports success all the same. The workers go, and all servers boot on disks from before the result. Their collector deletes the outputs,
-which are then missing when the true disks are put back. With the position written, the same steps lose nothing.
+**How it showed.** A job's outputs were uploaded, but the position that covers its result was not written: the store failed just then, or the server died.
+`squall wait` reported success all the same. The workers went, and all servers booted on disks from before the result. Their collector deleted the outputs,
+which were then missing when the true disks were put back.
 
-**Cause.** Only the answer to the worker [waits for the position](../object-store.md). Reads show a result once it is committed.
+**Cause.** Only the answer to the worker waits for the position. Reads show a result once it is committed. Checkpoints and inputs had the same gap.
 
-**Options.** Reads could wait for the position too, but then no such result could be read while the store is down. A position written before
-the report is proposed would narrow the gap without closing it, and double the wait.
+**Fix.** A partition that begins a branch may be on old disks. For a week the collector [keeps what was written before that](../object-store.md#what-a-branch-holds), unless its job is deleted.
 
-**To avoid it.** Restore a backup, not old disks.
+**Tests.** `test_an_old_disk_deletes_no_file…` in `faults/test_gone_back.py` takes the steps above and fetches the file. It replaces a test that asked for reads to wait, which was only one way to keep the file.
+`CollectorTest.oldDisksKeep…` has outputs, a checkpoint and an input.
 
-**Test.** `faults/test_gone_back.py`, `test_no_stored_file_is_shown…`, which is expected to fail.
+**Left.** Machines that are rolled back with their memory begin no branch. There only positions guard the store, so a file is safe from the moment its worker is answered.

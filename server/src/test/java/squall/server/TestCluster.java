@@ -126,7 +126,7 @@ public final class TestCluster {
 
   /** What a store with this URL is. */
   public SimBucket bucket(String url) {
-    return buckets.computeIfAbsent(url, _ -> new SimBucket(world::nowMs));
+    return buckets.computeIfAbsent(url, _ -> new SimBucket(world));
   }
 
   /** Who makes the calls from now on. */

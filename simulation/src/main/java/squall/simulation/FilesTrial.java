@@ -2,11 +2,13 @@ package squall.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import squall.api.ActReply;
 import squall.api.ActRequest;
@@ -49,6 +51,10 @@ final class FilesTrial {
   private static final String TESTS = "files";
   private static final String MERGE = "merge";
   private static final int COLLECTED_MS = 600_000;
+
+  /** A week, and a day for clocks that are behind. */
+  private static final Duration BRANCH_HOLD = Duration.ofDays(8);
+
   private static final int PATIENCE_MS = 3_600_000;
   private static final List<Fault> FAULTS =
       List.of(
@@ -262,13 +268,19 @@ final class FilesTrial {
       UnpinRequest request = UnpinRequest.newBuilder().setId(pin.getId()).build();
       var _ = this.<Done>ask((front, caller) -> front.objects().unpin(request, caller));
     }
-    for (int ms = 0; ms < COLLECTED_MS && !rules.garbage().isEmpty(); ms += 10_000) {
+    awaitCollected(() -> rules.garbage(rules.lastBranchMs()));
+    stage.bucket().age(BRANCH_HOLD);
+    awaitCollected(() -> rules.garbage(0));
+  }
+
+  private void awaitCollected(Supplier<List<String>> garbage) {
+    for (int ms = 0; ms < COLLECTED_MS && !garbage.get().isEmpty(); ms += 10_000) {
       simulation.runFor(10_000);
     }
     stage
         .trace()
         .require(
-            rules.garbage().isEmpty(), Check.OBJECTS, "The store still holds %s.", rules.garbage());
+            garbage.get().isEmpty(), Check.OBJECTS, "The store still holds %s.", garbage.get());
     stage.trace().throwIfBreached();
   }
 

@@ -56,6 +56,10 @@ final class ObjectReads {
               .forEach(original -> reply.addSources(ObjectName.outputsOf(original)));
       case OUTPUTS -> outputs(query.getOutputs(), reply);
       case CHORES -> chores(query.getChores(), reply);
+      case BRANCHED ->
+          reply
+              .addYes(state.now().branch().getNumber() > 0)
+              .setBranch(state.now().branch().getSeed());
       case CENSUS -> reply.setCensus(records.census());
       case LAST_PINS ->
           query.getLastPins().getNamesList().forEach(it -> reply.addPins(records.lastPin(it)));

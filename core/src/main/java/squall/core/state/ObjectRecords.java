@@ -40,6 +40,10 @@ import squall.core.proto.Verdict;
  */
 public final class ObjectRecords {
   private static final byte[] NOTHING = {};
+
+  /** The value of litter that a delete has left. */
+  private static final byte[] BY_DELETE = {1};
+
   private static final byte[] CENSUS = table('c');
   private static final byte[] DELETED = table('d');
   private static final byte[] LAST_PINS = table('h');
@@ -81,7 +85,7 @@ public final class ObjectRecords {
     for (String source : sources(batch.spec())) {
       store.delete(use(source, batch.id));
       if (source.startsWith(ObjectName.INPUTS)) {
-        addLitter(source);
+        addLitter(source, BY_DELETE);
       }
     }
     if (StoreNeeds.forResult(batch.spec())) {
@@ -95,7 +99,7 @@ public final class ObjectRecords {
   /** Some attempt of the job has given it no result. */
   void abandoned(Started job) {
     if (storesResults(job)) {
-      addLitter(ObjectName.outputsOf(new JobId(job.batch.id, job.index)));
+      addLitter(ObjectName.outputsOf(new JobId(job.batch.id, job.index)), NOTHING);
     }
   }
 
@@ -160,7 +164,7 @@ public final class ObjectRecords {
     for (OpenUpload lapsed : chores.getLapsedList()) {
       if (Objects.equals(lapsed, upload(lapsed.getId()))) {
         store.delete(key(UPLOADS, lapsed.getId()));
-        addLitter(ObjectName.inputsOf(lapsed.getId()));
+        addLitter(ObjectName.inputsOf(lapsed.getId()), NOTHING);
       }
     }
     for (DeletedSource deleted : chores.getDeletedList()) {
@@ -185,11 +189,11 @@ public final class ObjectRecords {
     } else {
       store.deleteRange(results, TableKeys.after(results));
     }
-    addLitter(ObjectName.outputsOf(batch));
+    addLitter(ObjectName.outputsOf(batch), BY_DELETE);
   }
 
-  private void addLitter(String prefix) {
-    store.put(key(Litter.newBuilder().setEntry(now.index).setPrefix(prefix).build()), NOTHING);
+  private void addLitter(String prefix, byte[] cause) {
+    store.put(key(Litter.newBuilder().setEntry(now.index).setPrefix(prefix).build()), cause);
   }
 
   /** The folders that a job's inputs come from. */
@@ -271,9 +275,10 @@ public final class ObjectRecords {
       int text = LITTER.length + Long.BYTES;
       scan(
           LITTER,
-          (key, _) ->
+          (key, cause) ->
               visitor.test(
                   Litter.newBuilder()
+                      .setDeleted(Arrays.equals(cause, BY_DELETE))
                       .setEntry(TableKeys.lastNumber(Arrays.copyOf(key, text)))
                       .setPrefix(new String(key, text, key.length - text, UTF_8))
                       .build()));

@@ -1,9 +1,12 @@
 package squall.platform.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -27,8 +30,8 @@ public final class SimBucket implements Bucket {
   private long listed;
   private boolean down;
 
-  public SimBucket(LongSupplier clockMs) {
-    this.clockMs = clockMs;
+  public SimBucket(World world) {
+    clockMs = () -> World.EPOCH_MS + world.nowMs();
   }
 
   public void setDown(boolean down) {
@@ -50,6 +53,17 @@ public final class SimBucket implements Bucket {
 
   public List<Item> unfinished() {
     return List.copyOf(unfinished.values());
+  }
+
+  /** Makes every object so much older, as if that time had passed. */
+  public void age(Duration time) {
+    objects.replaceAll(
+        (name, it) -> new Item(name, it.bytes(), it.writtenMs() - time.toMillis(), ""));
+  }
+
+  /** By its own clock. */
+  public long writtenMs(String name) {
+    return requireNonNull(objects.get(name)).writtenMs();
   }
 
   /** How many items all listings have given. */

@@ -34,6 +34,7 @@ final class Collector {
 
   private final FrontParts parts;
   private final ObjectStore store;
+  private final BranchMarkers branches;
   private final Sweeper sweeper;
   private final PartitionRecords records;
   private final StoredPositions position;
@@ -44,18 +45,23 @@ final class Collector {
   Collector(FrontParts parts, Pins pins) {
     this.parts = parts;
     store = parts.store();
-    sweeper = new Sweeper(parts, pins);
+    branches = new BranchMarkers(parts);
+    sweeper = new Sweeper(parts, pins, branches);
     records = new PartitionRecords(parts.partitions());
     position = new StoredPositions(parts);
   }
 
   void start() {
-    IntStream.range(0, records.count())
-        .mapToObj(partition -> new PartitionChores(parts, sweeper, partition))
-        .forEach(chores -> repeat(EVERY_MS, () -> chores.run().thenApply(_ -> 0.0)));
+    IntStream.range(0, records.count()).forEach(this::startChores);
     repeat(EVERY_MS, this::sweepCheckpoints);
     repeat(EVERY_MS, this::sweepAll);
     repeat(EVERY_MS, () -> position.advance().thenApply(_ -> 0.0));
+  }
+
+  private void startChores(int partition) {
+    PartitionChores chores = new PartitionChores(parts, sweeper, partition);
+    repeat(EVERY_MS, () -> branches.mark(partition).thenApply(_ -> 0.0));
+    repeat(EVERY_MS, () -> chores.run().thenApply(_ -> 0.0));
   }
 
   /** A task gives the time for which it is to rest, beyond the usual. */

@@ -23,6 +23,7 @@ import squall.core.proto.ObjectsQuery;
 import squall.core.proto.ObjectsReply;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
+import squall.server.proto.Place;
 
 /**
  * Does what one partition has left to the collector. A chore's age is told by where the partition's
@@ -38,6 +39,10 @@ final class PartitionChores {
 
   private static final int SWEEPS_AT_ONCE = 4;
   private static final int FEW_IN_FOLDER = 8;
+
+  private interface Sweep {
+    CompletableFuture<Census> run(Place place, String prefix);
+  }
 
   private final FrontParts parts;
   private final Sweeper sweeper;
@@ -106,7 +111,9 @@ final class PartitionChores {
   private CompletableFuture<Boolean> finish(Chores chores) {
     List<String> sources =
         chores.getDeletedList().stream().flatMap(PartitionChores::sources).toList();
-    return sweep(chores.getLitterList())
+    List<Litter> litter = chores.getLitterList();
+    return sweep(litter.stream().filter(Litter::getDeleted), sweeper::sweepDeleted)
+        .thenCompose(_ -> sweep(litter.stream().filter(it -> !it.getDeleted()), sweeper::sweep))
         .thenCompose(_ -> records.used(sources))
         .thenCompose(
             used -> {
@@ -127,25 +134,26 @@ final class PartitionChores {
         .map(ObjectName::outputsOf);
   }
 
-  private CompletableFuture<Boolean> sweep(List<Litter> litter) {
+  private CompletableFuture<Boolean> sweep(Stream<Litter> litter, Sweep how) {
     Iterator<List<String>> groups =
         Iterators.partition(prefixes(litter).iterator(), SWEEPS_AT_ONCE);
     return Repeat.whileTrue(
         parts.loop(),
         () ->
             groups.hasNext()
-                ? Calls.all(groups.next().stream().map(this::sweep).toList()).thenApply(_ -> true)
+                ? Calls.all(groups.next().stream().map(it -> sweep(it, how)).toList())
+                    .thenApply(_ -> true)
                 : completedFuture(false));
   }
 
-  private CompletableFuture<List<Census>> sweep(String prefix) {
-    return parts.store().inOwnPlaces(place -> sweeper.sweep(place, prefix));
+  private CompletableFuture<List<Census>> sweep(String prefix, Sweep how) {
+    return parts.store().inOwnPlaces(place -> how.run(place, prefix));
   }
 
   /** A cancel leaves litter of many neighbours, whose folder one request can list. */
-  private static Stream<String> prefixes(List<Litter> litter) {
+  private static Stream<String> prefixes(Stream<Litter> litter) {
     Map<String, List<String>> byFolder =
-        litter.stream()
+        litter
             .map(Litter::getPrefix)
             .distinct()
             .collect(

@@ -38,17 +38,24 @@ final class Sweeper {
   private final PartitionRecords records;
   private final LeaseChecks leases;
   private final Pins pins;
+  private final BranchMarkers branches;
 
-  Sweeper(FrontParts parts, Pins pins) {
+  Sweeper(FrontParts parts, Pins pins, BranchMarkers branches) {
     this.parts = parts;
     this.pins = pins;
+    this.branches = branches;
     records = new PartitionRecords(parts.partitions());
     leases = new LeaseChecks(parts.partitions());
   }
 
   /** Counts the objects that are left. */
   CompletableFuture<Census> sweep(Place place, String prefix) {
-    return sweep(place, prefix, page -> garbage(place, page));
+    return sweep(place, prefix, page -> garbage(place, page, false));
+  }
+
+  /** For what a user has deleted, and so wants no more, whatever a lost history says of it. */
+  CompletableFuture<Census> sweepDeleted(Place place, String prefix) {
+    return sweep(place, prefix, page -> garbage(place, page, true));
   }
 
   /** It may take hours, so it passes over a page that cannot be judged just now. */
@@ -57,7 +64,7 @@ final class Sweeper {
         place,
         "",
         page ->
-            garbage(place, page)
+            garbage(place, page, false)
                 .exceptionallyCompose(
                     failure ->
                         Calls.cause(failure) instanceof Refusal
@@ -132,7 +139,7 @@ final class Sweeper {
                     .whenComplete((_, _) -> link.close(listing)));
   }
 
-  private CompletableFuture<List<Item>> garbage(Place place, List<Item> page) {
+  private CompletableFuture<List<Item>> garbage(Place place, List<Item> page, boolean deleted) {
     Map<String, ObjectName> names = new TreeMap<>();
     page.forEach(item -> parse(item.name()).ifPresent(name -> names.put(item.name(), name)));
     return needed(names)
@@ -143,10 +150,10 @@ final class Sweeper {
                       .filter(
                           item -> names.containsKey(item.name()) && !needed.contains(item.name()))
                       .toList();
-              return unneeded.isEmpty()
-                  ? completedFuture(unneeded)
-                  : pins.unpinned(place, unneeded);
+              return deleted ? completedFuture(unneeded) : branches.unheld(place, unneeded);
             })
+        .thenCompose(
+            unheld -> unheld.isEmpty() ? completedFuture(unheld) : pins.unpinned(place, unheld))
         .thenApply(
             free ->
                 Stream.concat(

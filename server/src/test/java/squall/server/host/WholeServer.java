@@ -111,7 +111,7 @@ final class WholeServer {
 
   private void start() throws IOException {
     Platform platform = host.start();
-    SimBucket bucket = new SimBucket(world::nowMs);
+    SimBucket bucket = new SimBucket(world);
     Server self = new Server("a", "http://a:2", host.address(), "");
     NodeConfig config = new NodeConfig("test", "a", List.of(self), PARTITIONS, 1);
     if (platform.disk().list().isEmpty()) {

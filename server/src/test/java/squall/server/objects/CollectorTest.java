@@ -12,6 +12,7 @@ import static squall.server.objects.Depot.by;
 import static squall.server.objects.Depot.object;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -207,6 +208,61 @@ class CollectorTest {
   }
 
   @Test
+  void oldDisksKeepWhatALostHistoryNamedForAWeek() {
+    desk.submit(job("running").addOutputs("out"));
+    Lease running = depot.lease();
+    FileSet early = depot.files(by(running), "uploaded before the copy");
+    desk.submit(job("waiting"));
+    Runnable oldDisks = copyDisks();
+    depot.complete(running, 0, Stored.newBuilder().setFiles(early));
+    depot.save(depot.lease(), 1);
+    desk.submit(job("unknown").addInputs(depot.input("vectors")).addOutputs("out"));
+    depot.finish(depot.lease(), 0);
+    List<String> named = depot.objects();
+
+    oldDisks.run();
+    depot.pass(TEN_MINUTES_MS);
+    depot.leaseAll().forEach(lease -> depot.complete(lease, 0, Stored.newBuilder()));
+    depot.bucket.age(Duration.ofDays(6));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).hasSize(4).isEqualTo(named);
+
+    depot.bucket.age(Duration.ofDays(1));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void eachBranchHoldsWhatCameBeforeIt() {
+    copyDisks().run();
+    depot.pass(60_000);
+    Runnable oldDisks = copyDisks();
+    desk.submit(job("build").addOutputs("out"));
+    String output = depot.finish(depot.lease(), 0);
+    oldDisks.run();
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).containsExactly(output);
+  }
+
+  @Test
+  void aRebootHoldsNeitherLaterGarbageNorADeletedJobsFiles() {
+    String id = desk.submit(job("build").addInputs(depot.input("vectors")).addOutputs("out"));
+    depot.files(by(depot.lease()), "cut short by the reboot");
+    copyDisks().run();
+    depot.pass(TEN_MINUTES_MS);
+    Lease lost = depot.lease();
+    String stale = object(depot.files(by(lost), "stale"));
+    depot.release(lost);
+    depot.finish(depot.lease(), 0);
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).hasSize(3).doesNotContain(stale);
+
+    desk.act(VERB_DELETE, id(id));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
   void nothingGoesWhileItsPartitionCannotBeAsked() {
     Input input = depot.input("vectors");
     depot.cluster.partition(1).setDown(true);
@@ -338,6 +394,13 @@ class CollectorTest {
     depot.pass(1_000);
     assertThat(failed).isCompletedExceptionally();
     assertThat(pins()).isEmpty();
+  }
+
+  /** Gives what boots every partition on its log as that is now. */
+  private Runnable copyDisks() {
+    List<Runnable> copies =
+        List.of(0, 1, 2, 3).stream().map(p -> depot.cluster.partition(p).copy()).toList();
+    return () -> copies.forEach(Runnable::run);
   }
 
   private void backUp() {

@@ -81,12 +81,22 @@ public final class ObjectRules {
     trace.require(bucket.has(name), Check.OBJECTS, "%s is named, but is not in the store.", name);
   }
 
-  /** With the uploads that were never finished. */
-  public List<String> garbage() {
+  /** When the store was last marked for a new branch, before which it may keep garbage. */
+  public long lastBranchMs() {
+    return bucket.names().stream()
+        .filter(it -> it.contains("/branches/"))
+        .mapToLong(bucket::writtenMs)
+        .max()
+        .orElse(0);
+  }
+
+  /** What was written after a time, with all uploads that were never finished. */
+  public List<String> garbage(long afterMs) {
     Set<String> needed = needed();
     return Stream.concat(
             bucket.names().stream()
-                .filter(it -> ObjectName.parse(it).isPresent() && !needed.contains(it)),
+                .filter(it -> ObjectName.parse(it).isPresent() && !needed.contains(it))
+                .filter(it -> bucket.writtenMs(it) > afterMs),
             bucket.unfinished().stream().map(it -> it.name() + ", unfinished"))
         .toList();
   }

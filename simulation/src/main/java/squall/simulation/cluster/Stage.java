@@ -25,7 +25,7 @@ public record Stage(
         trace,
         audit,
         new History(world, trace, audit.truth(), setup.leaseMs()),
-        new SimBucket(world::nowMs));
+        new SimBucket(world));
   }
 
   public long nowMs() {
