@@ -60,6 +60,9 @@ public final class Limits {
   /** What one failed run asks of later ones, serialized. */
   public static final int FAILED_CASES_BYTES = 2 << 10;
 
+  /** The failed cases that a checkpoint can carry. */
+  public static final int SAVED_FAILURES = 8_192;
+
   /** All of one job's test cases, serialized. */
   public static final int STORED_CASES_BYTES = 16 << 20;
 

@@ -241,7 +241,10 @@ final class HeldLease {
   }
 
   boolean hasHeavySave(long nowMs) {
-    int bytes = checkpoint == null ? 0 : checkpoint.getData().size();
+    int bytes =
+        checkpoint == null
+            ? 0
+            : checkpoint.getData().size() + checkpoint.getFailures().getSerializedSize();
     return bytes > LARGEST_LIGHT_BYTES || bytes * 1000L / LIGHT_BYTES_PER_S > nowMs - savedMs;
   }
 
@@ -258,6 +261,9 @@ final class HeldLease {
             .setId(jobId())
             .setEpoch(ref.getEpoch())
             .setSequence(sequence);
+    if (saved.hasFailures()) {
+      request.setFailures(saved.getFailures());
+    }
     checkpoint =
         (saved.hasObject()
                 ? request.setObject(saved.getObject())

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.OptionalLong;
 import squall.api.Ability;
+import squall.api.Checkpoint;
 import squall.api.Lease;
-import squall.api.ObjectRef;
 import squall.api.Outcome;
 
 /** Turns leases into running jobs. No method blocks, or reports an event before it returns. */
@@ -104,13 +104,13 @@ public interface Runner {
     /** If the job was asked to save, this is its answer, and it is stopped. */
     void saved(ByteString checkpoint);
 
-    /** A save that stops nothing. A runner of real processes stops a job that has answered. */
-    default void savedUnasked(ByteString checkpoint) {
-      saved(checkpoint);
+    /**
+     * A save that stops nothing. A runner of real processes stops a job that has answered. Only one
+     * in the store has a sequence, which is above that of any earlier save.
+     */
+    default void savedUnasked(Checkpoint checkpoint) {
+      saved(checkpoint.getData());
     }
-
-    /** The same for one that is in the store, under a sequence above that of any earlier save. */
-    default void savedInStore(long sequence, ObjectRef checkpoint) {}
 
     /**
      * The job has come to its end by itself, and only tidying up is left. It is told again when

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.OptionalLong;
 import squall.api.Checkpoint;
 import squall.api.Lease;
-import squall.api.ObjectRef;
 import squall.api.Outcome;
 
 /** Follows one attempt from its setup to its end, and says what its lease reports. */
@@ -59,23 +58,14 @@ final class RunningAttempt implements Runner.Events {
 
   @Override
   public void saved(ByteString checkpoint) {
-    savedUnasked(checkpoint);
+    savedUnasked(Checkpoint.newBuilder().setData(checkpoint).build());
     if (claim.askedToSave) {
       claim.stopForRelease();
     }
   }
 
   @Override
-  public void savedUnasked(ByteString checkpoint) {
-    onSave(Checkpoint.newBuilder().setData(checkpoint).build());
-  }
-
-  @Override
-  public void savedInStore(long sequence, ObjectRef checkpoint) {
-    onSave(Checkpoint.newBuilder().setSequence(sequence).setObject(checkpoint).build());
-  }
-
-  private void onSave(Checkpoint checkpoint) {
+  public void savedUnasked(Checkpoint checkpoint) {
     if (!claim.closed && claim.last == null) {
       boolean awaited = claim.withheldSave != null;
       claim.withheldSave = checkpoint;

@@ -1,7 +1,6 @@
 package squall.cli.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.cli.testing.TestCluster.eventually;
 
 import com.google.common.collect.Iterables;
@@ -10,7 +9,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,7 +19,9 @@ import squall.api.CompareReply;
 import squall.api.CompareRequest;
 import squall.api.DownloadRequest;
 import squall.api.Job;
+import squall.api.JobRequest;
 import squall.api.JobState;
+import squall.api.JobsGrpc;
 import squall.api.ObjectsGrpc;
 
 /** Test cases and comparisons, from real workers to the command and the Java client. */
@@ -204,7 +204,6 @@ class SuitesTest extends OnACluster {
 
   /** See journal/bugs/case-failed-before-a-resume.md. */
   @Test
-  @Tag("known-issue")
   void aCaseThatFailedBeforeASaveOutlivesItsMachine() throws Exception {
     Process first = yard.worker("first");
     String script =
@@ -212,16 +211,23 @@ class SuitesTest extends OnACluster {
         [ -e $SQUALL_CHECKPOINT ] && echo ok - adc && echo 1..1 && exit
         echo not ok - crc; echo 1 > new; mv new $SQUALL_CHECKPOINT; sleep 600
         """;
-    String job = yard.submit(script, "--report=tap:-");
+    String job = yard.submit(script, "--report=tap:-", "--keep-checkpoint");
     eventually(() -> yard.client.job(job).hasCheckpoint());
+    assertThat(yard.client.job(job).getCheckpoint().getSize()).isEqualTo(2);
     first.destroyForcibly().waitFor();
     yard.worker("second");
 
     JobState state = yard.ended(job).getState();
 
-    assertThatThrownBy(
-            () -> assertThat(state).as("the verdict").isEqualTo(JobState.JOB_STATE_FAILED))
-        .hasMessageContaining("the verdict");
+    assertThat(state).as("the verdict").isEqualTo(JobState.JOB_STATE_FAILED);
+    assertThat(cluster.squall("logs", job).ok())
+        .contains("failed before, and did not run now: crc");
+    assertThat(
+            yard.client
+                .call(JobsGrpc.getGetCheckpointMethod(), JobRequest.newBuilder().setId(job).build())
+                .getData()
+                .toStringUtf8())
+        .isEqualTo("1\n");
   }
 
   private String failsOnce(int others, String... options) {

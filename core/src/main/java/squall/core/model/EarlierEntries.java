@@ -72,7 +72,8 @@ public final class EarlierEntries {
     ByteBuffer flat = allocate(commands.getSavesCount() * FlatCheckpoints.HEAD_BYTES);
     for (Save save : commands.getSavesList()) {
       FlatLeases.put(flat, save.getBatch(), save.getIndex(), save.getEpoch());
-      FlatCheckpoints.putRest(flat, save.getSequence(), save.getSize(), save.getCrc32C(), false);
+      FlatCheckpoints.putRest(
+          flat, save.getSequence(), save.getSize(), save.getCrc32C(), false, false);
     }
     return flat;
   }

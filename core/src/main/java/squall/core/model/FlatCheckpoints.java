@@ -4,7 +4,8 @@ import java.nio.ByteBuffer;
 
 /**
  * The heads of checkpoints: a lease, a sequence in 8 bytes, the size of the data in 4 and its
- * CRC-32C in 4. The size's top bit says that the data is only a reference to an object.
+ * CRC-32C in 4. The size's top bit says that the data is only a reference to an object. The next
+ * says that either is wrapped in a serialized Checkpoint, with the failed cases that it carries.
  */
 public final class FlatCheckpoints extends FlatLeases {
   public static final int HEAD_BYTES = 32;
@@ -13,6 +14,7 @@ public final class FlatCheckpoints extends FlatLeases {
   private static final int SIZE = 24;
   private static final int CRC = 28;
   private static final int BY_REFERENCE = Integer.MIN_VALUE;
+  private static final int WRAPPED = 1 << 30;
 
   FlatCheckpoints(ByteBuffer records) {
     super(records, HEAD_BYTES);
@@ -20,8 +22,9 @@ public final class FlatCheckpoints extends FlatLeases {
 
   /** Appends what follows the lease in a head. */
   public static void putRest(
-      ByteBuffer to, long sequence, int size, int crc32c, boolean byReference) {
-    to.putLong(sequence).putInt(byReference ? size | BY_REFERENCE : size).putInt(crc32c);
+      ByteBuffer to, long sequence, int size, int crc32c, boolean byReference, boolean wrapped) {
+    int flags = (byReference ? BY_REFERENCE : 0) | (wrapped ? WRAPPED : 0);
+    to.putLong(sequence).putInt(size | flags).putInt(crc32c);
   }
 
   public long sequence(int place) {
@@ -29,11 +32,15 @@ public final class FlatCheckpoints extends FlatLeases {
   }
 
   public int size(int place) {
-    return records.getInt(place * HEAD_BYTES + SIZE) & ~BY_REFERENCE;
+    return records.getInt(place * HEAD_BYTES + SIZE) & ~(BY_REFERENCE | WRAPPED);
   }
 
   public boolean byReference(int place) {
     return (records.getInt(place * HEAD_BYTES + SIZE) & BY_REFERENCE) != 0;
+  }
+
+  public boolean wrapped(int place) {
+    return (records.getInt(place * HEAD_BYTES + SIZE) & WRAPPED) != 0;
   }
 
   public int crc32c(int place) {

@@ -1,6 +1,7 @@
 package squall.core.state;
 
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,18 +41,26 @@ public final class Checkpoints {
 
   /** The job must have one. */
   public Checkpoint read(Started job) {
-    Checkpoint saved = readAsSent(job);
-    return job.checkpointByReference()
-        ? saved.toBuilder()
-            .clearData()
-            .setObject(Codecs.parse(ObjectRef.parser(), saved.getData()))
-            .build()
-        : saved;
+    return decode(readAsSent(job).getData(), job.checkpointByReference(), job.checkpointWrapped())
+        .setSequence(job.checkpointSequence())
+        .build();
+  }
+
+  /** What a checkpoint's bytes stand for, by the flags of FlatCheckpoints. */
+  public static Checkpoint.Builder decode(ByteString sent, boolean byReference, boolean wrapped) {
+    if (wrapped) {
+      return Codecs.parse(Checkpoint.parser(), sent).toBuilder();
+    }
+    return byReference
+        ? Checkpoint.newBuilder().setObject(Codecs.parse(ObjectRef.parser(), sent))
+        : Checkpoint.newBuilder().setData(sent);
   }
 
   CheckpointInfo info(Started job) {
     if (!job.checkpointByReference()) {
-      return job.checkpointInfo();
+      return job.checkpointWrapped()
+          ? job.checkpointInfo().toBuilder().setSize(read(job).getData().size()).build()
+          : job.checkpointInfo();
     }
     ObjectRef object = read(job).getObject();
     return job.checkpointInfo().toBuilder()
@@ -60,7 +69,7 @@ public final class Checkpoints {
         .build();
   }
 
-  /** The same, with any reference as its data. */
+  /** The same, with any reference or wrapping as its data. */
   public Checkpoint readAsSent(Started job) {
     return job.checkpointEntry() == 0
         ? readStored(job.batch.id, job.index, job.checkpointSequence())
@@ -72,9 +81,18 @@ public final class Checkpoints {
         sequence, Objects.requireNonNull(store.get(TableKeys.checkpoint(batch, index))));
   }
 
-  /** For a job that ends. The bytes are copied at once, so that they bring on the next save. */
-  void keep(Started job) {
-    move(job, (key, data) -> store.put(key, data.get()));
+  /**
+   * For a job that ends, which keeps only its own bytes. They are copied at once, so that they
+   * bring on the next save.
+   */
+  CheckpointInfo keep(Started job) {
+    CheckpointInfo kept = info(job);
+    if (job.checkpointWrapped()) {
+      store.put(TableKeys.checkpoint(job.batchId(), job.index), read(job).getData().toByteArray());
+    } else {
+      move(job, (key, data) -> store.put(key, data.get()));
+    }
+    return kept;
   }
 
   /** In a save: copies to the store the checkpoints that are in entries up to this one. */

@@ -36,7 +36,8 @@ record Column(int word, int shift, int bits) {
   static final Column SLICED = new Column(9, 63, 1);
   static final Column CHECKPOINT_ENTRY = new Column(10, 0, 43);
   static final Column CHECKPOINT_SIZE = new Column(10, 43, 21);
-  static final Column CHECKPOINT_OFFSET = new Column(11, 0, 31);
+  static final Column CHECKPOINT_OFFSET = new Column(11, 0, 30);
+  static final Column CHECKPOINT_WRAPPED = new Column(11, 30, 1);
   static final Column CHECKPOINT_BY_REFERENCE = new Column(11, 31, 1);
   static final Column PROVISIONAL_RESULT = new Column(11, 63, 1);
   static final Column MEMORY_MIB = new Column(11, 32, 31);

@@ -480,8 +480,7 @@ public final class JobTransitions {
           .setTookMs(end.endedMs() - job.startedWallMs());
     }
     if (keepCheckpoint && job.checkpointSequence() != 0) {
-      checkpoints.keep(job);
-      record.setCheckpoint(checkpoints.info(job));
+      record.setCheckpoint(checkpoints.keep(job));
     } else {
       checkpoints.drop(job);
     }

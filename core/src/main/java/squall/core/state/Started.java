@@ -96,6 +96,7 @@ public final class Started {
     set(Column.CHECKPOINT_SIZE, saves.size(place));
     set(Column.CHECKPOINT_CRC, saves.crc32c(place));
     set(Column.CHECKPOINT_BY_REFERENCE, saves.byReference(place));
+    set(Column.CHECKPOINT_WRAPPED, saves.wrapped(place));
     set(Column.CHECKPOINT_WALL_MS, now.wallMs);
     set(Column.CHECKPOINT_ENTRY, now.index);
     set(Column.CHECKPOINT_OFFSET, offset);
@@ -234,9 +235,14 @@ public final class Started {
     return (int) get(Column.CHECKPOINT_SIZE);
   }
 
-  /** Its checkpoint's bytes are only an ObjectRef. */
+  /** Its checkpoint is an object in the cluster's store. */
   public boolean checkpointByReference() {
     return get(Column.CHECKPOINT_BY_REFERENCE) != 0;
+  }
+
+  /** Its checkpoint's bytes are a serialized Checkpoint. */
+  boolean checkpointWrapped() {
+    return get(Column.CHECKPOINT_WRAPPED) != 0;
   }
 
   public int checkpointCrc() {

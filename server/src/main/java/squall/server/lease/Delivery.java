@@ -60,7 +60,7 @@ final class Delivery implements WorkerMessageReader.Visitor {
   @Override
   public void checkpoint(long reportId, JobId job, int epoch, long sequence, ByteString data) {
     try {
-      sound.add(new Sound(reportId, Reports.checkpoint(job, epoch, sequence, data, false)));
+      sound.add(new Sound(reportId, Reports.checkpoint(job, epoch, sequence, data)));
     } catch (Refusal why) {
       refused.add(new Refused(reportId, why));
     }

@@ -5,7 +5,9 @@ import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.call.Refusal.Kind.TOO_LARGE;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import java.util.concurrent.CompletableFuture;
+import squall.api.Checkpoint;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.Durations;
@@ -67,18 +69,39 @@ final class Reports {
 
   CheckedReport checkpoint(CheckpointRequest request) {
     JobId job = job(request.getId());
-    ByteString data = request.hasObject() ? References.checkpoint(job, request) : request.getData();
-    return checkpoint(job, request.getEpoch(), request.getSequence(), data, request.hasObject());
+    if (!request.hasObject() && !request.hasFailures()) {
+      return checkpoint(job, request.getEpoch(), request.getSequence(), request.getData());
+    }
+    requireSize("checkpoint", request.getData().size(), Limits.CHECKPOINT_BYTES);
+    Checkpoint.Builder whole = Checkpoint.newBuilder().setData(request.getData());
+    if (request.hasObject()) {
+      whole.setObject(References.checkpoint(job, request));
+    }
+    Message sent =
+        request.hasFailures()
+            ? whole.setFailures(References.checked(request.getFailures())).build()
+            : whole.getObject();
+    return checkpoint(
+        job,
+        request.getEpoch(),
+        request.getSequence(),
+        sent.toByteString(),
+        request.hasObject(),
+        request.hasFailures());
   }
 
-  static CheckedReport checkpoint(
-      JobId job, int epoch, long sequence, ByteString data, boolean byReference) {
+  static CheckedReport checkpoint(JobId job, int epoch, long sequence, ByteString data) {
     requireSize("checkpoint", data.size(), Limits.CHECKPOINT_BYTES);
+    return checkpoint(job, epoch, sequence, data, false, false);
+  }
+
+  private static CheckedReport checkpoint(
+      JobId job, int epoch, long sequence, ByteString data, boolean byReference, boolean wrapped) {
     if (sequence <= 0) {
       throw INVALID.because("A checkpoint's sequence starts at 1, and stays below 2^63.");
     }
     return new CheckedReport.Checkpoint(
-        job, epoch, sequence, data, EntryLayout.checksum(data), byReference);
+        job, epoch, sequence, data, EntryLayout.checksum(data), byReference, wrapped);
   }
 
   CheckedReport complete(CompleteRequest request) {

@@ -3,7 +3,6 @@ package squall.server.objects;
 import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.jobs.input.Checks.quote;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -18,6 +17,7 @@ import squall.api.FileSet;
 import squall.api.Limits;
 import squall.api.ObjectRef;
 import squall.api.Outcome;
+import squall.api.SavedFailures;
 import squall.api.Stored;
 import squall.api.StoredFile;
 import squall.core.model.JobId;
@@ -40,8 +40,8 @@ public final class References {
 
   private References() {}
 
-  /** The bytes that stand for a checkpoint in the log. */
-  public static ByteString checkpoint(JobId job, CheckpointRequest request) {
+  /** What stands for a checkpoint in the log. */
+  public static ObjectRef checkpoint(JobId job, CheckpointRequest request) {
     ObjectRef object = request.getObject();
     if (!request.getData().isEmpty()) {
       throw INVALID.because("A checkpoint has either `data` or an `object`.");
@@ -54,10 +54,16 @@ public final class References {
       throw INVALID.because(
           quote(object.getName()) + " was not uploaded for this job, epoch and sequence.");
     }
-    return object.toBuilder()
-        .setUnknownFields(UnknownFieldSet.getDefaultInstance())
-        .build()
-        .toByteString();
+    return object.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()).build();
+  }
+
+  public static SavedFailures checked(SavedFailures failures) {
+    Checks.atMost("Keys in `failures`", failures.getKeysCount(), Limits.SAVED_FAILURES);
+    Checks.atMost(
+        "Bytes in `failures`, beside its keys",
+        failures.toBuilder().clearKeys().clearTooMany().build().getSerializedSize(),
+        Limits.LISTED_CASES_BYTES);
+    return failures;
   }
 
   public static boolean anyIn(Verdict verdict) {

@@ -12,9 +12,15 @@ public sealed interface CheckedReport {
   /** Whether it names objects in the store. */
   boolean byReference();
 
-  /** A checkpoint. Its data may be part of the worker's message. */
+  /** A checkpoint, as in FlatCheckpoints. Its data may be part of the worker's message. */
   record Checkpoint(
-      JobId job, int epoch, long sequence, ByteString data, int crc32c, boolean byReference)
+      JobId job,
+      int epoch,
+      long sequence,
+      ByteString data,
+      int crc32c,
+      boolean byReference,
+      boolean wrapped)
       implements CheckedReport {
     private static final int LARGE_BYTES = 16 << 10;
 

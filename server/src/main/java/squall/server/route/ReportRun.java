@@ -37,7 +37,8 @@ final class ReportRun extends Run {
         int size = save.data().size();
         records = buffers.withRoom(records, FlatCheckpoints.HEAD_BYTES);
         FlatLeases.put(records, save.job().batch(), save.job().index(), save.epoch());
-        FlatCheckpoints.putRest(records, save.sequence(), size, save.crc32c(), save.byReference());
+        FlatCheckpoints.putRest(
+            records, save.sequence(), size, save.crc32c(), save.byReference(), save.wrapped());
         data = buffers.withRoom(data, size);
         save.data().copyTo(data);
       }

@@ -2,8 +2,12 @@ package squall.worker.process;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import squall.api.Checkpoint;
+import squall.api.SavedFailures;
 import squall.worker.Runner;
 import squall.worker.linux.EventLoop;
 
@@ -17,8 +21,22 @@ final class HeldSaves {
    *
    * @param ranMs how much of its time limit the command had used
    * @param answers it was made after the checkpoint signal
+   * @param failures see {@link FailuresAtSaves#forSave}. It is not due until they are known
    */
-  record Save(SaveData data, long madeAtMs, long ranMs, boolean answers) {}
+  record Save(
+      SaveData data,
+      long madeAtMs,
+      long ranMs,
+      boolean answers,
+      CompletableFuture<Optional<SavedFailures>> failures) {
+    /** For one whose failures were read: all but its bytes. */
+    Checkpoint.Builder checkpoint() {
+      SavedFailures found = failures.join().orElseThrow();
+      return found.getSerializedSize() == 0
+          ? Checkpoint.newBuilder()
+          : Checkpoint.newBuilder().setFailures(found);
+    }
+  }
 
   private final EventLoop loop;
   private final BiConsumer<Save, Runnable> onDue;
@@ -42,6 +60,9 @@ final class HeldSaves {
       saves.removeLast();
     }
     saves.add(save);
+    if (!save.failures().isDone()) {
+      var _ = save.failures().thenRun(() -> loop.execute(this::advance));
+    }
     advance();
   }
 
@@ -86,7 +107,7 @@ final class HeldSaves {
       if (task != null) {
         task.run();
       }
-    } else if (!(answersWait && oldest.answers())) {
+    } else if (oldest.failures().isDone() && !(answersWait && oldest.answers())) {
       long leftMs = oldest.madeAtMs() + Runner.SHUTDOWN_RACE_MS - loop.nowMs();
       if (leftMs <= 0) {
         due = saves.remove();

@@ -1,8 +1,13 @@
 package squall.worker.process;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -12,15 +17,19 @@ import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.Lease;
 import squall.api.ReportSource;
+import squall.api.SavedFailures;
 import squall.api.Stored;
 import squall.client.files.LocalFile;
 import squall.worker.Trouble;
+import squall.worker.files.OutputFiles;
+import squall.worker.files.Transfers;
 import squall.worker.reports.CaseList;
 import squall.worker.reports.ReportFiles;
+import squall.worker.reports.ReportWatch;
 
 /**
- * Reads the reports of test cases that one attempt's command left. Lives on the event loop, except
- * where a method says otherwise.
+ * Reads the reports of test cases that one attempt's command writes. Lives on the event loop,
+ * except where a method says otherwise.
  */
 final class JobReports {
 
@@ -29,7 +38,11 @@ final class JobReports {
   /** Each may take tens of megabytes, and all of a machine's jobs may end together. */
   private static final Semaphore READERS = new Semaphore(4);
 
+  /** A running job may remove a file just as it is found. */
+  private static final int TRIES_AT_SAVE = 3;
+
   private final JobSite site;
+  private @Nullable ReportWatch watch;
   private Set<Path> shipped = Set.of();
   private long madeMs;
   private @Nullable CaseReport report;
@@ -45,6 +58,7 @@ final class JobReports {
   /** Before the command starts. */
   void onFolder(squall.api.Files files) throws IOException {
     if (areUnread()) {
+      watch = new ReportWatch(site.lease, site.output.secrets()::mask);
       madeMs = site.folder.madeMs();
       shipped =
           files.getFilesList().stream()
@@ -101,7 +115,7 @@ final class JobReports {
     site.machine
         .transfers()
         .start(
-            () -> readAll(optional),
+            () -> inTurn(() -> readAll(optional)),
             keep,
             e -> {
               String why = "its reports could not be read: " + StoreNotes.reason(e);
@@ -113,20 +127,56 @@ final class JobReports {
   }
 
   /** On another thread, like all below. */
+  SavedFailures failuresSoFar(long outputBytes) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        var files = list(outputBytes);
+        return inTurn(() -> requireNonNull(watch).atSave(files));
+      } catch (IOException | UncheckedIOException e) {
+        if (tries == TRIES_AT_SAVE) {
+          throw e;
+        }
+      }
+    }
+  }
+
   private Findings readAll(boolean optional) throws IOException {
+    CaseList cases = new CaseList(site.output.secrets()::mask);
+    files(optional).readInto(cases, site.folder.root(), site.folder.output());
+    if (site.lease.getCheckpoint().hasFailures()) {
+      cases.addUnrepeated(unrepeated());
+    }
+    return new Findings(
+        cases.report(), cases.failedCases(), cases.isLong() ? cases.encode() : null);
+  }
+
+  private SavedFailures unrepeated() throws IOException {
+    try {
+      return requireNonNull(watch).atEnd(list(Long.MAX_VALUE));
+    } catch (OutputFiles.Unfit | AccessDeniedException _) {
+      // That has failed the job already, and is no trouble of the machine's.
+      return site.lease.getCheckpoint().getFailures();
+    }
+  }
+
+  private synchronized <T> T inTurn(Transfers.Task<T> reading) throws IOException {
     if (site.spec.getReportsList().contains(ReportSource.OUTPUT) && !site.output.isCopiedWhole()) {
       throw new IOException("the output passed 1 GiB, or did not fit on the disk");
     }
     READERS.acquireUninterruptibly();
     try {
-      CaseList cases = new CaseList(site.output.secrets()::mask);
-      new ReportFiles(site.lease, site.folder.work(), this::isAsShipped, beganMs(), optional)
-          .readInto(cases, site.folder.root(), site.folder.output());
-      return new Findings(
-          cases.report(), cases.failedCases(), cases.isLong() ? cases.encode() : null);
+      return reading.run();
     } finally {
       READERS.release();
     }
+  }
+
+  private Map<ReportSource, LocalFile> list(long outputBytes) throws IOException {
+    return files(true).list(site.folder.root(), site.folder.output(), outputBytes);
+  }
+
+  private ReportFiles files(boolean optional) {
+    return new ReportFiles(site.lease, site.folder.work(), this::isAsShipped, beganMs(), optional);
   }
 
   private boolean isAsShipped(LocalFile file) {

@@ -79,9 +79,9 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     this.onEnd = onEnd;
     machine = site.machine;
     output = site.output;
-    saves = new SaveChannel(site, conditions, events, this);
     resultFile = new ResultFile(site, conditions);
     reports = new JobReports(site);
+    saves = new SaveChannel(site, conditions, reports, events, this);
     outputs = new JobOutputs(site, reports);
     uploadWatch = new UploadWatch(machine, this::isStoring, events::stalled);
     finallyScript = new FinallyScript(site);

@@ -52,6 +52,10 @@ final class Output {
     return fileBytes < FILE_BYTES;
   }
 
+  synchronized long totalBytes() {
+    return totalBytes;
+  }
+
   synchronized void write(byte[] bytes, int count) {
     if (secrets.isEmpty()) {
       keep(bytes, count);

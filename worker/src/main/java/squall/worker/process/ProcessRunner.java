@@ -9,8 +9,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import squall.api.Ability;
+import squall.api.Checkpoint;
 import squall.api.Lease;
-import squall.api.ObjectRef;
 import squall.client.files.Calls;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
@@ -153,13 +153,8 @@ public final class ProcessRunner implements Runner {
       }
 
       @Override
-      public void savedUnasked(ByteString checkpoint) {
+      public void savedUnasked(Checkpoint checkpoint) {
         scheduler.execute(() -> events.savedUnasked(checkpoint));
-      }
-
-      @Override
-      public void savedInStore(long sequence, ObjectRef checkpoint) {
-        scheduler.execute(() -> events.savedInStore(sequence, checkpoint));
       }
 
       @Override

@@ -277,6 +277,14 @@ final class ProcessTree {
             .formatted(usedMib, limitMib);
   }
 
+  /** Takes in all that it has printed so far. */
+  void drainOutput() {
+    int chunks = 0;
+    while (chunks < DRAIN_CHUNKS && readOutput()) {
+      chunks++;
+    }
+  }
+
   /** Returns whether there may be more to read at once. */
   private boolean readOutput() {
     int count = pipe.isOpen() ? pipe.read(supervisor.chunk) : 0;
@@ -343,10 +351,7 @@ final class ProcessTree {
     if (sampler != null) {
       sampler.cancel();
     }
-    int chunks = 0;
-    while (chunks < DRAIN_CHUNKS && readOutput()) {
-      chunks++;
-    }
+    drainOutput();
     pipe.close();
     if (!epitaph.isEmpty()) {
       output.note(epitaph);

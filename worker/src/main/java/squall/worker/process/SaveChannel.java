@@ -43,6 +43,7 @@ final class SaveChannel
   private final Conditions conditions;
   private final Owner owner;
   private final HeldSaves held;
+  private final FailuresAtSaves failures;
   private final SaveUploads uploads;
 
   // The command may be running before the loop hears of it, and must be asked to save even then.
@@ -67,13 +68,15 @@ final class SaveChannel
   private boolean savedAfterSeal;
   private boolean droppedForShortage;
 
-  SaveChannel(JobSite site, Conditions conditions, Runner.Events events, Owner owner) {
+  SaveChannel(
+      JobSite site, Conditions conditions, JobReports reports, Runner.Events events, Owner owner) {
     this.site = site;
     this.conditions = conditions;
     uploads = new SaveUploads(site, events, this);
     lastBytes = site.lease.hasCheckpoint() ? site.lease.getCheckpoint().getObject().getBytes() : -1;
     this.owner = owner;
     loop = site.machine.loop();
+    failures = new FailuresAtSaves(site, reports);
     held = new HeldSaves(loop, this::onDue);
   }
 
@@ -84,6 +87,7 @@ final class SaveChannel
 
   void onStarted(ProcessTree started) {
     tree = started;
+    failures.onStarted(started);
     spawned.complete(started);
   }
 
@@ -176,6 +180,7 @@ final class SaveChannel
 
   /** Takes the last save. */
   void seal() {
+    failures.hurry();
     if (file != null) {
       file.catchUp();
       if (!sealed && file.isStillOpen()) {
@@ -201,10 +206,10 @@ final class SaveChannel
       request.awaitSaversEnd(
           () -> {
             settleAnswers();
-            kill.run();
+            failures.thenKill(kill);
           });
     } else {
-      kill.run();
+      failures.thenKill(kill);
     }
   }
 
@@ -256,7 +261,8 @@ final class SaveChannel
       endRequest();
     } else {
       answered = request != null && request.isSent();
-      hold(new HeldSaves.Save(data, loop.nowMs(), tree == null ? 0 : tree.ranMs(), answered));
+      long ranMs = tree == null ? 0 : tree.ranMs();
+      hold(new HeldSaves.Save(data, loop.nowMs(), ranMs, answered, failures.forSave(tree)));
       // This save may have been under way already, so a save time that was asked for is kept.
       if (answered && (site.spec.getSaveTimeMs() == 0 || requireNonNull(request).isOverdue())) {
         sealed = true;
@@ -335,6 +341,9 @@ final class SaveChannel
       done.run();
     } else if (supervisor.wasToldToStop() && !save.answers()) {
       site.output.noteOnce(SaveNotes.BESIDE_TERM);
+      done.run();
+    } else if (save.failures().join().isEmpty()) {
+      site.output.noteOnce(SaveNotes.unreadReports(failures.obstacle()));
       done.run();
     } else {
       conditions.checkFilesForSave(

@@ -49,6 +49,10 @@ final class SaveNotes {
         + " in the process that saves, and write that process's ID to $SQUALL_SAVER.";
   }
 
+  static String unreadReports(String why) {
+    return "a checkpoint was not saved, as the job's reports could not be read: " + why + ".";
+  }
+
   static String dropped(String why) {
     return "checkpoints of this attempt are dropped from here on: " + why + ".";
   }

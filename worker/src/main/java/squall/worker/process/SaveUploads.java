@@ -73,7 +73,7 @@ final class SaveUploads {
       cancel();
       sequence++;
       listener.onPassedOn(save);
-      events.savedUnasked(data);
+      events.savedUnasked(save.checkpoint().setData(data).build());
     } else if (!abandoned) {
       next = save;
     }
@@ -141,7 +141,7 @@ final class SaveUploads {
 
   private void onStored(HeldSaves.Save save, long number, ObjectRef object) {
     listener.onPassedOn(save);
-    events.savedInStore(number, object);
+    events.savedUnasked(save.checkpoint().setSequence(number).setObject(object).build());
   }
 
   private void onFailed(IOException e) {

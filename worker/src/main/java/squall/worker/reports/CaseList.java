@@ -1,15 +1,16 @@
 package squall.worker.reports;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import squall.api.Case;
 import squall.api.CaseCounts;
 import squall.api.CaseReport;
@@ -17,21 +18,20 @@ import squall.api.CaseReports;
 import squall.api.CaseState;
 import squall.api.Lease;
 import squall.api.Limits;
+import squall.api.SavedFailures;
 
 /** Gathers what one attempt's reports say, in bounded memory. For one thread at a time. */
-public final class CaseList {
+public final class CaseList implements CaseSink {
   /** A reader need keep no more of any text. It leaves room to mask a secret before the cut. */
   static final int TEXT_CHARS = 16_000;
 
-  private static final int NAME_CHARS = 500;
-  private static final int MESSAGE_CHARS = 300;
-  private static final int DETAIL_CHARS = 4_000;
   private static final int NAMES_IN_SUMMARY = 5;
+  private static final String LEFT_OUT =
+      "It was skipped or left out, so its earlier failure stands";
 
-  private final UnaryOperator<String> mask;
+  private final CaseTexts texts;
   private final CaseCounts.Builder counts = CaseCounts.newBuilder();
   private final List<Case> cases = new ArrayList<>();
-  private final Map<String, Integer> usesOfNames = new HashMap<>();
   private long bytes;
   private String problem = "";
   private List<String> heldTo = List.of();
@@ -39,10 +39,11 @@ public final class CaseList {
 
   /** Takes what blanks the job's secrets out of a text. */
   public CaseList(UnaryOperator<String> mask) {
-    this.mask = mask;
+    texts = new CaseTexts(mask);
   }
 
-  void add(Case.Builder found) {
+  @Override
+  public void add(Case.Builder found) {
     if (bytes > Limits.STORED_CASES_BYTES) {
       return;
     }
@@ -50,9 +51,9 @@ public final class CaseList {
     boolean hasRoom = bytes < Limits.STORED_CASES_BYTES / 4;
     Case kept =
         found
-            .setName(unique(found.getName()))
-            .setMessage(hasRoom ? cut(line(found.getMessage()), MESSAGE_CHARS) : "")
-            .setDetail(hasRoom ? cut(mask.apply(found.getDetail()).strip(), DETAIL_CHARS) : "")
+            .setName(texts.uniqueName(found.getName()))
+            .setMessage(hasRoom ? texts.line(found.getMessage(), CaseTexts.MESSAGE_CHARS) : "")
+            .setDetail(hasRoom ? texts.detail(found.getDetail()) : "")
             .build();
     keep(kept);
   }
@@ -70,12 +71,7 @@ public final class CaseList {
     if (!earlierFailureStands) {
       return;
     }
-    List<Case> others =
-        cases.stream().filter(it -> !standing.cases().containsKey(it.getName())).toList();
-    cases.clear();
-    counts.clear();
-    bytes = 0;
-    others.forEach(this::keep);
+    removeIf(it -> standing.cases().containsKey(it.getName()));
     standing
         .cases()
         .forEach(
@@ -84,10 +80,53 @@ public final class CaseList {
                     Case.newBuilder()
                         .setName(name)
                         .setState(CaseState.CASE_STATE_FAILED)
-                        .setMessage("It was skipped or left out, so its earlier failure stands")
+                        .setMessage(LEFT_OUT)
                         .setDetail("It failed in " + where + ".")
                         .build()));
     fail(standing.problem());
+  }
+
+  /** Adds the cases that failed before the save that it resumed from, and have not run again. */
+  public void addUnrepeated(SavedFailures saved) {
+    if (saved.getKeysCount() == 0 && !saved.getTooMany()) {
+      return;
+    }
+    earlierFailureStands |= counts.getFailed() == 0 && problem.isEmpty();
+    Set<String> names =
+        saved.getCasesList().stream().map(Case::getName).collect(Collectors.toSet());
+    Predicate<Case> didNotRun =
+        it -> it.getState() == CaseState.CASE_STATE_SKIPPED || it.getMessage().equals(LEFT_OUT);
+    removeIf(didNotRun.and(it -> names.contains(it.getName())));
+    Set<String> taken =
+        cases.stream()
+            .map(Case::getName)
+            .filter(names::contains)
+            .collect(Collectors.toCollection(HashSet::new));
+    for (Case one : saved.getCasesList()) {
+      keep(
+          one.toBuilder()
+              .setName(taken.add(one.getName()) ? one.getName() : texts.anotherName(one.getName()))
+              .setState(CaseState.CASE_STATE_FAILED)
+              .setDetail("It failed before the job's checkpoint, and has not run since.")
+              .build());
+    }
+    if (saved.getTooMany()) {
+      fail(
+          "over %,d cases had failed before its checkpoint, or all its cases passed %d MiB. Rerun it"
+              .formatted(Limits.SAVED_FAILURES, Limits.STORED_CASES_BYTES >> 20));
+    } else if (saved.getKeysCount() > saved.getCasesCount()) {
+      fail(
+          "%d unlisted cases failed before its checkpoint, and have not run since"
+              .formatted(saved.getKeysCount() - saved.getCasesCount()));
+    }
+  }
+
+  private void removeIf(Predicate<Case> unwanted) {
+    List<Case> others = cases.stream().filter(unwanted.negate()).toList();
+    cases.clear();
+    counts.clear();
+    bytes = 0;
+    others.forEach(this::keep);
   }
 
   private void keep(Case kept) {
@@ -103,8 +142,14 @@ public final class CaseList {
   }
 
   /** Fails the job whatever its cases say. The first reason is kept. */
+  @Override
   public void fail(String why) {
-    problem = problem.isEmpty() ? cut(line(why), 2 * MESSAGE_CHARS) : problem;
+    problem = problem.isEmpty() ? texts.line(why, 2 * CaseTexts.MESSAGE_CHARS) : problem;
+  }
+
+  @Override
+  public void failSuite(String suite, String message) {
+    fail("the suite '%s' failed outside its cases: %s".formatted(suite, message));
   }
 
   public boolean isEmpty() {
@@ -181,24 +226,5 @@ public final class CaseList {
 
   private static int size(Case one) {
     return CodedOutputStream.computeMessageSize(CaseReport.CASES_FIELD_NUMBER, one);
-  }
-
-  /** A numbered name is a name too, which another case may have as its own. */
-  private String unique(String given) {
-    String name = cut(line(given), NAME_CHARS);
-    for (int uses; (uses = usesOfNames.merge(name, 1, Integer::sum)) > 1; ) {
-      name += " (" + uses + ")";
-    }
-    return name;
-  }
-
-  private String line(String text) {
-    return CharMatcher.whitespace().trimAndCollapseFrom(mask.apply(text), ' ');
-  }
-
-  private static String cut(String text, int chars) {
-    return text.length() <= chars
-        ? text
-        : text.substring(0, text.offsetByCodePoints(chars + 1, -1)) + "...";
   }
 }

@@ -28,14 +28,14 @@ public final class JunitReader {
   private final XMLStreamReader xml;
   private final Meter input;
   private final String source;
-  private final CaseList cases;
+  private final CaseSink cases;
 
   /** Those of flaky cases too, which some tools count in a suite's totals. */
   private int failures;
 
   private String lastFailed = "";
 
-  private JunitReader(Meter input, String source, CaseList cases) throws XMLStreamException {
+  private JunitReader(Meter input, String source, CaseSink cases) throws XMLStreamException {
     XMLInputFactory parsers = XMLInputFactory.newDefaultFactory();
     parsers.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     parsers.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
@@ -50,7 +50,7 @@ public final class JunitReader {
   }
 
   /** Adds a report's cases to the list, and any fault of it under the name {@code source}. */
-  public static void read(InputStream report, String source, CaseList cases) {
+  public static void read(InputStream report, String source, CaseSink cases) {
     try {
       new JunitReader(new Meter(report), source, cases).readDocument();
     } catch (XMLStreamException e) {
@@ -99,8 +99,7 @@ public final class JunitReader {
     boolean failed = found.getState() == CaseState.CASE_STATE_FAILED;
     failures += failed || found.getFlaky() ? 1 : 0;
     if (failed && found.getName().isEmpty()) {
-      cases.fail(
-          "the suite '%s' failed outside its cases: %s".formatted(suite, found.getMessage()));
+      cases.failSuite(suite, found.getMessage());
     } else {
       cases.add(found.getName().isEmpty() ? found.setName("(no name)") : found);
     }
@@ -143,6 +142,15 @@ public final class JunitReader {
         || found.getMessage().equals("collection failure")
         || (found.getName().equals(lastFailed)
             && found.getMessage().startsWith("failed on teardown"));
+  }
+
+  /** What the names of the cases that it serves begin with. */
+  static String suiteOfFixture(String name) {
+    String unnumbered = name.replaceFirst(" \\(\\d+\\)$", "");
+    int dot = unnumbered.lastIndexOf('.');
+    return dot > 0 && FIXTURES.contains(unnumbered.substring(dot + 1))
+        ? unnumbered.substring(0, dot)
+        : unnumbered;
   }
 
   /** CTest fails a test that it could not start, but writes it as skipped. */

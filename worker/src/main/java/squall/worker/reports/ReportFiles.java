@@ -10,8 +10,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import squall.api.Lease;
@@ -29,6 +31,8 @@ import squall.worker.files.OutputFiles;
  */
 public record ReportFiles(
     Lease lease, Path folder, Predicate<LocalFile> wasGiven, long beganMs, boolean optional) {
+  static final ReportSource OUTPUT = ReportSource.parse(ReportSource.OUTPUT);
+
   /** Archives keep times to one or two seconds. */
   private static final long ROUNDING_MS = 2_000;
 
@@ -52,6 +56,36 @@ public record ReportFiles(
     }
   }
 
+  /** The reports that the job has written so far, with its output up to that many bytes. */
+  public Map<ReportSource, LocalFile> list(Path root, Path output, long outputBytes)
+      throws IOException {
+    Map<ReportSource, LocalFile> all = new LinkedHashMap<>();
+    for (String text : lease.getSpec().getReportsList()) {
+      ReportSource source = ReportSource.parse(text);
+      if (source.equals(OUTPUT)) {
+        LocalFile said = OutputFiles.inside(root, output, "its output");
+        long bytes = Math.min(outputBytes, said.bytes());
+        all.put(source, new LocalFile(said.path(), bytes, false, said.written(), said.source()));
+      } else {
+        OutputFiles found = new OutputFiles(folder, lease);
+        found.add(source.place());
+        for (LocalFile file : ownFiles(found)) {
+          if (!isStale(file)) {
+            all.put(new ReportSource(source.isTap(), file.path()), file);
+          }
+        }
+      }
+    }
+    return all;
+  }
+
+  private List<LocalFile> ownFiles(OutputFiles found) {
+    return found.all().stream()
+        .filter(wasGiven.negate())
+        .sorted(Comparator.comparing(LocalFile::path))
+        .toList();
+  }
+
   private void readFiles(ReportSource source, Set<ReportSource> seen, CaseList cases)
       throws IOException {
     OutputFiles found = new OutputFiles(folder, lease);
@@ -61,11 +95,7 @@ public record ReportFiles(
       cases.fail("its reports could not be read: " + e.getMessage());
     }
     found.linksOut().forEach(link -> cases.fail(link + " is a link out of the job's folder"));
-    List<LocalFile> files =
-        found.all().stream()
-            .filter(wasGiven.negate())
-            .sorted(Comparator.comparing(LocalFile::path))
-            .toList();
+    List<LocalFile> files = ownFiles(found);
     if (files.isEmpty() && !optional) {
       cases.fail("it wrote no report '%s' in $SQUALL_JOB_DIR".formatted(source.place()));
     }
@@ -95,7 +125,7 @@ public record ReportFiles(
     return file.written().toMillis() < Math.min(beganMs, changed.toMillis()) - ROUNDING_MS;
   }
 
-  private static ByteSource bytes(LocalFile file) {
+  static ByteSource bytes(LocalFile file) {
     return new ByteSource() {
       @Override
       public InputStream openStream() throws IOException {

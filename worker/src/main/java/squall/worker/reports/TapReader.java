@@ -1,10 +1,7 @@
 package squall.worker.reports;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.io.ByteSource;
 import java.io.IOException;
-import java.io.Reader;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -19,11 +16,13 @@ public final class TapReader {
       Pattern.compile(
           "(?:\\[[\\d:]+\\] )?(?!#|ok |not ok )(\\S.{0,500}?) \\.{2,}+ (|ok|ok +\\S+"
               + " m?s\\b.*|skipped: .*)\\s*+");
-  private static final Pattern UNSEEN = Pattern.compile("\ufeff|\u001b\\[[0-9;]*+[A-Za-z]");
+  private static final Pattern FAILED =
+      Pattern.compile(
+          "Failed \\d+/\\d+ subtests\\s*|Dubious, test returned .*|No subtests run\\s*");
   private static final Pattern PASSED = Pattern.compile("ok|ok +\\S+ m?s\\b.*");
   private static final String SKIPPED = "skipped: ";
 
-  private final CaseList cases;
+  private final CaseSink cases;
 
   // The program that prove is telling of. Before the first, it has no name.
   private String program = "";
@@ -36,7 +35,7 @@ public final class TapReader {
   /** A job may run prove more than once. */
   private boolean allPassed;
 
-  private TapReader(CaseList cases) {
+  TapReader(CaseSink cases) {
     this.cases = cases;
     stream = new TapStream("", cases);
   }
@@ -45,7 +44,7 @@ public final class TapReader {
    * Adds a report's cases to the list, and any fault of it under the name {@code source}. Returns
    * false if it has no TAP at all.
    */
-  public static boolean read(ByteSource report, String source, CaseList cases) throws IOException {
+  public static boolean read(ByteSource report, String source, CaseSink cases) throws IOException {
     // Any program may print "Loading .. ok", so only the end tells that this was prove.
     AtomicBoolean byProve = new AtomicBoolean();
     eachLine(report, line -> byProve.compareAndSet(false, TOTALS_OF_PROVE.matcher(line).matches()));
@@ -66,7 +65,16 @@ public final class TapReader {
     return !stream.isEmpty();
   }
 
-  private void take(String printed) {
+  /** Whether only prove says this, and only once a program has ended. */
+  static boolean followsAProgram(String line) {
+    return FAILED.matcher(line).matches() || TOTALS_OF_PROVE.matcher(line).matches();
+  }
+
+  void flush() {
+    stream.flush();
+  }
+
+  void take(String printed) {
     Matcher next = PROGRAM.matcher(printed);
     String line = printed.stripTrailing();
     if (next.matches()) {
@@ -92,7 +100,7 @@ public final class TapReader {
   }
 
   /** Without --verbose, prove shows no TAP, and each program is one case. */
-  private void endProgram() {
+  void endProgram() {
     if (!stream.isEmpty()) {
       stream.finish(program);
       if (verdict.isEmpty() && !stream.anyFailed()) {
@@ -114,30 +122,13 @@ public final class TapReader {
                   verdict.isEmpty() ? CaseState.CASE_STATE_FAILED : CaseState.CASE_STATE_PASSED));
     }
     anyFailed |= verdict.isEmpty();
+    program = "";
+    stream = new TapStream("", cases);
   }
 
-  /** A job may print gigabytes with no line end, so only each line's start is kept. */
   private static void eachLine(ByteSource report, Consumer<String> visitor) throws IOException {
-    try (Reader text = report.asCharSource(UTF_8).openStream()) {
-      StringBuilder line = new StringBuilder();
-      char[] buffer = new char[8_192];
-      for (int count; (count = text.read(buffer)) > 0; ) {
-        for (int i = 0; i < count; i++) {
-          if (buffer[i] == '\n' || buffer[i] == '\r') {
-            handOver(line, visitor);
-          } else if (line.length() < CaseList.TEXT_CHARS) {
-            line.append(buffer[i]);
-          }
-        }
-      }
-      handOver(line, visitor);
-    }
-  }
-
-  private static void handOver(StringBuilder line, Consumer<String> visitor) {
-    if (!line.isEmpty()) {
-      visitor.accept(UNSEEN.matcher(line).replaceAll(""));
-      line.setLength(0);
-    }
+    TapLines lines = new TapLines(visitor);
+    report.copyTo(lines);
+    lines.endLine();
   }
 }

@@ -24,7 +24,7 @@ final class TapStream {
   private static final int MOST_POINTS = 1 << 22;
 
   private final String prefix;
-  private final CaseList cases;
+  private final CaseSink cases;
   private final BitSet numbers = new BitSet();
   private final StringBuilder comments = new StringBuilder();
 
@@ -44,7 +44,7 @@ final class TapStream {
   private int pointIndent = -1;
 
   /** Each case's name begins with the prefix. */
-  TapStream(String prefix, CaseList cases) {
+  TapStream(String prefix, CaseSink cases) {
     this.prefix = prefix;
     this.cases = cases;
   }
@@ -90,7 +90,7 @@ final class TapStream {
 
   /** Ends it, and notes any fault of it under the name {@code source}. */
   void finish(String source) {
-    close();
+    flush();
     if (!fault.isEmpty()) {
       cases.fail(source + " " + fault);
     } else if (planned < 0) {
@@ -125,7 +125,7 @@ final class TapStream {
     boolean ok = point.group(1) == null;
     boolean failed = subtestFailed || (!ok && !toDo);
     subtestFailed = inSubtest && failed;
-    close();
+    flush();
     if (inSubtest) {
       return;
     }
@@ -153,7 +153,8 @@ final class TapStream {
     }
   }
 
-  private void close() {
+  /** Adds the last point now, with what has been said of it so far. */
+  void flush() {
     if (open != null) {
       String said = comments.toString();
       cases.add(said.isEmpty() ? open : open.setMessage(said).setDetail(said));

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import squall.api.Checkpoint;
 import squall.api.Lease;
-import squall.api.ObjectRef;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
 
@@ -141,6 +140,7 @@ abstract class Bench {
 
     final Runner.Run run;
     volatile @Nullable AttemptResult ifLost;
+    volatile Checkpoint latest = Checkpoint.getDefaultInstance();
     volatile boolean stalled;
     volatile @Nullable AttemptResult decided;
     private final CompletableFuture<AttemptResult> ending = new CompletableFuture<>();
@@ -155,8 +155,13 @@ abstract class Bench {
     }
 
     @Override
-    public void savedInStore(long sequence, ObjectRef checkpoint) {
-      stored.add(Checkpoint.newBuilder().setSequence(sequence).setObject(checkpoint).build());
+    public void savedUnasked(Checkpoint checkpoint) {
+      latest = checkpoint;
+      if (checkpoint.hasObject()) {
+        stored.add(checkpoint);
+      } else {
+        saved(checkpoint.getData());
+      }
     }
 
     @Override

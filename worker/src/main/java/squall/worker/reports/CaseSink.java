@@ -1,0 +1,14 @@
+package squall.worker.reports;
+
+import squall.api.Case;
+
+/** Takes what a reader finds in a report. */
+public interface CaseSink {
+  void add(Case.Builder found);
+
+  /** The report is at fault, whatever its cases say. */
+  void fail(String why);
+
+  /** A suite has failed outside its cases. */
+  void failSuite(String suite, String message);
+}

@@ -1,0 +1,57 @@
+package squall.worker.reports;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.hash.Hashing;
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Masks and cuts the texts of one list of cases, and gives each case a name of its own. */
+final class CaseTexts {
+  static final int MESSAGE_CHARS = 300;
+
+  private static final int NAME_CHARS = 500;
+  private static final int DETAIL_CHARS = 4_000;
+
+  private final UnaryOperator<String> mask;
+
+  /** By hash, since a running job's names are kept for as long as it runs. */
+  private final Map<Long, Integer> usesOfNames = new LongObjectHashMap<>();
+
+  CaseTexts(UnaryOperator<String> mask) {
+    this.mask = mask;
+  }
+
+  /** A numbered name is a name too, which another case may have as its own. */
+  String uniqueName(String given) {
+    String name = line(given, NAME_CHARS);
+    for (int uses; (uses = usesOfNames.merge(hash(name), 1, Integer::sum)) > 1; ) {
+      name += " (" + uses + ")";
+    }
+    return name;
+  }
+
+  /** The same, for a name that is known to be taken. */
+  String anotherName(String taken) {
+    usesOfNames.putIfAbsent(hash(taken), 1);
+    return uniqueName(taken);
+  }
+
+  String line(String text, int chars) {
+    return cut(CharMatcher.whitespace().trimAndCollapseFrom(mask.apply(text), ' '), chars);
+  }
+
+  String detail(String text) {
+    return cut(mask.apply(text).strip(), DETAIL_CHARS);
+  }
+
+  private static long hash(String name) {
+    return Hashing.murmur3_128().hashUnencodedChars(name).asLong();
+  }
+
+  private static String cut(String text, int chars) {
+    return text.length() <= chars
+        ? text
+        : text.substring(0, text.offsetByCodePoints(chars + 1, -1)) + "...";
+  }
+}

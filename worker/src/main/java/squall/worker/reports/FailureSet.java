@@ -1,0 +1,111 @@
+package squall.worker.reports;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.CodedOutputStream;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import squall.api.Case;
+import squall.api.Limits;
+import squall.api.SavedFailures;
+
+/**
+ * Failed cases, by a key of their name and their report: two reports may each have a case "1". A
+ * fixture's key has the name of its suite and a dot, since it is listed only when it fails.
+ */
+final class FailureSet {
+  /** Past this, the names matter more. */
+  private static final int BYTES_WITH_MESSAGES = 2 << 10;
+
+  private static final long NAME_BITS = -1L << Integer.SIZE;
+
+  /** One whose name did not fit in its save is empty. */
+  private final Map<Long, Case> byKey = new LinkedHashMap<>();
+
+  private boolean tooMany;
+
+  static FailureSet of(SavedFailures saved) {
+    FailureSet set = new FailureSet();
+    set.tooMany = saved.getTooMany();
+    for (int i = 0; i < saved.getKeysCount(); i++) {
+      set.put(
+          saved.getKeys(i),
+          i < saved.getCasesCount() ? saved.getCases(i) : Case.getDefaultInstance());
+    }
+    return set;
+  }
+
+  void add(Case failed, String report) {
+    String name = failed.getName();
+    put(key(failed.getFixture() ? JunitReader.suiteOfFixture(name) + "." : name, report), failed);
+  }
+
+  void addAll(FailureSet other) {
+    tooMany |= other.tooMany;
+    other.byKey.forEach(this::put);
+  }
+
+  /** The same failures, which a case of their name in any report will decide. */
+  FailureSet inAnyReport() {
+    FailureSet set = new FailureSet();
+    set.tooMany = tooMany;
+    byKey.forEach((key, failed) -> set.put(key & NAME_BITS, failed));
+    return set;
+  }
+
+  /** A case has run again, and so have the fixtures of the suites around it. */
+  void remove(String name, String report) {
+    if (!byKey.isEmpty()) {
+      remove(key(name, report));
+      String dotted = name + ".";
+      for (int end = 0; (end = dotted.indexOf('.', end) + 1) > 0; ) {
+        remove(key(dotted.substring(0, end), report));
+      }
+    }
+  }
+
+  private void remove(long key) {
+    byKey.remove(key);
+    byKey.remove(key & NAME_BITS);
+  }
+
+  void retainAll(FailureSet other) {
+    tooMany &= other.tooMany;
+    byKey.keySet().retainAll(other.byKey.keySet());
+  }
+
+  SavedFailures encode() {
+    SavedFailures.Builder named = SavedFailures.newBuilder().setTooMany(tooMany);
+    SavedFailures.Builder others = SavedFailures.newBuilder();
+    int bytes = 0;
+    for (var entry : byKey.entrySet()) {
+      Case whole = entry.getValue();
+      Case kept = bytes < BYTES_WITH_MESSAGES ? whole : whole.toBuilder().clearMessage().build();
+      int size = CodedOutputStream.computeMessageSize(SavedFailures.CASES_FIELD_NUMBER, kept);
+      if (kept.getName().isEmpty() || bytes + size > Limits.LISTED_CASES_BYTES) {
+        others.addKeys(entry.getKey());
+      } else {
+        bytes += size;
+        named.addKeys(entry.getKey()).addCases(kept);
+      }
+    }
+    return named.mergeFrom(others.build()).build();
+  }
+
+  private void put(long key, Case failed) {
+    if (byKey.size() < Limits.SAVED_FAILURES || byKey.containsKey(key)) {
+      byKey.put(key, failed);
+    } else {
+      tooMany = true;
+    }
+  }
+
+  private static long key(String name, String report) {
+    return hash(name) << Integer.SIZE | hash(report);
+  }
+
+  private static long hash(String text) {
+    return Hashing.murmur3_32_fixed().hashString(text, UTF_8).padToLong();
+  }
+}

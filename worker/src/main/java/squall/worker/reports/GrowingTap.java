@@ -1,0 +1,62 @@
+package squall.worker.reports;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
+import java.io.IOException;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedOutputStream;
+
+/**
+ * Reads the whole lines of a TAP report that is still being written, each once. Only later lines
+ * may tell that it comes from prove, so it is read both ways.
+ */
+final class GrowingTap {
+  private final TapStream asPlain;
+  private final TapReader asProve;
+  private final TapLines lines = new TapLines(this::take);
+  private final CRC32 checksum = new CRC32();
+  private long offset;
+  private boolean byProve;
+
+  GrowingTap(CaseSink ifPlain, CaseSink ifByProve) {
+    asPlain = new TapStream("", ifPlain);
+    asProve = new TapReader(ifByProve);
+  }
+
+  boolean isByProve() {
+    return byProve;
+  }
+
+  /** Whether it still begins with what has been read. */
+  boolean isStartOf(ByteSource report) throws IOException {
+    return report.slice(0, offset).hash(Hashing.crc32()).padToLong() == checksum.getValue();
+  }
+
+  void readOn(ByteSource report, long size) throws IOException {
+    offset +=
+        report
+            .slice(offset, Math.max(0, size - offset))
+            .copyTo(new CheckedOutputStream(lines, checksum));
+    flush();
+  }
+
+  /** Nothing more will be written. */
+  void end() {
+    lines.endLine();
+    flush();
+  }
+
+  private void flush() {
+    asPlain.flush();
+    asProve.flush();
+  }
+
+  private void take(String line) {
+    asPlain.take(line);
+    asProve.take(line);
+    if (TapReader.followsAProgram(line)) {
+      byProve = true;
+      asProve.endProgram();
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package squall.worker.reports;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/**
+ * Splits a report into lines, without their colours. A job may print gigabytes with no line end, so
+ * only each line's start is kept.
+ */
+final class TapLines extends OutputStream {
+  private static final Pattern UNSEEN = Pattern.compile("\ufeff|\u001b\\[[0-9;]*+[A-Za-z]");
+  private static final int LINE_BYTES = 3 * CaseList.TEXT_CHARS;
+
+  private final Consumer<String> visitor;
+  private final ByteArrayOutputStream line = new ByteArrayOutputStream();
+
+  TapLines(Consumer<String> visitor) {
+    this.visitor = visitor;
+  }
+
+  @Override
+  public void write(int one) {
+    write(new byte[] {(byte) one}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int count) {
+    int start = offset;
+    for (int i = offset; i < offset + count; i++) {
+      if (bytes[i] == '\n' || bytes[i] == '\r') {
+        keep(bytes, start, i);
+        endLine();
+        start = i + 1;
+      }
+    }
+    keep(bytes, start, offset + count);
+  }
+
+  /** Also for a report's last line, which need have no end. */
+  void endLine() {
+    if (line.size() > 0) {
+      String text = line.toString(UTF_8);
+      line.reset();
+      boolean isPlain = text.indexOf('\u001b') < 0 && text.indexOf('\ufeff') < 0;
+      visitor.accept(isPlain ? text : UNSEEN.matcher(text).replaceAll(""));
+    }
+  }
+
+  private void keep(byte[] bytes, int from, int to) {
+    line.write(bytes, from, Math.min(to - from, LINE_BYTES - line.size()));
+  }
+}

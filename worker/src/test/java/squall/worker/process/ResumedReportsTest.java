@@ -1,0 +1,80 @@
+package squall.worker.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.Case;
+import squall.api.Checkpoint;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.worker.AttemptResult;
+
+/** What real jobs' saves carry. ReportWatchTest has the kinds of report. */
+class ResumedReportsTest extends Bench {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          echo 1..1; echo ok - adc          | crc
+          echo 1..1; echo 'ok - crc # SKIP' | crc
+          exit 77                           | crc
+          echo 1..1; echo not ok - adc      | adc crc
+          echo 1..1; echo not ok - crc      | crc
+          echo 1..1; printf 'ok - crc'      |
+          """)
+  void aCaseThatFailedBeforeASaveStandsUntilItRunsAgain(String rest, @Nullable String failed)
+      throws Exception {
+    Checkpoint saved = stopped(job("tap:-", "echo not ok - crc; save 1"));
+
+    AttemptResult end = run(job("tap:-", rest).setCheckpoint(saved));
+
+    assertThat(saved.getData().toStringUtf8()).isEqualTo("1");
+    assertThat(end.succeeded()).isEqualTo(failed == null);
+    assertThat(String.join(" ", end.stored().getReport().getFailedCases().getNamesList()))
+        .isEqualTo(failed == null ? "" : failed);
+  }
+
+  @Test
+  void aSaveInTheStoreCarriesThemToo() throws Exception {
+    store.set(dir.resolve("store"));
+    String large = "head -c 2000000 /dev/zero > new; mv new $SQUALL_CHECKPOINT";
+
+    Checkpoint saved = stopped(job("tap:r", "echo not ok - crc > r; " + large));
+
+    assertThat(saved.getObject().getBytes()).isEqualTo(2_000_000);
+    assertThat(saved.getFailures().getCasesList()).map(Case::getName).containsExactly("crc");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tap:-, :", "tap:r, exec > r"})
+  void noSaveCarriesAFailureThatTheStopHasCaused(String report, String first) throws Exception {
+    String text = "; trap 'echo not ok - killed; exit' TERM; echo ok - adc; save 1";
+
+    assertThat(stopped(job(report, first + text)).hasFailures()).isFalse();
+  }
+
+  @Test
+  void secretsAreMaskedInThem() throws Exception {
+    Lease.Builder lease = job("tap:r", "printf \"not ok $LICENCE\\n# $LICENCE\\n\" > r; save 1");
+    lease.getSpecBuilder().addSecrets("LICENCE");
+
+    assertThat(stopped(lease).toString()).contains("***").doesNotContain(SECRET);
+  }
+
+  private Checkpoint stopped(Lease.Builder lease) throws Exception {
+    Job job = start(lease.setCommand(2, lease.getCommand(2) + "; echo up >&2; sleep 60 & wait"));
+    job.saying("up").run.stop(Outcome.OUTCOME_RELEASED);
+    job.end();
+    assertThat(job.saves.size() + job.stored.size()).isOne();
+    return job.latest.toBuilder().setSequence(1).build();
+  }
+
+  private static Lease.Builder job(String report, String text) {
+    return script(SAVE + text).setSpec(JobSpec.newBuilder().addReports(report).addSkipOn(77));
+  }
+}

@@ -1,0 +1,163 @@
+package squall.worker.reports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Case;
+import squall.api.CaseReports;
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.api.ReportSource;
+import squall.api.SavedFailures;
+import squall.client.files.LocalFile;
+import squall.worker.files.OutputFiles;
+
+class ReportWatchTest {
+  private final Lease.Builder lease = Lease.newBuilder();
+  private final Map<ReportSource, LocalFile> files = new LinkedHashMap<>();
+  private ReportWatch watch = new ReportWatch(lease.build(), UnaryOperator.identity());
+  private Path dir;
+
+  @BeforeEach
+  void open(@TempDir Path temporary) throws IOException {
+    dir = temporary.toRealPath();
+  }
+
+  @Test
+  void halfALineIsNoCaseYet() throws IOException {
+    assertThat(save("a.tap", "not ok - adc\nnot ok - bus")).containsExactly("adc");
+    assertThat(save("a.tap", "not ok - adc\nnot ok - bus # TODO\nnot ok - c"))
+        .containsExactly("adc");
+    assertThat(save("a.tap", "not ok - adc\nnot ok - bus # TODO\nnot ok - crc\n"))
+        .containsExactly("adc", "crc");
+  }
+
+  @Test
+  void halfAJunitReportGivesItsWholeCases() throws IOException {
+    String half = "<testsuite><testcase name='crc'><failure/></testcase><testcase na";
+
+    assertThat(save("a.xml", "")).isEmpty();
+    assertThat(save("a.xml", half)).containsExactly("crc");
+    assertThat(save("a.xml", "<testsui")).containsExactly("crc");
+    assertThat(save("a.xml", "<testsuite><testcase name='crc'/>")).isEmpty();
+  }
+
+  @Test
+  void aReportThatIsWrittenAnewIsReadFromItsStart() throws IOException {
+    assertThat(save("a.tap", "not ok - adc\n")).containsExactly("adc");
+    assertThat(save("a.tap", "not ok - bus\nok - can\n")).containsExactly("adc", "bus");
+  }
+
+  @Test
+  void failuresOutliveEveryResumeUntilTheyRunAgain() throws IOException {
+    save("a.tap", "not ok - adc\nnot ok - bus\n");
+    resume();
+    assertThat(save("a.tap", "ok - adc\nnot ok - can\n")).containsExactly("bus", "can");
+    resume();
+
+    assertThat(end("a.tap", "ok - can\n").getCasesList()).map(Case::getName).containsExactly("bus");
+  }
+
+  @Test
+  void aNamesakeInAnotherReportDecidesOnlyForARetry() throws IOException {
+    save("a.tap", "not ok\n");
+    resume();
+    assertThat(end("b.tap", "ok\n").getKeysCount()).isOne();
+
+    lease.addAttemptsBuilder().setOutcome(Outcome.OUTCOME_FAILED);
+    resume();
+    assertThat(end("b.tap", "ok\n").getKeysCount()).isZero();
+  }
+
+  @Test
+  void aRenamedReportKeepsItsFailuresOnce() throws IOException {
+    save("new.tap", "not ok - crc\n");
+    files.clear();
+
+    assertThat(save("a.tap", "not ok - crc\n")).containsExactly("crc");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "t/a.t .. \nFailed 1/1 subtests \nt/b.t .. ",
+        "t/a.t .. \nnot ok 1 - crc\n",
+        "t/a.t .. \nnot ok 1 - crc\nDubious, test returned 1\nFailed 1/1 subtests \nt/b.t .. \n"
+      })
+  void proveNeedNotHaveEnded(String soFar) throws IOException {
+    String passed = soFar.contains("crc") ? "\nok 1 - crc\n1..1\nok" : "ok";
+    assertThat(save("a.tap", soFar)).hasSize(1);
+    resume();
+
+    assertThat(end("a.tap", "t/a.t .. " + passed + "\nFiles=1, Tests=1, 0 secs\n").getKeysCount())
+        .isZero();
+  }
+
+  @Test
+  void chatterIsNoProgramOfProves() throws IOException {
+    assertThat(save("a.tap", "Compiling ... \nLinking ... \nok - crc\n")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<testcase classname='fw.Bus' name='setUpClass'><error/></testcase>",
+        "<testcase classname='fw.Bus'><error/></testcase>",
+        "<testcase name='fw.Bus'><error message='collection failure'/></testcase>",
+        "<failure/>"
+      })
+  void aFailedFixtureStandsUntilItsSuiteRunsAgain(String failure) throws IOException {
+    String one = "<testsuite><testcase classname='%s' name='crc'/></testsuite>";
+    save("a.xml", "<testsuite name='fw.Bus'>" + failure + "</testsuite>");
+    resume();
+
+    assertThat(save("a.xml", one.formatted("fw.Busy"))).hasSize(1);
+    assertThat(save("a.xml", one.formatted("fw.Bus"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8192, 8192, false", "8192, 8191, true", "8193, 8193, true"})
+  void failuresPastThoseThatCanBeNamedStandToo(int failed, int passed, boolean fails)
+      throws IOException {
+    save("a.tap", "not ok\n".repeat(failed));
+    resume();
+    CaseList cases = new CaseList(UnaryOperator.identity());
+
+    cases.addUnrepeated(end("a.tap", "ok\n".repeat(passed)));
+
+    assertThat(CaseReports.fails(cases.report())).isEqualTo(fails);
+  }
+
+  private List<String> save(String name, String text) throws IOException {
+    SavedFailures failures = watch.atSave(write(name, text));
+    lease.getCheckpointBuilder().setFailures(failures);
+    return failures.getCasesList().stream().map(Case::getName).toList();
+  }
+
+  private SavedFailures end(String name, String text) throws IOException {
+    return watch.atEnd(write(name, text));
+  }
+
+  private void resume() {
+    files.clear();
+    watch = new ReportWatch(lease.build(), UnaryOperator.identity());
+  }
+
+  private Map<ReportSource, LocalFile> write(String name, String text) throws IOException {
+    Path file = Files.writeString(dir.resolve(name), text);
+    files.put(new ReportSource(name.endsWith(".tap"), name), OutputFiles.inside(dir, file, name));
+    return files;
+  }
+}
