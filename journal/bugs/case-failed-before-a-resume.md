@@ -33,6 +33,7 @@ Ten failed cases add 338 bytes to a save.
 - Two TAP files each have a case "1", so a case is known by its name and its file. A retry goes by name alone, as it does for the attempt that failed: some tools put the time in each file's name.
 - A fixture is listed only when it fails. It counts as run again once a case of its suite has run.
 - A digest of all that ran, as retries use, cannot be merged over several resumes. So each failure has a hash. Past 8,192 of them the job cannot pass without a rerun.
+- The first version kept every name, to number namesakes. That is up to 14 MB for 200,000 cases, in each job of a worker with 1 GiB. It now forgets them at every 50,000.
 
 **What is left.** A failure that no report showed at the save: most tools write JUnit only at their end. And TAP cases without names, if the resumed job numbers them from 1 again.
 

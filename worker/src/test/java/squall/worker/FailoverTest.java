@@ -1,11 +1,13 @@
 package squall.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_SUCCEEDED;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +89,24 @@ class FailoverTest {
         IntStream.range(0, 30).mapToObj(_ -> new FakeMachine(cluster, 1)).toList();
     time.advance(1_000);
 
+    assertThat(machines).allMatch(machine -> machine.running() == 1);
+  }
+
+  /** See journal/nine-servers.md. */
+  @Test
+  @Tag("known-issue")
+  void everyNewMachineHasWorkWithinASecondThoughTwoServersAreSilent() {
+    cluster.health[0] = Health.FROZEN;
+    cluster.health[1] = Health.FROZEN;
+    cluster.sweep(30, HOUR);
+    List<FakeMachine> machines =
+        IntStream.range(0, 30).mapToObj(_ -> new FakeMachine(cluster, 1)).toList();
+    time.advance(1_000);
+
+    assertThatThrownBy(
+            () -> assertThat(machines).as("with work").allMatch(machine -> machine.running() == 1))
+        .hasMessageContaining("with work");
+    time.advance(5_000);
     assertThat(machines).allMatch(machine -> machine.running() == 1);
   }
 

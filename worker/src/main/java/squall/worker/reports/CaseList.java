@@ -112,8 +112,8 @@ public final class CaseList implements CaseSink {
     }
     if (saved.getTooMany()) {
       fail(
-          "over %,d cases had failed before its checkpoint, or all its cases passed %d MiB. Rerun it"
-              .formatted(Limits.SAVED_FAILURES, Limits.STORED_CASES_BYTES >> 20));
+          "over %,d cases had failed before its checkpoint. Rerun it"
+              .formatted(Limits.SAVED_FAILURES));
     } else if (saved.getKeysCount() > saved.getCasesCount()) {
       fail(
           "%d unlisted cases failed before its checkpoint, and have not run since"

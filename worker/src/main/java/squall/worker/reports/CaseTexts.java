@@ -16,7 +16,7 @@ final class CaseTexts {
   private final UnaryOperator<String> mask;
 
   /** By hash, since a running job's names are kept for as long as it runs. */
-  private final Map<Long, Integer> usesOfNames = new LongObjectHashMap<>();
+  private Map<Long, Integer> usesOfNames = new LongObjectHashMap<>();
 
   CaseTexts(UnaryOperator<String> mask) {
     this.mask = mask;
@@ -35,6 +35,15 @@ final class CaseTexts {
   String anotherName(String taken) {
     usesOfNames.putIfAbsent(hash(taken), 1);
     return uniqueName(taken);
+  }
+
+  int names() {
+    return usesOfNames.size();
+  }
+
+  /** Later cases may then repeat an earlier one's name. */
+  void forgetNames() {
+    usesOfNames = new LongObjectHashMap<>();
   }
 
   String line(String text, int chars) {

@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.CodedOutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import squall.api.Case;
 import squall.api.Limits;
 import squall.api.SavedFailures;
@@ -20,20 +21,24 @@ final class FailureSet {
 
   private static final long NAME_BITS = -1L << Integer.SIZE;
 
-  /** One whose name did not fit in its save is empty. */
-  private final Map<Long, Case> byKey = new LinkedHashMap<>();
+  /** Stands for one whose name does not fit in a save. */
+  private static final Case UNLISTED = Case.getDefaultInstance();
 
+  private final Map<Long, Case> byKey = new LinkedHashMap<>();
+  private int bytes;
   private boolean tooMany;
 
   static FailureSet of(SavedFailures saved) {
     FailureSet set = new FailureSet();
     set.tooMany = saved.getTooMany();
     for (int i = 0; i < saved.getKeysCount(); i++) {
-      set.put(
-          saved.getKeys(i),
-          i < saved.getCasesCount() ? saved.getCases(i) : Case.getDefaultInstance());
+      set.put(saved.getKeys(i), i < saved.getCasesCount() ? saved.getCases(i) : UNLISTED);
     }
     return set;
+  }
+
+  int size() {
+    return byKey.size();
   }
 
   void add(Case failed, String report) {
@@ -66,8 +71,7 @@ final class FailureSet {
   }
 
   private void remove(long key) {
-    byKey.remove(key);
-    byKey.remove(key & NAME_BITS);
+    bytes -= bytes(byKey.remove(key)) + bytes(byKey.remove(key & NAME_BITS));
   }
 
   void retainAll(FailureSet other) {
@@ -78,27 +82,35 @@ final class FailureSet {
   SavedFailures encode() {
     SavedFailures.Builder named = SavedFailures.newBuilder().setTooMany(tooMany);
     SavedFailures.Builder others = SavedFailures.newBuilder();
-    int bytes = 0;
-    for (var entry : byKey.entrySet()) {
-      Case whole = entry.getValue();
-      Case kept = bytes < BYTES_WITH_MESSAGES ? whole : whole.toBuilder().clearMessage().build();
-      int size = CodedOutputStream.computeMessageSize(SavedFailures.CASES_FIELD_NUMBER, kept);
-      if (kept.getName().isEmpty() || bytes + size > Limits.LISTED_CASES_BYTES) {
-        others.addKeys(entry.getKey());
-      } else {
-        bytes += size;
-        named.addKeys(entry.getKey()).addCases(kept);
-      }
-    }
+    byKey.forEach(
+        (key, failed) -> {
+          if (failed.equals(UNLISTED)) {
+            others.addKeys(key);
+          } else {
+            named.addKeys(key).addCases(failed);
+          }
+        });
     return named.mergeFrom(others.build()).build();
   }
 
   private void put(long key, Case failed) {
-    if (byKey.size() < Limits.SAVED_FAILURES || byKey.containsKey(key)) {
-      byKey.put(key, failed);
-    } else {
-      tooMany = true;
+    if (byKey.containsKey(key)) {
+      return;
     }
+    if (byKey.size() == Limits.SAVED_FAILURES) {
+      tooMany = true;
+      return;
+    }
+    Case brief = bytes < BYTES_WITH_MESSAGES ? failed : failed.toBuilder().clearMessage().build();
+    Case kept = bytes + bytes(brief) > Limits.LISTED_CASES_BYTES ? UNLISTED : brief;
+    bytes += bytes(kept);
+    byKey.put(key, kept);
+  }
+
+  private static int bytes(@Nullable Case one) {
+    return one == null || one.equals(UNLISTED)
+        ? 0
+        : CodedOutputStream.computeMessageSize(SavedFailures.CASES_FIELD_NUMBER, one);
   }
 
   private static long key(String name, String report) {

@@ -22,8 +22,8 @@ import squall.client.files.LocalFile;
  * report may be half written, so no fault of one counts. For one thread at a time.
  */
 public final class ReportWatch {
-  /** What a listed case takes beside its name. */
-  private static final int LEAST_CASE_BYTES = 6;
+  /** They only tell namesakes apart, and every job of a machine may keep this megabyte or two. */
+  private static final int MOST_NAMES = 50_000;
 
   private final UnaryOperator<String> mask;
   private final FailureSet inherited;
@@ -33,8 +33,8 @@ public final class ReportWatch {
 
   private final Map<ReportSource, Report> reports = new LinkedHashMap<>();
 
-  /** Less than its cases would take in a list. It bounds the memory for their names. */
-  private long caseBytes;
+  private int names;
+  private int failed;
 
   /** Takes what blanks the job's secrets out of a text. */
   public ReportWatch(Lease lease, UnaryOperator<String> mask) {
@@ -98,13 +98,22 @@ public final class ReportWatch {
     if (report == null) {
       return new FailureSet();
     }
-    caseBytes -= report.plain.bytes + report.byProve.bytes;
+    names -= report.plain.texts.names() + report.byProve.texts.names();
+    failed -= report.plain.failures.size() + report.byProve.failures.size();
     return report.failures();
   }
 
-  /** TAP is read two ways. */
+  private void forgetNames() {
+    names = 0;
+    for (Report report : reports.values()) {
+      report.plain.texts.forgetNames();
+      report.byProve.texts.forgetNames();
+    }
+  }
+
+  /** Bounds the failures of all its reports together. TAP is read two ways. */
   private boolean isFull() {
-    return caseBytes > 2L * Limits.STORED_CASES_BYTES;
+    return failed > 2 * Limits.SAVED_FAILURES;
   }
 
   /** One file, until it is written anew. */
@@ -154,7 +163,6 @@ public final class ReportWatch {
     final String report;
     final CaseTexts texts = new CaseTexts(mask);
     final FailureSet failures = new FailureSet();
-    long bytes;
 
     Tally(String report) {
       this.report = report;
@@ -162,18 +170,19 @@ public final class ReportWatch {
 
     @Override
     public void add(Case.Builder found) {
-      if (isFull()) {
-        return;
+      if (names >= MOST_NAMES) {
+        forgetNames();
       }
+      names++;
       String name = texts.uniqueName(found.getName());
-      bytes += name.length() + LEAST_CASE_BYTES;
-      caseBytes += name.length() + LEAST_CASE_BYTES;
       if (found.getState() != CaseState.CASE_STATE_SKIPPED) {
         earlier.remove(name, report);
       }
-      if (found.getState() == CaseState.CASE_STATE_FAILED) {
+      if (found.getState() == CaseState.CASE_STATE_FAILED && !isFull()) {
+        failed -= failures.size();
         String message = texts.line(found.getMessage(), CaseTexts.MESSAGE_CHARS);
         failures.add(found.setName(name).setMessage(message).clearDetail().build(), report);
+        failed += failures.size();
       }
     }
 
