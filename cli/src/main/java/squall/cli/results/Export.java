@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Action;
 import squall.api.AdminGrpc;
@@ -76,7 +77,7 @@ final class Export {
       throws IOException {
     Layout layout = new JsonLayout("{\"job\":", "}", new ListedFiles(client, terminal)::complete);
     try (JobWriter out = new JobWriter(layout, to, compressed)) {
-      out.complete(new ListedFiles(client, terminal)::withCases);
+      out.complete(new CaseFetches(client::casesAsync, Supplier::get, terminal::warn));
       return new Export(client, out).write(selector);
     }
   }

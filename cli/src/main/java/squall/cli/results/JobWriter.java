@@ -9,9 +9,9 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import squall.client.ListedJob;
 
 /**
@@ -29,7 +29,7 @@ final class JobWriter implements Closeable {
   private final boolean compresses;
   private List<ListedJob> jobs = new ArrayList<>();
   private int jobBytes;
-  private UnaryOperator<ListedJob> completion = UnaryOperator.identity();
+  private @Nullable CaseFetches cases;
 
   JobWriter(Layout layout, OutputStream out) throws IOException {
     this(layout, out, false);
@@ -44,22 +44,21 @@ final class JobWriter implements Closeable {
   }
 
   /** Has each job go through this first, so that its whole size counts towards a chunk's. */
-  void complete(UnaryOperator<ListedJob> first) {
-    completion = first;
+  void complete(CaseFetches first) {
+    cases = first;
   }
 
-  void write(ListedJob listed) {
-    ListedJob job = completion.apply(listed);
-    jobs.add(job);
-    jobBytes += job.bytes().size();
-    if (jobs.size() == CHUNK_JOBS || jobBytes >= CHUNK_BYTES) {
-      handOver();
+  void write(ListedJob job) {
+    if (cases == null) {
+      append(job);
+    } else {
+      cases.add(job, this::append);
     }
   }
 
   /** Adds what is no job. */
   void write(String text) {
-    handOver();
+    handOverAll();
     if (!text.isEmpty()) {
       add(() -> UTF_8.encode(text));
     }
@@ -67,7 +66,7 @@ final class JobWriter implements Closeable {
 
   /** Passes on all that was written so far. */
   void flush() throws IOException {
-    handOver();
+    handOverAll();
     out.flush();
   }
 
@@ -83,6 +82,21 @@ final class JobWriter implements Closeable {
     try (out) {
       flush();
     }
+  }
+
+  private void append(ListedJob job) {
+    jobs.add(job);
+    jobBytes += job.bytes().size();
+    if (jobs.size() == CHUNK_JOBS || jobBytes >= CHUNK_BYTES) {
+      handOver();
+    }
+  }
+
+  private void handOverAll() {
+    if (cases != null) {
+      cases.drain(this::append);
+    }
+    handOver();
   }
 
   private void handOver() {

@@ -84,8 +84,7 @@ final class ResultsCommand extends ReadingCommand {
     Layout layout = patiently(() -> layout(jobs, selector, filter));
     try (JobWriter writer = new JobWriter(layout, terminal.out())) {
       if ((cases || format == Format.JUNIT) && jobs instanceof JobSource.Live(var client)) {
-        ListedFiles lists = new ListedFiles(client, terminal);
-        writer.complete(job -> patiently(() -> lists.withCases(job)));
+        writer.complete(new CaseFetches(client::casesAsync, this::patiently, terminal::warn));
       }
       if (follow && jobs instanceof JobSource.Live(var client)) {
         new Following(client, selector, outages, cursorFile).writeTo(writer);

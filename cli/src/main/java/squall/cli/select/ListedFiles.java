@@ -22,28 +22,6 @@ public final class ListedFiles {
     this.terminal = terminal;
   }
 
-  /**
-   * The same for its test cases. A record must have those, so this does not pass over an outage.
-   */
-  public ListedJob withCases(ListedJob listed) {
-    Job job = listed.hasReport() ? listed.parse() : Job.getDefaultInstance();
-    if (!job.getResult().getReport().hasList()) {
-      return listed;
-    }
-    try {
-      Job.Builder whole = job.toBuilder();
-      whole.getResultBuilder().getReportBuilder().clearCases().addAllCases(client.cases(job));
-      return ListedJob.of(whole.build());
-    } catch (SquallException e) {
-      if (e.isTemporary()) {
-        throw e;
-      }
-      terminal.warn(
-          "the cases of %s are counted, but not listed: %s".formatted(job.getId(), e.getMessage()));
-      return listed;
-    }
-  }
-
   public ListedJob complete(ListedJob listed) {
     if (givenUp || !listed.hasFileList()) {
       return listed;

@@ -1,17 +1,26 @@
 package squall.cli.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.Case;
 import squall.api.Job;
 import squall.client.ListedJob;
 
@@ -33,6 +42,43 @@ class JobWriterTest {
 
     assertThat(out.toString(UTF_8).lines().skip(1).map(row -> row.substring(0, row.indexOf(','))))
         .containsExactlyElementsOf(IntStream.range(0, 20_000).mapToObj(i -> "j" + i).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, 16", "16000000, 1"})
+  void storedCasesAreFetchedSeveralAtATimeInBoundedMemory(int listBytes, int atOnce)
+      throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    AtomicInteger open = new AtomicInteger();
+    List<Integer> openAtWaits = new ArrayList<>();
+    CaseFetches fetches =
+        new CaseFetches(
+            job -> {
+              open.incrementAndGet();
+              return completedFuture(
+                  List.of(Case.newBuilder().setName("of " + job.getId()).build()));
+            },
+            reading -> {
+              openAtWaits.add(open.getAndDecrement());
+              return reading.get();
+            },
+            Assertions::fail);
+
+    try (JobWriter writer = new JobWriter(new JsonLayout(), out)) {
+      writer.complete(fetches);
+      for (int i = 0; i < 100; i++) {
+        Job.Builder job = Job.newBuilder().setId("j" + i);
+        if (i % 2 == 0) {
+          job.getResultBuilder().getReportBuilder().getListBuilder().setBytes(listBytes);
+        }
+        writer.write(ListedJob.of(job.build()));
+      }
+    }
+
+    assertThat(Collections.max(openAtWaits)).isEqualTo(atOnce);
+    List<String> lines = out.toString(UTF_8).lines().toList();
+    assertThat(IntStream.range(0, 100))
+        .allMatch(i -> lines.get(i).contains((i % 2 == 0 ? "of j" : "j") + i + '"'));
   }
 
   @Test
