@@ -130,8 +130,7 @@ public final class Orders {
       case PARCEL -> reply.setChanged(hear(order.getParcel()));
       case DELIVERED -> delivered(order.getDelivered());
       case RECALL -> leases.recall(order.getRecall());
-      case WEBHOOK_STEPS ->
-          order.getWebhookSteps().getStepsList().forEach(state.webhookEvents::take);
+      case WEBHOOK_STEPS -> state.webhookEvents.take(order.getWebhookSteps().getStepsList());
       case LANE_ROOM -> state.dependants.setRoom(order.getLaneRoom());
       case OBJECTS -> reply.setRuling(state.objects.obey(order.getObjects(), order.getBy()));
       case LEND -> state.policies.lend(order.getLend());

@@ -28,7 +28,17 @@ public final class WebhookEvents {
     put(event.setAtMs(now.wallMs).setDueMs(now.wallMs).build());
   }
 
-  public void take(WebhookStep step) {
+  /** The steps are all for one webhook. */
+  public void take(List<WebhookStep> steps) {
+    steps.forEach(this::take);
+    steps.stream()
+        .map(WebhookStep::getAfter)
+        .filter(tried -> !tried.getProblem().isEmpty())
+        .findFirst()
+        .ifPresent(this::showAtHead);
+  }
+
+  private void take(WebhookStep step) {
     byte[] key = TableKeys.webhookEvent(step.getBefore());
     if (store.get(key) != null) {
       store.delete(key);
@@ -39,11 +49,19 @@ public final class WebhookEvents {
     }
   }
 
+  /** A status reads only the head of a line, and a failed event goes behind all untried ones. */
+  private void showAtHead(WebhookEvent failed) {
+    for (WebhookEvent head : first(failed.getWebhook(), 1)) {
+      store.put(
+          TableKeys.webhookEvent(head),
+          head.toBuilder().setProblem(failed.getProblem()).build().toByteArray());
+    }
+  }
+
   /** A webhook's next few, or with no name the first of each. */
   List<WebhookEvent> next(String webhook) {
     if (!webhook.isEmpty()) {
-      byte[] line = TableKeys.webhookEvents(webhook);
-      return read(line, TableKeys.after(line), IN_PAGE);
+      return first(webhook, IN_PAGE);
     }
     List<WebhookEvent> firsts = new ArrayList<>();
     byte[] from = TableKeys.WEBHOOK_EVENTS;
@@ -51,6 +69,11 @@ public final class WebhookEvents {
       from = TableKeys.after(TableKeys.webhookEvents(firsts.getLast().getWebhook()));
     }
     return firsts;
+  }
+
+  private List<WebhookEvent> first(String webhook, int limit) {
+    byte[] line = TableKeys.webhookEvents(webhook);
+    return read(line, TableKeys.after(line), limit);
   }
 
   private List<WebhookEvent> read(byte[] from, byte[] to, int limit) {

@@ -2,6 +2,7 @@ package squall.server.jobs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.job;
@@ -13,14 +14,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.AddWebhookRequest;
+import squall.api.ListWebhooksRequest;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Verb;
 import squall.api.Webhook;
+import squall.platform.Loop;
 import squall.server.TestCluster;
 
 class WebhooksTest {
@@ -90,6 +94,30 @@ class WebhooksTest {
   }
 
   @Test
+  void aProblemShowsThoughMostEventsHaveYetToBeTried() {
+    floodASilentReceiver();
+    cluster.advance(15_000);
+
+    var listed =
+        cluster.call(
+            cluster.front(2).webhooks()::listWebhooks, ListWebhooksRequest.getDefaultInstance());
+    assertThat(listed.getWebhooks(0).getProblem()).isEqualTo("no answer");
+  }
+
+  /** See journal/bugs/silent-receiver-is-retried-slowly.md. */
+  @Test
+  @Tag("known-issue")
+  void eachOfManyEventsIsRepeatedWithinThreeMinutes() {
+    floodASilentReceiver();
+    cluster.advance(5_000);
+    String first = posted.keySet().iterator().next();
+    cluster.advance(180_000);
+
+    assertThatThrownBy(() -> assertThat(posted.get(first)).as("its tries").hasSizeGreaterThan(1))
+        .hasMessageContaining("its tries");
+  }
+
+  @Test
   void onlyASweepThatMissesItsDeadlineIsLate() {
     SubmitSweepRequest.Builder request = notifying("1-2");
     request
@@ -130,6 +158,20 @@ class WebhooksTest {
 
   private static SubmitSweepRequest.Builder notifying(String indexes) {
     return array(indexes).setJob(job("test").setNotify("ci").putEnv("KEY", "private"));
+  }
+
+  private void floodASilentReceiver() {
+    Loop receiver = cluster.world().newLoop("receiver");
+    cluster.setPoster(
+        (_, eventId, body) -> {
+          posted.put(eventId, body);
+          CompletableFuture<String> timeout = new CompletableFuture<>();
+          receiver.schedule(10_000, () -> timeout.complete("no answer"));
+          return timeout;
+        });
+    var jobs = Collections.nCopies(700, job("true").setNotify("ci").build());
+    var _ = desk.submit(SubmitRequest.newBuilder().addAllJobs(jobs));
+    desk.act(Verb.VERB_CANCEL, queue("default"));
   }
 
   private Webhook add(String name, String url) {
