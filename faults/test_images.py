@@ -128,6 +128,20 @@ class ImagesTest(WorkerTest):
         self.worker()
         self.assertEqual(self.output(job), "tool of archived\nrun\n")
 
+    def test_a_corrupt_archive_is_blamed_on_the_image(self) -> None:
+        self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
+        self.image = f"oci-archive:{self.host.write('bench.tar', 'no archive')}"
+        job = self.submit("--", "tool")
+        self.worker()
+
+        def why() -> str:
+            return self.one.squall("explain", job).stdout
+
+        until(lambda: "1 of 1 failed" in why(), 60, "explain names the cause")
+        said = why()
+        self.assertIn("the image's fetch exited", said)
+        self.assertNotIn("setup script", said)
+
     def test_the_api_takes_only_pinned_images_and_python_pins_them(self) -> None:
         for image in (self.image, "oci-archive:absent", "--help"):
             request = {"jobs": [{"command": ["tool"], "image": image}]}

@@ -134,7 +134,8 @@ final class FleetView {
     if (status.getLeaving() || machine.getDraining()) {
       return (status.getLeaving() ? "leaving" : "draining") + provisionalFailures(status);
     }
-    String failedSetups = status.getFailedSetupsCount() == 0 ? "" : ", a setup script failed";
+    String failedSetups =
+        status.getFailedSetupsCount() == 0 ? "" : ", an image or a setup script failed";
     return (status.getBusySlots() == 0 ? "idle" : "working")
         + busyResources(machine)
         + failedSetups

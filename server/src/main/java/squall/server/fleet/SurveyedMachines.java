@@ -27,7 +27,8 @@ import squall.server.proto.TailRequest;
 
 /** Answers questions about machines by asking every server about its own. */
 public final class SurveyedMachines implements Machines {
-  private static final String SETUP_FAILED = "failed its setup script: ";
+  /** The last line of the output says whether by its image or by its setup script. */
+  private static final String SETUP_FAILED = "failed to prepare for it: ";
 
   private final Sessions sessions;
   private final FleetGrowth growth = new FleetGrowth();
