@@ -15,6 +15,8 @@ against a stand-in server, on a lightly loaded machine.
 | A classic shared archive instead | 0.31 to 0.34 s |
 | The cache, those two flags, picocli first on the class path, gRPC loaded on a second thread | 0.30 s through the launcher |
 
+The cache holds no adapters. They are machine code for one processor, and a release's caches move to others. What they would gain was not measured.
+
 picocli's classes are Java 5 bytecode, which the cache leaves out. They cost about 0.1 s, the largest part left.
 
 A later profile found a fifth of the main thread's time in its first logger, which opens all 111 jars in search of a back

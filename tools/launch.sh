@@ -120,13 +120,15 @@ choose_flags() {
     -Dio.netty.jfr.enabled=false -Dpicocli.disable.closures=true
     '-Dpicocli.converters.excludes=java.sql.*' -Dhttp.maxConnections=16)
   use_cache "$cache"
-  # Compiling all that training found hot would cost a short command more than it saves.
+  # Replay compiles early all that training found hot. Off, since that costs a short command 0.05 s
+  # more than it saves. Turn it on for commands that run long. See journal/command-start-up.md.
   flags+=(-XX:-AOTReplayTraining)
 }
 
 # Adds to `flags` those for the start-up cache $1, which may be still to make.
 use_cache() {
-  # Adapters are machine code for one processor, and a release's caches move to others.
+  # Cached adapters would shorten a start; the gain was not measured. Off, since they are machine code
+  # for one processor. Turn it on if caches never move between machines. See journal/command-start-up.md.
   flags+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching)
   [[ ! -f $1 ]] || flags+=("-XX:AOTCache=$1" '-Xlog:aot*=off:stderr')
 }
