@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,21 @@ final class TrueFailuresTest {
     awaitRightVerdicts(120_000);
     assertThat(fleet.jobs()).anyMatch(job -> job.getState() == JobState.JOB_STATE_FAILED);
     assertThat(fleet.secondRunMs).isLessThan(fleet.slotMs / 500);
+  }
+
+  /** See "The bounds" in journal/other-machines-judge.md. */
+  @Test
+  @Tag("known-issue")
+  void failuresInManySmallSweepsSeldomRunAgain() {
+    fleet.fails = lease -> Math.floorMod(lease.getJobId().hashCode(), 50) == 0;
+    fleet.failMs = fleet.passMs;
+    IntStream.range(0, 100).forEach(_ -> fleet.submit(10));
+    IntStream.range(0, 4).forEach(_ -> fleet.sound(16));
+
+    awaitRightVerdicts(120_000);
+    assertThatThrownBy(
+            () -> assertThat(fleet.secondRunMs).as("second runs").isLessThan(fleet.slotMs / 500))
+        .hasMessageContaining("second runs");
   }
 
   @Test

@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.ExplainReply;
 import squall.api.FleetRequest;
 import squall.api.JobRequest;
@@ -126,6 +129,36 @@ class TeamsTest {
     cluster.advance(15_000);
 
     assertThat(meanSlots("a-", 15_000, 96)).isCloseTo(48, withinPercentage(2));
+  }
+
+  /** See journal/teams.md. */
+  @Test
+  @Tag("known-issue")
+  void aSmallFleetIsSharedByWeightThoughEachTeamsJobsTakeTheSameTime() {
+    set(team("a"));
+    set(team("b").setWeight(3));
+    fleet.sweep(job("a-long", 2_300), 1_000);
+    fleet.sweep(job("b-short", 300), 10_000);
+    fleet.add(2, 16);
+    fleet.machines.forEach(machine -> machine.withholdsMs = 1_000);
+    cluster.advance(15_000);
+
+    double slots = meanSlots("a-", 30_000, 32);
+
+    assertThatThrownBy(() -> assertThat(slots).as("its share").isCloseTo(8, withinPercentage(2)))
+        .hasMessageContaining("its share");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 16", "1000, 8"})
+  void aJobCountsTowardsTheLimitUntilItsResultIsReported(int withheldMs, int busy) {
+    set(team("a").setMaxSlots(16));
+    submitVaried("a-short", 1_000);
+    fleet.add(2, 16);
+    fleet.machines.forEach(machine -> machine.withholdsMs = withheldMs);
+    cluster.advance(5_000);
+
+    assertThat(meanSlots("a-", 20_000, 16)).isCloseTo(busy, withinPercentage(5));
   }
 
   @Test

@@ -2,6 +2,7 @@ package squall.server.objects;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Verb.VERB_DELETE;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.FileSet;
 import squall.api.GetStoreRequest;
@@ -80,13 +82,22 @@ class CollectorTest {
 
   @Test
   void aZombiesLateUploadGoesToo() {
-    desk.submit(job("build").addOutputs("out"));
-    Lease zombie = depot.lease();
-    var late = depot.ask(by(zombie), NewObject.newBuilder().setLabel("late")).getDestinations(0);
-    depot.pass(200_000);
-    depot.put(late.getUrls(0), new byte[0]);
+    uploadLate();
     depot.pass(TEN_MINUTES_MS);
     assertThat(depot.objects()).isEmpty();
+  }
+
+  /** Only a sweep of everything finds it. See journal/object-store.md. */
+  @Test
+  @Tag("known-issue")
+  void aZombiesLateUploadGoesInTimeFromALargeStore() {
+    fillAndAwaitASweep(500_000);
+    uploadLate();
+    depot.pass(TEN_MINUTES_MS);
+
+    var late = depot.objects().stream().filter(name -> name.endsWith("late")).toList();
+    assertThatThrownBy(() -> assertThat(late).as("left over").isEmpty())
+        .hasMessageContaining("left over");
   }
 
   @Test
@@ -286,17 +297,7 @@ class CollectorTest {
 
   @Test
   void garbageGoesWithoutASweepOfEverything() {
-    Input input = depot.input("vectors");
-    desk.submit(job("test").addInputs(input).putRequire("never", "runs"));
-    String folder = object(input.getFiles()).replace("files", "");
-    for (int i = 0; i < 200_000; i++) {
-      depot.put(folder + i + "  " + Long.MAX_VALUE, new byte[0]);
-    }
-    depot.pass(TEN_MINUTES_MS);
-    for (long before = depot.bucket.listed(); depot.bucket.listed() == before; ) {
-      depot.pass(10_000);
-    }
-    depot.pass(60_000);
+    fillAndAwaitASweep(200_000);
     long listed = depot.bucket.listed();
 
     String id = desk.submit(job("build").addOutputs("out"));
@@ -401,6 +402,28 @@ class CollectorTest {
     List<Runnable> copies =
         List.of(0, 1, 2, 3).stream().map(p -> depot.cluster.partition(p).copy()).toList();
     return () -> copies.forEach(Runnable::run);
+  }
+
+  private void uploadLate() {
+    desk.submit(job("build").addOutputs("out"));
+    Lease zombie = depot.lease();
+    var late = depot.ask(by(zombie), NewObject.newBuilder().setLabel("late")).getDestinations(0);
+    depot.pass(200_000);
+    depot.put(late.getUrls(0), new byte[0]);
+  }
+
+  private void fillAndAwaitASweep(int objects) {
+    Input input = depot.input("vectors");
+    desk.submit(job("test").addInputs(input).putRequire("never", "runs"));
+    String folder = object(input.getFiles()).replace("files", "");
+    for (int i = 0; i < objects; i++) {
+      depot.put(folder + i + "  " + Long.MAX_VALUE, new byte[0]);
+    }
+    depot.pass(TEN_MINUTES_MS);
+    for (long before = depot.bucket.listed(); depot.bucket.listed() == before; ) {
+      depot.pass(10_000);
+    }
+    depot.pass(60_000);
   }
 
   private void backUp() {
