@@ -4,7 +4,6 @@ import signal
 
 from driver.waiting import until
 
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 SAVES_ITS_FINDING = """
@@ -33,9 +32,13 @@ class RetryTest(WorkerTest):
             f"[ $((SQUALL_INDEX % 2)) = 1 ] && exit 0 {PASSES_FROM_ITS_SAVE}", 1, 8
         )
 
-    @KnownIssue("second-run-takes-the-retry", "sound jobs failed", sometimes=True)
     def test_so_do_many_in_a_row(self) -> None:
         self.assert_all_pass(PASSES_FROM_ITS_SAVE, 8, 24)
+
+    def test_so_do_those_whose_saves_just_fit_the_log_or_go_to_the_store(self) -> None:
+        self.one.squall("store", "set", self.host.new_folder("store").as_uri())
+        large = "head -c $((1048576 + SQUALL_INDEX % 2)) /dev/zero"
+        self.assert_all_pass(PASSES_FROM_ITS_SAVE.replace("echo half", large), 8, 24)
 
 
 class BlameTest(WorkerTest):
@@ -91,10 +94,13 @@ class BlameTest(WorkerTest):
     def test_a_broken_machine_is_found_though_jobs_return_with_no_work_left(self) -> None:
         self.find_broken_machine(SAVES_ITS_FINDING)
 
-    def find_broken_machine(self, suite: str) -> None:
+    def test_a_broken_machine_is_found_though_jobs_have_a_retry(self) -> None:
+        self.find_broken_machine(SAVES_ITS_FINDING, "--retries", 1)
+
+    def find_broken_machine(self, suite: str, *options: object) -> None:
         self.worker("--slots", 12)
         self.worker("--slots", 5, "--name", "broken")
-        sweep = self.script(suite, "--array", "1-1000")
+        sweep = self.script(suite, "--array", "1-1000", *options)
         fleet = "/v1/query/fleet"
         until(lambda: self.one.ok(fleet, {})["total"].get("quarantined"), 120, "a quarantine")
         named = "failed on broken, which was later found broken"

@@ -138,7 +138,7 @@ The earlier 20 sweeps had a chance of 32% of drawing none. The later 38 could ex
 
 With that, a test on simulated time that had failed sound jobs under caps of 2 and 4 failed none. We guessed that its price was small.
 On real processes it was not. Three sound workers ran eight jobs, five of which saved, exited with 1 and would pass their retry. Two failed, in three runs of three. Before the change none did, and 0.3.0 failed 0, 1 and 1.
-A sound fleet is the common case, so the retry comes first again. The same still happens [from the fifth failure in a row](bugs/second-run-takes-the-retry.md).
+A sound fleet is the common case, so the retry comes first again. From the fifth failure in a row, [the save waits with the failure](bugs/second-run-takes-the-retry.md).
 
 ## A failing sweep under a cap
 

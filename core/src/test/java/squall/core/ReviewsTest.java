@@ -8,22 +8,28 @@ import static squall.core.TestPartition.spec;
 
 import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import squall.api.Finding.Stage;
 import squall.api.Inquiry.Step;
 import squall.api.Job;
 import squall.api.Lease;
+import squall.api.ObjectRef;
 import squall.api.Outcome;
 import squall.api.SweepOptions;
 import squall.api.Verb;
 import squall.core.model.JobId;
+import squall.core.model.ObjectName;
 import squall.core.proto.Act;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Inquire;
 import squall.core.proto.Order;
+import squall.core.proto.Query;
 import squall.core.proto.Ruling;
 import squall.core.proto.SweepDefinition;
 import squall.core.proto.Verdict;
+import squall.core.proto.WithheldSave;
 
 class ReviewsTest {
   private final TestPartition shard = new TestPartition();
@@ -215,6 +221,159 @@ class ReviewsTest {
     assertThat(shard.counts(sweep).getProvisional()).isZero();
   }
 
+  @Test
+  void repeatsOfATryUseOneRetryWhichHasTheSaveOfTheFailureThatStood() {
+    shard.submitOne(spec().setRetries(1));
+    Lease first = saveAndFail("a");
+    Lease second = saveAndFail("b");
+    assertThat(second.hasCheckpoint()).isFalse();
+    inquire(second, Step.STEP_STAND);
+    assertThat(inquire(first, Step.STEP_STAND)).isEqualTo(Stage.STAGE_CLOSED);
+
+    assertLastRetryResumes("b");
+  }
+
+  @Test
+  void aRepeatsPassIsNoRetry() {
+    shard.submitOne(spec().setRetries(1));
+    Lease first = saveAndFail("a");
+    run("b", 0);
+    inquire(first, Step.STEP_RETURN);
+    run("a", 0);
+
+    assertLastRetryResumes("a");
+  }
+
+  @Test
+  void aRelapseWithNoSaveKeepsTheFirst() {
+    shard.submitOne(spec().setRetries(1));
+    Lease first = saveAndFail("a");
+    run("b", 0);
+    inquire(first, Step.STEP_RETURN);
+    run("a", 1);
+    shard.advance(61_000);
+
+    assertLastRetryResumes("a");
+  }
+
+  @Test
+  void aSaveIsErasedWithItsFailure() {
+    shard.submitOne(spec().setRetries(1));
+    Lease first = saveAndFail("a");
+    Lease second = run("b", 2);
+    inquire(first, Step.STEP_ERASE);
+    inquire(second, Step.STEP_STAND);
+
+    assertLastRetryResumes("");
+  }
+
+  @Test
+  void aRepeatThatFailsAfterTheFirstFailureStoodUsesNoSecondRetry() {
+    shard.submitOne(spec().setRetries(1));
+    Lease first = saveAndFail("a");
+    shard.worker = "b";
+    Lease repeat = shard.lease();
+    assertThat(inquire(first, Step.STEP_STAND)).isEqualTo(Stage.STAGE_CLOSED);
+    inquire(first, Step.STEP_ERASE);
+    shard.complete(repeat, 2, "on b");
+
+    assertLastRetryResumes("a");
+  }
+
+  @Test
+  void aRepeatWhoseCheckpointWasAcceptedRunsToItsEndBeforeTheRetry() {
+    shard.submitOne(spec().setRetries(1));
+    Lease first = saveAndFail("a");
+    shard.worker = "b";
+    Lease repeat = shard.lease();
+    shard.checkpoint(repeat, 1, "half");
+    shard.release(repeat);
+    inquire(first, Step.STEP_STAND);
+    shard.advance(61_000);
+    assertThat(saveAndFail("c").getCheckpoint().getData().toStringUtf8()).isEqualTo("half");
+
+    assertLastRetryResumes("c");
+  }
+
+  @Test
+  void aWithheldSaveNeverReplacesALaterCheckpoint() {
+    shard.submitOne(spec().setRetries(1));
+    Lease first = shard.lease();
+    end(first, verdict(1).setWithheldSave(save(first).setSequence(5)));
+    shard.worker = "b";
+    Lease repeat = shard.lease();
+    inquire(first, Step.STEP_STAND);
+    shard.checkpoint(repeat, 1, "later");
+    end(repeat, 0);
+
+    assertLastRetryResumes("later");
+  }
+
+  @Test
+  void aFailureFromBeforeARepeatedTryCanStillBeErased() {
+    shard.submitOne(spec().setRetries(1));
+    Lease broken = run("a", 127);
+    Lease second = saveAndFail("b");
+    run("c", 0);
+    inquire(second, Step.STEP_STAND);
+    assertThat(inquire(broken, Step.STEP_UNSPECIFIED)).isEqualTo(Stage.STAGE_WAITING);
+    inquire(broken, Step.STEP_ERASE);
+
+    assertLastRetryResumes("b");
+  }
+
+  @Test
+  void aWithheldSaveOutlivesItsMachine() {
+    shard.submitOne(spec().setRetries(1));
+    shard.worker = "a";
+    Lease lost = shard.lease();
+    send(shard.finish(lost, verdict(1).setWithheldSave(save(lost))).setProvisional(true));
+    shard.letLeasesLapse();
+    assertThat(record().getState()).isEqualTo(JOB_STATE_QUEUED);
+
+    assertLastRetryResumes("a");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STEP_STAND", "STEP_ERASE"})
+  void aWithheldSaveStaysInTheStoreUnlessItIsErased(Step step) {
+    JobId job = shard.submitOne(spec().setRetries(1));
+    Lease first = shard.lease();
+    String name = new ObjectName.Saved("0123456789ab", job, first.getEpoch(), 1).toString();
+    ByteString object = ObjectRef.newBuilder().setName(name).build().toByteString();
+    end(first, verdict(1).setWithheldSave(save(first).setData(object).setByReference(true)));
+    Query.Builder needed = Query.newBuilder();
+    needed.getObjectsBuilder().getNeededBuilder().addNames(name);
+    assertThat(shard.query(needed).getObjects().getYes(0)).isTrue();
+
+    inquire(first, step);
+    boolean stands = step == Step.STEP_STAND;
+    assertThat(shard.query(needed).getObjects().getYes(0)).isEqualTo(stands);
+    assertThat(shard.lease().getCheckpoint().getObject().getName()).isEqualTo(stands ? name : "");
+  }
+
+  private void assertLastRetryResumes(String save) {
+    shard.advance(2_000);
+    Lease retry = shard.lease();
+    assertThat(retry.getSecondRun() || retry.hasProvisional()).isFalse();
+    assertThat(retry.getCheckpoint().getData().toStringUtf8()).isEqualTo(save);
+    shard.complete(retry, 3, "the retry");
+    assertThat(shard.job(shard.id(retry)).getState()).isEqualTo(JOB_STATE_FAILED);
+  }
+
+  private Lease saveAndFail(String worker) {
+    shard.worker = worker;
+    Lease lease = shard.lease();
+    end(lease, verdict(1).setWithheldSave(save(lease)));
+    return lease;
+  }
+
+  private WithheldSave.Builder save(Lease lease) {
+    return WithheldSave.newBuilder()
+        .setSequence(lease.getCheckpoint().getSequence() + 1)
+        .setData(ByteString.copyFromUtf8(shard.worker));
+  }
+
   private Lease run(String worker, int exitCode) {
     shard.worker = worker;
     Lease lease = shard.lease();
@@ -229,12 +388,14 @@ class ReviewsTest {
   }
 
   private void end(Lease lease, int exitCode) {
+    end(lease, verdict(exitCode));
+  }
+
+  private void end(Lease lease, Verdict.Builder verdict) {
+    int exitCode = verdict.getExitCode();
     boolean passed = exitCode == 0 || lease.getSpec().getSkipOnList().contains(exitCode);
     Outcome outcome = passed ? Outcome.OUTCOME_RELEASED : Outcome.OUTCOME_MACHINE_IN_DOUBT;
-    send(
-        shard
-            .finish(lease, Verdict.newBuilder().setOutcome(outcome))
-            .setForReview(verdict(exitCode)));
+    send(shard.finish(lease, Verdict.newBuilder().setOutcome(outcome)).setForReview(verdict));
   }
 
   private Verdict.Builder verdict(int exitCode) {

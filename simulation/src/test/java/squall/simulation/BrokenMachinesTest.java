@@ -15,7 +15,9 @@ import squall.api.FailuresReply;
 import squall.api.FailuresRequest;
 import squall.api.Job;
 import squall.api.JobState;
+import squall.api.Lease;
 import squall.api.Verb;
+import squall.simulation.client.Fate;
 import squall.simulation.client.SimWorker;
 
 /** No sound job fails because of the machine that it was given. */
@@ -165,6 +167,18 @@ final class BrokenMachinesTest {
 
     awaitRightVerdicts();
     assertThat(fleet.jobs()).noneMatch(Job::getFlaky);
+  }
+
+  @Test
+  void theirFalseSavesAreErasedThoughARetryIsLeft() {
+    fleet.fails = Lease::hasCheckpoint;
+    fleet.broken(8).decideFates(_ -> new Fate(10, 127, true));
+    fleet.sound(8);
+    fleet.submit(60, sweep -> sweep.getJobBuilder().setRetries(1));
+
+    awaitRightVerdicts();
+    assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_SUCCEEDED);
+    assertThat(fleet.quarantined()).isOne();
   }
 
   @Test

@@ -37,6 +37,7 @@ final class JudgedFleet {
 
   int failMs = 10;
   int exitCode = 1;
+  boolean savesAsItFails;
 
   // On sound machines.
   long slotMs;
@@ -151,7 +152,7 @@ final class JudgedFleet {
     }
     Fate fate =
         fails.test(lease)
-            ? new Fate(failMs, exitCode)
+            ? new Fate(failMs, exitCode, savesAsItFails)
             : new Fate(passMs / 2 + new SplittableRandom(lease.getIndex()).nextInt(passMs), 0);
     if (fate.exitCode() != 0) {
       failedByThemselves.add(lease.getJobId());

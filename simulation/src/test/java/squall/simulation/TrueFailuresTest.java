@@ -90,6 +90,32 @@ final class TrueFailuresTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, 1, 3", "1, 1, 2", "2, 2, 5", "2, 1, 3", "3, 2, 5"})
+  void eachRetryHasTheSaveOfTheFailureBeforeIt(int savesNeeded, int retries, int machines) {
+    fleet.savesAsItFails = true;
+    fleet.fails = lease -> lease.getCheckpoint().getSequence() < savesNeeded;
+    IntStream.range(0, machines).forEach(_ -> fleet.sound(8));
+    fleet.submit(60, sweep -> sweep.getJobBuilder().setRetries(retries));
+    var _ = fleet.awaitVerdicts(200_000);
+
+    assertThat(fleet.jobs())
+        .extracting(Job::getState)
+        .containsOnly(
+            retries < savesNeeded ? JobState.JOB_STATE_FAILED : JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void aFlakyFailureThatWasSavedFailsTheRetryToo() {
+    fleet.savesAsItFails = true;
+    fleet.fails = lease -> lease.getAttempt() == 1 || lease.hasCheckpoint();
+    IntStream.range(0, 3).forEach(_ -> fleet.sound(8));
+    fleet.submit(40, sweep -> sweep.getJobBuilder().setRetries(1));
+    awaitRightVerdicts(200_000);
+
+    assertThat(fleet.quarantined()).isZero();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 5})
   void loneFailuresInARowAreAsPromptAsTheFirst(int free) {
     fleet.full(Integer.MAX_VALUE);

@@ -150,9 +150,11 @@ final class Blame {
             && !hasRun(lease, slowest.outlastMs());
     boolean mayGoBack = lease.isSecondRun && !hasRun(lease, SecondRuns.LONGEST_MS);
     if (lease.verdict != null) {
+      boolean mayBeRepeat = lease.isSecondRun && lease.hasRetryLeft;
       return lease.verdict.succeeded()
           ? mayGoBack
-          : mayComeOfMachine(lease, lease.verdict) && (mayFailAlike || !hasRun(lease, QUICK_MS));
+          : mayComeOfMachine(lease, lease.verdict)
+              && (mayFailAlike || mayBeRepeat || !hasRun(lease, QUICK_MS));
     }
     boolean wary = quarantine.isOn() || !byJob.isEmpty();
     return lease.isInterruptible()

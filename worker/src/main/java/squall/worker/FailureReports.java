@@ -1,5 +1,6 @@
 package squall.worker;
 
+import squall.api.CompleteRequest;
 import squall.api.Outcome;
 import squall.api.Report;
 
@@ -29,8 +30,9 @@ final class FailureReports {
   void refer(ProvisionalFailure failure) {
     HeldLease lease = failure.lease;
     AttemptResult ending = failure.ending;
+    CompleteRequest result = lease.provisionalResult(ending);
     Report.Builder report = inDoubt(lease, ending);
-    report.getReleaseBuilder().setProvisional(lease.completion(ending).getComplete());
+    report.getReleaseBuilder().setProvisional(result);
     failure.referred = true;
     failure.ending = AttemptResult.exited(ending.exitCode(), Texts.detail(ending.output()));
     reports.report(lease, report.build());

@@ -127,7 +127,7 @@ final class HeldLease {
   /** The newest save that the servers have not accepted. */
   @Nullable CheckpointRequest checkpoint;
 
-  /** A newer one, which is dropped if this attempt is handed back in doubt. */
+  /** A newer one, which only a retry may have if this attempt is handed back in doubt. */
   @Nullable Checkpoint withheldSave;
 
   /** When it made the oldest save that has not been sent, if there is one. */
@@ -253,22 +253,33 @@ final class HeldLease {
     return last != null || provisional != null || stopping || askedToSave;
   }
 
-  /** Only one in the store comes with a sequence. */
   void save(Checkpoint saved) {
-    sequence = Math.max(sequence + 1, saved.getSequence());
+    checkpoint = nextCheckpoint(saved);
+    sequence = checkpoint.getSequence();
+  }
+
+  /** Only one in the store comes with a sequence. */
+  private CheckpointRequest nextCheckpoint(Checkpoint saved) {
     CheckpointRequest.Builder request =
         CheckpointRequest.newBuilder()
             .setId(jobId())
             .setEpoch(ref.getEpoch())
-            .setSequence(sequence);
+            .setSequence(Math.max(sequence + 1, saved.getSequence()));
     if (saved.hasFailures()) {
       request.setFailures(saved.getFailures());
     }
-    checkpoint =
-        (saved.hasObject()
-                ? request.setObject(saved.getObject())
-                : request.setData(saved.getData()))
-            .build();
+    return (saved.hasObject()
+            ? request.setObject(saved.getObject())
+            : request.setData(saved.getData()))
+        .build();
+  }
+
+  /** A result that is no verdict yet. A failure carries the save that its retry would need. */
+  CompleteRequest provisionalResult(AttemptResult ending) {
+    CompleteRequest result = completion(ending).getComplete();
+    return withheldSave != null && hasRetryLeft && !ending.passed(skipOn)
+        ? result.toBuilder().setWithheldSave(nextCheckpoint(withheldSave)).build()
+        : result;
   }
 
   Report completion(AttemptResult ending) {

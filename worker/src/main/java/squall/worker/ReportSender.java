@@ -104,8 +104,7 @@ final class ReportSender {
       onAnswer.run();
       return;
     }
-    Report report =
-        Report.newBuilder().setProvisional(claim.completion(ifLost).getComplete()).build();
+    Report report = Report.newBuilder().setProvisional(claim.provisionalResult(ifLost)).build();
     claim.provisional = new HeldLease.Provisional(report, onAnswer);
     post(claim);
   }

@@ -139,6 +139,7 @@ public final class Leases {
     } else if (!isRelease(verdict)) {
       reviews.onComplete(job, verdict);
     }
+    reviews.settle(job);
     if (finish.getErased()) {
       reviews.erase(job, machine(job, finish));
       ledger.requeue(job, attempt(job, verdict).setErased(true), 0);
@@ -316,6 +317,7 @@ public final class Leases {
       attempt.setDetail(describe(ledger.provisionalResult(job)));
     }
     atMostOnce.onLoss(job, "Its machine was lost.");
+    reviews.settle(job);
     ledger.requeue(job, attempt, 0);
   }
 

@@ -17,18 +17,20 @@ import squall.core.proto.OpenFailure;
 import squall.core.proto.Review;
 import squall.core.proto.ReviewStatus;
 import squall.core.proto.Verdict;
+import squall.core.proto.WithheldSave;
 import squall.core.state.ApplyContext;
 import squall.core.state.Batches;
 import squall.core.state.JobTransitions;
 import squall.core.state.ReviewTable;
 import squall.core.state.Started;
 import squall.core.state.State;
+import squall.core.state.WithheldSaves;
 
 /**
  * What becomes of a job with provisional failures. Each one that stands uses a retry, or else fails
  * the job, which cannot pass while one is open. The worker that reported a failure says which, from
- * what other machines made of its jobs. If that worker falls silent, its failure stands. Machines
- * go by their {@link MachineIds}.
+ * what other machines made of its jobs. If that worker falls silent, its failure stands. {@link
+ * Repeats} count as one. Machines go by their {@link MachineIds}.
  */
 final class Reviews {
   /** A worker asks after each of its failures at least three times in this. */
@@ -38,12 +40,14 @@ final class Reviews {
   private final Batches batches;
   private final JobTransitions ledger;
   private final ReviewTable table;
+  private final WithheldSaves saves;
 
   Reviews(State state) {
     now = state.now;
     batches = state.batches;
     ledger = state.ledger;
     table = state.reviews;
+    saves = state.withheldSaves;
   }
 
   /**
@@ -55,7 +59,7 @@ final class Reviews {
     if (review.getDecided() || (review.getFailuresCount() > 0 && passed)) {
       return;
     }
-    ledger.keepProvisionalResult(job, verdict);
+    ledger.keepProvisionalResult(job, withSaveForRetry(job, verdict));
     if (now.format() >= 8 && wouldFailJob) {
       ledger.setReview(job, review);
     }
@@ -73,6 +77,13 @@ final class Reviews {
 
   /** A failure that only uses a retry leaves those of other machines open. */
   void onComplete(Started job, Verdict verdict) {
+    if (usesRetry(job, verdict)) {
+      if (Repeats.include(of(job), firstEpoch(job, of(job).getNextOn()))) {
+        endRepeats(job);
+      } else if (of(job).getNextOn().isEmpty()) {
+        saves.accept(job);
+      }
+    }
     ledger.dropProvisionalResult(job);
     if (job.review() != null) {
       Review rest = without(of(job), of(job).getNextOn()).build();
@@ -86,8 +97,10 @@ final class Reviews {
       return;
     }
     ledger.dropProvisionalResult(job);
-    table.keepVerdict(job, verdict);
-    Review.Builder review = without(of(job), machine);
+    Verdict own = withSaveForRetry(job, verdict);
+    Verdict kept = failureOn(job, machine).map(first -> relapse(job, first, own)).orElse(own);
+    table.keepVerdict(job, kept);
+    Review.Builder review = without(of(job), machine).setEndedSequence(job.checkpointSequence());
     if (of(job).getNextOn().equals(machine)) {
       // Failures are quick and passes slow, so one pass is to answer all the machines in doubt.
       review.getFailuresList().stream()
@@ -99,14 +112,36 @@ final class Reviews {
         .addFailuresBuilder()
         .setWorker(machine)
         .setEpoch(job.epoch())
+        .setFirstEpoch(firstEpoch(job, machine))
+        .setWithheldSave(kept.hasWithheldSave())
         .setStandsAtMs(now.clockMs() + SILENCE_MS);
     ledger.setReview(job, review.build());
   }
 
+  /** Keeps a withheld save only if a retry could resume from it. */
+  private static Verdict withSaveForRetry(Started job, Verdict verdict) {
+    WithheldSave save = verdict.getWithheldSave();
+    Verdict.Builder kept = verdict.toBuilder().clearWithheldSave();
+    if (save.getSequence() > job.checkpointSequence() && usesRetry(job, verdict)) {
+      kept.setWithheldSave(save.toBuilder().setFollows(job.checkpointSequence()));
+    }
+    return kept.build();
+  }
+
+  /** It takes the first failure's place, and the runs since then stay repeats, or stay retries. */
+  private Verdict relapse(Started job, OpenFailure first, Verdict again) {
+    Verdict.Builder kept = again.toBuilder();
+    if (!first.getWithheldSave()) {
+      kept.clearWithheldSave();
+    } else if (!again.hasWithheldSave()) {
+      kept.setWithheldSave(table.verdict(job, first.getEpoch()).getWithheldSave());
+    }
+    return kept.build();
+  }
+
   /** A second run has passed. On a machine that had failed the job, that shows it to be flaky. */
   void onPass(Started job, String machine, Verdict verdict) {
-    find(job, failure -> failure.getWorker().equals(machine))
-        .ifPresent(own -> stand(job, own, machine));
+    failureOn(job, machine).ifPresent(own -> stand(job, own, machine));
     if (of(job).getDecided()) {
       return;
     }
@@ -114,10 +149,37 @@ final class Reviews {
       decide(job, verdict, machine);
     } else {
       table.keepVerdict(job, verdict);
-      Review.Builder review = of(job).toBuilder();
+      Review.Builder review = of(job).toBuilder().setEndedSequence(job.checkpointSequence());
       review.getFailuresBuilderList().forEach(failure -> failure.setRefuted(true));
       ledger.setReview(job, review.setPassedEpoch(job.epoch()).setPassedOn(machine).build());
     }
+  }
+
+  /**
+   * Lets the retry follow a repeated try whose failure stands. The job does not run, or its lease
+   * is ending. A repeat that has had a checkpoint accepted must first reach its own end, since no
+   * run may resume from an older save.
+   */
+  void settle(Started job) {
+    OpenFailure failure = job.review() == null ? null : find(job, Repeats::stands).orElse(null);
+    if (failure == null
+        || job.hasProvisionalResult()
+        || job.checkpointSequence() != of(job).getEndedSequence()) {
+      return;
+    }
+    Verdict verdict = table.verdict(job, failure.getEpoch());
+    if (usesRetry(job, verdict)) {
+      countRetry(job, failure, verdict);
+      ledger.reroute(job, () -> endRepeats(job));
+    } else {
+      decide(job, verdict, "");
+    }
+  }
+
+  private void endRepeats(Started job) {
+    saves.accept(job);
+    Review rest = Repeats.without(of(job)).build();
+    ledger.setReview(job, rest.getFailuresCount() > 0 ? rest : null);
   }
 
   /** The deadline of a job that waits has come. */
@@ -138,7 +200,8 @@ final class Reviews {
     if (job == null || of(job).getDecided()) {
       return status;
     }
-    Predicate<OpenFailure> asked = failure -> failure.getEpoch() == inquiry.getEpoch();
+    Predicate<OpenFailure> asked =
+        failure -> failure.getEpoch() == inquiry.getEpoch() && !Repeats.stands(failure);
     find(job, asked).ifPresent(failure -> act(job, failure, inquiry));
     Optional<OpenFailure> open = find(job, asked);
     if (open.isPresent()) {
@@ -162,7 +225,7 @@ final class Reviews {
   /** The machine was found broken, so its failure of this job, if it has one, does not count. */
   void erase(Started job, String worker) {
     table.noteBroken(MachineIds.name(worker), now.wallMs());
-    if (find(job, failure -> failure.getWorker().equals(worker)).isEmpty()) {
+    if (failureOn(job, worker).isEmpty()) {
       return;
     }
     ledger.eraseFailedAttempts(job, MachineIds.name(worker));
@@ -172,13 +235,23 @@ final class Reviews {
   /** It uses a retry, or else it is the job's verdict. */
   private void stand(Started job, OpenFailure failure, String recorder) {
     Verdict verdict = table.verdict(job, failure.getEpoch());
-    if (usesRetry(job, verdict)) {
-      ledger.countRetry(job, false);
-      ledger.confirmFailedAttempt(job, failure.getEpoch(), verdict.getOutcome());
-      drop(job, failure.getWorker());
-    } else {
+    if (!usesRetry(job, verdict)) {
       decide(job, verdict, recorder);
+    } else if (Repeats.include(of(job), failure.getFirstEpoch())) {
+      Review standing = Repeats.standing(of(job), failure, now.clockMs() + SILENCE_MS);
+      ledger.reroute(job, () -> ledger.setReview(job, standing));
+      if (!job.isRunning()) {
+        settle(job);
+      }
+    } else {
+      countRetry(job, failure, verdict);
+      drop(job, failure.getWorker());
     }
+  }
+
+  private void countRetry(Started job, OpenFailure failure, Verdict verdict) {
+    ledger.countRetry(job, false);
+    ledger.confirmFailedAttempt(job, failure.getEpoch(), verdict.getOutcome());
   }
 
   private static boolean usesRetry(Started job, Verdict verdict) {
@@ -247,6 +320,15 @@ final class Reviews {
       return Stage.STAGE_RUNNING;
     }
     return job.isParked() ? Stage.STAGE_PASSED : Stage.STAGE_WAITING;
+  }
+
+  private static Optional<OpenFailure> failureOn(Started job, String machine) {
+    return find(job, failure -> failure.getWorker().equals(machine));
+  }
+
+  /** When that machine first failed the job, or else the epoch in hand. */
+  private static int firstEpoch(Started job, String machine) {
+    return failureOn(job, machine).map(OpenFailure::getFirstEpoch).orElse(job.epoch());
   }
 
   private static Optional<OpenFailure> find(Started job, Predicate<OpenFailure> test) {

@@ -19,7 +19,9 @@ import squall.core.proto.ObjectsReply;
 import squall.core.proto.OutputsQuery;
 import squall.core.proto.ResultFiles;
 import squall.core.proto.SourceInQueues;
+import squall.core.proto.WithheldSave;
 import squall.core.state.Batch;
+import squall.core.state.Checkpoints;
 import squall.core.state.ObjectRecords;
 import squall.core.state.PartitionView;
 import squall.core.state.Started;
@@ -131,7 +133,9 @@ final class ObjectReads {
     boolean leased = job != null && job.isRunning() && job.epoch() == object.epoch();
     return switch (object) {
       case ObjectName.Saved saved when job != null ->
-          (leased && saved.sequence() > job.checkpointSequence()) || checkpoint(job).equals(name);
+          (leased && saved.sequence() > job.checkpointSequence())
+              || checkpoint(job).equals(name)
+              || isWithheld(job, name);
       case ObjectName.Saved _ -> {
         Ended record = state.record(id.batch(), id.index());
         yield record != null && record.getCheckpoint().getObject().getName().equals(name);
@@ -140,6 +144,13 @@ final class ObjectReads {
           leased || job.hasProvisionalResult() || job.review() != null;
       case ObjectName.Output output -> isOfResult(output);
     };
+  }
+
+  private boolean isWithheld(Started job, String name) {
+    return state.withheldSaves(job).stream()
+        .filter(WithheldSave::getByReference)
+        .map(save -> Checkpoints.decode(save.getData(), save.getByReference(), save.getWrapped()))
+        .anyMatch(save -> save.getObject().getName().equals(name));
   }
 
   /** A list may name any of its attempt's objects, so they all stay. */

@@ -12,7 +12,9 @@ import squall.api.Checkpoint;
 import squall.api.CheckpointInfo;
 import squall.api.ObjectRef;
 import squall.core.model.Codecs;
+import squall.core.model.EntryLayout;
 import squall.core.model.Store;
+import squall.core.proto.WithheldSave;
 
 /**
  * Where checkpoints' bytes live. They stay in the log entry that brought them, and most are
@@ -79,6 +81,20 @@ public final class Checkpoints {
   Checkpoint readStored(long batch, int index, long sequence) {
     return checkpoint(
         sequence, Objects.requireNonNull(store.get(TableKeys.checkpoint(batch, index))));
+  }
+
+  /** Its bytes came with an earlier entry, so they go straight to the store. */
+  void accept(Started job, WithheldSave save) {
+    ByteString data = save.getData();
+    job.acceptCheckpoint(
+        save.getSequence(),
+        data.size(),
+        EntryLayout.checksum(data),
+        save.getByReference(),
+        save.getWrapped(),
+        now);
+    store.put(TableKeys.checkpoint(job.batchId(), job.index), data.toByteArray());
+    job.noteCheckpointStored();
   }
 
   /**

@@ -33,6 +33,7 @@ import squall.core.proto.UsageEntry;
 import squall.core.proto.UsageQuery;
 import squall.core.proto.Verdict;
 import squall.core.proto.WebhookEvent;
+import squall.core.proto.WithheldSave;
 
 /** All that a query may ask of a partition. Nothing here changes what it would do next. */
 public final class PartitionView {
@@ -142,6 +143,10 @@ public final class PartitionView {
   /** The job must have one. */
   public Map<String, Long> brokenMachines() {
     return state.reviews.brokenAtMs();
+  }
+
+  public List<WithheldSave> withheldSaves(Started job) {
+    return state.withheldSaves.of(job);
   }
 
   public Verdict provisionalResult(Started job) {

@@ -92,15 +92,26 @@ public final class Started {
 
   /** The data is at this offset of the entry that is being applied. */
   void acceptCheckpoint(FlatCheckpoints saves, int place, ApplyContext now, int offset) {
-    set(Column.CHECKPOINT_SEQUENCE, saves.sequence(place));
-    set(Column.CHECKPOINT_SIZE, saves.size(place));
-    set(Column.CHECKPOINT_CRC, saves.crc32c(place));
-    set(Column.CHECKPOINT_BY_REFERENCE, saves.byReference(place));
-    set(Column.CHECKPOINT_WRAPPED, saves.wrapped(place));
-    set(Column.CHECKPOINT_WALL_MS, now.wallMs);
+    acceptCheckpoint(
+        saves.sequence(place),
+        saves.size(place),
+        saves.crc32c(place),
+        saves.byReference(place),
+        saves.wrapped(place),
+        now);
     set(Column.CHECKPOINT_ENTRY, now.index);
     set(Column.CHECKPOINT_OFFSET, offset);
     set(Column.PROGRESSED, true);
+  }
+
+  void acceptCheckpoint(
+      long sequence, int size, int crc, boolean byReference, boolean wrapped, ApplyContext now) {
+    set(Column.CHECKPOINT_SEQUENCE, sequence);
+    set(Column.CHECKPOINT_SIZE, size);
+    set(Column.CHECKPOINT_CRC, crc);
+    set(Column.CHECKPOINT_BY_REFERENCE, byReference);
+    set(Column.CHECKPOINT_WRAPPED, wrapped);
+    set(Column.CHECKPOINT_WALL_MS, now.wallMs);
   }
 
   void noteCheckpointStored() {
@@ -325,6 +336,7 @@ public final class Started {
     if (!hasProvisionalResult() && review.getNextOn().isEmpty()) {
       review.getFailuresList().stream()
           .map(OpenFailure::getWorker)
+          .filter(worker -> !worker.isEmpty())
           .sorted()
           .forEach(placement::addNotOn);
     } else if (!hasProvisionalResult() || review.getDecided()) {

@@ -58,6 +58,7 @@ public final class State {
   final Attempts attempts;
   final ProvisionalResults provisionalResults;
   public final ReviewTable reviews;
+  public final WithheldSaves withheldSaves;
   public final StartedImage started;
 
   /** The serial number of the last batch at home here. */
@@ -102,6 +103,7 @@ public final class State {
     attempts = new Attempts(store, now);
     provisionalResults = new ProvisionalResults(store);
     reviews = new ReviewTable(store);
+    withheldSaves = new WithheldSaves(provisionalResults, reviews, checkpoints);
     outbox = new NoticeOutbox(store, now, queues, batches, image.getOutbox());
     losses = new SweepLosses(store, now);
     prerequisites = new Prerequisites(store, now, batches, families, outbox, losses);

@@ -73,6 +73,7 @@ public final class Checker {
       case FINISHED -> jobs.update(id, job -> rules.finished(job, event));
       case READ -> jobs.update(id, job -> rules.read(job, event));
       case UNSIGNED -> rules.sendingUnsigned(event);
+      case WITHHELD -> rules.sendingWithheld(event);
       case MARK -> mark(event);
       case BATCH -> batch(event.getBatch(), event.getAtMs());
       case JOINED -> holders.joined(event.getMachine(), event.getJoined(), event.getAtMs());

@@ -1,5 +1,7 @@
 package squall.rig.check;
 
+import java.util.HashSet;
+import java.util.Set;
 import squall.rig.history.SavePoint;
 
 /**
@@ -7,7 +9,10 @@ import squall.rig.history.SavePoint;
  * decide this, so it needs no clock, and records may come in any order.
  */
 final class CheckpointRules {
+  private record Withheld(String job, int writer, long sequence, int digest) {}
+
   private final Violations violations;
+  private final Set<Withheld> withheld = new HashSet<>();
 
   CheckpointRules(Violations violations) {
     this.violations = violations;
@@ -34,6 +39,16 @@ final class CheckpointRules {
     }
   }
 
+  /** Only such a save may take effect after its lease. Its record must come before the retry's. */
+  void withheld(String job, SavePoint save) {
+    withheld.add(new Withheld(job, save.getWriterEpoch(), save.getSequence(), save.getDigest()));
+  }
+
+  private boolean resumedWithheld(Attempt run) {
+    return withheld.contains(
+        new Withheld(run.job.id, run.resumedWriter, run.resumedSequence, run.resumedDigest));
+  }
+
   private void compareWithOthers(Attempt attempt) {
     for (Attempt other = attempt.job.attempts; other != null; other = other.next) {
       if (other.epoch < attempt.epoch) {
@@ -52,7 +67,8 @@ final class CheckpointRules {
     requireReached(later, earlier.resumedSequence, earlier.resumedDigest, earlier, "resumed from");
     if (earlier.resumedSequence != Attempt.UNKNOWN
         && later.resumedSequence > earlier.resumedSequence
-        && later.resumedWriter < earlier.epoch) {
+        && later.resumedWriter < earlier.epoch
+        && !resumedWithheld(later)) {
       violations.add(
           Promise.ONE_RESULT,
           later.job.id,

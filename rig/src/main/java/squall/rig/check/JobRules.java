@@ -125,6 +125,10 @@ final class JobRules {
         new Unsigned(event.getJob(), event.getEpoch(), event.getUnsigned().getDigest()));
   }
 
+  void sendingWithheld(Event event) {
+    checkpoints.withheld(event.getJob(), event.getWithheld());
+  }
+
   void released(JobHistory job, Event event) {
     requireHolder(job, event, "A release");
     reached(job, Stage.queued(event.getEpoch()), event);

@@ -61,10 +61,23 @@ public final class WorkerTap {
 
   public void sent(WorkerMessage message, long nowMs) {
     for (Report report : message.getReportsList()) {
+      noteWithheld(
+          report.hasRelease() ? report.getRelease().getProvisional() : report.getProvisional(),
+          nowMs);
       Event.Builder ifAccepted = ifAccepted(report, nowMs);
       if (ifAccepted != null) {
         unanswered.put(report.getId(), ifAccepted.setSentMs(firstSentMs(ifAccepted, nowMs)));
       }
+    }
+  }
+
+  private void noteWithheld(CompleteRequest failure, long nowMs) {
+    if (failure.hasWithheldSave()) {
+      CheckpointRequest save = failure.getWithheldSave();
+      history.accept(
+          event(save.getId(), save.getEpoch(), nowMs)
+              .setWithheld(Evidence.savePoint(save.getId(), save.getSequence(), save.getData()))
+              .build());
     }
   }
 

@@ -101,7 +101,7 @@ public final class Scorekeeper implements Findings {
       }
       case TROUBLE -> trouble(event.getTrouble());
       case READ -> followed += event.getRead().getFollowed() ? 1 : 0;
-      case FINISHED, UNSIGNED, JOINED, KIND_NOT_SET -> {}
+      case FINISHED, UNSIGNED, WITHHELD, JOINED, KIND_NOT_SET -> {}
     }
   }
 

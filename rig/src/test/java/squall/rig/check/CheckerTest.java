@@ -136,6 +136,18 @@ class CheckerTest {
     }
 
     @Test
+    void onlyTheSaveThatAFailureWithheldMayTakeEffectLate() {
+      Holder failed = story.grant("j", 1, 0);
+      failed.failWithholding(1).accepted();
+      story.after(40).grant("j", 2, 1);
+      story.after(40).grant("j", 3, 2, failed.checkpoint(1));
+      catchUp();
+      assertThat(checker.violations()).isEmpty();
+      story.after(40).grant("j", 4, 1, failed.checkpoint(2));
+      breaks(2, "Checkpoint 2 of epoch 1 was saved after");
+    }
+
+    @Test
     void anEpochIsGrantedTwiceEvenLongAfterTheEnd() {
       story.grant("j", 1, 0).complete().accepted();
       story.after(500).grant("j", 1, 1);

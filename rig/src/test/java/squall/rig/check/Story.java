@@ -57,8 +57,17 @@ public final class Story {
     }
 
     public Sent save(int sequence) {
+      return send(Report.newBuilder().setCheckpoint(request(sequence)));
+    }
+
+    public Sent failWithholding(int sequence) {
+      var failure = CompleteRequest.newBuilder().setExitCode(1).setWithheldSave(request(sequence));
+      return send(Report.newBuilder().setProvisional(failure));
+    }
+
+    private CheckpointRequest.Builder request(int sequence) {
       var save = CheckpointRequest.newBuilder().setId(job).setEpoch(epoch).setSequence(sequence);
-      return send(Report.newBuilder().setCheckpoint(save.setData(checkpoint(sequence).getData())));
+      return save.setData(checkpoint(sequence).getData());
     }
 
     public Sent complete() {

@@ -67,7 +67,7 @@ final class Reports {
         failure -> listener.failed(reportId, (Refusal) failure));
   }
 
-  CheckedReport checkpoint(CheckpointRequest request) {
+  CheckedReport.Checkpoint checkpoint(CheckpointRequest request) {
     JobId job = job(request.getId());
     if (!request.hasObject() && !request.hasFailures()) {
       return checkpoint(job, request.getEpoch(), request.getSequence(), request.getData());
@@ -90,12 +90,12 @@ final class Reports {
         request.hasFailures());
   }
 
-  static CheckedReport checkpoint(JobId job, int epoch, long sequence, ByteString data) {
+  static CheckedReport.Checkpoint checkpoint(JobId job, int epoch, long sequence, ByteString data) {
     requireSize("checkpoint", data.size(), Limits.CHECKPOINT_BYTES);
     return checkpoint(job, epoch, sequence, data, false, false);
   }
 
-  private static CheckedReport checkpoint(
+  private static CheckedReport.Checkpoint checkpoint(
       JobId job, int epoch, long sequence, ByteString data, boolean byReference, boolean wrapped) {
     if (sequence <= 0) {
       throw INVALID.because("A checkpoint's sequence starts at 1, and stays below 2^63.");
@@ -110,8 +110,24 @@ final class Reports {
   }
 
   CheckedReport provisional(CompleteRequest request) {
-    Finish.Builder finish = Finish.newBuilder().setVerdict(verdict(request)).setProvisional(true);
+    Verdict.Builder verdict = provisionalVerdict(request.getId(), request.getEpoch(), request);
+    Finish.Builder finish = Finish.newBuilder().setVerdict(verdict).setProvisional(true);
     return finish(request.getId(), request.getEpoch(), finish);
+  }
+
+  private Verdict.Builder provisionalVerdict(String id, int epoch, CompleteRequest request) {
+    Verdict.Builder verdict = verdict(request);
+    if (request.hasWithheldSave()) {
+      CheckedReport.Checkpoint save =
+          checkpoint(request.getWithheldSave().toBuilder().setId(id).setEpoch(epoch).build());
+      verdict
+          .getWithheldSaveBuilder()
+          .setSequence(save.sequence())
+          .setData(save.data())
+          .setByReference(save.byReference())
+          .setWrapped(save.wrapped());
+    }
+    return verdict;
   }
 
   private static Verdict.Builder verdict(CompleteRequest request) {
@@ -198,7 +214,8 @@ final class Reports {
             .setErased(request.getErased() && outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT)
             .setCancelled(request.getCancelled());
     if (request.hasProvisional()) {
-      finish.setForReview(verdict(request.getProvisional()));
+      finish.setForReview(
+          provisionalVerdict(request.getId(), request.getEpoch(), request.getProvisional()));
     }
     return finish(request.getId(), request.getEpoch(), finish);
   }

@@ -67,10 +67,11 @@ public final class References {
   }
 
   public static boolean anyIn(Verdict verdict) {
-    return verdict.hasStored()
-        && (verdict.getStored().hasLog()
-            || verdict.getStored().getReport().hasList()
-            || !ObjectName.in(verdict.getStored().getFiles()).isEmpty());
+    return verdict.getWithheldSave().getByReference()
+        || (verdict.hasStored()
+            && (verdict.getStored().hasLog()
+                || verdict.getStored().getReport().hasList()
+                || !ObjectName.in(verdict.getStored().getFiles()).isEmpty()));
   }
 
   public static void check(JobId job, int epoch, Verdict verdict) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import squall.api.Checkpoint;
 import squall.api.CountedThings;
 import squall.api.Lease;
 import squall.api.Outcome;
@@ -65,7 +66,10 @@ final class ScriptRunner implements Runner {
     } else {
       String output = Evidence.output(lease.getJobId(), lease.getEpoch(), fate.exitCode());
       scheduler.schedule(
-          fate.afterMs(), () -> copy.exitAsAProcess(AttemptResult.exited(fate.exitCode(), output)));
+          fate.afterMs(),
+          () ->
+              copy.exitAsAProcess(
+                  AttemptResult.exited(fate.exitCode(), output), fate.savesFirst()));
     }
     long timeoutMs = lease.getSpec().getTimeoutMs();
     if (timeoutMs > 0) {
@@ -128,8 +132,11 @@ final class ScriptRunner implements Runner {
     }
 
     /** The worker then holds the verdict for a moment, in case a shutdown caused it. */
-    void exitAsAProcess(AttemptResult ending) {
+    void exitAsAProcess(AttemptResult ending, boolean savesFirst) {
       if (!ended) {
+        if (savesFirst) {
+          events.savedUnasked(Checkpoint.newBuilder().setData(progress.checkpoint()).build());
+        }
         events.decided(ending);
       }
       exit(ending);
