@@ -180,7 +180,7 @@ final class StartedJobsTest {
         .setCheckpointWallMs(random.nextLong(centuriesMs))
         .setCheckpointCrc32C(random.nextInt())
         .setCheckpointEntry(random.nextLong(1L << 43))
-        .setCheckpointOffset(random.nextInt(Integer.MAX_VALUE))
+        .setCheckpointOffset(random.nextInt(1 << 30))
         .setCheckpointStored(random.nextBoolean())
         .build();
   }
