@@ -86,4 +86,7 @@ Three servers of two cores each, just restarted. The sweeps have 3 million rows 
 Exports are bound by parsing JSON into messages, one thread for each. Reaching 20 s needs an export that can be read in parallel.
 
 With 3,000 real jobs of 1,000 cases in each sweep, on ten shared cores with a folder as the store, `--cases` took 5.5 to 7.1 s, or 7.0 to 8.0 s with small heaps.
-`results --cases` took 8.6 s, JUnit 9.6 and an export 10.2. Those three fetch one job's list at a time, so a distant store will slow them. The worker peaked at 179 MiB.
+`results --cases` took 8.6 s, JUnit 9.6 and an export 10.2. The worker peaked at 179 MiB.
+
+Those three fetched one job's list at a time. They now fetch up to 16, or 4 MiB. For 1,000 jobs of 300 cases, on crowded cores with a folder as the store, `results --cases` went from 3.7 to 4.6 s
+to 2.0 to 2.2 s (three runs each, in turn), and an export from 3.2 to 1.8 s (one run), with the same memory. A distant store should gain more, and was not tried.

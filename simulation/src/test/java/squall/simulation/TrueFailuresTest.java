@@ -229,6 +229,7 @@ final class TrueFailuresTest {
 
   /** A known issue: journal/bugs/failing-sweep-idles-a-new-machine.md. */
   @Test
+  @Tag("known-issue")
   void aFailingSweepOnANewMachineStillWaitsForAFullOne() {
     fleet.full(Integer.MAX_VALUE);
     fleet.sound(4);
