@@ -22,7 +22,7 @@ the real code in `CounterexamplesTest`.
 | A promotion committed without the one voter that was asked | Ask learners too |
 | A learner held the best log, and could not be elected | Non-voters get only committed entries |
 
-The rule in full is in [the manual](../docs/replication.md#the-restart-rule). Its price was that a restart waited for any absent
+[The manual](../docs/replication.md#the-restart-rule) explains the rule, and `RestartPoll` has it in full. Its price was that a restart waited for any absent
 member, so at first a group voted out a member after 30 s of silence. That broke a promise, and [marks took its place](configured-majority.md), now with [incarnations](incarnations.md).
 
 ## What the model left out
