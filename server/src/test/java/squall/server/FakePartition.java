@@ -88,6 +88,11 @@ public final class FakePartition {
     releasesAtNextEntry = true;
   }
 
+  /** Writes what it holds in memory to its store. */
+  public void save() {
+    machine.save(log.entries.size());
+  }
+
   /** The next entries of servers are applied, but their senders are told "unknown". */
   public void loseAnswers(int entries) {
     answersToLose = entries;
@@ -165,7 +170,7 @@ public final class FakePartition {
     log.entries.add(command);
     ByteString reply = machine.apply(log.entries.size(), command, true).getFirst();
     if (machine.wantsSave()) {
-      machine.save(log.entries.size());
+      save();
     }
     return new Answer.Value(reply);
   }

@@ -136,6 +136,11 @@ public final class Records {
     } else {
       IntStream.range(0, groups).forEach(number -> unsaved.remove(new Group(batch.id, number)));
     }
+    uncache(batch.id);
+  }
+
+  private void uncache(long batch) {
+    cachedBatch = cachedBatch == batch ? 0 : cachedBatch;
   }
 
   long unsavedBytes() {
@@ -157,7 +162,7 @@ public final class Records {
       byte[] bytes = oldest.getValue().toByteArray();
       store.put(TableKeys.ended(oldest.getKey().batch, oldest.getValue().firstIndex()), bytes);
       unsavedBytes = Math.max(0, unsavedBytes - bytes.length);
-      cachedBatch = cachedBatch == oldest.getKey().batch ? 0 : cachedBatch;
+      uncache(oldest.getKey().batch);
     }
   }
 

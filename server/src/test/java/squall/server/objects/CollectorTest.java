@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import squall.api.FileSet;
 import squall.api.GetStoreRequest;
@@ -130,6 +131,22 @@ class CollectorTest {
     assertThat(desk.get(id).getCheckpoint().getObject()).isEqualTo(saved);
 
     desk.act(VERB_DELETE, id(id));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void keptCheckpointsGoWithTheirSweepThoughItsRecordsWereJustRead() {
+    String sweep = desk.submit(array("1-2").setJob(job("simulate").setKeepCheckpoint(true)));
+    for (Lease lease : depot.leaseAll()) {
+      depot.save(lease, 1);
+      depot.complete(lease, 1, Stored.newBuilder());
+    }
+    IntStream.range(0, 4).forEach(number -> depot.cluster.partition(number).save());
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).hasSize(2);
+
+    desk.act(VERB_DELETE, id(sweep));
     depot.pass(TEN_MINUTES_MS);
     assertThat(depot.objects()).isEmpty();
   }
