@@ -221,10 +221,15 @@ public final class Dispatcher {
     List<Pull> pulls =
         parking.find(shape, pull -> couldTake(pull, shape) && pull.admits(line), wanted);
     int woken = 0;
+    boolean progress = false;
     while (woken < pulls.size() && line.hasAvailable() && bytesInFlight < maxBytesInFlight) {
-      serve(pulls.get(woken++));
+      Pull pull = pulls.get(woken++);
+      long slotsBefore = pull.slots;
+      serve(pull);
+      // Pulls that stay as they were would be found again, and decline again, without end.
+      progress |= pull.slots != slotsBefore || pull.parked == null || !couldTake(pull, shape);
     }
-    if (woken > 0 && (pulls.size() == wanted || woken < pulls.size() || !line.hasAvailable())) {
+    if (progress && (pulls.size() == wanted || woken < pulls.size() || !line.hasAvailable())) {
       // When a hold or a cap lets many lines go, the board names only the first few.
       Line next = line.hasAvailable() ? line : line.nextSibling(pulls.getFirst().fitIfEmpty());
       if (next != null) {

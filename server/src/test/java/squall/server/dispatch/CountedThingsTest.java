@@ -264,6 +264,28 @@ class CountedThingsTest {
   }
 
   @Test
+  void aJobThatAnIdleMachineDeclinesIsNotOfferedToItWithoutEnd() {
+    ToyMachine gpus = fleet.add(hello("gpus", 8).putResources("gpu", 2));
+    fleet.submit(job("a", FOR_EVER_MS).putUse("gpu", 1), 1);
+    cluster.advance(500);
+    fleet.submit(job("a", 1_000).putUse("gpu", 2).setPriority(1), 1);
+    cluster.advance(500);
+    long idleSteps = stepsInASecond();
+
+    fleet.submit(job("a", 1_000).putUse("gpu", 1), 1);
+    cluster.advance(500);
+
+    assertThat(gpus.running).hasSize(1);
+    assertThat(stepsInASecond()).isLessThan(10 * idleSteps);
+  }
+
+  private long stepsInASecond() {
+    long before = cluster.world().steps();
+    cluster.advance(1_000);
+    return cluster.world().steps() - before;
+  }
+
+  @Test
   void aSingleCallGetsNoMoreThanItsFreeResources() {
     fleet.submit(job("a", 1).putUse("gpu", 2), 9);
     var request = LeaseRequest.newBuilder().setWorker("w").setSlots(9).putResources("gpu", 5);
