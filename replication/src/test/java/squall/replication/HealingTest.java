@@ -136,6 +136,22 @@ class HealingTest {
   }
 
   @Test
+  void aSupersededServerThatIsBackTakesADeadOnesPlace() {
+    SimCluster cluster = SimCluster.of(5, 2, 5);
+    Box a = cluster.box("a");
+    cluster.box("b").host.pause();
+    cluster.world.runFor(3_000);
+    cluster.box("c").losePower();
+    Box spare = cluster.newBox("");
+    cluster.within(2 * SILENCE_MS, () -> admitted(cluster, a, spare, 5));
+    spare.start();
+    cluster.box("b").host.resume();
+
+    cluster.within(3 * SILENCE_MS, () -> names(a).equals(List.of("a", "b", "d", "e", "f")));
+    assertThat(cluster.settle().problems()).isEmpty();
+  }
+
+  @Test
   void noServerIsRetiredWhileAReplicaIsInDoubt() {
     SimCluster cluster = SimCluster.of(4, 1, 3);
     Box wrong = cluster.leader(0);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import squall.replication.Tuning;
 import squall.replication.peers.Memberships;
@@ -77,7 +78,25 @@ final class Departures {
         plan.addRetired(retired);
       }
     }
+    fillVacancy(plan.getServersBuilderList());
     return plan.addAllRetired(retiring);
+  }
+
+  /**
+   * A superseded server that is back before it has left serves as the spare for a silent one. Its
+   * replicas may have nowhere else to go, and no other spare comes while its machine runs.
+   */
+  private void fillVacancy(List<Listing.Builder> servers) {
+    Optional<Listing.Builder> back =
+        servers.stream().filter(it -> it.getSuperseded() && roster.fit(it.getName())).findFirst();
+    Optional<Listing.Builder> silent =
+        servers.stream()
+            .filter(it -> !it.getLeaving() && roster.absentMs(it.getName()) >= tuning.vacantMs())
+            .findFirst();
+    if (back.isPresent() && silent.isPresent()) {
+      back.get().setLeaving(false).setSuperseded(false);
+      silent.get().setLeaving(true).setSuperseded(true);
+    }
   }
 
   /**
