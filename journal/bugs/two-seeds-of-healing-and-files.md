@@ -1,18 +1,15 @@
-# A dead server stays listed, and a checkpoint stays in the store
+# A dead server stays listed, a checkpoint stays in the store, and a front spins
 
-Two seeds fail at f29e9317. Neither loses data or answers wrongly, and neither has been traced to its cause.
+At 43e26ca3, five of the seeds 97000000 to 97001499 failed, none on safety. These three causes are mended.
 
-| Seed | What it shows |
-|---|---|
-| 96000255 | Five servers hold five replicas, and one dies for good. A spare joins, and the dead one holds nothing, but it is still listed five minutes later |
-| 96000849 | A job saves in the store and then fails. Ten minutes after the end, the store still holds that checkpoint. It is not known whether the collector or the check is wrong about a kept checkpoint |
+| Seeds | What showed | Cause | Mend | Test |
+|---|---|---|---|---|
+| 97000637, 97001099, 97001170 | A deleted job's kept checkpoint was in the store ten minutes later | `Records` caches the group that was read last, and a delete left that cache. On an idle cluster only the collector read it, and so kept it there | A delete drops the cache | `CollectorTest.keptCheckpointsGoWithTheirSweepThoughItsRecordsWereJustRead` |
+| 97001372 | With five replicas, a dead server stayed listed beside its spare | Two were silent, and the spare superseded the one that was only paused. That one could not leave, as its replicas had nowhere to go. And with five machines running, no second spare came | A superseded server that is back takes a silent one's place | `HealingTest.aSupersededServerThatIsBackTakesADeadOnesPlace` |
+| 97001170 | Its replay covered 43 simulated seconds in ten minutes | A line had a job, but had to leave its pool's permit to a more urgent one. The dispatcher offered it to the same idle pull 95,000 times a second | A line is offered again only if the last offer changed some pull | `CountedThingsTest.aJobThatAnIdleMachineDeclinesIsNotOfferedToItWithoutEnd` |
 
-## At 43e26ca3
-
-Of seeds 97000000 to 97001499, five fail, none on safety.
+No check saw the spin, since tasks take no simulated time. A real front would have used a whole core.
 
 | Seed | |
 |---|---|
-| 97000637, 97001099, 97001170 | A checkpoint stays in the store |
-| 97001372 | With five replicas, a dead server stays listed beside its spare |
 | 97000281 | With caps and a broken machine, one failing job is still being judged after five minutes. Its lease is renewed and its worker goes on asking. Not traced further |

@@ -1,6 +1,7 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashSet;
 import java.util.List;
@@ -58,6 +59,18 @@ final class BrokenMachinesTest {
     assertThat(fleet.jobs().getFirst().getAttemptsList())
         .filteredOn(Attempt::getErased)
         .hasSize(10);
+  }
+
+  /** A known issue: journal/bugs/lone-victim-runs-sixteen-times.md. */
+  @Test
+  void aLoneLongJobStillRunsManyTimes() {
+    fleet.passMs = 45_000;
+    fleet.broken(1);
+    fleet.submit(1);
+    fleet.lab.sim.await("a start", () -> fleet.jobs().getFirst().getEpoch() > 0);
+    fleet.sound(1);
+
+    assertThatThrownBy(fleet.lab.sim::awaitEnd).hasMessageContaining("1 jobs unfinished");
   }
 
   @Test
