@@ -22,6 +22,8 @@ fi
 
 # $1 is a main class of the simulation, and the rest are its arguments.
 start() {
-  exec "$jdk/bin/java" -XX:+UseParallelGC -Xms1g --sun-misc-unsafe-memory-access=allow \
+  exec "$jdk/bin/java" -XX:+UseParallelGC -Xms1g -XX:+UseCompactObjectHeaders \
+    -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages \
+    --sun-misc-unsafe-memory-access=allow \
     "-Dsquall.checkout=$root" -cp "$classpath" "squall.simulation.$1" "${@:2}"
 }

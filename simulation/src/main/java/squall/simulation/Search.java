@@ -14,7 +14,7 @@ import squall.simulation.Trial.Verdict;
 
 /** Runs a range of seeds on several threads, and says which failed and what the runs reached. */
 final class Search {
-  private static final int PROGRESS_EVERY = 5_000;
+  private static final int PROGRESS_EVERY = 1_000;
   private static final int LINE_CHARS = 400;
 
   private final long first;

@@ -2,10 +2,12 @@ package squall.simulation;
 
 import java.io.PrintStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import squall.api.GetJobsReply;
 import squall.api.GetJobsRequest;
@@ -239,10 +241,25 @@ public final class Simulation {
 
   private void giveUp(String what) {
     String detail =
-        "Waited in vain for %s, with %d jobs unfinished. %s"
-            .formatted(what, truth().unfinished(), servers.describe());
+        "Waited in vain for %s, with %d jobs unfinished. %s%s"
+            .formatted(what, truth().unfinished(), someUnfinished(), servers.describe());
     trace.fail(Check.RECOVERS, detail, null);
     trace.throwIfBreached();
+  }
+
+  /** Those that were granted most often. */
+  private String someUnfinished() {
+    return submitter.receipts().stream()
+        .flatMap(receipt -> receipt.ids().stream())
+        .map(truth()::job)
+        .filter(
+            job ->
+                job.getState() == JobState.JOB_STATE_QUEUED
+                    || job.getState() == JobState.JOB_STATE_RUNNING)
+        .sorted(Comparator.comparingLong(Job::getEpoch).reversed())
+        .limit(2)
+        .map(job -> "%s@%d is %s. ".formatted(job.getId(), job.getEpoch(), job.getState()))
+        .collect(Collectors.joining());
   }
 
   private void readBack(Job job, long sentMs) {

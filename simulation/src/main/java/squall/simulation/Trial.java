@@ -32,6 +32,9 @@ final class Trial {
   /** It takes many minutes of simulated time. */
   private static final int FILES_ONE_IN = 8;
 
+  /** In a second. A loop that never rests makes 95,000. */
+  private static final int SPINNING_STEPS = 80_000;
+
   private static final int READ_GAP_MS = 40;
   private static final int RESCUE_SLOTS = 48;
   private static final int LAST_SUBMISSIONS_MS = 3_000;
@@ -81,6 +84,7 @@ final class Trial {
 
   private void play() {
     stage.trace().note("%s", plan);
+    watchForSpinning();
     Follower follower =
         plan.following() ? new Follower(stage, new Wire(stage, simulation.servers())) : null;
     Nemesis nemesis = new Nemesis(stage, simulation.servers(), workers);
@@ -112,6 +116,7 @@ final class Trial {
     List<String> notifying = campaign.notifying();
     simulation.await(
         "the webhook", () -> notifying.stream().allMatch(stage.audit().webhooks()::knowsEndOf));
+    simulation.await("the last delivery", () -> simulation.truth().webhookEvents() == 0);
     if (follower != null) {
       simulation.await("the cursor", () -> follower.seen() == simulation.truth().submitted());
     }
@@ -136,6 +141,20 @@ final class Trial {
         && stage.oneIn(FILES_ONE_IN)) {
       new FilesTrial(simulation, nemesis).play();
     }
+  }
+
+  /** Tasks take next to no time, so no other check sees one that only queues itself again. */
+  private void watchForSpinning() {
+    long before = stage.world().steps();
+    stage.after(
+        1_000,
+        () -> {
+          long steps = stage.world().steps() - before;
+          stage
+              .trace()
+              .require(steps < SPINNING_STEPS, Check.BOUNDED, "%d tasks ran in a second.", steps);
+          watchForSpinning();
+        });
   }
 
   private void runPipelinesUnderFaults(Nemesis nemesis) {

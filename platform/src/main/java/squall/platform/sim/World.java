@@ -23,9 +23,15 @@ public final class World {
   /** The Unix time at which every world begins. */
   static final long EPOCH_MS = 1_800_000_000_000L;
 
+  private static final long SOON_MICROS = 5_000;
+
   private final SplittableRandom chance;
   private final RandomGenerator testRandom;
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
+
+  // Most events are due at once, and need not be sorted past all the timers that wait.
+  private final PriorityQueue<Event> soon = new PriorityQueue<>();
+  private final PriorityQueue<Event> later = new PriorityQueue<>();
+
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final List<Runnable> stepHooks = new ArrayList<>();
   private final SimNetwork network;
@@ -107,6 +113,10 @@ public final class World {
     checkState(running == null, "a task cannot run the world");
     long endMicros = nowMicros + limitMs * 1000;
     while (!condition.getAsBoolean()) {
+      PriorityQueue<Event> events =
+          later.isEmpty() || (!soon.isEmpty() && soon.element().compareTo(later.element()) < 0)
+              ? soon
+              : later;
       Event next = events.peek();
       if (next == null || next.atMicros() > endMicros) {
         nowMicros = endMicros;
@@ -124,6 +134,7 @@ public final class World {
   }
 
   void at(long atMicros, Runnable action) {
+    PriorityQueue<Event> events = atMicros - nowMicros < SOON_MICROS ? soon : later;
     events.add(new Event(atMicros, eventsQueued++, action));
   }
 

@@ -43,7 +43,7 @@ public enum Check {
   BACKUP,
   /** No accepted reference lacks its object, and in the end the store holds only what is needed. */
   OBJECTS,
-  /** What waits in a server for its partitions stays within that server's memory for it. */
+  /** What waits in a server for its partitions stays within its memory for it. No loop spins. */
   BOUNDED,
   /** No server halts, logs an error or gives an answer that its interface does not list. */
   NO_SERVER_ERROR,

@@ -168,6 +168,11 @@ public final class Truth {
     return hints().mapToLong(hints -> hints.getTotals().getRequeued()).sum();
   }
 
+  /** Those that are still to be delivered, or to be tried again. */
+  public long webhookEvents() {
+    return hints().mapToLong(hints -> hints.getTotals().getWebhookEvents()).sum();
+  }
+
   private Stream<Hints> hints() {
     return askAll(Query.newBuilder().setHints(HintsQuery.getDefaultInstance()))
         .map(QueryReply::getHints);

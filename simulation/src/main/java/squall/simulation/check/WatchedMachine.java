@@ -40,7 +40,7 @@ final class WatchedMachine implements ReplicatedStateMachine {
     this.partition = partition;
     this.machine = machine;
     reference = audit.truth().partition(partition);
-    applied = ask(hints()).getHints().getVersion();
+    applied = parse(ask(hints())).getHints().getVersion();
   }
 
   @Override
@@ -135,22 +135,28 @@ final class WatchedMachine implements ReplicatedStateMachine {
 
   private QueryReply compare(Query.Builder query) {
     QueryReply expected = reference.query(query);
-    QueryReply.Builder found = ask(query).toBuilder();
-    if (found.hasHints()) {
-      found.getHintsBuilder().clearDiskShort().clearMemory();
+    ByteString found = ask(query);
+    if (expected.hasHints()) {
+      QueryReply.Builder replicated = parse(found).toBuilder();
+      replicated.getHintsBuilder().clearDiskShort().clearMemory();
+      found = replicated.build().toByteString();
     }
-    if (!found.build().toByteString().equals(expected.toByteString())) {
+    if (!found.equals(expected.toByteString())) {
       String question = TextFormat.printer().emittingSingleLine(true).printToString(query);
-      audit.trace().note("Expected %s but found %s", expected, found);
+      audit.trace().note("Expected %s but found %s", expected, parse(found));
       fail(Check.REPLICAS_EQUAL, "gives another answer to " + question);
     }
     return expected;
   }
 
-  private QueryReply ask(Query.Builder query) {
+  private ByteString ask(Query.Builder query) {
     AtomicReference<ByteString> answer = new AtomicReference<>(ByteString.EMPTY);
     machine.query(query.clone().setAtOnce(true).build().toByteString(), answer::set);
-    return Codecs.parse(QueryReply.parser(), answer.get());
+    return answer.get();
+  }
+
+  private static QueryReply parse(ByteString answer) {
+    return Codecs.parse(QueryReply.parser(), answer);
   }
 
   private void fail(Check check, String what) {

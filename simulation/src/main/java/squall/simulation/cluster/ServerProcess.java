@@ -60,7 +60,8 @@ public final class ServerProcess {
     if (!refuses) {
       stage.audit().webhooks().taken(eventId, body);
     }
-    return Calls.after(transport, stage.anyScale(1, 2_000))
+    return CompletableFuture.completedFuture(stage.anyScale(1, 2_000))
+        .thenComposeAsync(ms -> Calls.after(transport, ms), transport)
         .thenApply(_ -> refuses ? "HTTP 500" : "");
   }
 
