@@ -135,8 +135,9 @@ class HealingTest {
     cluster.settle();
   }
 
-  @Test
-  void aSupersededServerThatIsBackTakesADeadOnesPlace() {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aSupersededServerThatIsBackTakesADeadOnesPlace(boolean declaredLost) {
     SimCluster cluster = SimCluster.of(5, 2, 5);
     Box a = cluster.box("a");
     cluster.box("b").host.pause();
@@ -145,6 +146,10 @@ class HealingTest {
     Box spare = cluster.newBox("");
     cluster.within(2 * SILENCE_MS, () -> admitted(cluster, a, spare, 5));
     spare.start();
+    if (declaredLost) {
+      cluster.within(
+          SILENCE_MS, () -> cluster.remove(a, cluster.box("c"), true) instanceof Answer.Value);
+    }
     cluster.box("b").host.resume();
 
     cluster.within(3 * SILENCE_MS, () -> names(a).equals(List.of("a", "b", "d", "e", "f")));

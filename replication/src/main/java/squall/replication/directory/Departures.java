@@ -83,8 +83,8 @@ final class Departures {
   }
 
   /**
-   * A superseded server that is back before it has left serves as the spare for a silent one. Its
-   * replicas may have nowhere else to go, and no other spare comes while its machine runs.
+   * A superseded server that is back before it has left serves as the spare for a silent or lost
+   * one. Its replicas may have nowhere else to go, and no other spare comes while its machine runs.
    */
   private void fillVacancy(List<Listing.Builder> servers) {
     Optional<Listing.Builder> back =
@@ -93,9 +93,10 @@ final class Departures {
         servers.stream()
             .filter(it -> !it.getLeaving() && roster.absentMs(it.getName()) >= tuning.vacantMs())
             .findFirst();
-    if (back.isPresent() && silent.isPresent()) {
+    boolean tooFew = roster.tooFewStay();
+    if (back.isPresent() && (tooFew || silent.isPresent())) {
       back.get().setLeaving(false).setSuperseded(false);
-      silent.get().setLeaving(true).setSuperseded(true);
+      silent.filter(_ -> !tooFew).ifPresent(it -> it.setLeaving(true).setSuperseded(true));
     }
   }
 
