@@ -10,6 +10,6 @@ At 43e26ca3, five of the seeds 97000000 to 97001499 failed, none on safety. Thes
 
 No check saw the spin, since tasks take no simulated time. A real front would have used a whole core.
 
-| Seed | |
-|---|---|
-| 97000281 | With caps and a broken machine, one failing job is still being judged after five minutes. Its lease is renewed and its worker goes on asking. Not traced further |
+The first mend of the spare was too narrow. In seed 110002697 the dead server had been declared lost, so none was silent. A superseded server now also stays if too few others would.
+
+Seed 97000281 is [a broken machine's only victim](lone-victim-runs-sixteen-times.md).

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +64,7 @@ final class BrokenMachinesTest {
 
   /** A known issue: journal/bugs/lone-victim-runs-sixteen-times.md. */
   @Test
+  @Tag("known-issue")
   void aLoneLongJobStillRunsManyTimes() {
     fleet.passMs = 45_000;
     fleet.broken(1);
