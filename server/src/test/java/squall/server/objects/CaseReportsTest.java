@@ -5,24 +5,31 @@ import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.job;
 
+import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Ability;
 import squall.api.Case;
 import squall.api.CaseCounts;
 import squall.api.CaseReport;
 import squall.api.CaseState;
+import squall.api.Checkpoint;
+import squall.api.CheckpointRequest;
 import squall.api.FailedCases;
 import squall.api.GetSweepRequest;
 import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
+import squall.api.Limits;
 import squall.api.ListCasesRequest;
 import squall.api.NewObject;
 import squall.api.ObjectRef;
 import squall.api.RerunRequest;
+import squall.api.SavedFailures;
 import squall.api.Stored;
 import squall.api.SubmitRequest;
 import squall.api.Verb;
@@ -115,6 +122,37 @@ class CaseReportsTest {
     depot.pass(61_000);
 
     assertThat(depot.lease().getAttempts(0).getFailedCases().getNamesList()).containsExactly("crc");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSavesFailuresReachTheNextHolderAndAreNoPartOfItsBytes(boolean inStore) {
+    String id = desk.submit(suite.setKeepCheckpoint(true));
+    Lease first = depot.lease();
+    var save = CheckpointRequest.newBuilder().setId(id).setEpoch(first.getEpoch()).setSequence(1);
+    if (inStore) {
+      save.setObject(depot.uploadCheckpoint(first, 1));
+    } else {
+      save.setData(ByteString.copyFrom(new byte[9]));
+    }
+    var leases = depot.cluster.front(0).leases();
+    var failures =
+        SavedFailures.newBuilder().addAllKeys(Collections.nCopies(Limits.SAVED_FAILURES, 1L));
+    CheckpointRequest most = save.setFailures(failures).build();
+    CheckpointRequest tooMany = save.setFailures(failures.addKeys(2)).build();
+
+    assertRefused(413, () -> depot.cluster.call(leases::saveCheckpoint, tooMany));
+    depot.cluster.call(leases::saveCheckpoint, most);
+    depot.pass(Depot.TEN_MINUTES_MS);
+    Lease next = depot.lease();
+
+    assertThat(next.getCheckpoint())
+        .returns(most.getFailures(), Checkpoint::getFailures)
+        .returns(most.getData(), Checkpoint::getData)
+        .returns(most.getObject(), Checkpoint::getObject);
+    assertThat(depot.objects()).hasSize(inStore ? 1 : 0);
+    depot.complete(next, 1, Stored.newBuilder());
+    assertThat(desk.get(id).getCheckpoint().getSize()).isEqualTo(9);
   }
 
   @Test
