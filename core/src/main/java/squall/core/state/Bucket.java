@@ -37,6 +37,7 @@ public final class Bucket {
             .thenComparing(Kind::suspect)
             .thenComparing(Kind::awaiting)
             .thenComparing(Kind::storedCheckpoint)
+            .thenComparing(kind -> kind.placement != null)
             .thenComparing(Kind::placementBytes, ByteString.unsignedLexicographicalComparator());
 
     public Kind(int priority, boolean held, boolean suspect, int slots, int memoryMib) {
