@@ -1,0 +1,51 @@
+"""The known issues and the tests that are expected to fail name each other."""
+
+import re
+import unittest
+from pathlib import Path
+
+PROJECT = Path(__file__).resolve().parents[2]
+README = PROJECT / "README.md"
+PAGE = PROJECT / "docs/known-issues.md"
+
+TABLE = re.compile(r"^\|---.*\n((?:\|.*\n)+)", re.MULTILINE)
+LINK = re.compile(r'\]\((\S+) "(\w+)"\)')
+MARKS = {
+    "*/src/test/java/**/*.java": re.compile(r'@Tag\("known-issue"\).*?void (\w+)', re.DOTALL),
+    "faults/test_*.py": re.compile(r"@KnownIssue\(.*?def (\w+)", re.DOTALL),
+}
+
+Test = tuple[Path, str]
+
+
+def expected_to_fail() -> set[Test]:
+    return {
+        (source, name)
+        for sources, mark in MARKS.items()
+        for source in PROJECT.glob(sources)
+        for name in mark.findall(source.read_text("utf-8"))
+    }
+
+
+def links_by_row() -> dict[str, set[Test]]:
+    """The README's later tables say where the promises end, and list no bugs."""
+    _, section = README.read_text("utf-8").split("\n## Known issues\n")
+    tables = {README: TABLE.findall(section)[:1], PAGE: TABLE.findall(PAGE.read_text("utf-8"))}
+    return {
+        row: {((page.parent / path).resolve(), name) for path, name in LINK.findall(row)}
+        for page, found in tables.items()
+        for table in found
+        for row in table.splitlines()
+    }
+
+
+class KnownIssuesTest(unittest.TestCase):
+    maxDiff = None
+
+    def test_each_links_to_tests_that_are_expected_to_fail(self) -> None:
+        marked = expected_to_fail()
+        untested = [row for row, tests in links_by_row().items() if not tests or tests - marked]
+        self.assertEqual(untested, [])
+
+    def test_each_test_that_is_expected_to_fail_has_a_row(self) -> None:
+        self.assertEqual(expected_to_fail().difference(*links_by_row().values()), set())
