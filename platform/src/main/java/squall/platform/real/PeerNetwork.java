@@ -63,8 +63,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private volatile PeerGuard guard = PeerGuard.NONE;
 
   /** Binds the port at once, but lets callers wait until {@link #listen}. */
-  PeerNetwork(PeerSettings self, int threads, Tick tick, Consumer<Throwable> onBug)
-      throws IOException {
+  PeerNetwork(PeerSettings self, int threads, Consumer<Throwable> onBug) throws IOException {
     this.self = self;
     this.onBug = onBug;
     this.tls = self.tls() == null ? null : PeerTls.load(self.tls());
@@ -77,10 +76,6 @@ public final class PeerNetwork implements Network, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("peers", true), EpollIoHandler.newFactory());
     this.listener = bind(local);
-    // A call passes here eight times, so only a server with few cores saves them by resting.
-    if (threads == 1) {
-      tick.pace(loops.next(), Tick.SHORT_MS);
-    }
   }
 
   @Override

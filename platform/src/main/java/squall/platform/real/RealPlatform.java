@@ -34,7 +34,6 @@ public final class RealPlatform implements Platform, AutoCloseable {
   private final FileChannel lock;
   private final BootMemory bootMemory;
   private final PeerNetwork network;
-  private final Tick tick = new Tick();
   private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
 
   /** The new process gets this thread's priority, and not that of a background loop. */
@@ -61,10 +60,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
     try {
       network =
           new PeerNetwork(
-              peers,
-              Math.clamp(cores() / 3, 1, 4),
-              tick,
-              bug -> halt("The peer network failed", bug));
+              peers, Math.clamp(cores() / 3, 1, 4), bug -> halt("The peer network failed", bug));
     } catch (IOException e) {
       lock.close();
       folder.close();
@@ -80,25 +76,20 @@ public final class RealPlatform implements Platform, AutoCloseable {
 
   @Override
   public Loop newLoop(String name) {
-    return newLoop(name, Tick.SHORT_MS);
-  }
-
-  private Loop newLoop(String name, int restMs) {
     ThreadLoop loop =
-        new ThreadLoop(
-            name, tick, restMs, failure -> halt("A task of " + name + " failed", failure));
+        new ThreadLoop(name, failure -> halt("A task of " + name + " failed", failure));
     loops.add(loop);
     return loop;
   }
 
   @Override
   public Loop newDiskLoop(String name) {
-    return newLoop(name, Tick.LONG_MS);
+    return newLoop(name);
   }
 
   @Override
   public Loop newBackgroundLoop(String name) {
-    Loop loop = newLoop(name, 0);
+    Loop loop = newLoop(name);
     loop.execute(Niceness::lowerThisThread);
     return loop;
   }
@@ -191,10 +182,6 @@ public final class RealPlatform implements Platform, AutoCloseable {
   /** With less free space than this, the store works harder to give space back. */
   public void setDiskReserve(long bytes) {
     reserveBytes = bytes;
-  }
-
-  public Tick tick() {
-    return tick;
   }
 
   public List<ThreadLoop> loops() {

@@ -27,8 +27,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final PriorityQueue<Scheduled> timers = new PriorityQueue<>();
   private final RandomGenerator random = new SplittableRandom();
   private final AtomicBoolean asleep = new AtomicBoolean();
-  private final Tick tick;
-  private final long restNanos;
+
   private final Thread thread;
   private volatile boolean closed;
   private volatile long busyNanos;
@@ -37,13 +36,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   /** Starts the thread. If a task throws, the loop ends and {@code onFailure} is told. */
   public ThreadLoop(String name, Consumer<Throwable> onFailure) {
-    this(name, new Tick(), 0, onFailure);
-  }
 
-  /** While the tick is on, it rests after each turn of work, but not past its next timer. */
-  ThreadLoop(String name, Tick tick, int restMs, Consumer<Throwable> onFailure) {
-    this.tick = tick;
-    restNanos = restMs * NANOS_IN_MS;
     thread =
         Thread.ofPlatform()
             .name(name)
@@ -112,23 +105,17 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   private void run() {
     long busy = 0;
-    boolean worked = false;
+
     long now = nowNanos();
     while (!closed) {
       long began = now;
       queueDueTimers(now);
-      worked |= !tasks.isEmpty();
       boolean drained = runSomeTasks();
       now = nowNanos();
       busy += now - began;
       busyNanos = busy;
       if (drained) {
-        if (worked && tick.isOn()) {
-          LockSupport.parkNanos(Math.min(restNanos, untilNextTimer(now)));
-        } else {
-          sleep(now);
-        }
-        worked = false;
+        sleep(now);
         now = nowNanos();
       }
     }

@@ -102,7 +102,6 @@ public final class SquallServer {
                 front.objects().pins())
             .bindService());
     new Metrics(registry).addAll(platform, node, front.fleets(), divergences, tls);
-    api.drive(platform.tick());
     api.checkPositions(positions(config, SignedPositions.FOR_CALLERS_BYTES));
     api.start(services, () -> node.caughtUp() && !shouldBeAvoided());
     // Last, since on a starved server catching up would leave this thread little of the processor.

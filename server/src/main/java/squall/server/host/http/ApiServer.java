@@ -41,7 +41,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import squall.platform.real.Tick;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.TokenCheck;
 import squall.server.host.transport.Acceptor;
@@ -52,6 +51,9 @@ import squall.server.host.transport.Positions;
 
 /** A server's one port for clients: every service in every protocol, health and metrics. */
 public final class ApiServer implements AutoCloseable {
+  /** They send it a message in about every millisecond. */
+  private static final int MANY_WORKERS_PER_LOOP = 5_000;
+
   /**
    * Where to listen, and how much to take on.
    *
@@ -105,6 +107,9 @@ public final class ApiServer implements AutoCloseable {
             threads.entryMs(),
             options.callBytes(),
             options.unsentBytes() / options.threads());
+    int crowd = MANY_WORKERS_PER_LOOP * options.threads();
+    workerLoops.forEach(
+        loop -> guard.restWhile((EventLoop) loop, () -> guard.openStreams() >= crowd));
     largeReplies = threads.background();
     gauge("squall.connections", "Clients' connections.", connections::open);
     gauge(
@@ -203,14 +208,6 @@ public final class ApiServer implements AutoCloseable {
 
   public int workers() {
     return guard.openStreams();
-  }
-
-  /** Its count of workers turns the tick on, and all its loops keep it. */
-  public void drive(Tick tick) {
-    tick.follow(guard::openStreams);
-    workerLoops.forEach(loop -> tick.pace(loop, Tick.LONG_MS));
-    callerLoops.forEach(
-        loop -> tick.pace(loop, Tick.LONG_MS, () -> guard.isHurried((EventLoop) loop)));
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -70,9 +71,9 @@ public final class CallGuard {
     return new ClientConnection(channel, loopOf(channel.eventLoop()));
   }
 
-  /** Whether handshakes or large messages, which take many turns, are under way on this loop. */
-  public boolean isHurried(EventLoop thread) {
-    return loopOf(thread).isHurried();
+  /** See {@link Rests}. */
+  public void restWhile(EventLoop thread, BooleanSupplier crowded) {
+    thread.execute(new Rests(loopOf(thread), crowded));
   }
 
   /** Throws a refusal unless this server takes such a call on that connection. */

@@ -67,6 +67,7 @@ final class CallLoop {
     hurriedMs = nowMs();
   }
 
+  /** Whether handshakes or large messages, which take many turns, are under way. */
   boolean isHurried() {
     return nowMs() - hurriedMs < HURRIED_MS;
   }

@@ -205,9 +205,6 @@ final class SingleCall extends IncomingCall {
       refund(charged);
       loop.unsent.add(connection, bytes);
     }
-    if (callClass == CallClass.PAGE && replyBytes > SMALLEST_PAGE_BYTES) {
-      loop.hurry();
-    }
     end(Status.Code.OK);
     Runnable sent =
         () -> {
