@@ -77,7 +77,7 @@ public final class BufferedKeyspace implements Keyspace {
 
   /** The store has taken the oldest frozen layer. */
   public void thaw() {
-    layers.removeFirst();
+    layers.removeFirst().discard();
     layers.getFirst().below = stored;
   }
 

@@ -103,6 +103,14 @@ final class Layer implements OrderedReads {
     };
   }
 
+  /**
+   * Empties a layer that is no longer read. The collector would otherwise take its newest values
+   * for live until it next marks the whole heap, and those are most of a save.
+   */
+  void discard() {
+    writes.clear();
+  }
+
   private byte @Nullable [] clearedUntil(byte[] key) {
     Map.Entry<byte[], byte[]> range = cleared.floorEntry(key);
     return range != null && before(key, range.getValue()) ? range.getValue() : null;

@@ -54,6 +54,10 @@ final class Writes {
     return tables.get(table).put(key, value);
   }
 
+  void clear() {
+    tables.stream().filter(table -> !table.isEmpty()).forEach(Map::clear);
+  }
+
   void clear(byte[] from, byte[] to) {
     for (int table = tableOf(from); table <= lastTableBefore(to); table++) {
       if (!tables.get(table).isEmpty()) {
