@@ -26,8 +26,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import squall.api.ResultData;
-import squall.server.call.LoneJobs;
 import squall.server.call.Refusal;
+import squall.server.call.UnparsedJobs;
 import squall.server.host.transport.Parts;
 
 /**
@@ -76,7 +76,7 @@ final class JsonReader {
     try (JsonParser json = STRICT.createParser(body)) {
       JsonReader reader = new JsonReader(json, body.length, exactText);
       reader.request(prototype.getDescriptorForType());
-      return new Parsed(LoneJobs.parseRequest(prototype, reader.wire.finish()), reader.nulls);
+      return new Parsed(UnparsedJobs.parseRequest(prototype, reader.wire.finish()), reader.nulls);
     } catch (IOException e) {
       throw JsonRequests.invalid(
           "The body is not valid JSON",

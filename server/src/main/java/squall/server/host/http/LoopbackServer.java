@@ -95,7 +95,7 @@ public final class LoopbackServer implements AutoCloseable {
     }
   }
 
-  /** The port leaves a lone job as bytes, which only the real service can read. */
+  /** The port leaves submitted jobs as bytes, which only the real service can read. */
   @SuppressWarnings("unchecked") // It keeps the request's type.
   private static <Q> Q whollyParsed(Q request) {
     return request instanceof SubmitRequest submit

@@ -25,8 +25,8 @@ import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
 import squall.api.Methods;
 import squall.api.Role;
-import squall.server.call.LoneJobs;
 import squall.server.call.Refusal;
+import squall.server.call.UnparsedJobs;
 import squall.server.host.security.Access;
 
 /** One method of the API: its handler, who may call it, its class and its meters. */
@@ -119,7 +119,7 @@ public final class ApiMethod {
   Message parse(byte[] bytes) {
     Parts.check(prototype.getDescriptorForType(), bytes);
     try {
-      return LoneJobs.parseRequest(prototype, UnsafeByteOperations.unsafeWrap(bytes));
+      return UnparsedJobs.parseRequest(prototype, UnsafeByteOperations.unsafeWrap(bytes));
     } catch (IOException e) {
       throw Refusal.Kind.INVALID.because(
           "The request is not a valid %s: %s"

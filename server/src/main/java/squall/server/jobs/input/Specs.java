@@ -36,20 +36,18 @@ public final class Specs {
 
   /** Checks the part that differs from job to job. */
   public static void checkCommand(JobSpec job) {
-    checkWords(job);
+    checkWords(job.getCommandList());
     checkSize(job.getSerializedSize());
   }
 
-  public static void checkWords(JobSpec job) {
-    if (job.getCommandCount() == 0 || job.getCommand(0).isEmpty()) {
+  public static void checkWords(List<String> command) {
+    if (command.isEmpty() || command.getFirst().isEmpty()) {
       throw INVALID.because(
           "The `command` is empty. Give the program and its arguments, such as [\"echo\","
               + " \"hi\"].");
     }
-    for (int i = 0; i < job.getCommandCount(); i++) {
-      Checks.noNul("the command", job.getCommand(i));
-      // The message keeps the form last asked for, and bytes are far quicker to measure and write.
-      var _ = job.getCommandBytes(i);
+    for (String word : command) {
+      Checks.noNul("the command", word);
     }
   }
 

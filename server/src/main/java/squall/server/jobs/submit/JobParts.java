@@ -21,7 +21,7 @@ import squall.server.call.Refusal;
  */
 record JobParts(ByteString own, Variables variables, ByteString rest) {
   private static final int WITH_LENGTH = WireFormat.WIRETYPE_LENGTH_DELIMITED;
-  private static final int COMMAND = JobSpec.COMMAND_FIELD_NUMBER << 3 | WITH_LENGTH;
+  static final int COMMAND = JobSpec.COMMAND_FIELD_NUMBER << 3 | WITH_LENGTH;
   private static final int VARIABLE = JobSpec.ENV_FIELD_NUMBER << 3 | WITH_LENGTH;
   private static final int NAME = JobSpec.NAME_FIELD_NUMBER << 3 | WITH_LENGTH;
   private static final int TAG = JobSpec.TAGS_FIELD_NUMBER << 3 | WITH_LENGTH;

@@ -19,8 +19,8 @@ import squall.core.proto.NewBatch;
 import squall.core.proto.Order;
 import squall.core.proto.Page;
 import squall.core.proto.Submit;
-import squall.server.call.LoneJobs;
 import squall.server.call.Refusal;
+import squall.server.call.UnparsedJobs;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.Specs;
@@ -29,9 +29,9 @@ import squall.server.objects.FileSettings;
 
 /**
  * Turns a submission into batches: runs of jobs that differ only in their command. Every submitted
- * job passes through here, so each is serialized once and never rebuilt. Its command comes first in
- * those bytes, encoded just as a row is, and the rest are its settings, which need checking only
- * where they differ from the job before. A job that is a run by itself is sent as a single job.
+ * job passes through here, so none is rebuilt. Its command comes first in its bytes, encoded just
+ * as a row is, and the rest are its settings, which are parsed only where they differ from the job
+ * before. A job that is a run by itself is sent as a single job.
  */
 final class PlainJobs {
   private final Token token;
@@ -41,7 +41,10 @@ final class PlainJobs {
   private final Submit.Builder submit = Submit.newBuilder();
   private final Digest digest = new Digest();
 
-  private byte[] lastSettings = new byte[0];
+  // The last job that was parsed, and its bytes after the command.
+  private JobSpec last = JobSpec.getDefaultInstance();
+  private ByteString lastSettings = ByteString.EMPTY;
+
   private JobSpec spec = JobSpec.getDefaultInstance();
   private RowPages commands = new RowPages();
 
@@ -54,41 +57,47 @@ final class PlainJobs {
 
   /** The order to save a submission, with its digest. */
   static Order.Builder order(SubmitRequest request, Token token, SharedSettings shared) {
-    ByteString lone = LoneJobs.of(request).orElse(null);
-    if (lone == null && request.getJobsCount() == 0) {
+    List<ByteString> given = UnparsedJobs.of(request);
+    if (given.isEmpty()) {
       throw INVALID.because("The submission has no `jobs`.");
     }
     Checks.atMost(
         "Jobs in one submission (split it, or make it a sweep)",
-        request.getJobsCount(),
+        given.size(),
         Limits.JOBS_IN_SUBMISSION);
     PlainJobs jobs = new PlainJobs(request.getFiles(), token, shared);
-    if (lone == null) {
-      jobs.addAll(request.getJobsList());
-    } else if (!jobs.addSingle(lone.toByteArray())) {
-      jobs.add(JobParts.parse(lone));
-    }
+    jobs.addAll(given);
     jobs.endBatch();
     return Order.newBuilder()
         .setSubmit(jobs.submit.setFiles(jobs.files.bytes()))
         .setDigest(jobs.digest.finish());
   }
 
-  private void addAll(List<JobSpec> jobs) {
-    boolean startsRun = true;
+  private void addAll(List<ByteString> jobs) {
+    if (jobs.size() == 1) {
+      if (!addSingle(jobs.getFirst().toByteArray())) {
+        add(JobParts.parse(jobs.getFirst()));
+      }
+      return;
+    }
+    JobSpec before = null;
+    JobSpec next = null;
     for (int i = 0; i < jobs.size(); i++) {
-      JobSpec job = jobs.get(i);
-      boolean endsRun = i + 1 == jobs.size() || differ(job, jobs.get(i + 1));
+      CommandRow row = commands.rows() == 0 ? null : CommandRow.before(lastSettings, jobs.get(i));
+      JobSpec job = row != null ? last : next != null ? next : JobParts.parse(jobs.get(i));
+      boolean startsRun = row == null && (before == null || differ(before, job));
+      next = startsRun && i + 1 < jobs.size() ? JobParts.parse(jobs.get(i + 1)) : null;
+      boolean alone = startsRun && (next == null || differ(job, next));
       try {
-        if (!startsRun || !endsRun || !addSingle(job.toByteArray())) {
+        if (row != null) {
+          addLikeLast(row);
+        } else if (!alone || !addSingle(jobs.get(i).toByteArray())) {
           add(job);
         }
       } catch (Refusal refusal) {
-        throw jobs.size() == 1
-            ? refusal
-            : refusal.kind().because("In jobs[" + i + "]: " + refusal.getMessage());
+        throw refusal.kind().because("In jobs[" + i + "]: " + refusal.getMessage());
       }
-      startsRun = endsRun;
+      before = job;
     }
   }
 
@@ -147,7 +156,7 @@ final class PlainJobs {
     Predicate<String> isSet =
         name -> own.containsEnv(name) || settings.variableNames.contains(name);
     Checks.passes(() -> scripts.check(spec, own.getCommandList(), isSet));
-    Specs.checkWords(own);
+    Specs.checkWords(own.getCommandList());
     Specs.checkOwn(own, spec.getSecretsList());
   }
 
@@ -156,12 +165,20 @@ final class PlainJobs {
     Specs.checkCommand(job);
     byte[] bytes = job.toByteArray();
     int split = new FieldCursor(bytes, 0).skipAll(JobSpec.COMMAND_FIELD_NUMBER);
-    if (commands.rows() == 0
-        || !Arrays.equals(bytes, split, bytes.length, lastSettings, 0, lastSettings.length)) {
-      lastSettings = Arrays.copyOfRange(bytes, split, bytes.length);
+    ByteString settings = UnsafeByteOperations.unsafeWrap(bytes, split, bytes.length - split);
+    if (commands.rows() == 0 || !settings.equals(lastSettings)) {
       adopt(job);
     }
+    last = job;
+    lastSettings = settings;
     commands.add(UnsafeByteOperations.unsafeWrap(bytes, 0, split));
+  }
+
+  private void addLikeLast(CommandRow row) {
+    Checks.passes(() -> scripts.check(last, row.words(), last::containsEnv));
+    Specs.checkWords(row.words());
+    Specs.checkSize(row.bytes().size() + lastSettings.size());
+    commands.add(row.bytes());
   }
 
   /** Settings that were only written differently, as with maps in another order, share a batch. */

@@ -28,7 +28,7 @@ import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
 import squall.api.SubmitRequest;
 import squall.api.json.JsonPrinter;
-import squall.server.call.LoneJobs;
+import squall.server.call.UnparsedJobs;
 
 /** Holds our JSON against that of protobuf's own library, for every call of the API. */
 class JsonFormTest {
@@ -66,8 +66,9 @@ class JsonFormTest {
     JobSpec job = JobSpec.newBuilder().addCommand("t").putEnv("A", "v".repeat(valueBytes)).build();
     SubmitRequest sent = SubmitRequest.newBuilder().addJobs(job).build();
 
-    assertThat(LoneJobs.of((SubmitRequest) AsJson.request(sent, JsonFormat.printer().print(sent))))
-        .contains(job.toByteString());
+    assertThat(
+            UnparsedJobs.of((SubmitRequest) AsJson.request(sent, JsonFormat.printer().print(sent))))
+        .containsExactly(job.toByteString());
   }
 
   /** Messages are made from the protocol's own description, so a new field cannot be missed. */

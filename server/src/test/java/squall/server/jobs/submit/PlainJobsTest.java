@@ -23,8 +23,8 @@ import squall.core.model.Codecs;
 import squall.core.proto.NewBatch;
 import squall.core.proto.Order;
 import squall.core.proto.Page;
-import squall.server.call.LoneJobs;
 import squall.server.call.Refusal;
+import squall.server.call.UnparsedJobs;
 import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.Specs;
 
@@ -91,6 +91,58 @@ class PlainJobsTest {
     assertThat(refused).isBetween(500, 1_500);
   }
 
+  @Test
+  void aJobThatFollowsItsLikeMeansWhatProtobufSaysHoweverItIsDamaged() {
+    // Nothing; a long tag; a long length; an empty word; a NUL; bad UTF-8; another scheduler's
+    // index.
+    List<ByteString> oddWords =
+        Stream.of("", "8a000161", "0a810061", "0a00", "0a0100", "0a01ff")
+            .map(ByteString::fromHex)
+            .collect(Collectors.toList());
+    oddWords.add(JobSpec.newBuilder().addCommand("$SLURM_ARRAY_TASK_ID").build().toByteString());
+    int alike = 0;
+    int refused = 0;
+    for (int i = 0; i < 3_000; i++) {
+      JobSpec first = anyJob();
+      byte[] bytes =
+          oddWords
+              .get(i % 2 == 0 ? 0 : random.nextInt(oddWords.size()))
+              .concat(first.toByteString())
+              .toByteArray();
+      if (i % 3 == 0) {
+        bytes[random.nextInt(Math.min(16, bytes.length))] = (byte) random.nextInt();
+      }
+      ByteString third = ByteString.copyFrom(bytes);
+      // An empty field means nothing, but has its job parsed whole.
+      ByteString empty =
+          Codecs.withField(
+              JobSpec.getDefaultInstance(), JobSpec.QUEUE_FIELD_NUMBER, ByteString.EMPTY);
+      ByteString like = first.toByteString();
+
+      ByteString expected =
+          digestOrNothing(() -> order(like, like, empty.concat(third)).build().toByteString());
+      assertThat(digestOrNothing(() -> order(like, like, third).build().toByteString()))
+          .isEqualTo(expected);
+      refused += expected.isEmpty() ? 1 : 0;
+      alike += Codecs.parse(Order.parser(), expected).getSubmit().getBatchesCount() == 1 ? 1 : 0;
+    }
+    assertThat(alike).isGreaterThan(1_000);
+    assertThat(refused).isGreaterThan(1_000);
+  }
+
+  @Test
+  void onlyAJobThatIsUnlikeBothItsNeighboursIsSingle() {
+    ByteString[] jobs =
+        Stream.of("a", "b", "b", "b", "c", "b", "d", "d", "b")
+            .map(
+                name -> JobSpec.newBuilder().addCommand("run").setName(name).build().toByteString())
+            .toArray(ByteString[]::new);
+
+    assertThat(order(jobs).getSubmit().getBatchesList())
+        .map(batch -> batch.getJob().isEmpty() ? "batch of " + batch.getCount() : "single")
+        .containsExactly("single", "batch of 3", "single", "single", "batch of 2", "single");
+  }
+
   private static JobSpec checked(ByteString bytes) {
     JobSpec job = JobParts.parse(bytes);
     Specs.checkCommand(job);
@@ -118,11 +170,14 @@ class PlainJobsTest {
     return order(job.toByteString());
   }
 
-  private Order.Builder order(ByteString job) {
+  private Order.Builder order(ByteString... jobs) {
     SubmitRequest keyed = SubmitRequest.newBuilder().setKey("key").build();
-    ByteString wire = Codecs.withField(keyed, SubmitRequest.JOBS_FIELD_NUMBER, job);
+    ByteString wire = ByteString.EMPTY;
+    for (ByteString job : jobs) {
+      wire = wire.concat(Codecs.withField(keyed, SubmitRequest.JOBS_FIELD_NUMBER, job));
+    }
     try {
-      SubmitRequest request = (SubmitRequest) LoneJobs.parseRequest(keyed, wire);
+      SubmitRequest request = (SubmitRequest) UnparsedJobs.parseRequest(keyed, wire);
       assertThat(request.getKey()).isEqualTo("key");
       return PlainJobs.order(request, TOKEN, shared);
     } catch (IOException e) {
