@@ -8,7 +8,6 @@ import io.grpc.ServerServiceDefinition;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -51,8 +50,6 @@ import squall.server.host.transport.Positions;
 
 /** A server's one port for clients: every service in every protocol, health and metrics. */
 public final class ApiServer implements AutoCloseable {
-  /** They send it a message in about every millisecond. */
-  private static final int MANY_WORKERS_PER_LOOP = 5_000;
 
   /**
    * Where to listen, and how much to take on.
@@ -107,9 +104,6 @@ public final class ApiServer implements AutoCloseable {
             threads.entryMs(),
             options.callBytes(),
             options.unsentBytes() / options.threads());
-    int crowd = MANY_WORKERS_PER_LOOP * options.threads();
-    workerLoops.forEach(
-        loop -> guard.restWhile((EventLoop) loop, () -> guard.openStreams() >= crowd));
     largeReplies = threads.background();
     gauge("squall.connections", "Clients' connections.", connections::open);
     gauge(

@@ -12,7 +12,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -69,11 +68,6 @@ public final class CallGuard {
   /** The state of a connection that has reached its event loop. */
   ClientConnection attachTo(Channel channel) {
     return new ClientConnection(channel, loopOf(channel.eventLoop()));
-  }
-
-  /** See {@link Rests}. */
-  public void restWhile(EventLoop thread, BooleanSupplier crowded) {
-    thread.execute(new Rests(loopOf(thread), crowded));
   }
 
   /** Throws a refusal unless this server takes such a call on that connection. */

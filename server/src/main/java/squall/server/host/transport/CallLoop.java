@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 /** One event loop's open calls, and the queues in which they wait to begin. */
 final class CallLoop {
   private static final int EXPIRE_MS = 25;
-  private static final int HURRIED_MS = 20;
   private static final int CHECK_STUCK_MS = 60_000;
 
   /** However small the heap, a browser's or a busy client's answers on their way must fit. */
@@ -33,7 +32,6 @@ final class CallLoop {
   private final Map<CallClass, CallQueue> queues = new EnumMap<>(CallClass.class);
   private boolean dispatchDue;
   private boolean expiryDue;
-  private long hurriedMs = nowMs();
 
   CallLoop(EventLoop thread, CallGuard guard, long unsentBytes) {
     this.thread = thread;
@@ -61,15 +59,6 @@ final class CallLoop {
   @SuppressWarnings("NullAway") // Every class has one.
   CallQueue queueOf(CallClass callClass) {
     return queues.get(callClass);
-  }
-
-  void hurry() {
-    hurriedMs = nowMs();
-  }
-
-  /** Whether handshakes or large messages, which take many turns, are under way. */
-  boolean isHurried() {
-    return nowMs() - hurriedMs < HURRIED_MS;
   }
 
   /** Any thread may call. */

@@ -61,7 +61,6 @@ public final class ClientConnection {
   ClientConnection(Channel channel, CallLoop loop) {
     this.channel = channel;
     this.loop = loop;
-    loop.hurry();
     channel.attr(KEY).set(this);
     channel.closeFuture().addListener(_ -> uncharged().forget(this));
   }

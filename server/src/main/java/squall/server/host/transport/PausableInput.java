@@ -13,14 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class PausableInput extends ChannelDuplexHandler {
   private static final int SLICE_BYTES = 1 << 10;
 
-  /** A connection that gives this much in one turn of its loop may have more. */
-  private static final int MUCH_BYTES = 12 << 10;
-
   private final ClientConnection connection;
   private final ArrayDeque<ByteBuf> held = new ArrayDeque<>(1);
   private @Nullable ChannelHandlerContext context;
   private int pauses;
-  private int bytesInTurn;
 
   PausableInput(ClientConnection connection) {
     this.connection = connection;
@@ -58,17 +54,7 @@ final class PausableInput extends ChannelDuplexHandler {
   @Override
   public void channelRead(ChannelHandlerContext from, Object bytes) {
     held.add((ByteBuf) bytes);
-    bytesInTurn += held.getLast().readableBytes();
     deliver(from);
-  }
-
-  @Override
-  public void channelReadComplete(ChannelHandlerContext from) {
-    if (bytesInTurn >= MUCH_BYTES) {
-      connection.loop.hurry();
-    }
-    bytesInTurn = 0;
-    from.fireChannelReadComplete();
   }
 
   /** A protocol that is given nothing asks for more, which would all be held here. */
