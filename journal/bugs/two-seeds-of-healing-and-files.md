@@ -9,6 +9,8 @@ At 43e26ca3, five of the seeds 97000000 to 97001499 failed, none on safety. Thes
 | 97001170 | Its replay covered 43 simulated seconds in ten minutes | A line had a job, but had to leave its pool's permit to a more urgent one. The dispatcher offered it to the same idle pull 95,000 times a second | A line is offered again only if the last offer changed some pull | `CountedThingsTest.aJobThatAnIdleMachineDeclinesIsNotOfferedToItWithoutEnd` |
 
 No check saw the spin, since tasks take no simulated time. A real front would have used a whole core.
+`BOUNDED` now fails a run with 80,000 tasks in one second. Within 1,000 seeds that found another: a sole voter woke itself without rest while it waited for each sync.
+It now wakes only when its commit has moved. The test is `DiskTest.aSoleServerRestsWhileItWaitsForItsDisk`.
 
 The first mend of the spare was too narrow. In seed 110002697 the dead server had been declared lost, so none was silent. A superseded server now also stays if too few others would.
 

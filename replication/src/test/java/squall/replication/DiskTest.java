@@ -137,6 +137,17 @@ class DiskTest {
   }
 
   @Test
+  void aSoleServerRestsWhileItWaitsForItsDisk() {
+    var alone = SimCluster.of(1, 1, 3);
+    alone.box("a").host.disk().setStalled(true);
+    alone.propose(alone.box("a"), 0, 10, _ -> {});
+    long before = alone.world.steps();
+    alone.world.runFor(500);
+
+    assertThat(alone.world.steps() - before).isLessThan(1_000);
+  }
+
+  @Test
   void theOnlyCopyIsNeverSetAside() {
     var alone = SimCluster.of(1, 1, 3);
     Box only = alone.box("a");

@@ -311,12 +311,13 @@ final class Participant implements Consensus.Owner {
       owner.leadershipChanged();
     }
     long commit = consensus.commit();
-    if (commit > log.commit()) {
-      boolean alone = alone(log.membership()) || alone(log.membershipAt(log.commit()));
+    long before = log.commit();
+    if (commit > before) {
+      boolean alone = alone(log.membership()) || alone(log.membershipAt(before));
       log.commitThrough(alone ? Math.min(commit, log.synced()) : commit);
-      if (leader != null) {
-        leader.wake();
-      }
+    }
+    if (leader != null && log.commit() > before) {
+      leader.wake();
     }
     if (applier != null) {
       applier.wake();
