@@ -21,6 +21,9 @@ A repeat that is handed back may have a checkpoint accepted. That voids the with
 - The save, of up to 1 MiB, passes through the log with each provisional report.
 - A checkpoint can now take effect after its lease, though it was sent under it. The history's checker allows that only for the very bytes that a failure carried.
 
+**What went wrong first.** Any machine may finish such a repeat, so its `Placement` is empty. The order of a sweep's buckets took that for none, and with settings by row the next grant halted the replicas.
+Seed 124000012 found it, after 140 others had not.
+
 **Not taken.**
 
 | Option | Why not |

@@ -44,6 +44,10 @@ final class ProvisionalFailures {
       return "It failed on %s, and waits for a second run on another machine, in case the fault lies there. To hasten that, free a slot or add a worker."
           .formatted(failedOn(job));
     }
+    if (place.getLane().getShape().hasPlacement() && placement.getOnlyOn().isEmpty()) {
+      return "It failed on %s, and that stands. Its second run was interrupted, and waits for a free slot. A retry follows that."
+          .formatted(failedOn(job));
+    }
     return "It failed on %s and then passed elsewhere. The failure stands if that machine passes like work, and is erased if it is found broken."
         .formatted(failedOn(job));
   }
