@@ -109,7 +109,7 @@ record Plan(
         pick(random, 1, 4, usual.jobsInFlight(), usual.jobsInFlight()),
         random.nextInt(2),
         random.nextInt(6) == 0 ? shareOfHeap(random, 2, 20) : usual.startedShare(),
-        random.nextInt(6) == 0 ? shareOfHeap(random, 40, 80) : usual.lanesShare(),
+        random.nextInt(6) == 0 ? shareOfHeap(random, 24, 48) : usual.lanesShare(),
         usual.connections());
   }
 

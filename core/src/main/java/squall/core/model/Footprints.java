@@ -20,9 +20,12 @@ public final class Footprints {
   /** A sweep's histograms. */
   public static final int USAGE = 4_000;
 
-  public static final int QUEUE = 1_200;
+  public static final int QUEUE = 720;
 
-  private static final int LANE = 1_200;
+  private static final int LANE = 720;
+
+  /** A lane with needs or a pool may have a group of its own on the board. */
+  private static final int GROUP = 480;
 
   /** Each lane may name a pool of its own. */
   private static final int POOL_IN_LANE = 600;
@@ -73,6 +76,7 @@ public final class Footprints {
     return LANE
         + 2L * key.getSerializedSize()
         + MAP_ENTRY * needs
+        + (needs == 0 && shape.getPool().isEmpty() ? 0 : GROUP)
         + (shape.getPool().isEmpty() ? 0 : POOL_IN_LANE);
   }
 

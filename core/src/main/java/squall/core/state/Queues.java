@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +16,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.Footprints;
 import squall.core.model.PoolKeys;
+import squall.core.model.SmallSet;
 import squall.core.model.Store;
 import squall.core.model.TeamKeys;
 import squall.core.proto.Hints;
@@ -282,7 +282,7 @@ public final class Queues {
     Lane lane = new Lane(store, stored, now.index);
     lanes.put(lane.id, lane);
     lanesByKey.put(lane.key, lane);
-    lanesByQueue.computeIfAbsent(lane.key.getQueue(), _ -> new LinkedHashSet<>(2)).add(lane);
+    lanesByQueue.computeIfAbsent(lane.key.getQueue(), _ -> new SmallSet<>()).add(lane);
     laneBytes += Footprints.of(lane.key);
     return lane;
   }

@@ -1,15 +1,13 @@
 package squall.server.board;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import squall.core.model.SmallMap;
+import squall.core.model.SmallSet;
 import squall.core.proto.Shape;
 import squall.server.board.Line.Rank;
 
@@ -31,15 +29,15 @@ final class Contender extends Rival {
   final ShapeGroup group;
 
   /** By their sweep, or 0 for the lines that all jobs may share. */
-  final Long2ObjectMap<Siblings> siblings = new Long2ObjectOpenHashMap<>(2);
+  final Map<Long, Siblings> siblings = new SmallMap<>();
 
   /** How many of its lines have each shape. */
-  final Map<Shape, Integer> shapes = new LinkedHashMap<>(2);
+  final Map<Shape, Integer> shapes = new SmallMap<>();
 
   private final Ranking<Siblings> ranked = new Ranking<>();
 
   /** Those whose place in {@link #ranked} may be wrong. */
-  private final SequencedSet<Siblings> stale = new LinkedHashSet<>(2);
+  private final Set<Siblings> stale = new SmallSet<>();
 
   /** Its lines that have jobs to give. */
   int rankedLines;
@@ -132,7 +130,8 @@ final class Contender extends Rival {
 
   void rerankSiblings() {
     while (!stale.isEmpty()) {
-      Siblings changed = stale.removeFirst();
+      Siblings changed = stale.iterator().next();
+      stale.remove(changed);
       if (changed.rank != null) {
         ranked.remove(changed);
       }

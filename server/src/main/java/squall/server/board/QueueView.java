@@ -1,9 +1,5 @@
 package squall.server.board;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -11,11 +7,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.PoolKeys;
+import squall.core.model.SmallMap;
+import squall.core.model.SmallSet;
 import squall.core.model.TeamKeys;
 import squall.core.proto.QueueHint;
 import squall.core.proto.QueuePolicy;
@@ -48,7 +45,7 @@ public final class QueueView {
   private long closedPartitions;
 
   /** Its contenders whose places rest on its share, turn and permits as they are now. */
-  final SequencedSet<Rival> watchers = new LinkedHashSet<>(2);
+  final Set<Rival> watchers = new SmallSet<>();
 
   @Nullable QueueView team;
 
@@ -57,7 +54,7 @@ public final class QueueView {
   private long ranMs;
 
   /** For a team: its queues' contenders, whose places rest on its permits alone. */
-  final SequencedSet<Rival> roomWatchers = new LinkedHashSet<>(0);
+  final Set<Rival> roomWatchers = new SmallSet<>();
 
   /** For a team: that of the queue that it served last. */
   double queuesTurn;
@@ -68,12 +65,12 @@ public final class QueueView {
   /** For a team: see {@link WideTurn}. */
   @Nullable LaneView savingFor;
 
-  final Int2ObjectMap<QueuePart> parts = new Int2ObjectOpenHashMap<>(2);
-  final Set<Line> lines = new LinkedHashSet<>(2);
-  final Set<Contender> contenders = new LinkedHashSet<>(2);
+  final Map<Integer, QueuePart> parts = new SmallMap<>();
+  final Set<Line> lines = new SmallSet<>();
+  final Set<Contender> contenders = new SmallSet<>();
 
   /** By sweep, for those that have lines of their own. */
-  final Long2ObjectMap<Turns> sweepTurns = new Long2ObjectOpenHashMap<>(0);
+  final Map<Long, Turns> sweepTurns = new SmallMap<>();
 
   /** Slots of this server's grants that are not yet answered. */
   long pendingSlots;
@@ -164,9 +161,11 @@ public final class QueueView {
     return part.lastRoom > before;
   }
 
-  static void markStale(SequencedSet<Rival> watchers) {
+  static void markStale(Set<Rival> watchers) {
     while (!watchers.isEmpty()) {
-      watchers.removeFirst().markStale();
+      Rival first = watchers.iterator().next();
+      watchers.remove(first);
+      first.markStale();
     }
   }
 

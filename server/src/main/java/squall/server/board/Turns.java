@@ -1,7 +1,7 @@
 package squall.server.board;
 
-import java.util.LinkedHashSet;
 import java.util.Set;
+import squall.core.model.SmallSet;
 
 /**
  * The turns that one large sweep takes within its queue, or all the rest of the queue together. A
@@ -12,7 +12,7 @@ final class Turns {
   long served;
 
   /** Its lines, by their group. */
-  final Set<Siblings> members = new LinkedHashSet<>(2);
+  final Set<Siblings> members = new SmallSet<>();
 
   void take(long grant) {
     served = grant;

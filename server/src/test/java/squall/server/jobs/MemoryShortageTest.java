@@ -34,12 +34,19 @@ import squall.server.call.Refusal;
 final class MemoryShortageTest {
   private static final int HEAP_BYTES = 4 << 20;
 
-  /** The small server has room for the lanes of about 250. */
+  /** The small server has room for about 250 lanes or queues. */
+  private static final double LANES_SHARE = 0.09;
+
   private static final int FLOOD = 1_500;
 
   /** Only the last server is small. It leads no partition, so it stands for a follower. */
   private final Desk desk =
-      new Desk(new TestCluster(1, 3, 2, server -> server < 2 ? TestCluster.DEFAULTS : small()));
+      new Desk(
+          new TestCluster(
+              1,
+              3,
+              2,
+              server -> server < 2 ? withHeap(TestCluster.DEFAULTS.heapBytes()) : small()));
 
   @Test
   void grantsAndSubmissionsWaitUntilJobsEnd() {
@@ -88,6 +95,23 @@ final class MemoryShortageTest {
     desk.act(Verb.VERB_CANCEL, queue("flood"));
     desk.cluster.advance(100);
     assertThat(desk.submit(priorities(220, 1))).hasSize(1);
+  }
+
+  @Test
+  void aHeapOfTwoGibibytesHasRoomForAHundredThousandQueues() {
+    int scale = 200;
+    FrontConfig config =
+        new FrontConfig(
+            30_000,
+            0,
+            256 << 20,
+            (2L << 30) / scale,
+            FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND,
+            Thresholds.DEFAULT);
+    Desk usual = new Desk(new TestCluster(1, 3, 2, config));
+    for (int queue = 0; queue < 100_000 / scale; queue++) {
+      assertThat(usual.submit(job("x").setQueue("firmware/branch-" + queue))).isNotEmpty();
+    }
   }
 
   @Test
@@ -265,13 +289,25 @@ final class MemoryShortageTest {
   }
 
   static FrontConfig small() {
+    return withHeap(HEAP_BYTES);
+  }
+
+  private static FrontConfig withHeap(long bytes) {
+    Thresholds usual = Thresholds.DEFAULT;
     return new FrontConfig(
         30_000,
         0,
         256 << 20,
-        HEAP_BYTES,
+        bytes,
         FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND,
-        Thresholds.DEFAULT);
+        new Thresholds(
+            usual.manyWorkers(),
+            usual.smallFleetSlots(),
+            usual.jobsInFlight(),
+            usual.smallQueueSlices(),
+            usual.startedShare(),
+            LANES_SHARE,
+            usual.connections()));
   }
 
   private static SubmitRequest.Builder priorities(int first, int count) {
