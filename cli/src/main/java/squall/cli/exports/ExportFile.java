@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.CharConversionException;
@@ -14,12 +13,27 @@ import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 import squall.api.Job;
 import squall.api.Selector;
 import squall.api.Sweep;
 import squall.cli.CliException;
+import squall.cli.exports.ExportLines.End;
+import squall.cli.exports.ExportLines.Foreign;
+import squall.cli.exports.ExportLines.Header;
+import squall.cli.exports.ExportLines.Line;
+import squall.cli.exports.ExportLines.OfJob;
+import squall.cli.exports.ExportLines.OfSweep;
+import squall.cli.exports.ExportLines.Other;
+import squall.cli.exports.ExportLines.OtherFormat;
 import squall.cli.output.Text;
 
 /** Reads an export once, from start to end, and refuses it unless it is whole. */
@@ -27,10 +41,11 @@ public final class ExportFile {
   public static final int FORMAT = 1;
 
   private static final int GZIP_FIRST_BYTE = 0x1f;
+  private static final int BLOCKS_IN_HAND = 12;
 
   /** Is given the lines in their order, before the file is known to be whole. */
   public interface Visitor {
-    /** Passing over a field is several times as fast as reading it. */
+    /** Passing over a field is several times as fast as reading it. Any thread may ask. */
     default boolean wants(FieldDescriptor field) {
       return true;
     }
@@ -48,115 +63,138 @@ public final class ExportFile {
     default void lacksFailedAfter() {}
   }
 
-  private final Path file;
-  private final JsonParser json;
-  private final JsonMessages messages;
-  private final Visitor visitor;
-  private long jobs;
+  /** A block's lines, as far as they could be parsed. */
+  private record Parsed(List<Line> lines, int lineBreaks, @Nullable IOException failure) {}
 
-  private ExportFile(Path file, JsonParser json, Visitor visitor) {
+  private final Path file;
+  private final Visitor visitor;
+  private final JsonFactory parsers = new JsonFactory();
+  private final JsonFields wanted;
+  private long lineBreaks;
+  private long jobs;
+  private boolean begun;
+  private boolean ended;
+  private boolean metFailedAfter;
+
+  private ExportFile(Path file, Visitor visitor) {
     this.file = file;
-    this.json = json;
     this.visitor = visitor;
-    messages = new JsonMessages(json, visitor::wants);
+    wanted = new JsonFields(visitor::wants);
   }
 
   public static void read(Path file, Visitor visitor) throws IOException {
     if (Files.isDirectory(file)) {
       throw notWhole(file, "it is a folder");
     }
-    try (var bytes = new PushbackInputStream(Files.newInputStream(file));
-        JsonParser json = new JsonFactory().createParser(unpacked(bytes))) {
-      new ExportFile(file, json, visitor).readLines();
+    ExportFile export = new ExportFile(file, visitor);
+    try (var bytes = new PushbackInputStream(Files.newInputStream(file))) {
+      export.readAll(new Blocks(unpacked(bytes)));
     } catch (JsonEOFException | EOFException _) {
       throw notWhole(file, "it is cut off");
     } catch (JsonProcessingException e) {
       JsonLocation place = e.getLocation();
-      String where = place == null ? "" : " in line " + place.getLineNr();
+      String where = place == null ? "" : " in line " + (export.lineBreaks + place.getLineNr());
       throw notWhole(file, "it cannot be read%s (%s)".formatted(where, e.getOriginalMessage()));
     } catch (ZipException | CharConversionException e) {
       throw notWhole(file, "it is damaged (" + e.getMessage() + ")");
     }
   }
 
-  private void readLines() throws IOException {
-    if (!beginLine().equals("export")) {
-      throw notWhole(file, "it does not begin with an \"export\" line");
-    }
-    readHeader();
-    for (String kind = nextLine(); !kind.equals("end"); kind = nextLine()) {
-      switch (kind) {
-        case "" -> throw notWhole(file, "it stops before its \"end\" line");
-        case "sweep" -> visitor.sweep(messages.read(Sweep.newBuilder()).build());
-        case "job" -> {
-          jobs++;
-          visitor.job(messages.read(Job.newBuilder()).build());
-        }
-        default -> json.skipChildren();
+  private void readAll(Blocks blocks) throws IOException {
+    Queue<CompletableFuture<Parsed>> parsing = new ArrayDeque<>();
+    for (byte[] block = blocks.next(); block.length > 0; block = blocks.next()) {
+      parsing.add(CompletableFuture.completedFuture(block).thenApplyAsync(this::parse));
+      if (parsing.size() == BLOCKS_IN_HAND) {
+        visit(parsing.remove().join());
       }
     }
-    readEnd();
-    if (!messages.metFailedAfter()) {
+    while (!parsing.isEmpty()) {
+      visit(parsing.remove().join());
+    }
+    try (JsonParser json = parsers.createParser(blocks.rest())) {
+      ExportLines rest = new ExportLines(json, wanted);
+      for (Line line = rest.next(); line != null; line = rest.next()) {
+        visit(line);
+      }
+    }
+    if (!ended) {
+      throw outOfPlace();
+    }
+    if (!metFailedAfter) {
       visitor.lacksFailedAfter();
     }
   }
 
-  private void readHeader() throws IOException {
-    Selector.Builder selector = Selector.newBuilder();
-    long madeMs = 0;
-    for (String name = nextField(); !name.isEmpty(); name = nextField()) {
-      switch (name) {
-        case "format" -> checkFormat(json.getIntValue());
-        case "cluster" -> visitor.cluster(json.getText());
-        case "atMs" -> madeMs = json.getLongValue();
-        default -> messages.readField(selector, name);
+  private Parsed parse(byte[] block) {
+    List<Line> lines = new ArrayList<>();
+    try (JsonParser json = parsers.createParser(block)) {
+      ExportLines all = new ExportLines(json, wanted);
+      for (Line line = all.next(); line != null; line = all.next()) {
+        lines.add(line);
       }
-    }
-    visitor.header(selector.build(), madeMs);
-  }
-
-  private void checkFormat(int format) {
-    if (format != FORMAT) {
-      throw CliException.usage(
-          "%s is an export of format %d, but this version reads format %d. Use a later Squall.",
-          file, format, FORMAT);
+      return new Parsed(lines, json.currentLocation().getLineNr() - 1, null);
+    } catch (IOException e) {
+      return new Parsed(lines, 0, e);
     }
   }
 
-  private void readEnd() throws IOException {
-    for (String name = nextField(); !name.isEmpty(); name = nextField()) {
-      if (name.equals("jobs") && json.getLongValue() != jobs) {
-        String written = Text.count(json.getLongValue(), "job");
-        throw notWhole(file, "%s were written, and it has %d".formatted(written, jobs));
+  private void visit(Parsed block) throws IOException {
+    for (Line line : block.lines) {
+      visit(line);
+    }
+    if (block.failure != null) {
+      throw block.failure;
+    }
+    lineBreaks += block.lineBreaks;
+  }
+
+  private void visit(Line line) throws IOException {
+    if (ended || !(begun || line instanceof Header || line instanceof OtherFormat)) {
+      throw outOfPlace();
+    }
+    switch (line) {
+      case Header header -> begin(header);
+      case OfSweep(Sweep sweep) -> visitor.sweep(sweep);
+      case OfJob one -> {
+        jobs++;
+        metFailedAfter |= one.metFailedAfter();
+        visitor.job(one.job());
       }
-      json.skipChildren();
-    }
-    endLine();
-    if (json.nextToken() != null) {
-      throw notWhole(file, "it goes on after its \"end\" line");
-    }
-  }
-
-  private String nextLine() throws IOException {
-    endLine();
-    return beginLine();
-  }
-
-  /** Gives its kind, or nothing if there is no line, and stops at the start of its value. */
-  private String beginLine() throws IOException {
-    return json.nextToken() == JsonToken.START_OBJECT ? nextField() : "";
-  }
-
-  private void endLine() throws IOException {
-    while (!nextField().isEmpty()) {
-      json.skipChildren();
+      case End end -> end(end.jobs());
+      case Other _ -> {}
+      case OtherFormat(int format) ->
+          throw CliException.usage(
+              "%s is an export of format %d, but this version reads format %d. Use a later Squall.",
+              file, format, FORMAT);
+      case Foreign _ -> throw outOfPlace();
     }
   }
 
-  /** Gives its name, or nothing at the end of the object, and stops at the start of its value. */
-  private String nextField() throws IOException {
-    String name = json.nextFieldName();
-    return name == null || json.nextToken() == null ? "" : name;
+  private void begin(Header header) {
+    if (begun) {
+      throw outOfPlace();
+    }
+    begun = true;
+    Optional.ofNullable(header.cluster()).ifPresent(visitor::cluster);
+    visitor.header(header.exported(), header.madeMs());
+  }
+
+  private void end(@Nullable Long written) {
+    if (written != null && written != jobs) {
+      throw notWhole(
+          file, "%s were written, and it has %d".formatted(Text.count(written, "job"), jobs));
+    }
+    ended = true;
+  }
+
+  private CliException outOfPlace() {
+    return notWhole(
+        file,
+        ended
+            ? "it goes on after its \"end\" line"
+            : begun
+                ? "it stops before its \"end\" line"
+                : "it does not begin with an \"export\" line");
   }
 
   private static InputStream unpacked(PushbackInputStream bytes) throws IOException {

@@ -1,12 +1,10 @@
 package squall.cli.exports;
 
-import static java.util.stream.Collectors.toMap;
-
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.Message;
@@ -14,9 +12,10 @@ import com.google.protobuf.NullValue;
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Predicate;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import squall.cli.exports.JsonFields.Field;
 import squall.cli.output.ProtoJson;
 
 /**
@@ -24,14 +23,15 @@ import squall.cli.output.ProtoJson;
  * Protobuf's own parser cannot take its input from a stream of many messages.
  */
 final class JsonMessages {
+  private static final SerializedString NO_NAME = new SerializedString("");
+
   private final JsonParser json;
-  private final Predicate<FieldDescriptor> wanted;
-  private final Map<Descriptor, Map<String, FieldDescriptor>> fields = new HashMap<>();
+  private final JsonFields fields;
 
   private boolean metFailedAfter;
 
-  JsonMessages(JsonParser json, Predicate<FieldDescriptor> wanted) {
-    this.wanted = wanted;
+  JsonMessages(JsonParser json, JsonFields fields) {
+    this.fields = fields;
     this.json = json;
   }
 
@@ -43,37 +43,44 @@ final class JsonMessages {
   /** Reads the object that begins at the current token. */
   <B extends Message.Builder> B read(B message) throws IOException {
     expect(json.isExpectedStartObjectToken(), "an object");
-    Map<String, FieldDescriptor> known = fieldsOf(message);
-    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+    JsonFields.Type type = fields.of(message.getDescriptorForType());
+    List<Field> inOrder = type.inOrder();
+    // To compare a name with the one that is due is far cheaper than to look it up.
+    for (int due = 0; ; ) {
+      boolean isDue =
+          json.nextFieldName(due < inOrder.size() ? inOrder.get(due).name() : NO_NAME)
+              && due < inOrder.size();
+      if (!json.hasToken(JsonToken.FIELD_NAME)) {
+        return message;
+      }
+      Field field = isDue ? inOrder.get(due) : type.byName().get(json.currentName());
+      due = field == null ? due : field.descriptor().getIndex() + 1;
       json.nextToken();
-      readField(message, known, name);
+      readField(message, field);
     }
-    return message;
   }
 
   /** Reads the value at the current token into a field. */
   void readField(Message.Builder message, String name) throws IOException {
-    readField(message, fieldsOf(message), name);
+    readField(message, fields.of(message.getDescriptorForType()).byName().get(name));
   }
 
-  private void readField(Message.Builder message, Map<String, FieldDescriptor> known, String name)
-      throws IOException {
-    FieldDescriptor field = known.get(name);
-    if (field == null || json.hasToken(JsonToken.VALUE_NULL)) {
+  private void readField(Message.Builder message, @Nullable Field field) throws IOException {
+    if (field == null || !field.isWanted() || json.hasToken(JsonToken.VALUE_NULL)) {
       json.skipChildren();
-    } else if (field.isMapField()) {
-      readMap(message, field);
-    } else if (field.isRepeated()) {
-      expect(json.isExpectedStartArrayToken(), "a list");
-      metFailedAfter |= name.equals("failedAfter");
-      while (json.nextToken() != JsonToken.END_ARRAY) {
-        message.addRepeatedField(field, value(message, field));
-      }
-    } else {
+    } else if (!field.descriptor().isRepeated()) {
       Object value = value(message, field);
-      // Most values are the default, and setting a field by its descriptor is slow.
-      if (field.hasPresence() || !value.equals(field.getDefaultValue())) {
-        message.setField(field, value);
+      // Most values are blank, and setting a field by its descriptor is slow.
+      if (!value.equals(field.blank())) {
+        message.setField(field.descriptor(), value);
+      }
+    } else if (field.descriptor().isMapField()) {
+      readMap(message, field.descriptor());
+    } else {
+      expect(json.isExpectedStartArrayToken(), "a list");
+      metFailedAfter = metFailedAfter || field.name().getValue().equals("failedAfter");
+      while (json.nextToken() != JsonToken.END_ARRAY) {
+        message.addRepeatedField(field.descriptor(), value(message, field));
       }
     }
   }
@@ -83,13 +90,15 @@ final class JsonMessages {
     for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
       json.nextToken();
       Message.Builder entry = message.newBuilderForField(field);
-      FieldDescriptor values = field.getMessageType().findFieldByNumber(2);
-      entry.setField(field.getMessageType().findFieldByNumber(1), key);
-      message.addRepeatedField(field, entry.setField(values, value(entry, values)).build());
+      List<Field> parts = fields.of(field.getMessageType()).inOrder();
+      entry.setField(parts.getFirst().descriptor(), key);
+      entry.setField(parts.getLast().descriptor(), value(entry, parts.getLast()));
+      message.addRepeatedField(field, entry.build());
     }
   }
 
-  private Object value(Message.Builder parent, FieldDescriptor field) throws IOException {
+  private Object value(Message.Builder parent, Field known) throws IOException {
+    FieldDescriptor field = known.descriptor();
     return switch (field.getJavaType()) {
       case INT -> (int) json.getLongValue();
       case LONG -> json.getLongValue();
@@ -98,7 +107,7 @@ final class JsonMessages {
       case BOOLEAN -> json.getBooleanValue();
       case STRING -> text();
       case BYTE_STRING -> ByteString.copyFrom(json.getBinaryValue());
-      case ENUM -> constant(field);
+      case ENUM -> constant(known);
       case MESSAGE ->
           field.getMessageType().equals(Struct.getDescriptor())
               ? struct()
@@ -106,10 +115,10 @@ final class JsonMessages {
     };
   }
 
-  private Object constant(FieldDescriptor field) throws IOException {
-    Object constant = field.getEnumType().findValueByName(text());
-    expect(constant != null, "a known " + field.getJsonName());
-    return constant;
+  private Object constant(Field field) throws IOException {
+    Object constant = field.constants().get(text());
+    expect(constant != null, "a known " + field.name());
+    return Objects.requireNonNull(constant);
   }
 
   private String text() throws IOException {
@@ -143,15 +152,6 @@ final class JsonMessages {
       default -> value.setNumberValue(json.getDoubleValue());
     }
     return value.build();
-  }
-
-  private Map<String, FieldDescriptor> fieldsOf(Message.Builder message) {
-    return fields.computeIfAbsent(
-        message.getDescriptorForType(),
-        type ->
-            type.getFields().stream()
-                .filter(wanted)
-                .collect(toMap(FieldDescriptor::getJsonName, f -> f)));
   }
 
   private void expect(boolean holds, String what) throws IOException {

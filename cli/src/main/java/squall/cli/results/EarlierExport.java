@@ -1,5 +1,6 @@
 package squall.cli.results;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,6 +48,12 @@ final class EarlierExport implements ExportFile.Visitor {
     }
     ask();
     return Optional.ofNullable(deleted);
+  }
+
+  @Override
+  public boolean wants(FieldDescriptor field) {
+    return !field.getContainingType().equals(Job.getDescriptor())
+        || field.getJavaType() != FieldDescriptor.JavaType.MESSAGE;
   }
 
   @Override
