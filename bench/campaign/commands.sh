@@ -103,8 +103,11 @@ compared() {
   tail -n 1 "$scratch/out"
   timed 'compare --json' compare "$old" "$new" --json
   timed 'compare --cases' compare "$old" "$new" --cases
-  squall export "$old" --out "$scratch/old.jsonl.gz" 2>/dev/null
-  timed 'compare an export' compare "$scratch/old.jsonl.gz" "$new"
+  timed results results "$new"
+  timed export export "$old" --out "$scratch/old-RUN.jsonl.gz"
+  timed 'compare an export' compare "$scratch/old-1.jsonl.gz" "$new"
+  squall export "$new" --out "$scratch/new.jsonl.gz" 2>/dev/null
+  timed 'compare two exports' compare "$scratch/old-1.jsonl.gz" "$scratch/new.jsonl.gz"
 }
 
 # Queues of plain jobs, submitted 100 at a time, or as many as BATCH says. With OWN=queues or

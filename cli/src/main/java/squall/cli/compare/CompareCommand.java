@@ -103,7 +103,8 @@ final class CompareCommand extends ClientCommand {
     try (Operand after = open(now, client);
         Operand before = reading.join()) {
       CompareRequest request = request(before.id(), after.id());
-      Comparison comparison = new Comparison(request, before, after, TESTS_AT_ONCE);
+      Comparison comparison =
+          new Comparison(request, before, after, TESTS_AT_ONCE, Thread::startVirtualThread);
       long[] offsets = new long[Comparison.LISTS];
       return print(
           () -> after.sweep(after.id()),

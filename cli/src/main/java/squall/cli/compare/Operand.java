@@ -1,5 +1,6 @@
 package squall.cli.compare;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import squall.cli.exports.ExportedJobs;
 import squall.cli.select.JobSource;
 import squall.cli.select.Selectors;
 import squall.client.JobStates;
+import squall.client.ListedJob;
 import squall.core.compare.Side;
 
 /** One of the two things that the command compares itself, because at least one is an export. */
@@ -76,7 +78,9 @@ record Operand(String id, JobSource jobs) implements Side, Closeable {
 
   @Override
   public Iterable<Job> list(Selector selector) {
-    return jobs.list(selector);
+    return jobs instanceof JobSource.Live
+        ? Iterables.transform(jobs.download(selector), ListedJob::parse)
+        : jobs.list(selector);
   }
 
   @Override

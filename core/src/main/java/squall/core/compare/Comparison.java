@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import squall.api.Change;
@@ -57,8 +59,10 @@ public final class Comparison {
   /**
    * Reads both sweeps, once for about every {@code mostTests} of their tests. Throws an
    * IllegalArgumentException, for the user to read, if they cannot be compared.
+   *
+   * @param beside reads the old sweep while this thread reads the new
    */
-  public Comparison(CompareRequest request, Side old, Side now, int mostTests) {
+  public Comparison(CompareRequest request, Side old, Side now, int mostTests, Executor beside) {
     this.request = request;
     Sweep newer = now.sweep(request.getNew());
     match = Match.of(request, old.sweep(request.getOld()), newer);
@@ -72,12 +76,21 @@ public final class Comparison {
     Sorter sorter = new Sorter(2L * mostTests);
     for (int bucket = 0; bucket < PairTable.BUCKETS; ) {
       PairTable table = new PairTable(bucket, mostTests);
-      before.mark(
-          match,
-          (key, mark, index, place) -> table.add(key, new Pair(index, place, Mark.ABSENT, mark)));
-      after.mark(
-          match,
-          (key, mark, index, place) -> table.add(key, new Pair(index, place, mark, Mark.ABSENT)));
+      CompletableFuture<Void> marked =
+          CompletableFuture.runAsync(
+              () ->
+                  before.mark(
+                      match,
+                      (key, mark, index, place) ->
+                          table.add(key, new Pair(index, place, Mark.ABSENT, mark))),
+              beside);
+      try {
+        after.mark(
+            match,
+            (key, mark, index, place) -> table.add(key, new Pair(index, place, mark, Mark.ABSENT)));
+      } finally {
+        marked.join();
+      }
       bucket = table.finish(sorter::add);
     }
     for (ChangeKind kind : ChangeKind.values()) {

@@ -29,7 +29,7 @@ final class PairTable {
     IntStream.range(first, BUCKETS).forEach(_ -> buckets.add(ImmutableLongArray.builder()));
   }
 
-  void add(long key, Pair pair) {
+  synchronized void add(long key, Pair pair) {
     int bucket = (int) (key & (BUCKETS - 1)) - first;
     if (bucket >= 0 && bucket < buckets.size()) {
       buckets.get(bucket).add(key).add(pair.pack());

@@ -166,7 +166,7 @@ class ComparisonTest {
   }
 
   private Comparison compare(int mostTests) {
-    return new Comparison(request.build(), side, side, mostTests);
+    return new Comparison(request.build(), side, side, mostTests, Runnable::run);
   }
 
   private List<String> changes(int mostTests) {

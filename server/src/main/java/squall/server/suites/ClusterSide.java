@@ -35,10 +35,10 @@ import squall.server.jobs.read.Listing;
 import squall.server.jobs.read.SweepReads;
 import squall.server.objects.StoredCases;
 
-/** This cluster, as a comparison reads it. Its thread waits for the front's loop. */
+/** This cluster, as a comparison reads it. Its threads wait for the front's loop. */
 final class ClusterSide implements Side {
   private static final int PAGE_JOBS = 8_192;
-  private static final int PARTITIONS_AT_ONCE = 8;
+  private static final int PARTITIONS_AT_ONCE = 4;
 
   private final FrontParts parts;
   private final Finder finder;
@@ -95,7 +95,7 @@ final class ClusterSide implements Side {
     return onLoop(() -> new StoredCases(parts).of(job));
   }
 
-  /** A few partitions at a time, so that their loops keep time for leases. */
+  /** A few partitions at a time for each sweep, so that their loops keep time for leases. */
   @Override
   public boolean scan(Selector selector, Match match, Marks marks) {
     Target target =

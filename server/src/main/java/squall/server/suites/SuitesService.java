@@ -147,7 +147,8 @@ public final class SuitesService extends SuitesGrpc.SuitesImplBase {
     long digest = cursor[Comparison.LISTS];
     Comparison comparison = isFirst ? null : paged.getIfPresent(new Paged(question, digest));
     if (comparison == null) {
-      comparison = new Comparison(question, cluster, cluster, MOST_TESTS);
+      comparison =
+          new Comparison(question, cluster, cluster, MOST_TESTS, Thread::startVirtualThread);
       digest = comparison.digest();
       if (!isFirst && digest != cursor[Comparison.LISTS]) {
         throw new Comparison.Unsettled();
