@@ -3,8 +3,10 @@ package squall.client;
 import io.grpc.MethodDescriptor;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -13,17 +15,24 @@ import squall.api.Methods;
 
 /** Makes calls to whichever server answers. One network thread owns all of its state. */
 final class Caller {
+  private final Channels channels;
   private final EventLoop thread;
   private final RetryBudget readRetries;
   private final RetryBudget otherRetries;
   private final Servers servers;
   private final ClientOptions options;
   private final Set<Call<?, ?>> unanswered = new HashSet<>();
+  private final Map<Integer, Caller> neighbours = new HashMap<>();
   private boolean closed;
 
   Caller(Channels channels, ClientOptions options) {
-    this.thread = channels.nextThread();
-    this.servers = new Servers(channels, thread, options.firstServer());
+    this(channels, channels.nextThread(), options, 0);
+  }
+
+  private Caller(Channels channels, EventLoop thread, ClientOptions options, int shift) {
+    this.channels = channels;
+    this.thread = thread;
+    this.servers = new Servers(channels, thread, options.firstServer() + shift);
     this.readRetries = new RetryBudget(thread);
     this.otherRetries = new RetryBudget(thread);
     this.options = options;
@@ -35,6 +44,27 @@ final class Caller {
     Call<Q, R> call = new Call<>(this, method, request, answer);
     run(answer, () -> start(call));
     return answer;
+  }
+
+  /**
+   * The same, at the server that was given so many places after the first. Each shift has its own
+   * connection, and leaves a bad server by itself.
+   */
+  <Q, R> CompletableFuture<R> callShifted(int shift, MethodDescriptor<Q, R> method, Q request) {
+    CompletableFuture<R> answer = new CompletableFuture<>();
+    run(
+        answer,
+        () -> {
+          Caller other = shifted(shift % channels.settings().servers().size());
+          other.start(new Call<>(other, method, request, answer));
+        });
+    return answer;
+  }
+
+  private Caller shifted(int shift) {
+    return shift == 0 || closed
+        ? this
+        : neighbours.computeIfAbsent(shift, by -> new Caller(channels, thread, options, by));
   }
 
   /** Runs a task on the client's thread, or fails {@code answer} if that has stopped. */
@@ -69,6 +99,7 @@ final class Caller {
     closed = true;
     List.copyOf(unanswered).forEach(call -> call.fail(Failures.closed()));
     servers.close();
+    neighbours.values().forEach(Caller::close);
   }
 
   boolean isClosed() {

@@ -24,23 +24,26 @@ final class JobPages extends AbstractIterator<Iterator<ListedJob>> {
   private static final int STRIPES = 6;
   private static final int PAGES_AHEAD = 3;
 
-  private final SquallClient client;
+  /** A server fills only two of a connection's pages at a time, so later pages are spread. */
+  private static final int SERVERS = 3;
+
+  private final Caller caller;
   private final ListJobsRequest request;
 
   /** Each is asked for as soon as the one before it has come. Empty after the last page. */
   private final Deque<CompletableFuture<ListJobsReply>> ahead = new ArrayDeque<>();
 
-  private JobPages(SquallClient client, ListJobsRequest request) {
-    this.client = client;
+  private JobPages(Caller caller, ListJobsRequest request) {
+    this.caller = caller;
     this.request = request.toBuilder().setEncoded(true).build();
-    ahead.add(client.callAsync(JobsGrpc.getListJobsMethod(), this.request));
+    ahead.add(caller.call(JobsGrpc.getListJobsMethod(), this.request));
     while (ahead.size() < PAGES_AHEAD) {
       askForMore();
     }
   }
 
-  static Iterator<ListedJob> jobs(SquallClient client, ListJobsRequest request) {
-    return Iterators.concat(new JobPages(client, request));
+  static Iterator<ListedJob> jobs(Caller caller, ListJobsRequest request) {
+    return Iterators.concat(new JobPages(caller, request));
   }
 
   /**
@@ -48,11 +51,11 @@ final class JobPages extends AbstractIterator<Iterator<ListedJob>> {
    * when the last has come, so with one stripe the partitions, the server and this client would
    * each wait for the others.
    */
-  static Iterator<ListedJob> striped(SquallClient client, ListJobsRequest request) {
+  static Iterator<ListedJob> striped(Caller caller, ListJobsRequest request) {
     ListJobsRequest.Builder part = request.toBuilder().setStripes(STRIPES);
     Deque<JobPages> stripes = new ArrayDeque<>();
     for (int stripe = 0; stripe < STRIPES; stripe++) {
-      stripes.add(new JobPages(client, part.setStripe(stripe).build()));
+      stripes.add(new JobPages(caller, part.setStripe(stripe).build()));
     }
     if (!Ids.isSweep(request.getSelector().getId())) {
       return Iterators.concat(inTurn(stripes));
@@ -99,7 +102,9 @@ final class JobPages extends AbstractIterator<Iterator<ListedJob>> {
   private CompletableFuture<ListJobsReply> fetch(String token) {
     return token.isEmpty()
         ? CompletableFuture.completedFuture(ListJobsReply.getDefaultInstance())
-        : client.callAsync(
-            JobsGrpc.getListJobsMethod(), request.toBuilder().setPageToken(token).build());
+        : caller.callShifted(
+            request.getStripe() % SERVERS,
+            JobsGrpc.getListJobsMethod(),
+            request.toBuilder().setPageToken(token).build());
   }
 }

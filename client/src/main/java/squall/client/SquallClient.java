@@ -241,11 +241,11 @@ public final class SquallClient implements AutoCloseable {
   public Iterable<ListedJob> download(Selector selector) {
     ListJobsRequest request =
         ListJobsRequest.newBuilder().setSelector(selector).setPageSize(PAGE_JOBS).build();
-    return () -> JobPages.striped(this, request);
+    return () -> JobPages.striped(caller, request);
   }
 
   public Iterable<Job> list(ListJobsRequest request) {
-    return () -> Iterators.transform(JobPages.jobs(this, request), ListedJob::parse);
+    return () -> Iterators.transform(JobPages.jobs(caller, request), ListedJob::parse);
   }
 
   /** All the test cases of a job's result, also if they are too many for the result to hold. */

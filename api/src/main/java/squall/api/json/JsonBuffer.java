@@ -20,8 +20,8 @@ final class JsonBuffer {
   private byte[] bytes;
   private int size;
 
-  JsonBuffer(int capacity) {
-    bytes = new byte[capacity];
+  JsonBuffer(byte[] room) {
+    bytes = room;
   }
 
   byte[] array() {

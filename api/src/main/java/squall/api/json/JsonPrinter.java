@@ -48,8 +48,13 @@ public final class JsonPrinter {
 
   /** It holds all that it prints, in a buffer that begins with this size. */
   public JsonPrinter(Numbers numbers, int bytes) {
+    this(numbers, new byte[bytes]);
+  }
+
+  /** It prints over this array, for as long as that is large enough. */
+  public JsonPrinter(Numbers numbers, byte[] room) {
     this.numbers = numbers;
-    out = new JsonBuffer(bytes);
+    out = new JsonBuffer(room);
   }
 
   public JsonPrinter print(Message message) {

@@ -34,7 +34,7 @@ record CaseLayout(boolean csv) implements Layout {
 
   @Override
   public ChunkWriter.Chunk chunk(List<ListedJob> jobs) {
-    return () -> {
+    return _ -> {
       StringBuilder rows = new StringBuilder();
       for (ListedJob listed : jobs) {
         Job job = listed.parse();

@@ -6,8 +6,10 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -18,8 +20,8 @@ final class ChunkWriter implements AutoCloseable {
 
   /** A part of the stream. Several threads make theirs at once. */
   interface Chunk {
-    /** From the start of an array. */
-    ByteBuffer make() throws IOException;
+    /** From the start of an array, which it gives up. It may use the spare one, of any size. */
+    ByteBuffer make(byte[] spare) throws IOException;
   }
 
   private final OutputStream out;
@@ -28,6 +30,9 @@ final class ChunkWriter implements AutoCloseable {
 
   /** Each completes when its chunk is written, and fails if any before it did. */
   private final Deque<CompletableFuture<Void>> written = new ArrayDeque<>();
+
+  /** The arrays of chunks that are written. New ones would be most of the garbage. */
+  private final Deque<byte[]> spares = new ConcurrentLinkedDeque<>();
 
   ChunkWriter(OutputStream out) {
     this.out = out;
@@ -63,9 +68,9 @@ final class ChunkWriter implements AutoCloseable {
     }
   }
 
-  private static ByteBuffer make(Chunk chunk) {
+  private ByteBuffer make(Chunk chunk) {
     try {
-      return chunk.make();
+      return chunk.make(Objects.requireNonNullElse(spares.poll(), new byte[0]));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -74,6 +79,7 @@ final class ChunkWriter implements AutoCloseable {
   private void emit(ByteBuffer bytes) {
     try {
       out.write(bytes.array(), bytes.arrayOffset(), bytes.limit());
+      spares.push(bytes.array());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -94,7 +94,7 @@ final class CsvLayout implements Layout {
 
   @Override
   public ChunkWriter.Chunk chunk(List<ListedJob> jobs) {
-    return () -> ByteBuffer.wrap(rows(jobs));
+    return _ -> ByteBuffer.wrap(rows(jobs));
   }
 
   private byte[] rows(List<ListedJob> jobs) throws IOException {

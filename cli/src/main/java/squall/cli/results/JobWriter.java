@@ -60,7 +60,7 @@ final class JobWriter implements Closeable {
   void write(String text) {
     handOverAll();
     if (!text.isEmpty()) {
-      add(() -> UTF_8.encode(text));
+      add(_ -> UTF_8.encode(text));
     }
   }
 
@@ -109,20 +109,23 @@ final class JobWriter implements Closeable {
   }
 
   private void add(ChunkWriter.Chunk chunk) {
-    out.add(compresses ? () -> compress(chunk.make()) : chunk);
+    out.add(compresses ? spare -> compress(chunk.make(spare)) : chunk);
   }
 
   private static ByteBuffer compress(ByteBuffer plain) throws IOException {
-    ByteArrayOutputStream packed = new ByteArrayOutputStream(plain.limit() / 8);
+    ByteArrayOutputStream packed = new ByteArrayOutputStream(plain.limit() / 16);
     try (OutputStream gzip = new QuickGzip(packed)) {
       gzip.write(plain.array(), plain.arrayOffset(), plain.limit());
     }
-    return ByteBuffer.wrap(packed.toByteArray());
+    // The larger array is the better spare.
+    return packed.size() > plain.capacity()
+        ? ByteBuffer.wrap(packed.toByteArray())
+        : plain.clear().put(packed.toByteArray()).flip();
   }
 
   private static final class QuickGzip extends GZIPOutputStream {
     QuickGzip(OutputStream out) throws IOException {
-      super(out, 64 << 10);
+      super(out, 16 << 10);
       def.setLevel(Deflater.BEST_SPEED);
     }
   }

@@ -77,7 +77,7 @@ final class JunitLayout implements Layout {
   public ChunkWriter.Chunk chunk(List<ListedJob> listed) {
     List<Job> jobs = listed.stream().map(ListedJob::parse).toList();
     List<TestNames.Name> named = jobs.stream().map(names::next).toList();
-    return () -> {
+    return _ -> {
       StringBuilder xml = new StringBuilder();
       Counts.Builder own = Counts.newBuilder();
       Streams.forEachPair(jobs.stream(), named.stream(), (job, name) -> add(xml, job, name, own));

@@ -441,10 +441,12 @@ public final class Batch {
   }
 
   public @Nullable Bucket bucketOf(int index) {
-    return buckets.stream()
-        .filter(bucket -> bucket.jobs().contains(index))
-        .findFirst()
-        .orElse(null);
+    for (Bucket bucket : buckets) {
+      if (bucket.jobs().contains(index)) {
+        return bucket;
+      }
+    }
+    return null;
   }
 
   /**

@@ -78,7 +78,8 @@ public final class Records {
     if (fresh != null) {
       return fresh;
     }
-    if (cachedBatch != batch || cachedGroup != index >> GROUP_SHIFT) {
+    if (cachedBatch != batch
+        || (cachedGroup != index >> GROUP_SHIFT && !cached.containsKey(index))) {
       Group group = new Group(batch, index >> GROUP_SHIFT);
       boolean alone = !group.equals(lastAsked) && cachedReads < READS_OF_A_LISTING;
       lastAsked = group;
@@ -166,13 +167,14 @@ public final class Records {
     }
   }
 
+  /** A sweep's turn of indexes ends with the first of the next group, so its piece is read too. */
   private void readGroup(long batch, int group) {
     cached.clear();
     cachedReads = 0;
     cachedBatch = 0;
     store.scan(
         TableKeys.ended(batch, (long) group << GROUP_SHIFT),
-        TableKeys.ended(batch, (group + 1L) << GROUP_SHIFT),
+        TableKeys.ended(batch, ((group + 1L) << GROUP_SHIFT) + 1),
         (_, piece) -> {
           for (ByteString bytes : Codecs.parse(EndedPiece.parser(), piece).getRecordsList()) {
             cached.put(indexOf(bytes), bytes);

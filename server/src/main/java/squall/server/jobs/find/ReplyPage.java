@@ -37,7 +37,10 @@ public final class ReplyPage<T extends MessageLite> {
 
   /** Whether it can take jobs that go in all together or not at all. An empty page always can. */
   public boolean canTake(List<T> more) {
-    long moreBytes = more.stream().mapToLong(job -> job.getSerializedSize() + FRAMING_BYTES).sum();
+    long moreBytes = 0;
+    for (T job : more) {
+      moreBytes += job.getSerializedSize() + FRAMING_BYTES;
+    }
     return more.isEmpty()
         || jobs.isEmpty()
         || (!isFull() && bytes + moreBytes <= BYTES + BYTES / 4);
