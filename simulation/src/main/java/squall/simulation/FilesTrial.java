@@ -55,6 +55,9 @@ final class FilesTrial {
   /** A week, and a day for clocks that are behind. */
   private static final Duration BRANCH_HOLD = Duration.ofDays(8);
 
+  /** The last fault's branch may get its marker only at the collector's next round. */
+  private static final int MARKED_MS = 30_000;
+
   private static final int PATIENCE_MS = 3_600_000;
   private static final List<Fault> FAULTS =
       List.of(
@@ -270,6 +273,7 @@ final class FilesTrial {
     }
     awaitCollected(() -> rules.garbage(rules.lastBranchMs()));
     stage.bucket().age(BRANCH_HOLD);
+    stage.after(MARKED_MS, () -> stage.bucket().age(BRANCH_HOLD));
     awaitCollected(() -> rules.garbage(0));
   }
 
