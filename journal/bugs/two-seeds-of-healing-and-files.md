@@ -14,4 +14,7 @@ It now wakes only when its commit has moved. The test is `DiskTest.aSoleServerRe
 
 The first mend of the spare was too narrow. In seed 110002697 the dead server had been declared lost, so none was silent. A superseded server now also stays if too few others would.
 
+In seed 111001446 no job started for five minutes. All workers were idle at a server that could hear but not send. Once it was retired, its peers' pulses stopped naming it as unheard,
+so it took itself to be in touch and kept its workers. Pulses now name retired servers too. The test is `HealingTest.aRetiredServerThatOnlyHearsKnowsThatItIsCutOff`.
+
 Seed 97000281 is [a broken machine's only victim](lone-victim-runs-sixteen-times.md).

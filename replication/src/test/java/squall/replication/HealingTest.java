@@ -215,6 +215,18 @@ class HealingTest {
     cluster.settle();
   }
 
+  /** It would otherwise keep its idle workers for good. */
+  @Test
+  void aRetiredServerThatOnlyHearsKnowsThatItIsCutOff() {
+    SimCluster cluster = SimCluster.of(4, 2, 3);
+    Box d = cluster.box("d");
+    cluster.others(d).forEach(other -> cluster.world.network().cut(d.host, other.host));
+    cluster.within(3 * SILENCE_MS, () -> cluster.box("a").view().retired().contains("d"));
+    cluster.world.runFor(1_000);
+
+    assertThat(d.node().members()).filteredOn(Cluster.Member::reachable).hasSize(1);
+  }
+
   @Test
   void aRetiredServerReturnsByItself() {
     SimCluster cluster = withRetired();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.platform.PeerGuard;
 import squall.replication.wire.Directory;
@@ -322,8 +323,14 @@ public final class Roster {
     return names().stream().filter(name -> admitted(name) && reachable(name)).toList();
   }
 
+  /** Of all that are sent pulses, and so of the retired too. */
   List<String> unheard() {
-    return names().stream().filter(name -> !heardLately(name)).toList();
+    return Stream.concat(
+            names().stream().filter(name -> !heardLately(name)),
+            directory().getRetiredList().stream()
+                .map(Listing::getName)
+                .filter(name -> !hasReturned(name)))
+        .toList();
   }
 
   Frame.Builder sign(Frame.Builder frame) {
