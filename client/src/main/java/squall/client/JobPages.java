@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import squall.api.Ids;
 import squall.api.JobsGrpc;
@@ -27,11 +28,16 @@ final class JobPages extends AbstractIterator<Iterator<ListedJob>> {
   /** A server fills only two of a connection's pages at a time, so later pages are spread. */
   private static final int SERVERS = 3;
 
+  /** Only while pages come this often. Connections that shared a slow link would each seem dead. */
+  private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final Caller caller;
   private final ListJobsRequest request;
 
   /** Each is asked for as soon as the one before it has come. Empty after the last page. */
   private final Deque<CompletableFuture<ListJobsReply>> ahead = new ArrayDeque<>();
+
+  private volatile long askedNanos = System.nanoTime();
 
   private JobPages(Caller caller, ListJobsRequest request) {
     this.caller = caller;
@@ -100,11 +106,13 @@ final class JobPages extends AbstractIterator<Iterator<ListedJob>> {
   }
 
   private CompletableFuture<ListJobsReply> fetch(String token) {
-    return token.isEmpty()
-        ? CompletableFuture.completedFuture(ListJobsReply.getDefaultInstance())
-        : caller.callShifted(
-            request.getStripe() % SERVERS,
-            JobsGrpc.getListJobsMethod(),
-            request.toBuilder().setPageToken(token).build());
+    if (token.isEmpty()) {
+      return CompletableFuture.completedFuture(ListJobsReply.getDefaultInstance());
+    }
+    long nowNanos = System.nanoTime();
+    int shift = nowNanos - askedNanos < QUICK_NANOS ? request.getStripe() % SERVERS : 0;
+    askedNanos = nowNanos;
+    return caller.callShifted(
+        shift, JobsGrpc.getListJobsMethod(), request.toBuilder().setPageToken(token).build());
   }
 }
