@@ -24,8 +24,9 @@ from audit.load.integrators import Integrator
 from audit.load.json_workers import CampaignWorker, JsonWorker, Saver, SteadyWorker, Zombie
 from audit.load.large_queues import BulkWorker, Steerer
 from audit.load.outsiders import Outsider
-from audit.load.pipelines import Gater, Pooler, Rerunner, TeamLead
+from audit.load.pipelines import Gater, Pooler, Rerunner, TeamLead, Waiver
 from audit.load.real_workers import RealFleet
+from audit.load.resumed_tests import LargeResumer, Resumer
 from audit.load.stored_files import Builder, Wrecker
 from audit.load.suites import Reclaimer, SuiteRunner
 from audit.load.tenants import Tenant
@@ -140,9 +141,9 @@ def _invite(crowd: Crowd, plan: Plan) -> list[Outsider]:
     if plan.deletes:
         kinds += [Archiver, *[Deleter] * _DELETERS]
     if plan.deletes and plan.pipelines:
-        kinds += [Rerunner] * _RERUNNERS
+        kinds += [Waiver, *[Rerunner] * _RERUNNERS]
     if plan.fleet:
-        kinds += [SuiteRunner, Reclaimer, Tester]
+        kinds += [SuiteRunner, Reclaimer, Tester, LargeResumer if plan.files else Resumer]
     if plan.files:
         kinds += [Builder, Wrecker, Integrator, Integrator]
     outsiders = [kind(crowd) for kind in kinds]

@@ -22,10 +22,10 @@ def _ended(history: History) -> Iterator[tuple[Job, Json]]:
 
 def attempts(history: History) -> Iterator[str]:
     """Each attempt names its holder, and ended as that holder reported."""
-    lapses, starts = _lapses(history), _real_starts(history)
+    spans, starts = lapses(history), _real_starts(history)
     for job, view in _ended(history):
         shown = {epoch_of(attempt): attempt for attempt in view.get("attempts", [])}
-        if not _are_all(view, job, lapses, starts[job.id]):
+        if not _are_all(view, job, spans, starts[job.id]):
             yield f"{job.id} ended at epoch {epoch_of(view)}, but shows the attempts {list(shown)}"
         for call, lease in job.grants:
             attempt = shown.get(epoch_of(lease))
@@ -44,7 +44,7 @@ def _repeats_a_failure(job: Job, shown: dict[int, Json]) -> bool:
     return recorded > 1 and recorded > sum(job.real_exit_code(epoch) != 0 for epoch in shown)
 
 
-def _lapses(history: History) -> list[Span]:
+def lapses(history: History) -> list[Span]:
     """From when a server forgot until a little after recovery."""
     notes = history.record.noted("forgot")
     spans = (until_recovery(history.record, note.at) for note in notes)
@@ -68,7 +68,7 @@ def _may_be_cut(view: Json) -> bool:
     )
 
 
-def _are_all(view: Json, job: Job, lapses: list[Span], starts: list[int]) -> bool:
+def _are_all(view: Json, job: Job, spans: list[Span], starts: list[int]) -> bool:
     """Epochs rise by one. Those of a job that lived through a lapse may skip, but not `attempt`."""
     shown = [epoch_of(attempt) for attempt in view.get("attempts", [])]
     grants = {epoch_of(lease): (call, lease) for call, lease in job.grants}
@@ -78,7 +78,7 @@ def _are_all(view: Json, job: Job, lapses: list[Span], starts: list[int]) -> boo
         seen, _ = grants.get(later, job.endings[0])
         return later - earlier == 1 or (
             later - earlier > _LEAST_SKIPPED
-            and any(first < seen.end and job.sent < last for first, last in lapses)
+            and any(first < seen.end and job.sent < last for first, last in spans)
         )
 
     hidden = {grants[e][1]["attempt"] - place for place, e in enumerate(shown, 1) if e in grants}

@@ -15,6 +15,7 @@ from audit.check import (
     paces,
     queues,
     real_jobs,
+    resumed_tests,
     teams,
 )
 from audit.check.history import History, epoch_of, sequence_of
@@ -28,6 +29,7 @@ def evidence(history: History) -> dict[str, float]:
     parts = (
         _of_jobs,
         _of_machines,
+        _of_resumed_tests,
         _of_campaigns,
         _of_teams,
         _of_queues,
@@ -86,6 +88,18 @@ def _of_machines(history: History) -> dict[str, float]:
     }
 
 
+def _of_resumed_tests(history: History) -> dict[str, float]:
+    retried, with_cases = (
+        [resumed_tests.resumed_from(test) for test in resumed_tests.tests(history, retried=flag)]
+        for flag in (True, False)
+    )
+    return {
+        "tests that save and fail": len(retried),
+        "of those, with a try run twice": sum(len(set(one)) < len(one) for one in retried),
+        "tests resumed past a failed case": sum(map(any, with_cases)),
+    }
+
+
 def _longest(silences: Iterator[leases.Silence]) -> float:
     return round(max((one.served_s for one in silences), default=0), 1)
 
@@ -103,6 +117,7 @@ def _of_campaigns(history: History) -> dict[str, float]:
         ),
         "jobs skipped": sum(bool(view.get("result", {}).get("skipped")) for view in ended),
         "jobs waived": sum(any("waiver" in view for _, view in job.views) for job in all_jobs),
+        "waivers with a cursor": len(record.noted("waived by cursor")),
         "deaths in a finally script": len(record.noted("died in finally")),
         "jobs seen held": sum(any(view.get("held") for _, view in job.views) for job in all_jobs),
         "jobs started after another": sum(bool(job.grants) for job in waiters),

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterator
 
 from audit.api import state_of
+from audit.check.attempts import lapses
 from audit.check.history import History, Job, epoch_of
 from audit.check.order import ENDED, life_of
 from audit.record import Call
@@ -46,6 +47,16 @@ def waivers(history: History) -> Iterator[str]:
             elif not _may_be_waived(job, call, view["waiver"]["reason"]):
                 yield f"{job.id} has {view['waiver']}, which came before a failure or never: {call}"
     yield from _final_counts(history, "waived")
+
+
+def waiver_cursors(history: History) -> Iterator[str]:
+    """Only what failed before the cursor is waived. One from another history waives nothing."""
+    spans = lapses(history)
+    for note in history.record.noted("waived by cursor"):
+        earlier, later = note.facts["waived"]
+        lapsed = any(first < note.at and note.facts["began"] < last for first, last in spans)
+        if later or not (earlier or lapsed):
+            yield f"at {note.at:.1f} s, just the first failure should be waived: {note.facts}"
 
 
 def skips(history: History) -> Iterator[str]:

@@ -102,3 +102,23 @@ class Rerunner(Deleter):
         self._expect("a dependant goes by the rerun", right, sweep, second, child, state)
         for ended in (sweep, rerun):
             self._act("DELETE", {"id": ended})
+
+
+class Waiver(Deleter):
+    """Takes a cursor between two failures, and waives what came before it."""
+
+    def step(self) -> None:
+        spec = self._spec()
+        sweep = self.insist("/v1/sweeps", {"key": self.mark(), "job": spec, "indexes": "1-2"})["id"]
+        first, second = f"{sweep}:1", f"{sweep}:2"
+        self._act("HOLD", {"id": second})
+        self._run(first, spec, 1)
+        began = self.crowd.cluster.recorder.now()
+        cursor = self.insist("/v1/query/follow", {"fromNow": True, "brief": True})["cursor"]
+        self._act("RELEASE", {"id": second})
+        self._run(second, spec, 1)
+        waive = {"verb": "VERB_WAIVE", "reason": "seen", "key": self.mark(), "beforeCursor": cursor}
+        selector = self.dice.choice(({"id": sweep}, {"id": sweep, "withReruns": True}, self._queue))
+        self.insist("/v1/actions", waive | {"selector": selector})
+        waived = ["waiver" in self.insist(f"/v1/jobs/{job}") for job in (first, second)]
+        self.note("waived by cursor", sweep=sweep, began=began, waived=waived)

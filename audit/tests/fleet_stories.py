@@ -27,7 +27,27 @@ def tested(sort: str, *runs: str, retries: int = 0, **fields: object) -> Story:
     return Story().census().note("test", sort=sort, retries=retries, view=view, ledger=ledger)
 
 
+def resumed(sort: str, *runs: tuple[int, int], retries: int = 0, **fields: object) -> Story:
+    """Each run is the saves that it began with, and an exit code."""
+    view = ended(*(code for _, code in runs)) | fields
+    ledger = [f"{epoch} started {saves}" for epoch, (saves, _) in enumerate(runs, 1)]
+    story = Story().census()
+    return story.note("resumed test", sort=sort, retries=retries, view=view, ledger=ledger)
+
+
 PLANTED = {
+    "retry-saves": {
+        "a second run takes the retry": resumed("1", (0, 1), (0, 1), retries=1),
+        "a retry too many": resumed("3", (0, 1), (1, 1), (2, 1), retries=1),
+        "an older save": resumed("3", (0, 1), (1, 1), (0, 1), (1, 1), retries=1),
+        "no run passed": resumed("2", (0, 1), (1, 0), retries=1, flaky=True),
+        "it is not marked flaky": resumed("1", (0, 1), (1, 0), retries=1),
+        "a retry's pass is dropped": resumed("1", (0, 1), (1, 1), retries=1),
+    },
+    "saved-cases": {
+        "an omitted case is forgotten": resumed("omits", (1, 0)),
+        "a repeated case still fails": resumed("repeats", (1, 1)),
+    },
     "true-saves": {
         "a killed test is resumed from": suite("1 misled -PF", "2 started -PF"),
         "a killed test is accepted": suite(accepted=("1 -PF\n",)),
@@ -52,6 +72,8 @@ PLANTED = {
 }
 
 LAWFUL = {
+    "two machines run one try": resumed("1", (0, 1), (0, 1), (1, 0), retries=1, flaky=True),
+    "a repeated case passes": resumed("repeats", (1, 0)),
     "an answer is resumed from": suite("1 answered -PP", "2 started -PP", accepted=("1 -P\n",)),
     "a shutdown drops an answer": suite("1 answered -PP", "2 started -P", way="shutdown"),
     "a slow shutdown fails a suite": suite(code=1, way="shutdown", took_s=1.5),

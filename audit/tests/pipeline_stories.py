@@ -95,7 +95,15 @@ def new_job() -> Story:
     return listing(view("queued", 0)).submit(job_id="j9", key="new")
 
 
+def waived_by_cursor(*waived: bool) -> Story:
+    return Story().census().note("waived by cursor", began=0, waived=waived)
+
+
 PLANTED: dict[str, dict[str, Story]] = {
+    "waiver-cursors": {
+        "a later failure is waived": waived_by_cursor(True, True),
+        "an earlier failure is not": waived_by_cursor(False, False),
+    },
     "pools": {
         "two queues overfill one": both_run(pooled(size(Story(), 1))),
         "it was made smaller": both_run(pooled(size(size(Story(), 2), 1))),
@@ -160,6 +168,7 @@ PLANTED: dict[str, dict[str, Story]] = {
 }
 
 LAWFUL: dict[str, Story] = {
+    "a waiver stops at its cursor": waived_by_cursor(True, False),
     "a pool shrinks under running jobs": end_both(
         size(both_run(pooled(size(Story(), 2), "default")), 1)
     ),
