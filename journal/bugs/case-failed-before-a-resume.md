@@ -30,11 +30,15 @@ Ten failed cases add 338 bytes to a save.
 - Reading when the save comes due, a second later, would see tests that the stop itself has killed. So the reading begins at the save, the output is cut there, and the kill waits for it, for up to a second.
 - Half a line of TAP may still gain `# TODO`, so only whole lines count.
 - Only its end tells that a report is `prove`'s, whose cases have other names. It is read both ways.
-- Two TAP files each have a case "1", so a case is known by its name and its file. A retry goes by name alone, as it does for the attempt that failed: some tools put the time in each file's name.
+- Two TAP files each have a case "1", so a case is known by its name and its file.
+  At first a retry went by name alone, since some tools put the time in each file's name. A tester, a model, ran one suite on two boards: the retry resumed past the board that had failed, and the other's pass cleared it. So a job whose reports change their names now needs a rerun.
+- A `Bail out!`, or a program that died under `prove`, has no failed case, and was forgotten. Each now stands until its report or program has a case again.
 - A fixture is listed only when it fails. It counts as run again once a case of its suite has run.
 - A digest of all that ran, as retries use, cannot be merged over several resumes. So each failure has a hash. Past 8,192 of them the job cannot pass without a rerun.
 - The first version kept every name, to number namesakes. That is up to 14 MB for 200,000 cases, in each job of a worker with 1 GiB. It now forgets them at every 50,000.
 
 **What is left.** A failure that no report showed at the save: most tools write JUnit only at their end. And TAP cases without names, if the resumed job numbers them from 1 again.
+A report that a crash cut short looks like one that is still being written, and so does a subtest before its parent's line. Asking the resumed job to write every unfinished report again would catch the first,
+but would fail each sound job that names its reports by the time, at every resume.
 
 **Tests.** `SuitesTest.aCaseThatFailedBeforeASaveOutlivesItsMachine`, `ResumedReportsTest` and `ReportWatchTest`.

@@ -11,4 +11,7 @@ public interface CaseSink {
 
   /** A suite has failed outside its cases. */
   void failSuite(String suite, String message);
+
+  /** Tells at once of a TAP program that will fail its report. Only those of prove have names. */
+  default void onBrokenOff(String program, String message) {}
 }

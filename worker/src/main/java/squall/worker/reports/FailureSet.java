@@ -16,6 +16,9 @@ import squall.api.SavedFailures;
  * fixture's key has the name of its suite and a dot, since it is listed only when it fails.
  */
 final class FailureSet {
+  /** The suite that is around every case of a report. */
+  static final String WHOLE_REPORT = "(report)";
+
   /** Past this, the names matter more. */
   private static final int BYTES_WITH_MESSAGES = 2 << 10;
 
@@ -59,13 +62,15 @@ final class FailureSet {
     return set;
   }
 
-  /** A case has run again, and so have the fixtures of the suites around it. */
+  /** A case has run again, and so have the fixtures of the suites and program around it. */
   void remove(String name, String report) {
     if (!byKey.isEmpty()) {
       remove(key(name, report));
-      String dotted = name + ".";
-      for (int end = 0; (end = dotted.indexOf('.', end) + 1) > 0; ) {
-        remove(key(dotted.substring(0, end), report));
+      remove(key(WHOLE_REPORT + ".", report));
+      for (int end = 0; end <= name.length(); end++) {
+        if (end == name.length() || name.charAt(end) == '.' || name.startsWith(": ", end)) {
+          remove(key(name.substring(0, end) + ".", report));
+        }
       }
     }
   }

@@ -13,13 +13,12 @@ import squall.api.CaseState;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.ReportSource;
-import squall.api.Retries;
 import squall.api.SavedFailures;
 import squall.client.files.LocalFile;
 
 /**
  * Follows the reports of a running attempt, for the failed cases that its saves must carry. A
- * report may be half written, so no fault of one counts. For one thread at a time.
+ * report may be half written, so it is no fault that one is cut short. For one thread at a time.
  */
 public final class ReportWatch {
   /** They only tell namesakes apart, and every job of a machine may keep this megabyte or two. */
@@ -39,11 +38,7 @@ public final class ReportWatch {
   /** Takes what blanks the job's secrets out of a text. */
   public ReportWatch(Lease lease, UnaryOperator<String> mask) {
     this.mask = mask;
-    FailureSet saved = FailureSet.of(lease.getCheckpoint().getFailures());
-    // A retry must be able to pass even if its tool names each report by the time of day.
-    boolean isRetry =
-        lease.getAttemptsList().stream().anyMatch(it -> Retries.isFailure(it, lease.getSpec()));
-    inherited = isRetry ? saved.inAnyReport() : saved;
+    inherited = FailureSet.of(lease.getCheckpoint().getFailures());
     earlier.addAll(inherited);
   }
 
@@ -178,10 +173,16 @@ public final class ReportWatch {
       if (found.getState() != CaseState.CASE_STATE_SKIPPED) {
         earlier.remove(name, report);
       }
-      if (found.getState() == CaseState.CASE_STATE_FAILED && !isFull()) {
+      if (found.getState() == CaseState.CASE_STATE_FAILED) {
+        keep(found.setName(name));
+      }
+    }
+
+    private void keep(Case.Builder found) {
+      if (!isFull()) {
         failed -= failures.size();
         String message = texts.line(found.getMessage(), CaseTexts.MESSAGE_CHARS);
-        failures.add(found.setName(name).setMessage(message).clearDetail().build(), report);
+        failures.add(found.setMessage(message).clearDetail().build(), report);
         failed += failures.size();
       }
     }
@@ -191,12 +192,20 @@ public final class ReportWatch {
 
     @Override
     public void failSuite(String suite, String message) {
-      add(
-          Case.newBuilder()
-              .setName(suite)
-              .setState(CaseState.CASE_STATE_FAILED)
-              .setFixture(true)
-              .setMessage(message));
+      add(failedFixture(suite, message));
+    }
+
+    @Override
+    public void onBrokenOff(String program, String message) {
+      keep(failedFixture(program.isEmpty() ? FailureSet.WHOLE_REPORT : program, message));
+    }
+
+    private static Case.Builder failedFixture(String name, String message) {
+      return Case.newBuilder()
+          .setName(name)
+          .setState(CaseState.CASE_STATE_FAILED)
+          .setFixture(true)
+          .setMessage(message);
     }
   }
 }

@@ -105,6 +105,7 @@ public final class TapReader {
       stream.finish(program);
       if (verdict.isEmpty() && !stream.anyFailed()) {
         cases.fail("prove did not pass " + program);
+        cases.onBrokenOff(program, "prove did not pass it");
       }
     } else if (program.isEmpty()) {
       return;

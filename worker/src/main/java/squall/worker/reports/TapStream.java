@@ -71,6 +71,7 @@ final class TapStream {
       onPlan(Integer.parseInt(plan.group(1)), Strings.nullToEmpty(plan.group(2)));
     } else if (text.regionMatches(true, 0, "Bail out!", 0, "Bail out!".length())) {
       fault = "says '" + text + "'";
+      cases.onBrokenOff("", text);
     } else if (text.startsWith("#")) {
       describe(text.substring(1).strip());
     }

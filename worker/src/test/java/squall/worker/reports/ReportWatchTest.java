@@ -71,14 +71,33 @@ class ReportWatchTest {
   }
 
   @Test
-  void aNamesakeInAnotherReportDecidesOnlyForARetry() throws IOException {
+  void aNamesakeInAnotherReportDecidesNothingEvenForARetry() throws IOException {
     save("a.tap", "not ok\n");
     resume();
     assertThat(end("b.tap", "ok\n").getKeysCount()).isOne();
 
     lease.addAttemptsBuilder().setOutcome(Outcome.OUTCOME_FAILED);
     resume();
-    assertThat(end("b.tap", "ok\n").getKeysCount()).isZero();
+    assertThat(end("b.tap", "ok\n").getKeysCount()).isOne();
+  }
+
+  @Test
+  void aBailOutStandsUntilItsReportHasACaseAgain() throws IOException {
+    save("a.tap", "1..2\nok - adc\nBail out! No board\n");
+    resume();
+
+    assertThat(save("b.tap", "1..1\nok - adc\n")).containsExactly("(report)");
+    assertThat(save("a.tap", "1..2\nok - adc\n")).isEmpty();
+  }
+
+  @Test
+  void aProgramThatDiedUnderProveStandsUntilItRunsAgain() throws IOException {
+    String passed = "t/%s.t .. \n1..1\nok 1 - adc\nok\nFiles=1, Tests=1, 0 secs\n";
+    save("all.tap", "t/a.t .. \n1..2\nok 1 - adc\nDubious, test returned 255\n");
+    resume();
+
+    assertThat(save("all.tap", passed.formatted("b"))).containsExactly("t/a.t");
+    assertThat(save("all.tap", passed.formatted("a"))).isEmpty();
   }
 
   @Test
