@@ -44,9 +44,12 @@ final class CheckpointRules {
     withheld.add(new Withheld(job, save.getWriterEpoch(), save.getSequence(), save.getDigest()));
   }
 
-  private boolean resumedWithheld(Attempt run) {
-    return withheld.contains(
-        new Withheld(run.job.id, run.resumedWriter, run.resumedSequence, run.resumedDigest));
+  /** Any checkpoint that a later epoch has had accepted voids it, even one of a lower sequence. */
+  private boolean resumedWithheld(Attempt run, Attempt between) {
+    return between.savedSequence == 0
+        && between.resumedWriter <= run.resumedWriter
+        && withheld.contains(
+            new Withheld(run.job.id, run.resumedWriter, run.resumedSequence, run.resumedDigest));
   }
 
   private void compareWithOthers(Attempt attempt) {
@@ -68,7 +71,7 @@ final class CheckpointRules {
     if (earlier.resumedSequence != Attempt.UNKNOWN
         && later.resumedSequence > earlier.resumedSequence
         && later.resumedWriter < earlier.epoch
-        && !resumedWithheld(later)) {
+        && !resumedWithheld(later, earlier)) {
       violations.add(
           Promise.ONE_RESULT,
           later.job.id,

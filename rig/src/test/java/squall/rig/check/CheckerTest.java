@@ -148,6 +148,15 @@ class CheckerTest {
     }
 
     @Test
+    void aWithheldSaveOvertakesALaterEpochsCheckpoint() {
+      Holder failed = story.grant("j", 1, 0);
+      failed.failWithholding(5).accepted();
+      story.after(40).grant("j", 2, 1).save(1).accepted();
+      story.after(40).grant("j", 3, 2, failed.checkpoint(5));
+      breaks(2, "Checkpoint 5 of epoch 1 was saved after");
+    }
+
+    @Test
     void anEpochIsGrantedTwiceEvenLongAfterTheEnd() {
       story.grant("j", 1, 0).complete().accepted();
       story.after(500).grant("j", 1, 1);
