@@ -8,6 +8,7 @@ from driver.waiting import eventually
 from audit.api import is_idle
 from audit.load.crowd import Crowd
 from audit.load.outsiders import PATIENCE_S, Outsider
+from audit.record import Json
 
 _MACHINES = 3
 _COPIES = 4
@@ -46,7 +47,7 @@ class Resumer(Outsider):
 
     def step(self) -> None:
         env = {"LEDGER": str(self._ledger), "SORT": "{sort}", "PADDING": str(self.padding)}
-        job = {"command": ["sh", "-c", _TEST], "require": {"kind": "bench"}, "env": env}
+        job: Json = {"command": ["sh", "-c", _TEST], "require": {"kind": "bench"}, "env": env}
         job |= {"reports": ["tap:-"]} | self._queue
         retries, copies = self.dice.randint(0, 2), [*map(str, range(_COPIES))]
         product = [{"name": "sort", "values": _SORTS}, {"name": "copy", "values": copies}]
