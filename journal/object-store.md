@@ -112,4 +112,9 @@ One simulated run in eight ends with `FilesTrial`. Three planted bugs were each 
 The aim is that an output in every result of `zone-squeeze.toml` costs the servers at most a tenth more CPU. It is missed. One run each way of its first 130 s, at x1 on a busy host, gave 0.96 core a server against 0.75, or 29% more. A harsher one came first:
 4,000 machines, 5,000 jobs of 5 to 20 s a second, and S3 addresses. Three servers on six cores used 1.67 cores without outputs, and 2.63 with them and with a profiler on one server.
 That is about 190 µs a result, or 57% more. Each result adds a call, a share of a read, a signature and a row on each replica.
+
+Three more pairs ran the first 99 s of `zone-squeeze-short.toml` at x0.2, side by side on the same ten cores, with `outputs = true` in every source of one. After the warm-up, outputs cost 15, 20 and 21% more.
+We had suspected the wait for a position. In the profiles its writes are 0.9, 1.7 and 2.3% of the servers' CPU, and they do not grow with the load, so it stays.
+Addresses, checks of names and checks of leases were each under 1%, and we found no one place that holds the rest. A job that comes alone also gets a batch to itself.
+
 The first thing to try is to ask for the address on the worker's stream.

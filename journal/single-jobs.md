@@ -54,8 +54,12 @@ On crowded cores that took 6.8 s, and 4.2 s once the ticks did half as much and 
 A setup gets its job's variables, so each seed is another setup, and was another lane. One lane for all would let a job whose setup fails everywhere block the rest.
 So a queue's seventeenth lane in a partition is that of "any setup", and a job moves to its own once its setup has failed. All 300,000 seeds are accepted, in 13 s on busy cores, and leave 16 MB in the heap.
 
-A queue with one job takes 3.6 KB, of which two thirds are on the board. The estimate of 4.8 KB is not far off, so they fitted only with the share of the heap raised from 15 to 25%. That is no saving, and four cases of `MemoryShortageTest` failed with it. The share is 15% again, so **100,000 queues do not fit in 2 GiB.**
-100,000 queues leave a live heap of 442 MB. New queues are refused a twentieth earlier than those with jobs.
+A queue with one job takes 3.6 KB, of which two thirds are on the board. The estimate of 4.8 KB is not far off, so they fitted only with the share of the heap raised from 15 to 25%. That is no saving, and four cases of `MemoryShortageTest` failed with it. The share is 15% again, which stopped a heap of 2 GiB at 63,000 queues.
+
+A histogram of the heap then showed that a third of a queue was eleven sets and maps, nearly all with one member. `SmallSet` and `SmallMap` hold that member in a field.
+Each further queue now adds 3.4 KB in place of 4.4, of which about 0.7 KB are caches that have their own bound. So the estimate is 2.9 KB, and the share stays at 15%.
+**100,000 queues are accepted in 2 GiB,** in 12.4, 12.7 and 12.9 s, and leave a live heap of 358 MB, where it was 442. The limit is about 103,000.
+New queues are refused a twentieth earlier than those with jobs. The 300,000 seeds took 13.1, 11.2 and 11.4 s, on servers of two cores that had just started.
 
 ## Wrong guesses
 

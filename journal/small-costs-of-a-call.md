@@ -29,7 +29,7 @@ Of a read, sockets and TLS take 22%, waking threads 17, and RocksDB 15.
 
 `delete --queue` of 500,000 cancelled single jobs took 1.6 s in one run, with no change for it.
 `results` of 3 million took 11.5 and 10.7 s on ten cores of a busy host, just after the servers' start, and `export` 11.7 s. The aims are 6 and 8.
-The command needs 23 to 27 s of CPU, or 43 with compression, and the servers about 30, so both are short of cores. Eight threads in place of four showed no clear gain.
+The command needs 23 to 27 s of CPU, or 43 with compression, and the servers about 30, so we took both to be short of cores. [They were not](downloads.md). Eight threads in place of four showed no clear gain.
 
 ## Not built
 

@@ -83,7 +83,7 @@ Three servers of two cores each, just restarted. The sweeps have 3 million rows 
 | Two exports, each of 4.8 GB of JSON, in gzip | 74 | 644 | |
 | The same, passing over the fields that it does not need | 56 | 630 | |
 
-Exports are bound by parsing JSON into messages, one thread for each. Reaching 20 s needs an export that can be read in parallel.
+Exports were bound by parsing JSON into messages, one thread for each. They are now [parsed in blocks](downloads.md#exports).
 
 With 3,000 real jobs of 1,000 cases in each sweep, on ten shared cores with a folder as the store, `--cases` took 5.5 to 7.1 s, or 7.0 to 8.0 s with small heaps.
 `results --cases` took 8.6 s, JUnit 9.6 and an export 10.2. The worker peaked at 179 MiB.
