@@ -53,7 +53,13 @@ final class PausableInput extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext from, Object bytes) {
-    held.add((ByteBuf) bytes);
+    if (pauses == 0 && held.isEmpty() && goesWhole((ByteBuf) bytes)) {
+      // The collector would have to scan the queue of each connection that had used it.
+      from.fireChannelRead(bytes);
+      connection.weigh();
+    } else {
+      held.add((ByteBuf) bytes);
+    }
     deliver(from);
   }
 
@@ -73,9 +79,13 @@ final class PausableInput extends ChannelDuplexHandler {
     connection.channel.config().setAutoRead(pauses == 0);
   }
 
+  private boolean goesWhole(ByteBuf bytes) {
+    return bytes.readableBytes() <= SLICE_BYTES || connection.isWorkers();
+  }
+
   private void deliver(ChannelHandlerContext from) {
     while (pauses == 0 && !held.isEmpty()) {
-      boolean whole = held.getFirst().readableBytes() <= SLICE_BYTES || connection.isWorkers();
+      boolean whole = goesWhole(held.getFirst());
       from.fireChannelRead(whole ? held.remove() : held.getFirst().readRetainedSlice(SLICE_BYTES));
       connection.weigh();
     }
