@@ -10,10 +10,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class MessageReader {
   private final ByteBuffer header;
   private final int lengthOffset;
-
-  /** Set only between reads, since the collector must scan each reader that has had it set. */
   private byte @Nullable [] payload;
-
   private long remaining;
 
   /** The header has its payload's length, in 32 bits, at the offset. */
@@ -29,15 +26,16 @@ public abstract class MessageReader {
 
   public final void read(ByteBuf bytes) {
     while (bytes.isReadable()) {
-      byte[] into = header.hasRemaining() ? readHeader(bytes) : payload;
       if (header.hasRemaining()) {
-        return;
+        readHeader(bytes);
+      } else {
+        readPayload(bytes);
       }
-      readPayload(bytes, into);
-      payload = remaining == 0 ? null : into;
-      if (remaining == 0) {
-        if (into != null) {
-          onMessage(header, into);
+      if (!header.hasRemaining() && remaining == 0) {
+        byte[] whole = payload;
+        payload = null;
+        if (whole != null) {
+          onMessage(header, whole);
         }
         header.clear();
       }
@@ -49,24 +47,22 @@ public abstract class MessageReader {
     payload = null;
   }
 
-  /** Returns room for the payload, once the header is whole and has been accepted. */
-  private byte @Nullable [] readHeader(ByteBuf bytes) {
+  private void readHeader(ByteBuf bytes) {
     int count = Math.min(header.remaining(), bytes.readableBytes());
     bytes.readBytes(header.array(), header.position(), count);
     header.position(header.position() + count);
-    if (header.hasRemaining()) {
-      return null;
+    if (!header.hasRemaining()) {
+      remaining = Integer.toUnsignedLong(header.getInt(lengthOffset));
+      payload = accepts(header, remaining) ? new byte[(int) remaining] : null;
     }
-    remaining = Integer.toUnsignedLong(header.getInt(lengthOffset));
-    return accepts(header, remaining) ? new byte[(int) remaining] : null;
   }
 
-  private void readPayload(ByteBuf bytes, byte @Nullable [] into) {
+  private void readPayload(ByteBuf bytes) {
     int count = (int) Math.min(remaining, bytes.readableBytes());
-    if (into == null) {
+    if (payload == null) {
       bytes.skipBytes(count);
     } else {
-      bytes.readBytes(into, into.length - (int) remaining, count);
+      bytes.readBytes(payload, payload.length - (int) remaining, count);
     }
     remaining -= count;
   }

@@ -53,13 +53,7 @@ final class PausableInput extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext from, Object bytes) {
-    if (pauses == 0 && held.isEmpty() && goesWhole((ByteBuf) bytes)) {
-      // The collector would have to scan the queue of each connection that had used it.
-      from.fireChannelRead(bytes);
-      connection.weigh();
-    } else {
-      held.add((ByteBuf) bytes);
-    }
+    held.add((ByteBuf) bytes);
     deliver(from);
   }
 
@@ -79,13 +73,9 @@ final class PausableInput extends ChannelDuplexHandler {
     connection.channel.config().setAutoRead(pauses == 0);
   }
 
-  private boolean goesWhole(ByteBuf bytes) {
-    return bytes.readableBytes() <= SLICE_BYTES || connection.isWorkers();
-  }
-
   private void deliver(ChannelHandlerContext from) {
     while (pauses == 0 && !held.isEmpty()) {
-      boolean whole = goesWhole(held.getFirst());
+      boolean whole = held.getFirst().readableBytes() <= SLICE_BYTES || connection.isWorkers();
       from.fireChannelRead(whole ? held.remove() : held.getFirst().readRetainedSlice(SLICE_BYTES));
       connection.weigh();
     }

@@ -86,7 +86,8 @@ final class StreamCall extends IncomingCall {
   @Override
   public void receive(byte[] message) {
     if (!ended) {
-      guarded(() -> deliver(message));
+      unread.add(message);
+      guarded(this::deliver);
     }
   }
 
@@ -97,21 +98,13 @@ final class StreamCall extends IncomingCall {
   }
 
   private void deliver() {
-    deliver(null);
-  }
-
-  /** A new message is queued only if it must wait, which spares the collector the queue. */
-  private void deliver(byte @Nullable [] fresh) {
     Listener<Message> listener = service;
-    boolean waits = listener == null || delivering || demand <= 0 || !unread.isEmpty();
-    if (fresh != null && waits) {
-      unread.add(fresh);
-    }
     if (listener == null || delivering) {
       return;
     }
     delivering = true;
-    for (byte[] message = waits ? nextWanted() : fresh; message != null; message = nextWanted()) {
+    while (demand > 0 && !unread.isEmpty()) {
+      byte[] message = unread.remove();
       demand--;
       deliveredBytes += OVERHEAD_BYTES + message.length;
       if (reader == null) {
@@ -126,10 +119,6 @@ final class StreamCall extends IncomingCall {
       halfClosed = false;
       listener.onHalfClose();
     }
-  }
-
-  private byte @Nullable [] nextWanted() {
-    return demand > 0 ? unread.poll() : null;
   }
 
   @Override
