@@ -55,6 +55,18 @@ class BufferedKeyspaceTest {
   }
 
   @Test
+  void aStoredLayerKeepsNoValueAlive() {
+    keyspace.put(new byte[] {1}, new byte[] {2});
+    Supplier<List<Change>> frozen = keyspace.freeze();
+    store.write(frozen.get());
+
+    keyspace.thaw();
+
+    assertThat(frozen.get()).isEmpty();
+    assertThat(keyspace.get(new byte[] {1})).containsExactly(2);
+  }
+
+  @Test
   void aVisitorMayDeleteTheKeysThatItIsGiven() {
     for (byte i = 0; i < 10; i++) {
       keyspace.put(new byte[] {i}, new byte[0]);
