@@ -63,7 +63,7 @@ So we made the comparison that was missing: x1.4 on three servers of 2 quiet cor
 | | Median submission | Worst 10 s, p99 | A survivor's cores, 110 to 170 s |
 |---|---|---|---|
 | Tick | 27 ms | 580 ms | 1.29 |
-| Wake | 16 ms | 200 ms | 1.32 |
+| Wake | 16 ms | 200 ms | 1.31 |
 
 The 580 ms came before the tick was on, probably from the shared disk. With one server dead, a second's p99 was usually 60 to 120 ms with the tick and 45 to 90 without.
 A busy loop finds many messages in each turn anyway, so the tenth that the tick had once saved was gone.

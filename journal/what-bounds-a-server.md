@@ -33,12 +33,24 @@ Under the fleet's load a fifth is the kernel, no function has over 2%, and parsi
 The second came from sampling the objects that outlive a collection. Saves' images, which are needed for a moment, were a quarter of the samples. A layer's table is old by the time of its save, and
 until the next marking G1 takes all that an old object points to for live. So nearly every image was copied until it was old too. Each marking ends in eight mixed collections, of up to 95 ms.
 
-With all three, x1.4 with both faults had a worst submit p99 of 100 ms and a read p99 of 72, where it had had 580 and 125. **Checkpoints' p99 missed in every such run,** at 7 to 10 s.
+With all three, x1.4 with both faults had a worst submit p99 of 100 ms and a read p99 of 72, in one run. Before, it had 580 and 125, and with only the tick off 200 and 134. Stalls of the shared disk make such runs differ by that much. **Checkpoints' p99 missed in every such run,** at 7 to 10 s.
 `rig bench` on 6 cores went from 156,000 to 166,000 a second, which is within its noise.
 
 ## The collector's flags
 
-GCFLAGS
+Each young pause scans the cards that point to survivors again. If that takes it past its goal, G1 shrinks eden, and pauses more often. So we tried promoting sooner, side by side with the default.
+
+| Time paused, ms | Default | At the second collection | At once |
+|---|---|---|---|
+| `zone-squeeze-short` at x1, 30 s | 532 | 311 | |
+| Again | 797 | 417 | 169 |
+| At x1.4, 110 s | 4,060 | 3,561 | |
+| `release-day-short` at x0.5, 30 s | 338 and 377 | 327 | |
+| Again | 339 | | 232 |
+
+Promoting at once looked best, until a whole short run had three markings in place of one, with mixed pauses of up to 125 ms. Its worst submit p99 was 659 ms, though the rig fell behind.
+`G1MixedGCCountTarget=32` made three times as many mixed pauses, of about 27 ms and not 40, and the longest was no shorter. The figure of 3,561 has it too. With both that and promotion at the second collection, a whole short run's worst p99 was 208 ms, on a busier host.
+Neither showed a better tail, so we changed no flag.
 
 ## What failed
 
@@ -52,7 +64,7 @@ GCFLAGS
 
 **`rig bench` is bound by the servers' CPU, and much of that is their warm-up.** They took 5.8 of their 6 cores, and the driver 0.9 of its 4. No pacing rule held them.
 A lifecycle costs 37 to 43 µs after the usual 6 s, and 22 µs after `--warmup 45s`. The benchmark keeps its 6 s, which the peers have too. Three times PostgreSQL's rate needs 21 µs.
-Flat finishes and grants would save about 7% by the profile, and were not built. RocksDB spends as much on compressing commands that are random, and on their checksums.
+Flat finishes and grants would save under a tenth by the profile, and were not built. RocksDB spends 7% on compressing commands that are random, and on their checksums.
 With 4 checkpoints these 6 busy cores did 52,000 and 63,000 a second, as much as 8 idle ones on another host, whose limit is therefore probably [its disk](lifecycles.md#the-disk).
 
 **Garbage is unchanged,** at 141 MB/s for x1 of `zone-squeeze`, and 170 for x0.5 of `release-day`. Of the first, 39% is the arrays of peers' messages, workers' messages and shipments.
