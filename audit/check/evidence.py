@@ -89,14 +89,12 @@ def _of_machines(history: History) -> dict[str, float]:
 
 
 def _of_resumed_tests(history: History) -> dict[str, float]:
-    retried, with_cases = (
-        [resumed_tests.resumed_from(test) for test in resumed_tests.tests(history, retried=flag)]
-        for flag in (True, False)
-    )
+    retried = [*map(resumed_tests.resumed_from, resumed_tests.tests(history, retried=True))]
+    cut = [not fleet.logged(one, "failed") for one in resumed_tests.tests(history, retried=False)]
     return {
         "tests that save and fail": len(retried),
         "of those, with a try run twice": sum(len(set(one)) < len(one) for one in retried),
-        "tests resumed past a failed case": sum(map(any, with_cases)),
+        "tests interrupted after a failed case": sum(cut),
     }
 
 

@@ -50,7 +50,8 @@ class Resumer(Outsider):
         job: Json = {"command": ["sh", "-c", _TEST], "require": {"kind": "bench"}, "env": env}
         job |= {"reports": ["tap:-"]} | self._queue
         retries, copies = self.dice.randint(0, 2), [*map(str, range(_COPIES))]
-        product = [{"name": "sort", "values": _SORTS}, {"name": "copy", "values": copies}]
+        # Neighbours share a machine, and the one that goes should have every sort.
+        product = [{"name": "copy", "values": copies}, {"name": "sort", "values": _SORTS}]
         request = {"key": self.mark(), "job": job | {"retries": retries}, "product": product}
         sweep = self.insist("/v1/sweeps", request)["id"]
         self.crowd.winding_down.wait(self.dice.uniform(2, 12))
