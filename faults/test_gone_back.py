@@ -13,6 +13,7 @@ from driver.waiting import until
 
 from faults.case import FaultTest
 from faults.cluster import Cluster
+from faults.verdicts import KnownIssue
 
 CLIENT = """
 import time, squall
@@ -160,15 +161,26 @@ class GoneBackTest(FaultTest):
         self.assertEqual((fetched / "image").read_text(), "firmware\n")
 
     def test_an_old_disk_deletes_no_file_that_was_shown_without_a_note(self) -> None:
-        cluster = self.cluster("a")
+        self.fetch_after_going_back_without_a_note(with_memory=False)
+
+    @KnownIssue("result-read-before-its-note", "is missing")
+    def test_a_rollback_with_memory_deletes_no_file_that_was_shown_without_a_note(self) -> None:
+        self.fetch_after_going_back_without_a_note(with_memory=True)
+
+    def fetch_after_going_back_without_a_note(self, *, with_memory: bool) -> None:
+        cluster = Cluster(self.host, "a")
+        memory = self.host.new_folder("memory")
+        machine = {"RUNTIME_DIRECTORY": str(memory)}
+        cluster.start("a", machine)
+        cluster.await_health()
         store, fetched = self.host.new_folder("store"), self.host.new_folder("fetched")
         cluster.squall("store", "set", store.as_uri())
         cluster.stop("a", signal.SIGTERM)
-        old_disk = snapshot(cluster, cluster.data("a"))
+        old_disk = snapshot(cluster, cluster.data("a"), memory)
         notes = next(store.glob("*/README")).with_name("positions")
         shutil.rmtree(notes, ignore_errors=True)
         notes.touch()  # Now the store takes files, but no note.
-        cluster.start("a")
+        cluster.start("a", machine)
         worker = cluster.worker("--slots", 1)
         job = cluster.submitted("--output", "image", "--", "sh", "-c", "echo firmware > image")
         cluster.squall("wait", job, "--timeout", "45s")
@@ -182,7 +194,8 @@ class GoneBackTest(FaultTest):
         garbage.touch()
         os.utime(garbage, (time.time() + 3600,) * 2)
         old_disk()
-        cluster.start("a", {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
+        rebooted = {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))}
+        cluster.start("a", machine if with_memory else rebooted)
         until(lambda: not garbage.exists(), 120, "the old disk's collector has swept")
         cluster.stop("a", signal.SIGTERM)
         true_disk()

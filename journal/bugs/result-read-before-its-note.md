@@ -13,4 +13,5 @@ which were then missing when the true disks were put back.
 **Tests.** `test_an_old_disk_deletes_no_file…` in `faults/test_gone_back.py` takes the steps above and fetches the file. It replaces a test that asked for reads to wait, which was only one way to keep the file.
 `CollectorTest.oldDisksKeep…` has outputs, a checkpoint and an input.
 
-**Left.** Machines that are rolled back with their memory begin no branch. There only positions guard the store, so a file is safe from the moment its worker is answered.
+**Still open.** Machines that are rolled back with their memory begin no branch. There only positions guard the store, so a file is safe from the moment its worker is answered,
+and not from when it can be read. `test_a_rollback_with_memory…` shows that, and is expected to fail.
