@@ -39,7 +39,13 @@ record Plan(
     boolean floods,
     boolean lastingFault,
     boolean brokenMachine,
-    boolean teams) {
+    boolean teams,
+    boolean backups,
+    boolean pipelines,
+    boolean files) {
+  /** They take many minutes of simulated time. */
+  private static final int FILES_ONE_IN = 8;
+
   private static final int SMALL_BUFFER_BYTES = 64 << 10;
   private static final long HEAP_BYTES = 1L << 30;
 
@@ -61,8 +67,9 @@ record Plan(
     boolean teams = new SplittableRandom(~seed).nextInt(4) == 0;
     // A team takes as much memory as a pool.
     int pools = (caps ? Campaign.POOLS.size() : 0) + (teams ? Campaign.TEAMS.size() : 0);
+    setup = pools > 0 ? setup.withRoomForPools(pools) : setup;
     return new Plan(
-        pools > 0 ? setup.withRoomForPools(pools) : setup,
+        setup,
         faults.stream().limit(faultKinds).sorted().toList(),
         stormMs,
         faultGapMs,
@@ -77,7 +84,12 @@ record Plan(
         setup.bufferBytes() == SMALL_BUFFER_BYTES && random.nextInt(3) == 0,
         setup.replicas() > 1 && random.nextInt(4) == 0,
         random.nextInt(4) == 0,
-        teams);
+        teams,
+        random.nextInt(4) == 0,
+        setup.backlogLimit() == 0 && random.nextInt(4) == 0,
+        setup.backlogLimit() == 0
+            && setup.hasRoomForManyLanes()
+            && random.nextInt(FILES_ONE_IN) == 0);
   }
 
   private static Setup setup(RandomGenerator random) {

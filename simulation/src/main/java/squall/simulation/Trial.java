@@ -29,9 +29,6 @@ import squall.simulation.fault.Nemesis;
 
 /** One seed's run: a storm of faults under load, then a calm in which every job must end. */
 final class Trial {
-  /** It takes many minutes of simulated time. */
-  private static final int FILES_ONE_IN = 8;
-
   /** In a second. A loop that never rests makes 95,000. */
   private static final int SPINNING_STEPS = 80_000;
 
@@ -133,12 +130,10 @@ final class Trial {
     if (plan.setup().backlogLimit() == 0 && stage.oneIn(4)) {
       deleteWhileOthersRun(nemesis);
     }
-    if (plan.setup().backlogLimit() == 0 && stage.oneIn(4)) {
+    if (plan.pipelines()) {
       runPipelinesUnderFaults(nemesis);
     }
-    if (plan.setup().backlogLimit() == 0
-        && plan.setup().hasRoomForManyLanes()
-        && stage.oneIn(FILES_ONE_IN)) {
+    if (plan.files()) {
       new FilesTrial(simulation, nemesis).play();
     }
   }
@@ -296,7 +291,7 @@ final class Trial {
       Flooder flooder = new Flooder(stage, simulation.servers(), simulation.submitter());
       stage.repeat(plan.stormMs() / 3, storming, flooder::flood);
     }
-    if (stage.oneIn(4)) {
+    if (plan.backups()) {
       stage.repeat(plan.stormMs() / 8, storming, archivist::backUp);
     }
     if (plan.caps()) {

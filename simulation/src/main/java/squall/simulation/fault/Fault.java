@@ -6,6 +6,8 @@ public enum Fault {
   /** A crash between two changes to the disk. */
   CRASH_MID_WRITE,
   POWER_LOSS_EVERYWHERE,
+  /** Most disks stall just before, and one that did not may be lost. */
+  POWER_LOSS_AFTER_STALLS,
   /** An old, empty or damaged disk. */
   DISK_LOSS,
   /** A disk is lost while the leader is down and the third replica lags. */

@@ -73,6 +73,7 @@ public final class Nemesis {
       case CRASH_MID_WRITE -> crashMidWrite(servers.any());
       case POWER_LOSS_EVERYWHERE ->
           servers.all().forEach(s -> crash(s, Host.Crash.POWER_LOSS, stage.anyScale(50, 2_000)));
+      case POWER_LOSS_AFTER_STALLS -> losePowerAfterStalls();
       case DISK_LOSS -> losses.loseAny();
       case DISK_LOSS_AT_THE_WORST_TIME -> ambush();
       case DISK_LOSS_AFTER_LONG_CUTS -> dwindle();
@@ -232,6 +233,24 @@ public final class Nemesis {
         server.crash(how, 0);
       }
     };
+  }
+
+  /** An entry that was committed before a majority had synced it is then gone. */
+  private void losePowerAfterStalls() {
+    stage.audit().expectSlowCommits();
+    List<SimServer> stalled = servers.all().stream().filter(_ -> !stage.oneIn(3)).toList();
+    stalled.forEach(server -> server.disk().setStalled(true));
+    spells.cast(
+        "the disks of " + stalled + " are stalled",
+        stage.between(50, 700),
+        () -> {
+          cause(Fault.POWER_LOSS_EVERYWHERE);
+          stalled.forEach(server -> server.disk().setStalled(false));
+          servers.all().stream()
+              .filter(server -> !stalled.contains(server))
+              .findFirst()
+              .ifPresent(losses::loseIfBearable);
+        });
   }
 
   /** Of those that hold the newest entries, one is then down and the other has forgotten them. */
