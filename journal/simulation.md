@@ -102,3 +102,23 @@ Each seed lowers some of `Thresholds`, `FrontConfig` and `Tuning`.
 | The log's size, in nine runs of ten | Saves, cuts of the log and snapshots, all the time |
 
 The sizes of a partition's steps are constants, since every replica must use the same. `small-slices.edit` lowers those.
+
+## What a seed costs
+
+About 1.7 core-seconds once the JVM is warm, and compiling takes some 150 more for each JVM. So run many seeds in one.
+The profile is flat. Most of it is the product's own pulses and ticks over simulated minutes, and a tenth is interface dispatch. We hoped to halve it, and did not.
+
+| Tried | By itself, with the same fingerprint |
+|---|---|
+| Huge pages, compact headers and a fixed young generation | 7% less CPU on 120 seeds, in one run on shared cores. The first two are kept |
+| Wider type profiles, and trusting final fields | Nothing |
+| The Graal compiler | 7% more: 45 s against 42 for 25 warm seeds |
+| Comparing replicas' answers as bytes, and a second queue for events that are due soon | Not measured. Those parts were 5% and 7% of the profile |
+
+Planted bugs gained more. A plan now says whether a run has backups, pipelines or files, so `Only in` can pick those.
+With a power cut just after stalls, a follower that acknowledges before its sync is caught by the second seed.
+
+## A webhook that never answered
+
+The simulated receiver noted each event and then threw, as it used another loop's timer. So every delivery failed, and the check, which asked only whether it had been told, passed.
+Seed 110002509 showed it, when the repeats starved one event. The receiver now answers, and a run must also end with no event left.
