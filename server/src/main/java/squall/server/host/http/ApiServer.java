@@ -131,6 +131,7 @@ public final class ApiServer implements AutoCloseable {
             new Acceptor.Http(
                 tls(ApiServer::forHttp),
                 (channel, connection) -> HttpVersions.serve(channel, connection, routes)),
+            acceptingLoop.next(),
             new Acceptor.Loops(workerLoops, options.threads()),
             new Acceptor.Loops(callerLoops, options.threads())));
   }

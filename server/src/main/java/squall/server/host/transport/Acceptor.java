@@ -3,7 +3,6 @@ package squall.server.host.transport;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -14,14 +13,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslContext;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
@@ -33,11 +31,8 @@ import squall.api.Frames;
 
 /**
  * Sits on the listening socket. It reads each connection's first bytes, which name its protocol,
- * and then passes it to the workers' loops or the callers'.
- *
- * <p>Only a few handshakes are under way at once, so connections that are open keep their share of
- * each loop. One that waits costs nothing if its client gives up, and in a rush the newest goes
- * first, as its client is the likeliest to be there still. The accepting thread owns all this.
+ * and then passes it to the workers' loops or the callers', through their {@link HandshakeLine}.
+ * The accepting thread owns all this.
  */
 public final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
@@ -46,16 +41,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final int TLS_HEADER_BYTES = 5;
   private static final int TLS_HANDSHAKE = 22;
   private static final int FIRST_BYTES = 16 << 10;
-  private static final int WORKERS_AT_ONCE_PER_LOOP = 4;
-
-  /** A caller's handshake is followed by this many times as long for the loop's other work. */
   private static final int CALLERS_REST = 2;
-
-  /** Each begins only at its loop's next turn, and a busy loop may have just twenty a second. */
-  private static final int CALLERS_AT_ONCE_PER_LOOP = 16;
-
-  private static final long LONGEST_REST_NANOS = 5_000_000;
-  private static final int RUSH_MS = 250;
   private static final int SILENT_S = 90;
 
   /** A plain HTTP/1 caller that has waited this long for its turn is told to go elsewhere. */
@@ -91,6 +77,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       Map<String, ApiMethod> endpoints,
       @Nullable SslContext tls,
       Http http,
+      EventLoop thread,
       Loops workers,
       Loops callers) {
     this.connections = connections;
@@ -98,8 +85,8 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     this.endpoints = endpoints;
     this.tls = tls;
     this.http = http;
-    this.workers = new Line(workers, WORKERS_AT_ONCE_PER_LOOP, 0);
-    this.callers = new Line(callers, CALLERS_AT_ONCE_PER_LOOP, CALLERS_REST);
+    this.workers = new Line(workers.group, new HandshakeLine(thread, workers.count, 0));
+    this.callers = new Line(callers.group, new HandshakeLine(thread, callers.count, CALLERS_REST));
   }
 
   @Override
@@ -141,56 +128,12 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
             .formatted(Math.ceilDiv(hintMs, 1_000), hintMs));
   }
 
-  /** The connections that wait for a handshake on one group of loops. */
-  private static final class Line {
-    final EventLoopGroup loops;
-    final SequencedSet<Arrival> waiting = new LinkedHashSet<>();
-    final int atOncePerLoop;
-    final int rest;
-    final int loopCount;
-    int free;
-    int onTheirWay;
-
-    Line(Loops loops, int atOncePerLoop, int rest) {
-      this.atOncePerLoop = atOncePerLoop;
-      this.rest = rest;
-      this.loops = loops.group();
-      loopCount = loops.count();
-      free = atOncePerLoop * loopCount;
-    }
-
-    /** How long a place stays empty, so that all of them together take what a lone one would. */
-    long restNanos(long tookNanos) {
-      long aloneNanos = Math.min(rest * tookNanos, LONGEST_REST_NANOS);
-      return atOncePerLoop * aloneNanos + (atOncePerLoop - 1) * aloneNanos / Math.max(1, rest);
-    }
-
-    /** A loop may be stuck, so it is sent one. The rest can still be told to go elsewhere. */
-    void advance() {
-      advanceTo(loopCount);
-    }
-
-    /** A loop has just taken one, so it is sent as many as there are places for. */
-    void arrived() {
-      onTheirWay--;
-      advanceTo(Integer.MAX_VALUE);
-    }
-
-    private void advanceTo(int mostOnTheirWay) {
-      while (free > 0 && onTheirWay < mostOnTheirWay && !waiting.isEmpty()) {
-        free--;
-        onTheirWay++;
-        boolean rush = CallLoop.nowMs() - waiting.getFirst().acceptedMs > RUSH_MS;
-        (rush ? waiting.removeLast() : waiting.removeFirst()).handOver(this);
-      }
-    }
-  }
+  private record Line(EventLoopGroup loops, HandshakeLine handshakes) {}
 
   /** One connection, until its loop has its first bytes. */
-  private final class Arrival extends ChannelInboundHandlerAdapter {
+  private final class Arrival extends ChannelInboundHandlerAdapter implements HandshakeLine.Entrant {
     private final ChannelHandlerContext listener;
     private final Channel channel;
-    private final long acceptedMs = CallLoop.nowMs();
     private final ByteBuf first = Unpooled.buffer(0);
     private final Future<?> timeout;
     private @Nullable Line line;
@@ -226,8 +169,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         framed = worker || speaks(CLIENT);
         admitted = connections.admits(channel, worker);
         line = worker ? workers : callers;
-        line.waiting.add(this);
-        listener.executor().execute(line::advance);
+        line.handshakes.add(this);
         if (tls == null && !framed && !speaks(HTTP_2)) {
           var _ = listener.executor().schedule(this::turnAway, LONGEST_WAIT_MS, MILLISECONDS);
         }
@@ -236,7 +178,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
 
     /** It reads on, since closing with a body unread would destroy the answer. */
     private void turnAway() {
-      if (callers.waiting.remove(this)) {
+      if (callers.handshakes.remove(this)) {
         turnedAway = true;
         channel.config().setAutoRead(true);
         channel
@@ -252,7 +194,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
       timeout.cancel(false);
       if (line != null && !moved) {
-        line.waiting.remove(this);
+        line.handshakes.remove(this);
       }
     }
 
@@ -277,7 +219,9 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       return tls == null ? at == 0 : at >= 0;
     }
 
-    void handOver(Line from) {
+    @Override
+    public void handOver() {
+      Line from = requireNonNull(line);
       timeout.cancel(false);
       channel
           .deregister()
@@ -285,8 +229,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
               _ -> {
                 moved = true;
                 if (!channel.isActive()) {
-                  from.onTheirWay--;
-                  handshakeOver();
+                  from.handshakes.lost();
                 } else {
                   var _ = from.loops.register(channel);
                 }
@@ -309,9 +252,8 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         serve(connection);
         channel.pipeline().fireChannelRegistered().fireChannelRead(first).fireChannelReadComplete();
       } finally {
-        listener.executor().execute(requireNonNull(line)::arrived);
-        long restNanos = line.restNanos(System.nanoTime() - beganNanos);
-        var _ = listener.executor().schedule(this::handshakeOver, restNanos, NANOSECONDS);
+        long tookNanos = System.nanoTime() - beganNanos;
+        listener.executor().execute(() -> requireNonNull(line).handshakes.done(tookNanos));
       }
     }
 
@@ -327,13 +269,6 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         channel.pipeline().addLast(new FrameConnection(connection, endpoints));
       } else {
         http.serve.accept(channel, connection);
-      }
-    }
-
-    private void handshakeOver() {
-      if (line != null) {
-        line.free++;
-        line.advance();
       }
     }
   }

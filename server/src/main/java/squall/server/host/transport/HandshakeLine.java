@@ -1,0 +1,119 @@
+package squall.server.host.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * The connections that wait for a handshake on one group of loops. Only so many are under way at
+ * once, so connections that are open keep their share of each loop. One that waits costs nothing if
+ * its client gives up, and in a rush the newest goes first, as its client is the likeliest to be
+ * there still. The accepting thread owns it.
+ *
+ * <p>A crowd comes once, after a start or a server's death, and what waits behind its handshakes
+ * only grows. A flood keeps coming. So rests begin only after a crowd's worth.
+ */
+final class HandshakeLine {
+  /** Each begins only at its loop's next turn, and a busy loop may have just ten a second. */
+  private static final int AT_ONCE_PER_LOOP = 32;
+
+  private static final int CROWD = 3_000;
+
+  /** Room for a crowd comes back at one handshake in this time. */
+  private static final long REGAINED_NANOS = 50_000_000;
+
+  private static final long LONGEST_REST_NANOS = 5_000_000;
+  private static final long RUSH_NANOS = 250_000_000;
+
+  /** A connection that waits. */
+  interface Entrant {
+    /** Sends it to a loop. It must then say that it is done, or lost. */
+    void handOver();
+  }
+
+  /** With the times at which they came. */
+  private final SequencedMap<Entrant, Long> waiting = new LinkedHashMap<>();
+
+  private final EventExecutor thread;
+  private final int loops;
+  private final int rest;
+  private int free;
+  private int onTheirWay;
+
+  /** When there will be room for a whole crowd again. */
+  private long regainedNanos;
+
+  /** In a flood, a handshake is followed by {@code rest} times as long for its loop's other work. */
+  HandshakeLine(EventExecutor thread, int loops, int rest) {
+    this.thread = thread;
+    this.loops = loops;
+    this.rest = rest;
+    free = AT_ONCE_PER_LOOP * loops;
+    regainedNanos = nowNanos();
+  }
+
+  void add(Entrant entrant) {
+    waiting.put(entrant, nowNanos());
+    thread.execute(this::advance);
+  }
+
+  /** Returns whether it was still waiting. */
+  boolean remove(Entrant entrant) {
+    return waiting.remove(entrant) != null;
+  }
+
+  /** A loop has just taken one, so it is sent as many as there are places for. */
+  void done(long tookNanos) {
+    onTheirWay--;
+    if (rest == 0 || takeRoomInCrowd()) {
+      free++;
+    } else {
+      var _ = thread.schedule(this::rested, restNanos(tookNanos), NANOSECONDS);
+    }
+    advanceTo(Integer.MAX_VALUE);
+  }
+
+  /** One that was handed over has closed before it reached a loop. */
+  void lost() {
+    onTheirWay--;
+    rested();
+  }
+
+  private boolean takeRoomInCrowd() {
+    long nextNanos = Math.max(regainedNanos, nowNanos()) + REGAINED_NANOS;
+    boolean hasRoom = nextNanos - nowNanos() <= CROWD * REGAINED_NANOS;
+    regainedNanos = hasRoom ? nextNanos : regainedNanos;
+    return hasRoom;
+  }
+
+  /** How long a place stays empty, so that all of them together take what a lone one would. */
+  private long restNanos(long tookNanos) {
+    long aloneNanos = Math.min(rest * tookNanos, LONGEST_REST_NANOS);
+    return AT_ONCE_PER_LOOP * aloneNanos + (AT_ONCE_PER_LOOP - 1) * aloneNanos / rest;
+  }
+
+  private void rested() {
+    free++;
+    advance();
+  }
+
+  /** A loop may be stuck, so it is sent one. The rest can still be told to go elsewhere. */
+  private void advance() {
+    advanceTo(loops);
+  }
+
+  private void advanceTo(int mostOnTheirWay) {
+    while (free > 0 && onTheirWay < mostOnTheirWay && !waiting.isEmpty()) {
+      free--;
+      onTheirWay++;
+      boolean rush = nowNanos() - waiting.firstEntry().getValue() > RUSH_NANOS;
+      (rush ? waiting.pollLastEntry() : waiting.pollFirstEntry()).getKey().handOver();
+    }
+  }
+
+  private long nowNanos() {
+    return thread.ticker().nanoTime();
+  }
+}
