@@ -1,7 +1,6 @@
 package squall.server.lease;
 
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import squall.api.Credit;
 import squall.api.Limits;
@@ -9,9 +8,9 @@ import squall.platform.Loop;
 
 /**
  * Grants workers the credit that they send checkpoints against. Light saves get it at once, and
- * heavy ones at the server's setting. A slow spell holds both back. They then return as fast as
- * keeps entries from queueing, or the saves that waited would bring on the next spell. The front's
- * loop owns it.
+ * heavy ones at the server's setting. Saves are running work, so they are held back only while the
+ * partitions are overwhelmed, which callers alone cannot make them. Lesser queueing only keeps the
+ * saves that waited from returning all at once. The front's loop owns it.
  */
 final class Credits {
   /** A message's worth of saves, and the one that takes it past that. */
@@ -27,8 +26,14 @@ final class Credits {
 
   private static final long IDLE_RATE = 16 << 20;
 
-  /** One stall can touch two reviews. Pacing for it would cost more messages than it saved. */
-  private static final int SLOW_REVIEWS = 3;
+  /** Pacing for one stall would cost more messages than it saved. */
+  private static final int LASTING_MS = 2_000;
+
+  /** Queueing leaves light saves this much more than they use, so that a backlog always shrinks. */
+  private static final double ASSURED_GROWTH = 1.25;
+
+  /** And it leaves heavy ones this part of their setting. */
+  private static final double ASSURED_HEAVY_SHARE = 0.5;
 
   private static final int TICK_MS = 50;
   private static final int REVIEW_MS = 1_000;
@@ -42,14 +47,14 @@ final class Credits {
 
   private final Loop loop;
   private final long heavyBytesPerSecond;
-  private final LongPredicate wasBehindWithin;
+  private final BooleanSupplier isOverwhelmed;
 
   /** Saves that have waited come as soon as they are granted, so this slows them at once. */
   private final BooleanSupplier isQueueing;
 
   private final CreditQueue light = new CreditQueue(IDLE_RATE);
   private final CreditQueue heavy;
-  private int slowReviews;
+  private long copedMs;
   private long lightBytesPerSecond;
   private long tickedMs;
   private long reviewedMs;
@@ -57,14 +62,15 @@ final class Credits {
   Credits(
       Loop loop,
       long heavyBytesPerSecond,
-      LongPredicate wasBehindWithin,
+      BooleanSupplier isOverwhelmed,
       BooleanSupplier isQueueing) {
     this.isQueueing = isQueueing;
     this.loop = loop;
     this.heavyBytesPerSecond = heavyBytesPerSecond;
-    this.wasBehindWithin = wasBehindWithin;
+    this.isOverwhelmed = isOverwhelmed;
     heavy = new CreditQueue(heavyBytesPerSecond);
     reviewedMs = loop.nowMs();
+    copedMs = reviewedMs;
     tickedMs = reviewedMs - REVIEW_MS;
     loop.execute(this::tick);
   }
@@ -85,7 +91,6 @@ final class Credits {
   private void tick() {
     long now = loop.nowMs();
     if (now - reviewedMs >= REVIEW_MS) {
-      slowReviews = wasBehindWithin.test(now - reviewedMs) ? slowReviews + 1 : 0;
       lightBytesPerSecond =
           (3 * lightBytesPerSecond + light.review() * 1000 / (now - reviewedMs)) / 4;
       light.boundWait();
@@ -94,14 +99,23 @@ final class Credits {
     }
     long elapsedMs = Math.min(REVIEW_MS, now - tickedMs);
     tickedMs = now;
-    boolean behind = slowReviews >= SLOW_REVIEWS;
-    boolean queueing = isQueueing.getAsBoolean();
+    boolean overwhelmed = isOverwhelmed.getAsBoolean();
+    copedMs = overwhelmed ? copedMs : now;
+    boolean lasting = now - copedMs >= LASTING_MS;
     light.adjust(
-        behind || (queueing && light.hasWaiting()),
-        Math.max(IDLE_RATE, HEADROOM * lightBytesPerSecond) / (behind ? 2 : 1));
-    heavy.adjust(behind || (queueing && heavy.rate() < heavyBytesPerSecond), heavyBytesPerSecond);
+        lasting || returnsTooFast(light, Math.max(IDLE_RATE, (long) (ASSURED_GROWTH * lightBytesPerSecond))),
+        Math.max(IDLE_RATE, HEADROOM * lightBytesPerSecond) / (lasting ? 2 : 1));
+    heavy.adjust(
+        lasting || returnsTooFast(heavy, (long) (ASSURED_HEAVY_SHARE * heavyBytesPerSecond)),
+        heavyBytesPerSecond);
     light.earn(elapsedMs);
     heavy.earn(elapsedMs);
     loop.schedule(TICK_MS, this::tick);
+  }
+
+  private boolean returnsTooFast(CreditQueue saves, long assuredRate) {
+    return saves.hasWaiting()
+        && (isOverwhelmed.getAsBoolean()
+            || (saves.rate() > assuredRate && isQueueing.getAsBoolean()));
   }
 }

@@ -103,17 +103,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
     if (message.hasOffer()) {
       hear(message.getOffer());
     }
-    for (Credit wanted : message.getWantedList()) {
-      if (message.getHello().getReconnect()
-          && sessions.areMany()
-          && sessions.partitions.areQueueing()) {
-        // A dead server's workers all come in one period, each with two periods' saves.
-        sessions.loop.schedule(
-            sessions.loop.random().nextLong(2L * renewEveryMs + 1), () -> ask(wanted));
-      } else {
-        ask(wanted);
-      }
-    }
+    message.getWantedList().forEach(this::ask);
     message.getTailsList().forEach(sessions.tails::answer);
     message.getInquiriesList().forEach(this::inquire);
     if (renewal != null || message.hasStatus() || message.hasOffer()) {

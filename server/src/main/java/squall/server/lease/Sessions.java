@@ -114,7 +114,7 @@ public final class Sessions {
         new Credits(
             loop,
             parts.config().heavySaveBytesPerSecond(),
-            ms -> partitions.wasBehindWithin(ms) || partitions.mostAreLeaderless(),
+            partitions::areOverwhelmed,
             partitions::areQueueing);
     loop.execute(this::sweep);
   }

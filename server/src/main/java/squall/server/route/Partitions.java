@@ -32,6 +32,9 @@ public final class Partitions {
   private static final int REVIEW_MS = 100;
   private static final int QUEUEING_MS = 60;
 
+  /** Callers' windows let an entry take up to 500 ms. See journal/who-gives-way.md. */
+  private static final int OVERWHELMED_MS = 600;
+
   /** The quickest time is forgotten by a millisecond a second. */
   private static final double FORGOTTEN_IN_REVIEW_MS = REVIEW_MS / 1000.0;
 
@@ -84,6 +87,11 @@ public final class Partitions {
   /** Whether entries take far longer just now than they can, as behind a disk at its limit. */
   public boolean areQueueing() {
     return entryMs > Math.max(QUEUEING_MS, 2 * quickestMs);
+  }
+
+  /** Whether they are too slow though callers have been held back, or most have no leader. */
+  public boolean areOverwhelmed() {
+    return entryMs > OVERWHELMED_MS || mostAreLeaderless();
   }
 
   public boolean mostAreLeaderless() {

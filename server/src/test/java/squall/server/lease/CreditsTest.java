@@ -19,7 +19,7 @@ class CreditsTest {
   private final List<Worker> workers = new ArrayList<>();
   private boolean behind;
   private boolean queueing;
-  private final Credits credits = new Credits(loop, RATE, _ -> behind, () -> queueing);
+  private final Credits credits = new Credits(loop, RATE, () -> behind, () -> queueing);
 
   /** Asks for credit for a save, and again once it has both that and its next save. */
   private final class Worker implements Credits.Asker {
@@ -136,7 +136,7 @@ class CreditsTest {
   }
 
   @Test
-  void savesThatWaitedSlowAtOnceWhenEntriesQueueAndOthersDoNot() {
+  void savesThatWaitedReturnAtAboutTheirUsualRateWhileEntriesQueue() {
     add(10_000, LIGHT, 10_000, 5_000);
     measure(20);
     queueing = true;
@@ -144,15 +144,34 @@ class CreditsTest {
     assertThat(longestWaitMs(LIGHT)).isZero();
 
     behind = true;
-    measure(4);
+    measure(10);
     behind = false;
-    measure(3);
-    assertThat(bytes(LIGHT)).isLessThan(10_000_000L);
+    for (int second = 0; second < 30; second++) {
+      measure(1);
+      assertThat(bytes(LIGHT)).isLessThan(26_000_000L);
+    }
 
     queueing = false;
     measure(30);
     measure(10);
     assertThat(longestWaitMs(LIGHT)).isZero();
+  }
+
+  @Test
+  void queueingThatNeverEndsStarvesNoSaveAfterASpell() {
+    add(10_000, LIGHT, 10_000, 5_000);
+    add(20, "large", 100_000, 1_000);
+    measure(20);
+    queueing = true;
+    behind = true;
+    measure(10);
+    behind = false;
+    measure(45);
+    assertThat(longestWaitMs(LIGHT)).isLessThan(20_000);
+
+    measure(10);
+    assertThat(longestWaitMs(LIGHT)).isZero();
+    assertThat(longestWaitMs("large")).isZero();
   }
 
   @Test

@@ -148,7 +148,7 @@ final class SlowPartitionTest {
     assertThat(saves).allSatisfy(save -> assertThat(save).isCompleted());
   }
 
-  private static StreamObserver<ServerMessage> collecting(List<Credit> granted) {
+  static StreamObserver<ServerMessage> collecting(List<Credit> granted) {
     return listening(message -> granted.addAll(message.getCreditsList()));
   }
 
