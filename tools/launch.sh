@@ -83,6 +83,8 @@ choose_flags() {
       # With training's profiles, code skips its slow, profiling form. The usual factors would leave
       # what training found lukewarm unoptimised for minutes. See journal/cold-start.md.
       flags+=(-XX:Tier0ProfileDelayFactor=1 -XX:Tier2ProfileDelayFactor=1)
+      # What training compiled is compiled at the start, and not once the load has come.
+      flags+=(-XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly)
       return
       ;;
     worker)
