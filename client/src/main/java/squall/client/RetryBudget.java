@@ -11,7 +11,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class RetryBudget {
   private static final long OVERLOAD_LASTS_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long TRICKLE_MS = 100;
+
+  /** Thousands of clients may trickle at once, and each refusal costs a server. */
+  private static final long TRICKLE_MS = 500;
+
   private static final double MOST_SAVED = 20;
   private static final double EARNED_BY_FIRST_ATTEMPT = 0.1;
 
