@@ -26,8 +26,8 @@ final class Credits {
 
   private static final long IDLE_RATE = 16 << 20;
 
-  /** Pacing for one stall would cost more messages than it saved. */
-  private static final int LASTING_MS = 2_000;
+  /** One stall can touch two reviews. Pacing for it would cost more messages than it saved. */
+  private static final int SLOW_REVIEWS = 3;
 
   /** Queueing leaves light saves this much more than they use, so that a backlog always shrinks. */
   private static final double ASSURED_GROWTH = 1.25;
@@ -54,7 +54,8 @@ final class Credits {
 
   private final CreditQueue light = new CreditQueue(IDLE_RATE);
   private final CreditQueue heavy;
-  private long copedMs;
+  private long overwhelmedMs = Long.MIN_VALUE;
+  private int slowReviews;
   private long lightBytesPerSecond;
   private long tickedMs;
   private long reviewedMs;
@@ -70,7 +71,6 @@ final class Credits {
     this.isOverwhelmed = isOverwhelmed;
     heavy = new CreditQueue(heavyBytesPerSecond);
     reviewedMs = loop.nowMs();
-    copedMs = reviewedMs;
     tickedMs = reviewedMs - REVIEW_MS;
     loop.execute(this::tick);
   }
@@ -90,7 +90,10 @@ final class Credits {
 
   private void tick() {
     long now = loop.nowMs();
+    boolean overwhelmed = isOverwhelmed.getAsBoolean();
+    overwhelmedMs = overwhelmed ? now : overwhelmedMs;
     if (now - reviewedMs >= REVIEW_MS) {
+      slowReviews = overwhelmedMs > reviewedMs ? slowReviews + 1 : 0;
       lightBytesPerSecond =
           (3 * lightBytesPerSecond + light.review() * 1000 / (now - reviewedMs)) / 4;
       light.boundWait();
@@ -99,11 +102,11 @@ final class Credits {
     }
     long elapsedMs = Math.min(REVIEW_MS, now - tickedMs);
     tickedMs = now;
-    boolean overwhelmed = isOverwhelmed.getAsBoolean();
-    copedMs = overwhelmed ? copedMs : now;
-    boolean lasting = now - copedMs >= LASTING_MS;
+    boolean lasting = overwhelmed && slowReviews >= SLOW_REVIEWS;
     light.adjust(
-        lasting || returnsTooFast(light, Math.max(IDLE_RATE, (long) (ASSURED_GROWTH * lightBytesPerSecond))),
+        lasting
+            || returnsTooFast(
+                light, Math.max(IDLE_RATE, (long) (ASSURED_GROWTH * lightBytesPerSecond))),
         Math.max(IDLE_RATE, HEADROOM * lightBytesPerSecond) / (lasting ? 2 : 1));
     heavy.adjust(
         lasting || returnsTooFast(heavy, (long) (ASSURED_HEAVY_SHARE * heavyBytesPerSecond)),

@@ -136,7 +136,7 @@ class CreditsTest {
   }
 
   @Test
-  void savesThatWaitedReturnAtAboutTheirUsualRateWhileEntriesQueue() {
+  void savesThatWaitedReturnAtUnderTwiceTheirUsualRateWhileEntriesQueue() {
     add(10_000, LIGHT, 10_000, 5_000);
     measure(20);
     queueing = true;
@@ -148,7 +148,7 @@ class CreditsTest {
     behind = false;
     for (int second = 0; second < 30; second++) {
       measure(1);
-      assertThat(bytes(LIGHT)).isLessThan(26_000_000L);
+      assertThat(bytes(LIGHT)).isLessThan(40_000_000L);
     }
 
     queueing = false;

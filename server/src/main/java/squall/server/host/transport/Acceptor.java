@@ -131,7 +131,8 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private record Line(EventLoopGroup loops, HandshakeLine handshakes) {}
 
   /** One connection, until its loop has its first bytes. */
-  private final class Arrival extends ChannelInboundHandlerAdapter implements HandshakeLine.Entrant {
+  private final class Arrival extends ChannelInboundHandlerAdapter
+      implements HandshakeLine.Entrant {
     private final ChannelHandlerContext listener;
     private final Channel channel;
     private final ByteBuf first = Unpooled.buffer(0);

@@ -45,7 +45,9 @@ final class HandshakeLine {
   /** When there will be room for a whole crowd again. */
   private long regainedNanos;
 
-  /** In a flood, a handshake is followed by {@code rest} times as long for its loop's other work. */
+  /**
+   * In a flood, a handshake is followed by {@code rest} times as long for its loop's other work.
+   */
   HandshakeLine(EventExecutor thread, int loops, int rest) {
     this.thread = thread;
     this.loops = loops;

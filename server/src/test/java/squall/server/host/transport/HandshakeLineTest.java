@@ -77,7 +77,7 @@ class HandshakeLineTest {
     long endNanos = clock.nanoTime() + forMs * 1_000_000L;
     while (clock.nanoTime() < endNanos) {
       for (int sent = handedOver.size(); done < sent; done++) {
-        clock.advanceNanos(HANDSHAKE_NANOS);
+        clock.advanceMillis(1);
         line.done(HANDSHAKE_NANOS);
       }
       clock.advanceMillis(otherWorkMs);
