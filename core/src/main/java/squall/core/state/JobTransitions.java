@@ -600,7 +600,8 @@ public final class JobTransitions {
       return;
     }
     Bucket bucket = batch.bucket(kind);
-    joinLane(batch, kind, jobs.getCardinality(), entryFor(batch, jobs, bucket == null), atHead);
+    joinLane(
+        batch, kind, jobs.getCardinality(), entryFor(batch, jobs, bucket == null, atHead), atHead);
     if (bucket == null) {
       bucket = new Bucket(kind, jobs);
       batch.addBucket(bucket);
@@ -630,9 +631,14 @@ public final class JobTransitions {
   }
 
   /** Null for jobs that join a bucket whose entry stands for them too. */
-  private @Nullable LaneEntry entryFor(Batch batch, RoaringBitmap jobs, boolean inNewBucket) {
+  private @Nullable LaneEntry entryFor(
+      Batch batch, RoaringBitmap jobs, boolean inNewBucket, boolean atHead) {
     if (batch.holdsSingles()) {
-      return Lane.entry(batch.id, singles.get(batch, jobs.first()).submittedMs(), jobs.last() + 1);
+      // At the head it may seem older than it is. Reading each one would triple a mass expiry's
+      // cost.
+      long submittedMs =
+          atHead ? batch.header().getSubmittedMs() : singles.get(batch, jobs.first()).submittedMs();
+      return Lane.entry(batch.id, submittedMs, jobs.last() + 1);
     }
     return inNewBucket ? Lane.entry(batch) : null;
   }
