@@ -41,6 +41,11 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final int TLS_HEADER_BYTES = 5;
   private static final int TLS_HANDSHAKE = 22;
   private static final int FIRST_BYTES = 16 << 10;
+  private static final int WORKERS_AT_ONCE_PER_LOOP = 4;
+
+  /** Each begins only at its loop's next turn, and a busy loop may have just twenty a second. */
+  private static final int CALLERS_AT_ONCE_PER_LOOP = 16;
+
   private static final int CALLERS_REST = 2;
   private static final int SILENT_S = 90;
 
@@ -85,8 +90,13 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     this.endpoints = endpoints;
     this.tls = tls;
     this.http = http;
-    this.workers = new Line(workers.group, new HandshakeLine(thread, workers.count, 0));
-    this.callers = new Line(callers.group, new HandshakeLine(thread, callers.count, CALLERS_REST));
+    this.workers =
+        new Line(
+            workers.group, new HandshakeLine(thread, workers.count, WORKERS_AT_ONCE_PER_LOOP, 0));
+    this.callers =
+        new Line(
+            callers.group,
+            new HandshakeLine(thread, callers.count, CALLERS_AT_ONCE_PER_LOOP, CALLERS_REST));
   }
 
   @Override

@@ -11,19 +11,8 @@ import java.util.SequencedMap;
  * once, so connections that are open keep their share of each loop. One that waits costs nothing if
  * its client gives up, and in a rush the newest goes first, as its client is the likeliest to be
  * there still. The accepting thread owns it.
- *
- * <p>A crowd comes once, after a start or a server's death, and what waits behind its handshakes
- * only grows. A flood keeps coming. So rests begin only after a crowd's worth.
  */
 final class HandshakeLine {
-  /** Each begins only at its loop's next turn, and a busy loop may have just ten a second. */
-  private static final int AT_ONCE_PER_LOOP = 32;
-
-  private static final int CROWD = 3_000;
-
-  /** Room for a crowd comes back at one handshake in this time. */
-  private static final long REGAINED_NANOS = 50_000_000;
-
   private static final long LONGEST_REST_NANOS = 5_000_000;
   private static final long RUSH_NANOS = 250_000_000;
 
@@ -38,22 +27,18 @@ final class HandshakeLine {
 
   private final EventExecutor thread;
   private final int loops;
+  private final int atOncePerLoop;
   private final int rest;
   private int free;
   private int onTheirWay;
 
-  /** When there will be room for a whole crowd again. */
-  private long regainedNanos;
-
-  /**
-   * In a flood, a handshake is followed by {@code rest} times as long for its loop's other work.
-   */
-  HandshakeLine(EventExecutor thread, int loops, int rest) {
+  /** A handshake is followed by {@code rest} times as long for its loop's other work. */
+  HandshakeLine(EventExecutor thread, int loops, int atOncePerLoop, int rest) {
     this.thread = thread;
     this.loops = loops;
+    this.atOncePerLoop = atOncePerLoop;
     this.rest = rest;
-    free = AT_ONCE_PER_LOOP * loops;
-    regainedNanos = nowNanos();
+    free = atOncePerLoop * loops;
   }
 
   void add(Entrant entrant) {
@@ -69,11 +54,7 @@ final class HandshakeLine {
   /** A loop has just taken one, so it is sent as many as there are places for. */
   void done(long tookNanos) {
     onTheirWay--;
-    if (rest == 0 || takeRoomInCrowd()) {
-      free++;
-    } else {
-      var _ = thread.schedule(this::rested, restNanos(tookNanos), NANOSECONDS);
-    }
+    var _ = thread.schedule(this::rested, restNanos(tookNanos), NANOSECONDS);
     advanceTo(Integer.MAX_VALUE);
   }
 
@@ -83,17 +64,10 @@ final class HandshakeLine {
     rested();
   }
 
-  private boolean takeRoomInCrowd() {
-    long nextNanos = Math.max(regainedNanos, nowNanos()) + REGAINED_NANOS;
-    boolean hasRoom = nextNanos - nowNanos() <= CROWD * REGAINED_NANOS;
-    regainedNanos = hasRoom ? nextNanos : regainedNanos;
-    return hasRoom;
-  }
-
   /** How long a place stays empty, so that all of them together take what a lone one would. */
   private long restNanos(long tookNanos) {
     long aloneNanos = Math.min(rest * tookNanos, LONGEST_REST_NANOS);
-    return AT_ONCE_PER_LOOP * aloneNanos + (AT_ONCE_PER_LOOP - 1) * aloneNanos / rest;
+    return atOncePerLoop * aloneNanos + (atOncePerLoop - 1) * aloneNanos / Math.max(1, rest);
   }
 
   private void rested() {

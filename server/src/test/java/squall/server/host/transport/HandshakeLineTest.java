@@ -15,56 +15,41 @@ class HandshakeLineTest {
 
   private final MockTicker clock = Ticker.newMockTicker();
   private final EmbeddedChannel thread = EmbeddedChannel.builder().ticker(clock).build();
-  private final HandshakeLine workers = new HandshakeLine(thread.eventLoop(), 1, 0);
-  private final HandshakeLine callers = new HandshakeLine(thread.eventLoop(), 1, 2);
+  private final HandshakeLine line = new HandshakeLine(thread.eventLoop(), 1, 16, 2);
   private final List<Integer> handedOver = new ArrayList<>();
   private int arrived;
   private int done;
 
   @Test
-  void aDeadServersWorkersGetOntoABusyLoopWithinHalfALease() {
-    arrive(workers, 3_000);
+  void aBusyLoopTakesManyInEachOfItsFewTurns() {
+    arrive(1_000);
 
-    run(workers, 100, 15_000);
+    run(50, 1_000);
 
-    assertThat(done).isEqualTo(3_000);
+    assertThat(done).isGreaterThan(100);
   }
 
   @Test
-  void aCrowdOfCallersHasTheWholeOfAnIdleLoop() {
-    arrive(callers, 2_000);
+  void aFloodGetsAThirdOfTheLoop() {
+    arrive(3_000);
 
-    run(callers, 1, 2_200);
+    run(1, 3_000);
 
-    assertThat(done).isEqualTo(2_000);
-  }
-
-  @Test
-  void aFloodOfCallersGetsAThirdOfItAndALaterCrowdIsNotBlamed() {
-    arrive(callers, 7_000);
-    run(callers, 1, 4_000);
-    int before = done;
-    run(callers, 1, 6_000);
-    assertThat(done - before).isBetween(1_500, 2_200);
-
-    run(callers, 100, 200_000);
-    arrive(callers, 2_000);
-    run(callers, 1, 2_200);
-    assertThat(done).isEqualTo(9_000);
+    assertThat(done).isBetween(700, 1_100);
   }
 
   @Test
   void aStuckLoopIsSentOneAndThenTheNewest() {
-    arrive(callers, 100);
+    arrive(100);
     clock.advanceMillis(1_000);
     assertThat(handedOver).containsExactly(0);
 
-    run(callers, 1, 1);
+    run(1, 1);
 
     assertThat(handedOver).startsWith(0, 99, 98);
   }
 
-  private void arrive(HandshakeLine line, int count) {
+  private void arrive(int count) {
     for (int i = 0; i < count; i++) {
       int number = arrived++;
       line.add(() -> handedOver.add(number));
@@ -73,7 +58,7 @@ class HandshakeLineTest {
   }
 
   /** Each turn does the handshakes that the loop has been sent, and then its other work. */
-  private void run(HandshakeLine line, int otherWorkMs, int forMs) {
+  private void run(int otherWorkMs, int forMs) {
     long endNanos = clock.nanoTime() + forMs * 1_000_000L;
     while (clock.nanoTime() < endNanos) {
       for (int sent = handedOver.size(); done < sent; done++) {
