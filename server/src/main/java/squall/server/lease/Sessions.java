@@ -22,6 +22,7 @@ import squall.api.Order;
 import squall.core.model.EncodedLeases;
 import squall.core.model.MachineIds;
 import squall.platform.Loop;
+import squall.replication.Cluster;
 import squall.server.FrontParts;
 import squall.server.Thresholds;
 import squall.server.board.Board;
@@ -78,6 +79,8 @@ public final class Sessions {
   private final Board board;
   private final Absentees absentees;
   private final Overload overload;
+  private final Rush rush = new Rush();
+  private final Cluster cluster;
   private final int leaseMs;
   private final Thresholds thresholds;
 
@@ -100,6 +103,7 @@ public final class Sessions {
     mailbox = new Mailbox(loop, partitions.beat());
     leaseMs = parts.config().leaseMs();
     board = parts.board();
+    cluster = parts.cluster();
     overload = new Overload(leaseMs);
     absentees = new Absentees(loop, parts.cluster(), leaseMs);
     singleLeases = new SingleLeases(loop, absentees);
@@ -114,7 +118,7 @@ public final class Sessions {
         new Credits(
             loop,
             parts.config().heavySaveBytesPerSecond(),
-            partitions::areOverwhelmed,
+            this::savesMustWait,
             partitions::areQueueing);
     loop.execute(this::sweep);
   }
@@ -176,7 +180,11 @@ public final class Sessions {
     newestByMachine.put(MachineIds.of(session.hello()), session);
     count = open.size();
     slots += session.hello().getSlots();
-    joins += session.hello().getReconnect() ? 0 : 1;
+    if (session.hello().getReconnect()) {
+      rush.noteReconnect();
+    } else {
+      joins++;
+    }
     onJoin.accept(session);
     if (stopping) {
       session.order(Order.ORDER_MOVE);
@@ -201,6 +209,11 @@ public final class Sessions {
       session.retired = true;
       retirements++;
     }
+  }
+
+  private boolean savesMustWait() {
+    return partitions.areOverwhelmed()
+        || (rush.holdsAt(loop.nowMs()) && partitions.wasBehindWithin(SWEEP_MS));
   }
 
   int renewEveryMs() {
@@ -278,6 +291,8 @@ public final class Sessions {
   private void sweep() {
     partitions.beat().review(count, slots);
     overload.review(partitions.wasBehindWithin(SWEEP_MS), loop.nowMs());
+    rush.review(
+        cluster.members().stream().filter(Cluster.Member::reachable).count(), count, loop.nowMs());
     absentees.review();
     singleLeases.forgetOld();
     if (board.anyStalled()) {

@@ -32,8 +32,8 @@ public final class Partitions {
   private static final int REVIEW_MS = 100;
   private static final int QUEUEING_MS = 60;
 
-  /** Callers' windows let an entry take up to 500 ms. See journal/who-gives-way.md. */
-  private static final int OVERWHELMED_MS = 600;
+  /** Callers alone keep entries at 200 to 330 ms. See journal/who-gives-way.md. */
+  private static final int OVERWHELMED_MS = 400;
 
   /** The quickest time is forgotten by a millisecond a second. */
   private static final double FORGOTTEN_IN_REVIEW_MS = REVIEW_MS / 1000.0;

@@ -27,12 +27,23 @@ class PacingTest {
       new Thresholds(1, 0, JOBS_IN_FLIGHT, 1, 0.4, 0.15, Integer.MAX_VALUE);
   private final TestCluster cluster =
       new TestCluster(
-          1, 1, 1, new FrontConfig(30_000, 0, 256 << 20, Long.MAX_VALUE, 16 << 20, crowded));
+          1, 1, 2, new FrontConfig(30_000, 0, 256 << 20, Long.MAX_VALUE, 16 << 20, crowded));
   private final List<Credit> credits = new ArrayList<>();
+  private int keys;
 
   @Test
-  void entriesAsSlowAsCallersCanMakeThemHoldBackNoSave() {
-    submitFor(10_000, 500);
+  void whileWorkersRushInEvenStallsHoldSavesBack() {
+    submitWithStalls(() -> askForCredit(1, true));
+    credits.clear();
+
+    askForCredit(50, false);
+
+    assertThat(credits).hasSizeLessThan(10);
+  }
+
+  @Test
+  void otherwiseTheyHoldBackNone() {
+    submitWithStalls(() -> {});
 
     askForCredit(50, false);
 
@@ -40,7 +51,7 @@ class PacingTest {
   }
 
   @Test
-  void slowerOnesDoAndTheCreditThatWaitedIsForAWholeMessage() {
+  void slowEntriesDoAndTheCreditThatWaitedIsForAWholeMessage() {
     submitFor(10_000, 900);
     askForCredit(50, false);
     assertThat(credits).hasSizeLessThan(10);
@@ -80,13 +91,26 @@ class PacingTest {
     return fleet.stream().mapToInt(machine -> machine.granted.size()).sum();
   }
 
-  /** Keeps entries going that each take so long. */
+  /** Entries queue, and in each second one of the partitions is slow. */
+  private void submitWithStalls(Runnable everySecond) {
+    for (int second = 0; second < 10; second++) {
+      everySecond.run();
+      submitFor(1_000, 450, 100);
+    }
+  }
+
   private void submitFor(int ms, int entryMs) {
-    cluster.partition(0).setCommitMs(entryMs);
+    submitFor(ms, entryMs, entryMs);
+  }
+
+  /** Keeps entries going that each take so long. */
+  private void submitFor(int ms, int firstMs, int secondMs) {
+    cluster.partition(0).setCommitMs(firstMs);
+    cluster.partition(1).setCommitMs(secondMs);
     JobSpec job = JobSpec.newBuilder().addCommand("600000").build();
-    var request = SubmitRequest.newBuilder().addAllJobs(Collections.nCopies(3, job)).build();
+    var request = SubmitRequest.newBuilder().addAllJobs(Collections.nCopies(3, job));
     for (int passedMs = 0; passedMs < ms; passedMs += 20) {
-      var _ = cluster.start(cluster.front(0).jobs()::submit, request);
+      var _ = cluster.start(cluster.front(0).jobs()::submit, request.setKey("k" + keys++).build());
       cluster.advance(20);
     }
   }
