@@ -8,7 +8,7 @@ cd "$(dirname "$0")/.."
 source tools/skip.sh
 
 # The longest come first.
-PARTS=(java examples python cpython dashboard audit manual tools release monitoring lint selftest)
+PARTS=(java examples python cpython dashboard audit manual tools release monitoring lint selftest issues)
 # These judge time, so each has all the cores, and shares them out among its tests.
 LAST_PARTS=(faults conformance)
 CORES_FOR_A_PART=4
@@ -75,6 +75,7 @@ run_part() {
     examples) tool_tests examples curl ;;
     cpython) with_cpython_tests tool_tests cpython ;;
     selftest) tool_tests selftest ;;
+    issues) unittest tools/tests --pattern test_known_issues.py ;;
     tools) tool_tests tools snakemake ;;
     manual) tool_tests manual curl jq ;;
     monitoring) tool_tests monitoring promtool ;;
