@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.BindException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Proxy;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.HttpsURLConnection;
 import squall.cli.Main;
 import squall.cli.Terminal;
@@ -37,9 +39,13 @@ import squall.server.host.config.ServerConfig;
 final class ServerTraining {
   private static final int HEALTH_CHECKS = 1_200;
   private static final int BETWEEN_CHECKS_MS = 100;
+  private static final int PORT_TRIES = 100;
 
   private final ClusterFolder folder;
   private final String address;
+
+  /** Below those that any program's outgoing connection might take before a server binds it. */
+  private int nextPort = ThreadLocalRandom.current().nextInt(10_000, 20_000);
 
   private ServerTraining(Path dir) throws IOException {
     folder = new ClusterFolder(dir.resolve("cluster"));
@@ -151,9 +157,16 @@ final class ServerTraining {
     checkState(Main.run(terminal, command) == 0, "'squall %s' failed.", command[0]);
   }
 
-  private static String freeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + socket.getLocalPort();
+  private String freeAddress() throws IOException {
+    for (int tries = 1; ; tries++) {
+      try (ServerSocket socket =
+          new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
+        return "127.0.0.1:" + socket.getLocalPort();
+      } catch (BindException e) {
+        if (tries == PORT_TRIES) {
+          throw e;
+        }
+      }
     }
   }
 }
