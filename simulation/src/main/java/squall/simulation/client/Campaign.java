@@ -172,8 +172,9 @@ public final class Campaign {
     stage.trace().count("sweeps with estimates", hasEstimates ? 1 : 0);
 
     // A server that could never hold its lanes would rightly refuse it. A spread sweep has them in
-    // every partition, and a pool makes each half as large again.
-    boolean needsLittle = total < SPREAD && settings.getPool().isEmpty();
+    // every partition, and a pool or a resource makes each far larger.
+    boolean needsLittle =
+        total < SPREAD && settings.getPool().isEmpty() && settings.getUseCount() == 0;
     if ((needsLittle || stage.setup().hasRoomForManyLanes()) && stage.oneIn(2)) {
       stage.trace().count("sweeps with settings by row", 1);
       options.setSlotsColumn("slots").setPriorityColumn("priority");
