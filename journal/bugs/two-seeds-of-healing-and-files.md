@@ -17,4 +17,7 @@ The first mend of the spare was too narrow. In seed 110002697 the dead server ha
 In seed 111001446 no job started for five minutes. All workers were idle at a server that could hear but not send. Once it was retired, its peers' pulses stopped naming it as unheard,
 so it took itself to be in touch and kept its workers. Pulses now name retired servers too. The test is `HealingTest.aRetiredServerThatOnlyHearsKnowsThatItIsCutOff`.
 
+In seed 113000039 a team of three slots stalled for good. Its permits lay one each in partitions with only two-slot jobs. It was a one-slot job's turn elsewhere, so none were gathered, but that job was not older by enough to be lent one.
+A team that runs nothing now lends such permits to the narrow job. The test is `TeamsTest.mixedWidthsOfOneAgeNeverStall`.
+
 Seed 97000281 is [a broken machine's only victim](lone-victim-runs-sixteen-times.md).

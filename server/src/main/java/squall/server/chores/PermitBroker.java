@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -163,7 +164,7 @@ public final class PermitBroker {
         if (!others.isEmpty()
             && own.getPromisedPermits() == 0
             && parts.cluster().leadsHere(from.partition())
-            && (wide == null || !gather(queue, from, wide))) {
+            && !(wide == null ? unstall(queue, from, others) : gather(queue, from, wide))) {
           review(queue, from, others);
         }
       }
@@ -181,6 +182,24 @@ public final class PermitBroker {
       lend(team, from, to, Math.min(missing, from.permits()));
     }
     return missing > 0 || (from.equals(to) && -missing < wide.slots());
+  }
+
+  /**
+   * In a narrow job's turn nothing is gathered, so a team that runs nothing would stay so if each
+   * partition kept permits that are too few for its own next job. Returns whether it lent them.
+   */
+  private boolean unstall(QueueView queue, QueuePart from, List<LaneView> lacking) {
+    if (!queue.isTeam() || queue.parts().stream().anyMatch(it -> it.hint().getRunningSlots() > 0)) {
+      return false;
+    }
+    LaneView next = firstBeyond(queue, from, 0);
+    Optional<LaneView> narrow =
+        lacking.stream()
+            .filter(lane -> lane.slots() == 1 && !isResting(queue, lane))
+            .min(QueuePart.FIRST_SERVED)
+            .filter(_ -> next != null && next.slots() > from.permits());
+    narrow.ifPresent(lane -> lend(queue, from, queue.part(lane), from.permits()));
+    return narrow.isPresent();
   }
 
   private void review(QueueView queue, QueuePart from, List<LaneView> lacking) {

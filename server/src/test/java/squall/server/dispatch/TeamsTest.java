@@ -237,6 +237,23 @@ class TeamsTest {
     assertThat(meanSlots("a-", 5_000, 8)).isGreaterThan(7);
   }
 
+  /**
+   * Its permits come to lie one each where only wide jobs wait, while it is a narrow one's turn.
+   */
+  @Test
+  void mixedWidthsOfOneAgeNeverStall() {
+    List<String> names = List.of("a", "b", "c", "d", "e", "f");
+    for (String name : names) {
+      fleet.submit(job(name + "-mixed", FOR_EVER_MS), 1);
+      fleet.sweep(job(name + "-mixed", FOR_EVER_MS).setSlots(2), 2_000);
+      set(team(name).setMaxSlots(3));
+    }
+    fleet.add(3, 16);
+    cluster.advance(5_000);
+
+    assertThat(names).allMatch(name -> slots(name + "-") > 0);
+  }
+
   @Test
   void everyWidthGetsOnAndFewPermitsLieIdle() {
     fleet.add(6, 16);
