@@ -130,3 +130,27 @@ The first seconds' submissions still took up to 18 s, with the rig's four cores 
 There is little slack: where other work took a third or more of the servers' cores, runs without the profiles refused from 27 to 19,616.
 
 The audit's `quarter-core-start` failed `outcomes` in three runs at load averages over 60: with the profiles, without them, and before any change from "Warm servers lead" on. The server answered 90 to 92% of its calls, but had not caught up in 120 s. It was not run on quiet cores.
+
+## Compiling ahead
+
+At x1 on 4 cores, new servers still refused 6,000 to 17,000 jobs. With one core for each server, the rig is no longer the limit, and the cause shows. For its first 8 s a server began about 90 submissions a second, where 417 were due,
+and hardly any job had been granted. The quick compiler was still working through its queue with a sixth of the core. So first grants are not the cause, and we did not pace them further.
+
+The rig's longest "wait" is mostly something else: all 1.2 million jobs of the release are due in the first instant, so it is the time that loading them takes.
+
+JDK 25 caches profiles but no code, and compiles a trained method only once it runs. `-XX:+AOTCompileEagerly` has it do so as soon as the method's classes are ready. Training also made too few handshakes for them to count,
+so it now has 500 machines and 300 callers.
+
+Each row is one pair of clusters **side by side**: the first 28 s of `release-day-short.toml` at x0.2, on servers of one core.
+
+| The change by itself | Jobs refused without; with | Submit p99, s |
+|---|---|---|
+| **Compiling ahead** | 7,587; **199** | 18.2; 6.2 |
+| More handshakes in training, with a slower trickle of repeats | 442; 199 | 7.1; 6.0 |
+| 32 handshakes at once, and no rests for the first 3,000. Not kept | 8,751; 9,764 | 19.9; 16.7 |
+
+Runs in turn, at x0.25, were too noisy to judge by: 9,945 were refused as it was, 5,709 with a window of 768, 16,380 with a slow beat from the start, and 4,610 with no optimising compiler. Compiling ahead gave 1,607 and then 11,805.
+With the wide window, entries took 1.3 s and a third fewer jobs were accepted.
+
+It costs about 1.7 s of CPU, and a server of one core serves 0.5 s later. It gains by the few idle seconds before the load; in two pairs that were run for their restarts, the fleet was full only 1.5 s sooner.
+A restart beside a dead server has no such seconds. With the flag it first answered 4 s later on one core, and up to 1 s later in three restarts on three shared cores. **So only a server whose data folder is new compiles ahead.**

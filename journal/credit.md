@@ -59,5 +59,5 @@ was 174 ms, which misses its gate.
 | Heavy: all others | For each queue, when it has one | At its level or `checkpoint_mib_per_s`, whichever is lower, in equal shares for the queues that wait |
 
 The **level** is in bytes a second. A second is slow if an entry takes over 400 ms, or most partitions have no leader. From the third such second in a row the level falls.
-[How it falls and rises](stalls-under-load.md#credit-swung) has since been changed.
+[How it falls and rises](stalls-under-load.md#credit-swung) has since been changed, and so has [when](who-gives-way.md).
 The level never falls so low that a worker's light saves wait over about five minutes. See `Credits`.

@@ -45,7 +45,7 @@ At x3 on 4 cores, with only that change, submissions still stalled for 5 s, from
 
 - Late credit was for the bytes that were asked. Saves that had been made meanwhile did not fit, so the worker asked again, over and over: its server's loops for workers took 0.65 core instead of 0.18. It is now for a whole message.
   At x1.5 the echo then peaked at 117 MB/s, with 3 submissions of 2,300 over 100 ms, though those loops still reached 0.55 for a second.
-- A dead server's workers all return within one period, each with two periods' saves. While entries queue, their first requests for credit are now put off at random, for up to two periods. That was not measured.
+- A dead server's workers all return within one period, each with two periods' saves. While entries queue, their first requests for credit are now put off at random, for up to two periods. That was not measured, and was [later removed](who-gives-way.md).
 
 ## Long tasks
 
