@@ -153,4 +153,17 @@ Runs in turn, at x0.25, were too noisy to judge by: 9,945 were refused as it was
 With the wide window, entries took 1.3 s and a third fewer jobs were accepted.
 
 It costs about 1.7 s of CPU, and a server of one core serves 0.5 s later. It gains by the few idle seconds before the load; in two pairs that were run for their restarts, the fleet was full only 1.5 s sooner.
-A restart beside a dead server has no such seconds. With the flag it first answered 4 s later on one core, and up to 1 s later in three restarts on three shared cores. **So only a server whose data folder is new compiles ahead.**
+A restart beside a dead server has no such seconds. With the flag it first answered 4 s later on one core, and up to 1 s later in three restarts on three shared cores. So we gave it only to servers whose data folders were new: see "Compile ahead only in a new server".
+
+**It was then removed, since it stalls a starved server.** Two clusters shared three cores, under `corvane.toml` at scale 0.01 and speed 20, with leases of 5 s.
+
+| In the first 40 s | Runs | Jobs accepted | Healthy leases lost in the run |
+|---|---|---|---|
+| bdef77ef | 5 | 70,000 | 0 |
+| The new code without the flag | 3 | 66,000 to 70,000 | 0 |
+| With it | 3 | **440 to 703** | **8 to 32** |
+| With it, and `Tier3LoadFeedback` at 500 or more | 3 | **423 to 820** | **2 to 63** |
+
+We infer that the load came while the quick compiler still had thousands of methods queued. The guess that this long queue only raised the thresholds was wrong, as the last row shows.
+So the cold start's refusals stand. Their cause is the 2 to 4 s of CPU that the quick compiler needs, which a cache of compiled code would remove.
+Servers with cores of their own and ten idle seconds can be started with `SQUALL_JAVA_OPTS='-XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly'`. The larger training stays, but was not measured by itself without the flag.

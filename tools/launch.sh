@@ -83,6 +83,8 @@ choose_flags() {
       # With training's profiles, code skips its slow, profiling form. The usual factors would leave
       # what training found lukewarm unoptimised for minutes. See journal/cold-start.md.
       flags+=(-XX:Tier0ProfileDelayFactor=1 -XX:Tier2ProfileDelayFactor=1)
+      # AOTCompileEagerly spares a cold start most of its refusals, but stalls a starved server and
+      # slows a restart. Turn it on only for new servers that idle for 10 s first. See the same entry.
       return
       ;;
     worker)
@@ -187,18 +189,6 @@ hide_token() {
   done
 }
 
-# Whether the server with these arguments has never run. A wrong guess costs only time.
-is_new_server() {
-  local argument option='' config=${SQUALL_CONFIG:-} data=''
-  for argument; do
-    [[ $argument == --*=* ]] && option=${argument%%=*} argument=${argument#*=}
-    [[ $option == --config ]] && config=$argument
-    [[ $option == --data ]] && data=$argument
-    option=$argument
-  done
-  [[ ! -e ${data:-$(dirname -- "$config")/data}/.lock ]]
-}
-
 # Replaces this shell with Squall: $1 is the launcher's path, $2 the build, the rest its arguments.
 launch() {
   local launcher=$1 build=$2 like=${3:-} extra arguments
@@ -210,11 +200,6 @@ launch() {
   # Each of a worker's jobs may have one checkpoint of 1 MiB waiting, and another being sent or read.
   if [[ $like == worker && " $*" =~ \ --slots[=\ ]\+?0*([0-9]{3,5})(\ |$) ]]; then
     flags+=("-Xmx$((1024 + 3 * BASH_REMATCH[1]))m")
-  fi
-  # A new server compiles what training compiled before its load comes. A restart has no 2 s of CPU
-  # to spare for that. See journal/cold-start.md.
-  if [[ $like == server ]] && is_new_server "$@"; then
-    flags+=(-XX:+UnlockExperimentalVMOptions -XX:+AOTCompileEagerly)
   fi
   [[ -t 1 ]] && flags+=(-Dsquall.stdout.terminal=true)
   [[ -t 2 ]] && flags+=(-Dsquall.stderr.terminal=true)
