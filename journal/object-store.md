@@ -58,6 +58,8 @@ That alone left a hole: disks newer than the position were not found out, and de
 
 Each server writes under a name of its own, ten times a second when busy, and the collector shows them all. Such an answer waits for the store, so while that is down it is "try again".
 An unmounted folder at first gave "not found" instead, which workers took for a lost lease: one that came and went stopped six jobs of six.
+So did reads of lists of cases: `export` took them for lost, and replaced a whole export with one that lacked them, which `delete --from` accepted.
+A read that finds no list now looks for the marker too.
 
 ## What a branch holds
 

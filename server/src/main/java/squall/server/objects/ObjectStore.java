@@ -7,9 +7,11 @@ import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
 import static squall.server.call.Refusal.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -201,6 +203,31 @@ public final class ObjectStore {
 
   CompletableFuture<BucketLink> link(String folder) {
     return places(List.of(folder)).thenApply(all -> link(requireNonNull(all.get(folder))));
+  }
+
+  /**
+   * Reads from a folder's place. An object is missing from the current store only if that is
+   * mounted. An earlier store may be gone for good.
+   */
+  <T> CompletableFuture<T> read(String folder, BucketLink.Request<T> request) {
+    return places(List.of(folder))
+        .thenCompose(
+            all -> read(requireNonNull(all.get(folder)), Iterables.getLast(all.values()), request));
+  }
+
+  private <T> CompletableFuture<T> read(Place place, Place current, BucketLink.Request<T> request) {
+    return link(place)
+        .send(
+            bucket -> {
+              try {
+                return request.run(bucket);
+              } catch (NoSuchFileException e) {
+                if (place.getLocation().equals(current.getLocation())) {
+                  StoreHealth.checkMounted(bucket, current);
+                }
+                throw e;
+              }
+            });
   }
 
   private static Map<String, Place> byFolder(StoreSetting setting) {

@@ -27,11 +27,9 @@ public record StoredCases(FrontParts parts) {
     ObjectRef list = report.getList();
     return parts
         .store()
-        .link(References.parse(list.getName()).cluster())
-        .thenCompose(
-            link ->
-                link.send(
-                    bucket -> parse(report, bucket.read(list.getName(), 0, (int) list.getBytes()))))
+        .read(
+            References.parse(list.getName()).cluster(),
+            bucket -> parse(report, bucket.read(list.getName(), 0, (int) list.getBytes())))
         .thenApply(
             cases ->
                 cases.orElseThrow(

@@ -6,6 +6,7 @@ import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.job;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -188,22 +189,42 @@ class CaseReportsTest {
 
   @Test
   void aStoredListIsReadUntilItsJobIsDeleted() {
+    String id = passedWithAStoredList();
+    depot.pass(Depot.TEN_MINUTES_MS);
+
+    assertThat(casesOf(id)).containsExactly(one(CaseState.CASE_STATE_PASSED).build());
+
+    desk.act(Verb.VERB_DELETE, Desk.id(id));
+    depot.pass(Depot.TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {Depot.URL, "s3://other"})
+  void aListInAnUnmountedStoreIsNotMissingUntilAStoreIsSetAgain(String next) throws IOException {
+    String id = passedWithAStoredList();
+    for (String name : List.copyOf(depot.bucket.names())) {
+      depot.bucket.delete(List.of(depot.bucket.stat(name)));
+    }
+
+    assertRefused(503, () -> casesOf(id)).contains("mount it");
+    depot.setStore(next);
+    assertRefused(404, () -> casesOf(id)).contains("no such object");
+  }
+
+  private String passedWithAStoredList() {
     String id = desk.submit(suite);
     Lease lease = depot.lease();
     CaseReport all = CaseReport.newBuilder().addCases(one(CaseState.CASE_STATE_PASSED)).build();
     ObjectRef list =
         depot.upload(Depot.by(lease), NewObject.newBuilder().setLabel("cases"), all.toByteArray());
     depot.complete(lease, 0, Stored.newBuilder().setReport(report(1, 0).setList(list)));
-    depot.pass(Depot.TEN_MINUTES_MS);
+    return id;
+  }
 
+  private List<Case> casesOf(String id) {
     var request = ListCasesRequest.newBuilder().setId(id).build();
-    assertThat(
-            depot.cluster.call(depot.cluster.front(0).suites()::listCases, request).getCasesList())
-        .isEqualTo(all.getCasesList());
-
-    desk.act(Verb.VERB_DELETE, Desk.id(id));
-    depot.pass(Depot.TEN_MINUTES_MS);
-    assertThat(depot.objects()).isEmpty();
+    return depot.cluster.call(depot.cluster.front(0).suites()::listCases, request).getCasesList();
   }
 
   private static Stored.Builder crcFailed() {
