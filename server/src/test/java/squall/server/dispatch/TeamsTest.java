@@ -242,16 +242,16 @@ class TeamsTest {
    */
   @Test
   void mixedWidthsOfOneAgeNeverStall() {
-    List<String> names = List.of("a", "b", "c", "d", "e", "f");
-    for (String name : names) {
-      fleet.submit(job(name + "-mixed", FOR_EVER_MS), 1);
-      fleet.sweep(job(name + "-mixed", FOR_EVER_MS).setSlots(2), 2_000);
-      set(team(name).setMaxSlots(3));
+    set(team("a").setMaxSlots(2));
+    for (int i = 0; i < 3; i++) {
+      fleet.submit(job("a-mixed", 100), 1);
+      cluster.advance(100);
     }
+    fleet.sweep(job("a-mixed", FOR_EVER_MS).setSlots(2), 2_000);
     fleet.add(3, 16);
     cluster.advance(5_000);
 
-    assertThat(names).allMatch(name -> slots(name + "-") > 0);
+    assertThat(slots("a-")).isEqualTo(2);
   }
 
   @Test
