@@ -234,6 +234,25 @@ class ReviewsTest {
   }
 
   @Test
+  void aRepeatThatStandsWithNoSaveTakesNoneFromAnUnjudgedMachine() {
+    shard.submitOne(spec().setRetries(1));
+    saveAndFail("a");
+    inquire(run("b", 2), Step.STEP_STAND);
+
+    assertLastRetryResumes("");
+  }
+
+  @Test
+  void norDoesOneThatIsCompletedAtOnce() {
+    shard.submitOne(spec().setRetries(1));
+    saveAndFail("a");
+    shard.worker = "b";
+    shard.complete(shard.lease(), 2, "on b");
+
+    assertLastRetryResumes("");
+  }
+
+  @Test
   void aRepeatsPassIsNoRetry() {
     shard.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");

@@ -81,7 +81,7 @@ final class Reviews {
       if (Repeats.include(of(job), firstEpoch(job, of(job).getNextOn()))) {
         endRepeats(job);
       } else if (of(job).getNextOn().isEmpty()) {
-        saves.accept(job);
+        saves.accept(job, _ -> true);
       }
     }
     ledger.dropProvisionalResult(job);
@@ -176,8 +176,15 @@ final class Reviews {
     }
   }
 
+  /** A machine that was still unjudged when another's failure stood gives the retry no save. */
   private void endRepeats(Started job) {
-    saves.accept(job);
+    OpenFailure stood = find(job, Repeats::stands).orElse(null);
+    String returnedTo = of(job).getNextOn();
+    saves.accept(
+        job,
+        stood == null
+            ? it -> it.getWorker().equals(returnedTo)
+            : it -> it.equals(stood) || !Repeats.stands(it));
     Review rest = Repeats.without(of(job)).build();
     ledger.setReview(job, rest.getFailuresCount() > 0 ? rest : null);
   }

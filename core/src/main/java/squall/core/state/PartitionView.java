@@ -146,7 +146,7 @@ public final class PartitionView {
   }
 
   public List<WithheldSave> withheldSaves(Started job) {
-    return state.withheldSaves.of(job);
+    return state.withheldSaves.of(job, _ -> true);
   }
 
   public Verdict provisionalResult(Started job) {

@@ -2,6 +2,7 @@ package squall.core.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import squall.core.proto.OpenFailure;
 import squall.core.proto.Review;
 import squall.core.proto.Verdict;
@@ -21,7 +22,7 @@ public final class WithheldSaves {
   }
 
   /** Those that no checkpoint has overtaken: the last attempt's, and then as in the review. */
-  List<WithheldSave> of(Started job) {
+  List<WithheldSave> of(Started job, Predicate<OpenFailure> among) {
     List<Verdict> verdicts = new ArrayList<>();
     if (job.hasProvisionalResult()) {
       verdicts.add(provisionalResults.of(job));
@@ -30,6 +31,7 @@ public final class WithheldSaves {
     if (review != null) {
       review.getFailuresList().stream()
           .filter(OpenFailure::getWithheldSave)
+          .filter(among)
           .forEach(failure -> verdicts.add(reviews.verdict(job, failure.getEpoch())));
     }
     long accepted = job.checkpointSequence();
@@ -40,7 +42,7 @@ public final class WithheldSaves {
   }
 
   /** Makes the first of them the job's checkpoint. The job must be in no lane. */
-  public void accept(Started job) {
-    of(job).stream().findFirst().ifPresent(save -> checkpoints.accept(job, save));
+  public void accept(Started job, Predicate<OpenFailure> among) {
+    of(job, among).stream().findFirst().ifPresent(save -> checkpoints.accept(job, save));
   }
 }
