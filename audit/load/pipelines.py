@@ -100,8 +100,10 @@ class Rerunner(Deleter):
         state = self._run(child, waiting, 0)
         right = state == ("cancelled" if second else "succeeded")
         self._expect("a dependant goes by the rerun", right, sweep, second, child, state)
-        for ended in (sweep, rerun):
-            self._act("DELETE", {"id": ended})
+        self._act("DELETE", {"id": sweep})
+        # A copy of the refused delete may have been held up until now.
+        self.api.persist("/v1/actions", delete | {"key": self.mark()})
+        self._expect_gone(rerun)
 
 
 class Waiver(Deleter):

@@ -73,6 +73,7 @@ class Builder(Outsider):
         self._unfinished: set[str] = set()
         self._builds: dict[str, Json] = {}
         self._accepted: dict[str, set[str]] = defaultdict(set)
+        self._accepted_ms: dict[str, dict[str, int]] = defaultdict(dict)
 
     def step(self) -> None:
         while len(self._unfinished) < _MACHINES * _SLOTS + 2:
@@ -91,6 +92,7 @@ class Builder(Outsider):
                 view=view | {"spec": {}},
                 ledger=(self._ledger / job_id).read_text().splitlines(),
                 accepted=sorted(self._accepted[job_id]),
+                accepted_ms=self._accepted_ms[job_id],
                 **self._fetch(view.get("result", {})),
             )
         super().clear()
@@ -129,15 +131,20 @@ class Builder(Outsider):
 
     def _have_ended(self) -> bool:
         for job_id in list(self._unfinished):
+            view = self.api.call(f"/v1/jobs/{job_id}").reply
             save = self.api.call(f"/v1/jobs/{job_id}/checkpoint").reply
-            if "object" in save:
-                self._accepted[job_id].add(save["object"]["sha256"])
-            elif save.get("data"):
-                self._accepted[job_id].add(_digest(base64.b64decode(save["data"])))
-            if state_of(self.api.call(f"/v1/jobs/{job_id}").reply) in FINAL:
+            if "object" in save or save.get("data"):
+                self._note_accepted(job_id, save, view.get("checkpoint", {}))
+            if state_of(view) in FINAL:
                 self._unfinished.remove(job_id)
         time.sleep(0.2)
         return not self._unfinished
+
+    def _note_accepted(self, job_id: str, save: Json, shown: Json) -> None:
+        digest = save.get("object", {}).get("sha256") or _digest(base64.b64decode(save["data"]))
+        self._accepted[job_id].add(digest)
+        if shown.get("sequence") == save["sequence"]:
+            self._accepted_ms[job_id][digest] = int(shown["savedMs"])
 
     def _fetch(self, result: Json) -> Json:
         files, log = result.get("files", []), result.get("log", {}).get("name")

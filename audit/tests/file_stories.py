@@ -29,6 +29,14 @@ def build(
     return Story().census().note("build", **usual | facts)
 
 
+def second_run(accepted_ms: int) -> Story:
+    """It begins at 1,000 ms, without the last save of a failure that was in doubt."""
+    story = build("s1 1", accepted_ms={"s2": accepted_ms})
+    first, second = story.record.noted("build")[0].facts["view"]["attempts"]
+    first["failedInDoubt"], second["startedMs"] = True, 1000
+    return story
+
+
 _LACKING = {"files": [], "lacksFiles": True}
 
 PLANTED = {
@@ -46,6 +54,7 @@ PLANTED = {
     },
     "stored-resumption": {
         "an older save is given": build("s1 1"),
+        "a second run lacks an accepted save": second_run(900),
         "no save is given": build("- 0"),
         "half a save is given": build("half 2", accepted=[]),
         "half a save is accepted": build(accepted=["half"]),
@@ -55,5 +64,6 @@ PLANTED = {
 LAWFUL = {
     "a build resumes and passes": build(),
     "a save that was not accepted is dropped": build("s1 1", accepted=["s1"]),
+    "a withheld save is accepted later": second_run(1100),
     "a failure lacks its files": build(code=1, result=_LACKING, sort="failing", fetched={}),
 }
