@@ -26,6 +26,9 @@ SUBMISSION = {"key": "once", "jobs": [{"command": ["echo", word]} for word in ("
 # Each is a batch of its own. An act on their queue takes more than one slice.
 PLAIN = [{"command": ["true"], "queue": "plain", "env": {"N": str(n)}} for n in range(1200)]
 
+# One to a call, so that each is a flat record, and they share their settings.
+SINGLE = {"queue": "singles", "priority": -1, "env": {f"V{n}": "ü" * 20 for n in range(40)}}
+
 # More than one segment of a log of 1 MiB.
 FILLER = "x" * 600_000
 
@@ -94,7 +97,9 @@ def work(release: Release) -> str:
     release.act("HOLD", "plain")
     for first in range(0, len(PLAIN), 600):
         release.call("/v1/jobs", {"jobs": PLAIN[first : first + 600]})
+    release.squall("team power --queue-prefix night --weight 4")
     for stage in range(3):
+        release.call("/v1/jobs", {"jobs": [{"command": ["echo", str(stage)], **SINGLE}]})
         jobs = [f"{sweep}:{6 * stage + index}" for index in range(1, 7)]
         for job in jobs:
             release.save(job, 1, f"saved by {job}")
@@ -112,9 +117,14 @@ def work(release: Release) -> str:
 
 
 def ask(release: Release, sweep: str) -> None:
-    release.call("/v1/query/list", {"selector": {"id": sweep}})
+    for job in release.call("/v1/query/list", {"selector": {"id": sweep}})["jobs"]:
+        if job["state"] == "JOB_STATE_RUNNING":
+            # It grows with the clock, so no later answer could repeat it.
+            del job["attempts"][-1]["leastRunMs"]
     release.call("/v1/query/failures", {"selector": {"id": sweep}})
+    release.call("/v1/query/list", {"selector": {"queue": "singles"}})
     release.call("/v1/query/actions", {})
+    release.call("/v1/teams")
     release.call("/v1/jobs", SUBMISSION)
     for queue in ("", "nightly", "later"):
         release.call("/v1/query/count", {"queue": queue})
@@ -133,8 +143,8 @@ def steer(release: Release) -> None:
     release.act("PRIORITIZE", "plain", priority=3)
     for lease in release.call("/v1/leases", {"worker": "u", "slots": 40})["leases"][:30]:
         release.report(lease["jobId"], "complete", exitCode=0)
-    for verb in ("CANCEL", "DELETE"):
-        release.act(verb, "plain")
+    for verb, fields in (("CANCEL", {}), ("DELETE", {"olderThanMs": 0})):
+        release.act(verb, "plain", **fields)
         for queue in ("", "plain"):
             release.call("/v1/query/count", {"queue": queue})
 

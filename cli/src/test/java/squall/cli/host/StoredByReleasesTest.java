@@ -53,7 +53,8 @@ class StoredByReleasesTest {
     "a1889290, true",
     "b9309d5a, true",
     "f32f5017, true",
-    "0.3.0, true"
+    "0.3.0, true",
+    "0.4.0, true"
   })
   void onAReleasesDataThisVersionAnswersAsThatReleaseDid(String release, boolean epochsSkip)
       throws Exception {
