@@ -23,19 +23,21 @@ def retry_saves(history: History) -> Iterator[str]:
     """Each retry has the last save of the try before, however many machines ran that try."""
     for test in tests(history, retried=True):
         needed, saves, view = int(test["sort"]), resumed_from(test), test["view"]
-        passes = needed <= test["retries"]
+        # A failure stands though its machine goes before its save is in the store.
+        unsaved = sum("files were stored" in one.get("detail", "") for one in view["attempts"])
+        due = test["retries"] - unsaved
         # A lease that ends between a save and its verdict gives a try for free.
         free = sum(
             one.get("outcome") in ("OUTCOME_LOST", "OUTCOME_RELEASED") for one in view["attempts"]
         )
         if saves != sorted(saves):
             yield f"a run began from an older save: {json.dumps(test)}"
-        elif not min(needed, test["retries"]) <= saves[-1] <= test["retries"] + free:
+        elif not min(needed, due) <= saves[-1] <= test["retries"] + free:
             yield f"it had {saves[-1]} retries: {json.dumps(test)}"
         elif state_of(view) == "succeeded":
             if saves[-1] < needed or (not free and not view.get("flaky")):
                 yield f"its failures are forgotten: {json.dumps(test)}"
-        elif passes:
+        elif needed <= due:
             yield f"its last retry should have passed: {json.dumps(test)}"
 
 
