@@ -34,7 +34,9 @@ def _charges(job: Job) -> Iterator[tuple[float, float]]:
     for one in attempts:
         least = most = (int(one["endedMs"]) - int(one["startedMs"])) / 1000
         if "leastRunMs" in one:
-            least, most = max(0, int(one["leastRunMs"]) / 1000 - _STEPS_S), most + _STEPS_S
+            # Its end bears the time at which it was sent, and may have taken effect later.
+            timed = int(one["leastRunMs"]) / 1000
+            least, most = max(0, timed - _STEPS_S), max(most, timed) + _STEPS_S
         yield least * job.slots, most * job.slots
 
 
