@@ -173,6 +173,61 @@ The same model checked the tests that had changed:
 | Cuts by nftables in `faults/` | As strict. With the rule that drops packets removed, `CutTest` fails |
 | `LoadSheddingTest` | Back to its earlier workloads. Three of the four replaced cases were run too, and pass |
 
+## Before 0.4.0
+
+A model that had written none of the product listed the promises anew, from the design and the rewritten manual. It then read the last four fixes, and wrote the three mends below.
+The rewrite narrowed none of the five promises. It had dropped six lesser statements, and promised too much of short leases on slow servers. These promises are new:
+
+| Promise | Check |
+|---|---|
+| A retry has the last save of the try before it, and second runs of that try use no retry | `retry-saves` |
+| A case that failed before a save fails the run that resumes, unless that repeats it | `saved-cases` |
+| A waiver with a cursor covers just the failures before it | `waiver-cursors` |
+| Servers that boot on old disks delete no earlier file for a week | `faults/`, and once by hand on three servers |
+
+As a control, `bdef77ef` broke the first check 41 times and the second 6 times, in one short run.
+The first seven runs have all 52 faults between them. All but `narrow` had `--files --fleet --pipelines`. The load average was 40 to 120 on 32 cores.
+
+| Commit | Seed, cluster, lease | Faults | Calls | Broken, of 68 checks |
+|---|---|---|---|---|
+| `954013a3` | 411, `three`, 15 s | Those of seed 215 | 163,639 | `blame`, 6 times. `stored-resumption`, by the audit's fault |
+| | 412, `five`, 15 s | Those of seed 315 | 205,830 | `blame`, 13 times. `usage` and `finished`, by the audit's fault |
+| | 413, `narrow`, 5 s | `freeze-all freeze-two ambush stutter-beside-healthy term kill-while-starting cut-all cut-link` | 87,874 | None |
+| | 414, `four-tls`, 15 s | `kill-all old-disk damaged-disk backup no-leader lost-for-good failing-reads hung-reads add-and-remove` | 126,219 | `retry-saves`, by the audit's fault |
+| | 415, `four-tls`, 30 s | `flood flood-under-fire callers-leave deaf-callers rolling-restart restart-while-away starve` | 181,520 | `blame`, 3 times |
+| `4ebbcafb` | 416, `five`, 15 s | `reboot-majority reboot-while-away moved-disk dwindle narrow-link new-machine backup-by-pages` | 119,218 | None |
+| `e36bfdfb` | 417, `three`, 15 s | `half-core-start quarter-core-start long-absence stutter` | 261,597 | `starved-start` and `outcomes`: neither starved server caught up in two minutes, which is a known issue |
+| | 418, `three`, 15 s | `freeze empty-disk cut-off slow-link gone-back replace-all kill-all backup` | 100,659 | None |
+| | 419, `five`, 15 s | `kill reboot-all only-copy-away cut-one-way move-under-fire die-in-finally` | 123,047 | `blame`, 4 times |
+| | 420, `four-tls`, 15 s | `kill reboot-all flood-under-fire old-disk` | 85,839 | `blame`, 3 times |
+
+No run lost acknowledged work or passed a job wrongly. The unharmed worker lost no lease, and the longest requeue took 33.7 s, at a lease of 30.
+The new checks had 900 tests that save and fail, 181 that were interrupted after a failed case, and 2,087 waivers. Of two trial runs on earlier code, one broke `blame` 4 times.
+
+- **13 breaches of `blame` were a new bug:** a retry got [the save of a machine that was still unjudged](bugs/second-run-takes-the-retry.md). `e36bfdfb` has the mend, and showed none in 2,220 tests.
+- **The other 16, in 5,520 tests,** are the stated limit: a failure with a retry left stood at once on a broken machine, and the retry resumed from its false save.
+- **Two wrong passes were found by hand,** with pytest and `prove`, and [mended](bugs/case-failed-before-a-resume.md).
+
+The audit had four faults of its own. Nobody else has checked these changes:
+
+| Check | What happened | Now |
+|---|---|---|
+| `stored-resumption` | Two second runs lacked a save that was accepted only after both had ended | A provisional failure's save binds the runs that began after it was accepted, if that time was seen |
+| `usage` | Two leases were taken back during elections. Their ends bore the time of sending, 1.4 s after the grant, though the lease clock had run for 3 s | The charge may follow the lease clock |
+| `retry-saves` | A machine went while it stored a save, and its failure stood, as the manual says | That save is not expected |
+| `finished` | A delete that had timed out landed later, so the next got 404 | The sweep must be gone, by either |
+
+The same model checked the tests that had changed:
+
+| Test | Finding |
+|---|---|
+| `CheckpointRules` | Looser: a withheld save could overtake a later epoch's accepted checkpoint. That is now caught. It still cannot tell whether the failure stood; `ReviewsTest` and `blame` can |
+| `test_an_old_disk_deletes_no_file…` | As strict. On `bdef77ef` it fails, with the file missing |
+| `ObjectRules` | Unchanged for lost files. Garbage from before a branch must go once the store has aged by a week |
+| A server that cannot reach its own port; the dashboard's smaller groups | Both follow intended changes. The first now needs a healthy server, and the second the same count |
+
+The faster `results`, `export` and `compare` gave the old command's output in 31 comparisons, 11 of them on damaged or reformatted exports. So did five downloads of 600,000 jobs while servers were killed, frozen or cut off.
+
 ## What the fixes before 0.3.0 cost in speed
 
 `./squall rig bench --server-cpus 0-7 --driver-cpus 8-15 --measure 15s`, in turn, on an idle machine of 32 AMD EPYC cores:

@@ -33,7 +33,7 @@ Seed 124000012 found it, after 140 others had not.
 | Leave out only the second run's failure | A flaky test would get a third try |
 | Keep no save, and repeat the try until it fails with one | If the repeat passes, the retry starts afresh, and forgets a failure that the suite had saved |
 | Keep the save on its machine | It would go with a reclaim, while the failure stayed |
-| If the repeat that stood has no save, take the first failure's | Built first. The audit showed nine flaky tests failing on the false save of a machine that was still to be judged |
+| If the repeat that stood has no save, take the first failure's | Built first. The audit showed 13 flaky tests failing on the false save of a machine that was still to be judged |
 | Put the withheld save over any later checkpoint | The job would go back in its work |
 
 **Tests.** `RetryTest` in `faults/test_worker_blame.py`, `ReviewsTest`, and on simulated time `TrueFailuresTest` and `BrokenMachinesTest`.
