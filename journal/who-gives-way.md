@@ -47,6 +47,7 @@ Callers' handshakes without rests gained nothing either, in [a cold start](cold-
 | | 0.5 | 75; 35 | 94.4; 95.5 | 9,620; **33,060** | 2,515; 2,514 | 0; 0 | 455; 0 |
 
 The host was busier for the first pair, so the others do not show that the rule would have withstood it. Most refusals came in the cold start, where the new code still [compiled ahead](cold-start.md#compiling-ahead).
+There are also [runs on two cores](past-runs/past-capacity.md).
 
 | By itself | |
 |---|---|
