@@ -217,7 +217,10 @@ The audit had four faults of its own. Nobody else has checked these changes:
 | `retry-saves` | A machine went while it stored a save, and its failure stood, as the manual says | That save is not expected |
 | `finished` | A delete that had timed out landed later, so the next got 404 | The sweep must be gone, by either |
 
-The same model checked the tests that had changed:
+Another model read these, and found `stored-resumption` and `retry-saves` looser than they need be. The first now excuses only an attempt's last save, and the second no longer counts the last attempt.
+A save whose time of acceptance was not seen is still excused, and so is a second run that lost its files.
+
+The first model checked the tests that had changed:
 
 | Test | Finding |
 |---|---|

@@ -61,9 +61,10 @@ def resumes(build: Json) -> list[tuple[int, str, str]]:
 
 
 def _was_withheld(build: Json, digest: str, writer: int, reader: int) -> bool:
-    """Only a provisional failure's save may be accepted after a later run has begun."""
+    """Only a provisional failure's last save may be accepted after a later run has begun."""
     attempts = {epoch_of(one): one for one in build["view"]["attempts"]}
-    if not attempts.get(writer, {}).get("failedInDoubt") or reader <= writer:
+    last = [saved for epoch, saved, _ in logged(build, "saved") if epoch == writer][-1]
+    if digest != last or not attempts.get(writer, {}).get("failedInDoubt") or reader <= writer:
         return False
     return bool(build["accepted_ms"].get(digest, math.inf) > int(attempts[reader]["startedMs"]))
 

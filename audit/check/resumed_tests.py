@@ -24,7 +24,7 @@ def retry_saves(history: History) -> Iterator[str]:
     for test in tests(history, retried=True):
         needed, saves, view = int(test["sort"]), resumed_from(test), test["view"]
         # A failure stands though its machine goes before its save is in the store.
-        unsaved = sum("files were stored" in one.get("detail", "") for one in view["attempts"])
+        unsaved = sum("files were stored" in one.get("detail", "") for one in view["attempts"][:-1])
         due = test["retries"] - unsaved
         # A lease that ends between a save and its verdict gives a try for free.
         free = sum(

@@ -146,10 +146,16 @@ class CreditsTest {
     behind = true;
     measure(10);
     behind = false;
+    long last = 0;
+    long total = 0;
     for (int second = 0; second < 30; second++) {
       measure(1);
-      assertThat(bytes(LIGHT)).isLessThan(40_000_000L);
+      // The rate must creep up for a backlog to shrink. A jump would start another slow spell.
+      assertThat(bytes(LIGHT)).isLessThan(Math.clamp(last * 11 / 10, 26_000_000L, 40_000_000L));
+      last = bytes(LIGHT);
+      total += last;
     }
+    assertThat(total / 30).isLessThan(26_000_000L);
 
     queueing = false;
     measure(30);
