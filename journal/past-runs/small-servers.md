@@ -19,7 +19,17 @@ One 32-core VM, with TLS and the short scenario files. Old and new ran in turn, 
 | `zone-squeeze` x3 | 8f050573 | 654 | 11,231; 6,095 | 75 | 354 | 348,889 | Missed |
 | | d0dbdcf0 | 59 | 528; 1,079 | 31 | 426 | 98,479 | Missed |
 
-[The manual](../../docs/performance.md#capacity) has the runs of 2da8cd9d. The VM waited 44, 14 and 14 core-s for each pair of them.
+| Three runs of 2da8cd9d | `release-day` at 1 | `zone-squeeze` at 2 |
+|---|---|---|
+| Gates | All met in each | **One missed in each** |
+| Median submission | 13 ms | 34 ms |
+| Submit p99, worst 10 s | 61; 45; 49 ms | 99; **102; 141 ms** |
+| Read p99, worst 10 s | 41; 36; 37 ms | 65; 76; 94 ms |
+| Checkpoint p99 | 5.3; 5.2; 5.2 s | **6.3**; 5.4; 5.1 s |
+| A server's cores after warm-up; its garbage | 2.2 to 2.8; 310 MB/s | 1.4 to 2.1; 270 MB/s |
+| Jobs refused during warm-up, which no gate counts | **17,186; 5,991; 10,160** | 0 |
+
+The VM waited 44, 14 and 14 core-s for each pair of those. [The whole files](capacity-of-0.4.0.md) came later.
 
 We took the rig for the limit at x3. On a quieter host it kept up, with its busiest thread at 48%. Nor did stalls of seconds come from the disk, whose longest sync was 123 ms.
 
