@@ -91,3 +91,17 @@ Rough estimates are enough when a few jobs are far longer than the rest. When ru
 [Campaign speed](../docs/campaign-speed.md#the-last-result) has the measured gains.
 
 In the API, stage rows with `estimate_column` in the options, or with `row_estimates` and an `estimate_ms` in each row. Such rows need no columns.
+
+## Second runs in a run that is sped up
+
+0.4.0 ended the scaled-down `corvane-ordered.toml` six minutes later than 0.3.0. Jobs started at the same times, but some failures got their verdict 36 s after their exit.
+`--speed 20` leaves `Blame.QUICK_MS` at a minute, so half of all failures count as quick, where at full length almost none would.
+
+| Side by side or in turn, on a busy host | Minutes | Goodput, % |
+|---|---|---|
+| 0.3.0 | 96.7; 97.8 | 99.82; 99.83 |
+| 0.4.0 | 103.0; 104.3 | 99.67; 99.68 |
+| 0.4.0, with no failures in the release | 97.2 | 99.76 |
+| 0.4.0, with `QUICK_MS` at 3 s | 97.6 | 99.85 |
+
+The rig should scale that time, and does not yet. The cost is real for a campaign whose jobs take under a minute: up to about a minute at its end.
