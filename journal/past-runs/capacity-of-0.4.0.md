@@ -32,6 +32,23 @@ At dce1f3f3 new servers still compiled ahead, which 870c78ec took back.
 - **`short-jobs` is near one thread's limit:** after the server's death, the busiest was at 86%.
 - **Nine small servers used about 14 cores together,** where three larger ones used 7 for nearly the same load. The host took one to six cores for most of that run.
 
+## Against 0.3.0
+
+`release-day-short` at x1 on 3 × 4, in this order. Each version ran under its own rig, which kept up.
+
+| Commit | Waited, core-s | Submit; read p99, worst 10 s, ms | Checkpoint p99, s | Goodput, % | Garbage, MB/s | Jobs refused, warm-up included | Violations; troubles |
+|---|---|---|---|---|---|---|---|
+| 79278d3 | 14 | 111,230; 6,051 | 52 | 91.83 | 1,047 | 895,531 | **200; 1** |
+| e36bfdfb | 5 | 43; 33 | 5.2 | 97.42 | 305 | 13,793 | 0; 0 |
+| 79278d3 | 3 | 110,080; 1,306 | 38 | 96.92 | 1,229 | 741,005 | 0; 0 |
+| e36bfdfb | 75 | 139; 96 | 5.4 | 97.42 | 305 | 1,857 | 0; 0 |
+| 79278d3 | 1,175 | 110,020; 6,099 | 72 | 81.27 | 745 | 1,104,321 | 0; **1** |
+| e36bfdfb | 129, with `cores` | 57; 44 | 5.5 | 97.41 | 306 | 2,732 | 0; 0 |
+
+By the medians, 0.3.0 made 3.4 times the garbage and refused 330 times the jobs. The new code's one miss came in the last 10 s, when the host took five cores.
+
+**The old version's violations are not traced.** The script prints only their count, and deletes the report. So we do not know which promise they concern, nor whether today's code could do the same that far past its capacity.
+
 ## Lifecycles against the first version
 
 `./squall rig bench --checkpoints K --server-cpus 0-7 --driver-cpus 8-11`, without TLS, in turn, the first version first. Every run was verified, and the VM waited 0.1 core-s in each turn.
