@@ -6,7 +6,6 @@ from pathlib import Path
 
 PROJECT = Path(__file__).resolve().parents[2]
 README = PROJECT / "README.md"
-PAGE = PROJECT / "docs/known-issues.md"
 
 TABLE = re.compile(r"^\|---.*\n((?:\|.*\n)+)", re.MULTILINE)
 LINK = re.compile(r'\]\((\S+) "(\w+)"\)')
@@ -28,13 +27,11 @@ def expected_to_fail() -> set[Test]:
 
 
 def links_by_row() -> dict[str, set[Test]]:
-    """The README's later tables say where the promises end, and list no bugs."""
-    _, section = README.read_text("utf-8").split("\n## Known issues\n")
-    tables = {README: TABLE.findall(section)[:1], PAGE: TABLE.findall(PAGE.read_text("utf-8"))}
+    _, rest = README.read_text("utf-8").split("\n## Known issues\n")
+    section, *_ = rest.split("\n## ")
     return {
-        row: {((page.parent / path).resolve(), name) for path, name in LINK.findall(row)}
-        for page, found in tables.items()
-        for table in found
+        row: {(PROJECT / path, name) for path, name in LINK.findall(row)}
+        for table in TABLE.findall(section)
         for row in table.splitlines()
     }
 
