@@ -31,6 +31,9 @@ public final class EarlierEntries {
 
   /** An entry of one shipment, as a release with an earlier format would have logged it. */
   public static ByteString backdate(ByteString entry, int format) {
+    if (format > LAST_FORMAT) {
+      return ByteString.copyFrom(new byte[] {(byte) format}).concat(entry.substring(1));
+    }
     Shipment shipment = EntryLayout.decode(entry).shipments().getFirst();
     Commands.Builder commands = shipment.commands().toBuilder();
     FlatLeases renewals = shipment.renewals();
