@@ -1,12 +1,10 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.TestPartition.spec;
 
 import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,20 +44,16 @@ class BranchesTest {
     assertThat(shard.lease().getEpoch() > 1).isEqualTo(skips);
   }
 
-  /** A known issue: journal/bugs/backup-before-the-first-roll-call.md. */
   @Test
-  @Tag("known-issue")
-  void copiesFromBeforeTheFirstRollCallShareNoEpoch() {
+  void aBackupFromBeforeTheFirstRollCallSharesNoEpochWithItsOriginal() {
     TestPartition restored = new TestPartition();
     shard.submitOne(spec());
     restored.submitOne(spec());
+    restored.restore();
     elect(shard, 1, 2, 3);
     elect(restored, 7, 8, 9);
-    int epoch = shard.lease().getEpoch();
-    int restoredEpoch = restored.lease().getEpoch();
 
-    assertThatThrownBy(() -> assertThat(restoredEpoch).isNotEqualTo(epoch))
-        .isInstanceOf(AssertionError.class);
+    assertThat(restored.lease().getEpoch()).isNotEqualTo(shard.lease().getEpoch());
   }
 
   @Test

@@ -80,6 +80,13 @@ public final class TestPartition {
   private long index;
   private long wallMs = 1_000_000;
 
+  /** Makes each replica that of a cluster which was restored from a backup of it. */
+  public void restore() {
+    for (Replica replica : List.of(restless, steady, follower)) {
+      replica.partition.endLeases(wallMs);
+    }
+  }
+
   /** One copy of the partition. */
   public final class Replica {
     public final MemoryStore store = new MemoryStore();

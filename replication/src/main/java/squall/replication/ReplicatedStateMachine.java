@@ -66,7 +66,7 @@ public interface ReplicatedStateMachine {
 
   /**
    * This replica now leads, and has applied all that earlier leaders committed. What it proposes in
-   * this call is the first command of the term.
+   * this call is never refused, not even on a full disk, and precedes all else in the term.
    */
   void lead(Leadership leadership);
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import squall.replication.HashChainMachine.Head;
+import squall.replication.ReplicatedStateMachine.Leadership;
 
 /** Checks one partition's promises as they happen, from what its machines and callers see. */
 final class Audit implements HashChainMachine.Witness {
@@ -19,6 +20,17 @@ final class Audit implements HashChainMachine.Witness {
   private long answered;
   private long lossTerm;
   private boolean trust;
+  private Consumer<Leadership> opener = _ -> {};
+
+  /** Has each later leader do this as its term begins. */
+  void openTermsWith(Consumer<Leadership> opener) {
+    this.opener = opener;
+  }
+
+  @Override
+  public void opens(Leadership leadership) {
+    opener.accept(leadership);
+  }
 
   /** Whether its last leader knew that entries may have been given up. */
   boolean knowsOfLoss() {

@@ -44,6 +44,8 @@ final class HashChainMachine implements ReplicatedStateMachine {
 
     default void leads(long term, Head head) {}
 
+    default void opens(Leadership leadership) {}
+
     default void toldOfLoss(long lossTerm) {}
 
     default void toldOfTrust(boolean sinceTheFirstTerm) {}
@@ -150,6 +152,7 @@ final class HashChainMachine implements ReplicatedStateMachine {
   @Override
   public void lead(Leadership leadership) {
     witness.leads(leadership.term(), head);
+    witness.opens(leadership);
     witness.toldOfLoss(leadership.lossTerm());
     witness.toldOfTrust(leadership.trustedSince(1));
   }

@@ -35,7 +35,8 @@ public final class Branches {
     boolean afterLoss = isNewLoss(call.getLossTerm(), before);
     if (call.hasSeed() && (afterLoss || !hasRunUnbroken(before, call, state.now.format))) {
       // A loss is known by its branch's number, and the first branch's would read as none.
-      boolean first = before.getVotersCount() == 0 && !(afterLoss && state.now.format >= 7);
+      boolean lost = before.getLastLoss() > 0 || (afterLoss && state.now.format >= 7);
+      boolean first = before.getVotersCount() == 0 && !lost;
       begin(call.getSeed(), first, state);
     }
     if (afterLoss) {

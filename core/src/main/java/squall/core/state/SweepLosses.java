@@ -31,9 +31,7 @@ public final class SweepLosses {
    * A backup is an older copy too. The restored cluster's first roll call begins the next branch.
    */
   public void noteRestore() {
-    if (now.branch.getVotersCount() > 0) {
-      now.branch = now.branch.toBuilder().setLastLoss(now.branch.getNumber() + 1).build();
-    }
+    now.branch = now.branch.toBuilder().setLastLoss(now.branch.getNumber() + 1).build();
   }
 
   /** Returns whether there was one to waive. */

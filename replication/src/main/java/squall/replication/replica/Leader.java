@@ -40,6 +40,7 @@ final class Leader implements Applier.Audience {
   private final Quorum quorum;
   private final Continuities continuities;
   private boolean ready;
+  private boolean opening;
   private boolean due;
   private boolean closed;
 
@@ -224,7 +225,9 @@ final class Leader implements Applier.Audience {
     proposals.applied(index, answers);
     if (index == firstIndex) {
       ready = true;
+      opening = true;
       applier.machine().lead(new Term());
+      opening = false;
     }
     wake();
   }
@@ -303,10 +306,13 @@ final class Leader implements Applier.Audience {
       Consumer<Answer> soonest =
           answer -> (answer instanceof Answer.Value ? callback : later).accept(answer);
       Runnable over = () -> later.accept(new Answer.Refused("The term of leadership is over."));
+      Request request = new Request(false, command, Long.MAX_VALUE, null, soonest, over);
       if (closed) {
         over.run();
+      } else if (opening) {
+        proposals.addOpening(request);
       } else {
-        admit(new Request(false, command, Long.MAX_VALUE, null, soonest, over), proposals::addOwn);
+        admit(request, proposals::addOwn);
       }
     }
   }

@@ -30,6 +30,7 @@ final class Proposals {
   private final GroupLog log;
   private final Consensus consensus;
   private final Applier applier;
+  private final Deque<Request> opening = new ArrayDeque<>();
   private final Deque<Request> own = new ArrayDeque<>();
   private final Queue<Request> waiting = new ArrayDeque<>();
   private final Queue<Appended> appended = new ArrayDeque<>();
@@ -58,7 +59,16 @@ final class Proposals {
     own.addFirst(request);
   }
 
+  /** For those with which the machine opens the term. Nothing else passes them. */
+  void addOpening(Request request) {
+    opening.addFirst(request);
+  }
+
   void append() {
+    while (!opening.isEmpty()) {
+      Request request = opening.remove();
+      append(request.body(), List.of(request.callback()));
+    }
     if (!waiting.isEmpty() || !own.isEmpty()) {
       applier.machine().beforeAppend();
     }
@@ -116,6 +126,7 @@ final class Proposals {
   void close() {
     Answer unknown = new Answer.Unknown("The leader of partition " + seat.group + " changed.");
     appended.forEach(entry -> entry.callbacks().forEach(callback -> callback.accept(unknown)));
+    opening.forEach(request -> request.redirect().run());
     own.forEach(request -> request.redirect().run());
     waiting.forEach(request -> request.redirect().run());
   }

@@ -37,7 +37,7 @@ final class RollCaller {
         });
   }
 
-  /** Also called ahead of others' commands, so that one which was refused still precedes them. */
+  /** Also called ahead of others' commands, since any but the term's first may be refused. */
   void sendIfDue() {
     Map<String, Long> ids = unsent;
     if (ids == null || inFlight) {
