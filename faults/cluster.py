@@ -212,7 +212,7 @@ class Cluster:
     def squall(
         self, *words: object, check: bool = True, env: Env | None = None, within_s: float = 120
     ) -> Ended:
-        variables = {**self.env(), **(env or {})}
+        variables = {**self.env(), "SQUALL_CONFIG": str(self.home / "cluster.toml"), **(env or {})}
         return self.host.run(SQUALL, *words, check=check, env=variables, within_s=within_s)
 
     def submitted(self, *words: object) -> str:

@@ -160,7 +160,6 @@ class JoiningTest(FaultTest):
         cluster.start("c")
         cluster.await_health()
 
-    @KnownIssue("revoked-token-expels-a-server", "!= 403")
     def test_a_revoked_token_repairs_nothing_at_a_cut_off_server_not_even_the_oldest(self) -> None:
         cluster = self.cluster("abc", "--partitions", 3)
         cluster.cut("a", "bc")

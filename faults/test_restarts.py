@@ -54,7 +54,7 @@ class RestartsTest(FaultTest):
             await_problem(cluster, "a", f"remove {name} --lost")
             shutil.rmtree(cluster.home / name)
         for name in "bc":
-            cluster.ok("/v1/cluster/remove", {"name": name, "lost": True}, via="a")
+            cluster.squall("cluster", "remove", name, "--lost", env=cluster.env(via="a"))
         cluster.names = "a"
 
         for name in "bc":

@@ -63,7 +63,8 @@ class Cluster(ABC):
 
     def squall(self, *arguments: str, stdin: str = "", secret: str = "") -> Ended:
         token = Token("other", secret) if secret else self.admin_token
-        return squall(*arguments, env=self._environment(token), stdin=stdin)
+        env = self._environment(token) | {"SQUALL_CONFIG": str(self.home / "cluster.toml")}
+        return squall(*arguments, env=env, stdin=stdin)
 
     def spawn(self, name: str, *arguments: str) -> Process:
         """Starts a command that runs on, and writes to FOLDER/NAME.log."""

@@ -8,7 +8,7 @@
 | Let the others reject a loss that a revoked token declared | The cut-off server may have begun a new era by then, and it does nothing for `trust` |
 | Refuse to revoke an admin token while a server is away | A leaked token would stay good everywhere |
 
-**Fix.** A server that hears no majority takes these two only from the oldest admin token, or with a hash of the cluster's secret (`--config`). The oldest is the one in the cluster's folder, whose reader can pose as a server anyway.
+**The first fix.** A server that heard no majority took these two only from the oldest admin token, or with a hash of the cluster's secret (`--config`). The oldest is the one in the cluster's folder, whose reader can pose as a server anyway.
 
 The majority is that of the directory's voters. At first it was that of the members, which leave out replaced servers. So two of five took a token that the other three had revoked, once two of those had been silent for long.
 
@@ -17,4 +17,6 @@ The status now prints the commands with `--config`, and the command finds the fi
 
 **Test.** `RepairTokensTest`, and `faults/test_joining.py` with a real cut.
 
-**Tried and taken back.** Refusing the oldest token too would close the case in which that one is revoked during a cut. It also broke every runbook for a lost majority, at the worst moment.
+**Taken back, and made again** (inherited-36, listed by a model that reviewed the known issues). 0.4.0 spared the oldest token after all, for the sake of runbooks, and so shipped with the hole. Its own manual already said that `--config` is needed with no majority, so the exception is gone for good.
+
+**Cost.** A runbook that gives only the oldest token gets 403, with a message that names `--config`.

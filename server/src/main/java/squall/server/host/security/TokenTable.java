@@ -74,13 +74,6 @@ public final class TokenTable {
     return byHash.get(hash);
   }
 
-  boolean isOldestAdmin(String hash) {
-    return hashed.stream()
-        .filter(token -> token.getRole() == Role.ROLE_ADMIN)
-        .limit(1)
-        .anyMatch(token -> token.getSecret().equals(hash));
-  }
-
   /** Empty if the token carries none. */
   public ByteString sealedAuthority(Tokens.Pass pass) {
     return hashed.stream()

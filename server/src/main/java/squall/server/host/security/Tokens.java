@@ -137,20 +137,18 @@ public final class Tokens implements TokenCheck {
 
   /**
    * Lets a token make a repair that needs no majority. A server that hears none may have missed a
-   * revocation, so it takes only the oldest admin token, which is kept with the cluster's keys, or
-   * a caller who {@code hasConfig} and so could pose as a server anyway. Call it on the loop.
+   * revocation, so no token is enough there: the caller must show that it {@code hasConfig}. Call
+   * it on the loop.
    */
   public CompletableFuture<?> confirmForRepair(Pass pass, boolean hasConfig) {
-    boolean owner = hasConfig || current().table().isOldestAdmin(pass.hash());
-    return (owner ? CompletableFuture.completedFuture(true) : catchUp(loop))
+    return (hasConfig ? CompletableFuture.completedFuture(true) : catchUp(loop))
         .thenAccept(
             sure -> {
               var _ = holding(pass, current().table());
-              if (!owner && !(sure && cluster.hearsMostOfTheDirectory())) {
+              if (!hasConfig && !(sure && cluster.hearsMostOfTheDirectory())) {
                 throw Kind.FORBIDDEN.because(
-                    "This server hears no majority, so it cannot tell if the token still holds. Use"
-                        + " the cluster's oldest admin token, or add --config with its"
-                        + " cluster.toml.");
+                    "This server hears no majority, so it cannot tell if the token still holds. Add"
+                        + " --config with the cluster's cluster.toml, or any server.toml.");
               }
             });
   }

@@ -22,12 +22,12 @@ class RepairTokensTest {
   private final Tokens tokens = new Tokens(cluster, world.newLoop("host"));
 
   @Test
-  void atACutOffServerOnlyTheOldestTokenOrOneWithTheConfiguration() {
+  void atACutOffServerOnlyATokenWithTheConfiguration() {
     cluster.hasLeader = false;
     cluster.hearsOthers = false;
     assertThat(repair(leaver, false).exceptionNow()).hasMessageContaining("--config");
     assertThat(repair(leaver, true)).isCompleted();
-    assertThat(repair(founder, false)).isCompleted();
+    assertThat(repair(founder, false).exceptionNow()).hasMessageContaining("--config");
   }
 
   @Test
