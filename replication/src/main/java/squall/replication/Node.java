@@ -236,12 +236,13 @@ public final class Node implements Cluster {
 
   /**
    * Lists a blank server if fewer than {@code size} run, and sends a silent one away for it if need
-   * be. At a silent server's address, it gets that one's name. A repeat changes nothing.
+   * be. At a silent server's address, it gets that one's name. A repeat, which has the same {@code
+   * proof}, changes nothing.
    */
   public void admitSpare(
-      Server spare, String key, int size, Executor on, Consumer<Answer> callback) {
+      Server spare, String key, String proof, int size, Executor on, Consumer<Answer> callback) {
     long silentMs = config.tuning().vacantMs();
-    control.execute(() -> directory.join(spare, key, size, silentMs, via(on, callback)));
+    control.execute(() -> directory.join(spare, key, proof, size, silentMs, via(on, callback)));
   }
 
   /** Every server in the directory, as last heard. */

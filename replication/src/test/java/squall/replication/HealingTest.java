@@ -46,6 +46,24 @@ class HealingTest {
   }
 
   @Test
+  void aLiveServersAddressAndKeyAdmitNobodyElse() {
+    SimCluster cluster = SimCluster.of(3, 2, 3);
+    Box a = cluster.box("a");
+    Box spare = cluster.newBox("");
+    assertThat(admitted(cluster, a, spare, 4)).isTrue();
+    spare.start();
+    cluster.settle();
+
+    Answer answer =
+        cluster.await(
+            done ->
+                a.node().admitSpare(spare.server, spare.name, "a guess", 4, cluster.clients, done));
+
+    assertThat(answer).isInstanceOf(Answer.Refused.class);
+    assertThat(admitted(cluster, a, spare, 4)).as("its own repeat").isTrue();
+  }
+
+  @Test
   void rebuildingBeginsWithinHalfAMinuteOfADeathIfAServerIsAdded() {
     SimCluster cluster = SimCluster.of(3, 3, 3, Tuning.DEFAULT);
     Box a = cluster.box("a");
@@ -111,7 +129,7 @@ class HealingTest {
     cluster.world.runFor(SILENCE_MS + 1_000);
 
     Answer answer =
-        cluster.await(done -> a.node().admitSpare(spare, "k", 3, cluster.clients, done));
+        cluster.await(done -> a.node().admitSpare(spare, "k", "p", 3, cluster.clients, done));
     assertThat(answer).isInstanceOf(Answer.Value.class);
     c.restartEmpty();
     assertThat(cluster.settle().servers())

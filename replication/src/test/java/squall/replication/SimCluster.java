@@ -217,9 +217,10 @@ final class SimCluster {
     return await(done -> via.node().addServer(box.server, clients, done));
   }
 
-  /** The spare's key is its name. */
+  /** The spare's key and proof are its name. */
   Answer admit(Box via, Box spare, int size) {
-    return await(done -> via.node().admitSpare(spare.server, spare.name, size, clients, done));
+    return await(
+        done -> via.node().admitSpare(spare.server, spare.name, spare.name, size, clients, done));
   }
 
   Answer remove(Box via, Box box, boolean lost) {

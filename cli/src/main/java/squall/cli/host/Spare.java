@@ -19,6 +19,7 @@ import java.security.PublicKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.api.AdminGrpc;
@@ -94,6 +95,7 @@ final class Spare {
             ? Optional.of(Pem.certificates(files.certificate()).getFirst().getPublicKey())
             : Optional.empty();
     KeyPair keys = Authority.newKeys();
+    String repeatKey = UUID.randomUUID().toString();
     String logged = "";
     while (true) {
       awaitRoom(trial.diskReserveBytes(), log);
@@ -104,6 +106,7 @@ final class Spare {
               .setZone(self.zone())
               .setMemberKey(Credentials.hash(brought.orElse(keys.getPublic())))
               .setHasCertificate(brought.isPresent())
+              .setKey(repeatKey)
               .build();
       try {
         JoinReply reply = client.call(AdminGrpc.getJoinMethod(), request);

@@ -95,7 +95,8 @@ public final class DirectoryClient {
   /**
    * Admits a spare if fewer than {@code size} servers have not been absent for {@code silentMs}.
    */
-  public void join(Server spare, String key, int size, long silentMs, Consumer<Answer> callback) {
+  public void join(
+      Server spare, String key, String proof, int size, long silentMs, Consumer<Answer> callback) {
     List<String> silent =
         roster.names().stream()
             .filter(name -> roster.absentMs(name) >= silentMs)
@@ -104,7 +105,7 @@ public final class DirectoryClient {
             .toList();
     DirectoryChange.Join.Builder join =
         DirectoryChange.Join.newBuilder()
-            .setServer(listing(spare, key))
+            .setServer(listing(spare, key).setJoinProof(proof))
             .setSize(size)
             .addAllSilent(silent);
     // A spare asks every second, and most often in vain. That should write nothing.

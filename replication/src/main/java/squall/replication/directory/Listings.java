@@ -89,7 +89,11 @@ final class Listings {
     List<Listing.Builder> staying =
         next.getServersBuilderList().stream().filter(server -> !server.getLeaving()).toList();
     Predicate<Listing.Builder> there = server -> sameAddress(server.build(), spare);
-    if (staying.stream().filter(there).anyMatch(server -> server.getKeysList().contains(key))) {
+    // Anybody can learn a server's address and key, so those alone make no repeat.
+    if (staying.stream()
+        .filter(there)
+        .filter(server -> server.getJoinProof().equals(spare.getJoinProof()))
+        .anyMatch(server -> server.getKeysList().contains(key))) {
       return;
     }
     List<Listing.Builder> silent =
@@ -109,8 +113,9 @@ final class Listings {
             .filter(it -> it.getSuperseded() || !it.getLeaving())
             .findFirst();
     if (same.isPresent()) {
-      same.get().setLeaving(false).setSuperseded(false);
-      trimKeys(next, same.get().setUrl(spare.getUrl()).setZone(spare.getZone()).addKeys(key));
+      Listing.Builder server = same.get().setLeaving(false).setSuperseded(false);
+      server.setUrl(spare.getUrl()).setZone(spare.getZone()).setJoinProof(spare.getJoinProof());
+      trimKeys(next, server.addKeys(key));
     } else {
       add(next, spare);
     }

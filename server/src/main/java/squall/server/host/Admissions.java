@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import squall.api.AddServerRequest;
@@ -86,9 +87,22 @@ final class Admissions {
                         + " tls_certificate and tls_key.");
               }
               return change(
-                      done -> node.admitSpare(spare, request.getMemberKey(), size, loop, done))
+                      done ->
+                          node.admitSpare(
+                              spare,
+                              request.getMemberKey(),
+                              proof(pass, request),
+                              size,
+                              loop,
+                              done))
                   .thenApply(_ -> welcome(spare).setSealedAuthority(sealed).build());
             });
+  }
+
+  /** The answer holds the cluster's secrets, so only the same token and `key` make a repeat. */
+  private static String proof(Tokens.Pass pass, JoinRequest request) {
+    String key = request.getKey().isEmpty() ? UUID.randomUUID().toString() : request.getKey();
+    return Hashing.sha256().hashString(pass.hash() + key, StandardCharsets.UTF_8).toString();
   }
 
   /** Makes a change of the servers, and turns any answer but a value into a refusal. */

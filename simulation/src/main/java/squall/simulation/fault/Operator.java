@@ -141,7 +141,14 @@ final class Operator {
     ServerProcess at = servers.any().process();
     if (at != null) {
       for (SimServer spare : spares) {
-        at.node().admitSpare(Servers.listing(spare.name()), spare.name(), size, at.loop(), _ -> {});
+        at.node()
+            .admitSpare(
+                Servers.listing(spare.name()),
+                spare.name(),
+                spare.name(),
+                size,
+                at.loop(),
+                _ -> {});
       }
     }
   }
