@@ -19,13 +19,16 @@ public final class MemoryStore implements Store {
   public final TreeMap<byte[], byte[]> keys = new TreeMap<>(Arrays::compareUnsigned);
   public final TreeMap<Long, ByteString> log = new TreeMap<>();
   public long gets;
+  public long bytesRead;
   private final List<Runnable> promised = new ArrayList<>();
   private boolean saving;
 
   @Override
   public byte @Nullable [] get(byte[] key) {
     gets++;
-    return keys.get(key);
+    byte[] value = keys.get(key);
+    bytesRead += value == null ? 0 : value.length;
+    return value;
   }
 
   @Override

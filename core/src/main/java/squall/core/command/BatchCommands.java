@@ -207,7 +207,7 @@ final class BatchCommands {
 
   /** What another partition needs to install a spread sweep. Formats up to 3 kept no bitmap. */
   Optional<BatchHeader> headerWithIndexes(Batch part) {
-    BatchHeader header = part.header();
+    BatchHeader header = state.rows.products.whole(part);
     SweepDefinition.Builder sweep = header.getSweep().toBuilder();
     return sweep.getIndexes().isEmpty()
         ? state
@@ -227,7 +227,7 @@ final class BatchCommands {
     int branch = Branches.ofNewBatch(id, header.getSubmittedMs(), now);
     // A parsed header shares the memory of its whole log entry, which it would keep alive.
     byte[] bytes =
-        header.toBuilder()
+        state.rows.products.setApart(id, header).toBuilder()
             .setBranch(branch)
             .setAfterLoss(now.branch().getLastLoss())
             .build()
@@ -285,6 +285,7 @@ final class BatchCommands {
     }
     state.prerequisites.deleted(batch, gate);
     state.failureLimits.deleted(batch);
+    state.rows.products.delete(batch);
     state.losses.deleted(batch);
     state.objects.deleted(batch);
     state.records.forget(batch);

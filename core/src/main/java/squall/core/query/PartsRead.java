@@ -77,7 +77,7 @@ final class PartsRead extends Read {
         .distinct()
         .forEach(kind -> part.addLanes(batch.laneKey(kind)));
     if (query.getHeader() && state.now().isHomeOf(batch.id)) {
-      part.setHeader(batch.header());
+      part.setHeader(query.getProduct() ? state.wholeHeader(batch) : batch.header());
     }
     if (query.getLateActions() > 0) {
       addLateActions(batch, part);

@@ -67,7 +67,7 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
   @Override
   public RoaringBitmap withAnyValue(String column, Set<String> values, RoaringBitmap among) {
     return Parameters.having(
-        batch.header().getSweep(),
+        partition.wholeHeader(batch).getSweep(),
         column,
         values,
         among,
@@ -77,7 +77,7 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
   @Override
   public RoaringBitmap perhapsWithValue(String column, String value, RoaringBitmap among) {
     return Parameters.having(
-        batch.header().getSweep(),
+        partition.wholeHeader(batch).getSweep(),
         column,
         Set.of(value),
         among,

@@ -18,6 +18,7 @@ import squall.api.Checkpoint;
 import squall.api.CheckpointInfo;
 import squall.api.Counts;
 import squall.api.Waiver;
+import squall.core.proto.BatchHeader;
 import squall.core.proto.Ended;
 import squall.core.proto.Hints;
 import squall.core.proto.JobRef;
@@ -205,6 +206,11 @@ public final class PartitionView {
 
   public List<String> row(Batch sweep, int index) {
     return state.rows.of(sweep, index);
+  }
+
+  /** With the values of even a long product, which may take some milliseconds. */
+  public BatchHeader wholeHeader(Batch batch) {
+    return state.rows.products.whole(batch);
   }
 
   public byte[] rowPage(Batch sweep, int number) {

@@ -32,6 +32,8 @@ public final class Rows {
 
   private static final byte[] NOTHING = {};
 
+  public final Products products;
+
   private final Store store;
   private final ApplyContext now;
   private final SingleJobs singles;
@@ -51,6 +53,7 @@ public final class Rows {
     this.store = store;
     this.now = now;
     cache = new PageCache(store);
+    products = new Products(store, now, cache);
   }
 
   public void putCommands(long batch, List<ByteString> pages) {
@@ -59,7 +62,7 @@ public final class Rows {
     }
   }
 
-  /** Empty for a sweep that has no rows. */
+  /** Empty for a sweep whose header says all of its jobs' values. */
   List<String> of(Batch batch, int index) {
     if (batch.holdsSingles()) {
       return Lists.transform(command(batch, index), ByteString::toStringUtf8);
@@ -69,7 +72,7 @@ public final class Rows {
     }
     ByteString id = batch.header().getSweep().getRowsId();
     return id.isEmpty()
-        ? List.of()
+        ? products.row(batch, index)
         : text(cache.row(TableKeys.rowsPage(id, JobId.sweepPage(index)), place(index - 1)));
   }
 

@@ -56,6 +56,11 @@ final class TableKeys {
     return numbered('i', sweep);
   }
 
+  /** A page of the values on one axis of a sweep's {@link Products product}. */
+  static byte[] axisPage(long sweep, int axis, int page) {
+    return table('p', 16).putLong(sweep).putInt(axis).putInt(page).array();
+  }
+
   /** The last batch of single jobs with some settings. */
   static byte[] latestBatch(ByteString settingsId) {
     return named('s', settingsId);

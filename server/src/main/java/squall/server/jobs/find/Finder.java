@@ -84,7 +84,8 @@ public final class Finder {
 
   /** The header of the target's batch, once its filter is known to suit it. */
   public CompletableFuture<BatchHeader> header(Target target) {
-    PartsQuery.Builder parts = PartsQuery.newBuilder().addBatches(target.batch()).setHeader(true);
+    PartsQuery.Builder parts =
+        PartsQuery.newBuilder().addBatches(target.batch()).setHeader(true).setProduct(true);
     return partitions
         .query(BatchIds.home(target.batch()), Query.newBuilder().setParts(parts).build())
         .thenApply(
