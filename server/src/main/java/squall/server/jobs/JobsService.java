@@ -52,6 +52,7 @@ import squall.server.jobs.failures.Failures;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.follow.Following;
 import squall.server.jobs.read.Counting;
+import squall.server.jobs.read.Encoded;
 import squall.server.jobs.read.HiddenValues;
 import squall.server.jobs.read.JobReads;
 import squall.server.jobs.read.Listing;
@@ -59,7 +60,7 @@ import squall.server.jobs.read.Privacy;
 import squall.server.jobs.read.SweepListing;
 import squall.server.jobs.read.SweepReads;
 import squall.server.jobs.submit.SubmitCalls;
-import squall.server.objects.Downloads;
+import squall.server.objects.ListedFiles;
 import squall.server.webhooks.Deliveries;
 import squall.server.webhooks.Poster;
 import squall.server.webhooks.WebhookRelay;
@@ -80,7 +81,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   private final Failures failures;
   private final Explainer explainer;
   private final Acts acts;
-  private final Downloads downloads;
+  private final ListedFiles listedFiles;
   private final ActionLog actionLog;
   private final Privacy privacy;
 
@@ -100,7 +101,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     failures = new Failures(parts, finder);
     explainer = new Explainer(parts, finder, obstacles);
     privacy = new Privacy(finder);
-    downloads = new Downloads(parts, privacy);
+    listedFiles = new ListedFiles(parts);
     acts = new Acts(parts, finder, courier);
     actionLog = new ActionLog(finder);
   }
@@ -127,7 +128,14 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
 
   @Override
   public void getJob(JobRequest request, StreamObserver<Job> caller) {
-    answerWithJobs(caller, () -> downloads.withListedFiles(jobs.job(request.getId())));
+    answer(
+        caller,
+        () -> {
+          var read = jobs.job(request.getId());
+          var shown =
+              new HiddenValues(Caller.TOKEN.get()).in(() -> read.get().thenApply(Encoded::asReply));
+          return () -> shown.get().thenCompose(listedFiles::addTo);
+        });
   }
 
   @Override

@@ -8,8 +8,6 @@ import static squall.server.call.Refusal.Kind.FORBIDDEN;
 import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.jobs.input.Checks.quote;
 
-import com.google.common.hash.Hashing;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Collections;
 import java.util.List;
@@ -21,19 +19,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import squall.api.DownloadReply;
 import squall.api.DownloadRequest;
-import squall.api.FileSet;
-import squall.api.Job;
 import squall.api.Limits;
-import squall.api.ObjectRef;
 import squall.api.ReadObjectReply;
 import squall.api.ReadObjectRequest;
 import squall.api.Role;
 import squall.api.Token;
 import squall.core.model.BatchIds;
-import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.model.ObjectName;
-import squall.core.proto.EncodedJob;
 import squall.core.proto.ObjectsQuery;
 import squall.core.proto.ObjectsReply;
 import squall.platform.Bucket;
@@ -41,7 +34,6 @@ import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.jobs.input.Checks;
-import squall.server.jobs.read.Encoded;
 import squall.server.jobs.read.Privacy;
 import squall.server.proto.Place;
 
@@ -50,11 +42,10 @@ import squall.server.proto.Place;
  * what its job needs. Each call checks its request on any thread, and returns what the loop is to
  * do.
  */
-public record Downloads(FrontParts parts, Privacy privacy) {
-  /** With the rest of the job, it fits a stock client's limit. */
-  private static final int LIST_BYTES_IN_JOB = 3 << 20;
-
-  private static final int LIST_PATIENCE_MS = 2_000;
+record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
+  Downloads(FrontParts parts, Privacy privacy) {
+    this(parts, privacy, new RelayRoom(parts.loop()));
+  }
 
   Supplier<CompletableFuture<DownloadReply>> download(DownloadRequest request, Token token) {
     Checks.atMost("Objects in a call", request.getNamesCount(), Limits.OBJECTS_IN_CALL);
@@ -88,49 +79,20 @@ public record Downloads(FrontParts parts, Privacy privacy) {
             .thenCompose(_ -> parts.store().link(name.cluster()))
             .thenCompose(
                 link ->
-                    link.send(
-                        it -> it.read(request.getName(), request.getOffset(), request.getBytes())))
+                    room.read(
+                        request.getBytes(),
+                        () ->
+                            link.send(
+                                it ->
+                                    it.read(
+                                        request.getName(),
+                                        request.getOffset(),
+                                        request.getBytes()))))
             .thenApply(
                 data ->
                     ReadObjectReply.newBuilder()
                         .setData(UnsafeByteOperations.unsafeWrap(data))
                         .build());
-  }
-
-  /** Adds the files of a result's list to a read, if they can be had soon. */
-  public Supplier<CompletableFuture<Job>> withListedFiles(
-      Supplier<CompletableFuture<EncodedJob>> read) {
-    return () -> read.get().thenCompose(this::withListedFiles);
-  }
-
-  private CompletableFuture<Job> withListedFiles(EncodedJob encoded) {
-    ObjectRef list = Encoded.fileListOf(encoded);
-    if (list.getBytes() == 0 || list.getBytes() > LIST_BYTES_IN_JOB) {
-      return completedFuture(Encoded.asReply(encoded));
-    }
-    Job job = Codecs.parse(Job.parser(), encoded.getJob());
-    return parts
-        .store()
-        .link(References.parse(list.getName()).cluster())
-        .thenCompose(
-            link ->
-                link.send(
-                    LIST_PATIENCE_MS,
-                    bucket ->
-                        withFiles(job, bucket.read(list.getName(), 0, (int) list.getBytes()))))
-        .exceptionally(_ -> job);
-  }
-
-  private static Job withFiles(Job job, byte[] list) throws InvalidProtocolBufferException {
-    if (!Hashing.sha256()
-        .hashBytes(list)
-        .toString()
-        .equals(job.getResult().getFileList().getSha256())) {
-      return job;
-    }
-    Job.Builder whole = job.toBuilder();
-    whole.getResultBuilder().addAllFiles(FileSet.parseFrom(list).getFilesList());
-    return whole.build();
   }
 
   /** What a lease may read. Refuses one that has ended. */

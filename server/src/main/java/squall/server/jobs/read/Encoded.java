@@ -36,9 +36,22 @@ public final class Encoded {
     }
   }
 
-  public static ObjectRef fileListOf(EncodedJob job) {
-    ByteString result = field(job.getJob(), Job.RESULT_FIELD_NUMBER);
-    return Codecs.parse(ObjectRef.parser(), field(result, Result.FILE_LIST_FIELD_NUMBER));
+  /** Of a job that is {@linkplain #asReply as a reply}. */
+  public static ObjectRef fileListOf(Job job) {
+    return Codecs.parse(ObjectRef.parser(), field(resultOf(job), Result.FILE_LIST_FIELD_NUMBER));
+  }
+
+  /** Adds more fields to the result of such a job, and copies no bytes. */
+  public static Job withInResult(Job job, ByteString more) {
+    var result = UnknownFieldSet.Field.newBuilder().addLengthDelimited(resultOf(job).concat(more));
+    UnknownFieldSet.Builder fields = job.getUnknownFields().toBuilder();
+    fields.addField(Job.RESULT_FIELD_NUMBER, result.build());
+    return job.toBuilder().setUnknownFields(fields.build()).build();
+  }
+
+  private static ByteString resultOf(Job job) {
+    return ByteString.copyFrom(
+        job.getUnknownFields().getField(Job.RESULT_FIELD_NUMBER).getLengthDelimitedList());
   }
 
   /** A message within a message, or nothing. */
