@@ -1,6 +1,49 @@
-"""What a job can read of its worker's token where the system refuses namespaces."""
+"""What a job can read of its worker's token, and of its cluster's."""
 
+from pathlib import Path
+
+from driver.waiting import until
+
+from faults.verdicts import KnownIssue
 from faults.workers import IN_A_CONTAINER, WorkerTest
+
+
+class ConfinedTest(WorkerTest):
+    def test_a_worker_that_starts_before_the_servers_hides_their_folder(self) -> None:
+        home = {"HOME": str(self.host.new_folder("home"))}
+        self.one.stop("a")
+        worker = self.worker(env=home)
+        until(lambda: "Jobs are confined" in worker.log, 90, "the worker starts")
+        self.one.start("a", env=home)
+        self.one.await_health()
+
+        job = self.script(f"cat {self.one.home}/admin.token || true")
+
+        self.assertIn("No such file", self.output(job))
+
+    def test_no_successor_of_a_token_in_a_folder_of_its_own_can_be_read(self) -> None:
+        self.assertEqual("", self.read_successor(self.host.new_folder("keys")))
+
+    @KnownIssue("token-replaced-under-a-job", "'' != 'the successor'")
+    def test_no_successor_of_a_token_in_a_shared_folder_can_be_read(self) -> None:
+        self.assertEqual("", self.read_successor(self.host.folder))
+
+    def read_successor(self, folder: Path) -> str:
+        """What a running job sees of a rotation, in which a draft is renamed to the token's file."""
+        file, draft = folder / "worker.token", folder / "worker.token.new"
+        file.write_text(self.one.worker_token)
+        self.worker("--token-file", file)
+        job = self.script(
+            f"""touch $T/started; await drafted; seen=$(cat {draft} 2>/dev/null)
+            touch $T/looked; await renamed; printf %s "${{seen:-$(cat {file} 2>/dev/null)}}" """
+        )
+        self.await_file("started")
+        draft.write_text("the successor")
+        (self.host.folder / "drafted").touch()
+        self.await_file("looked")
+        draft.rename(file)
+        (self.host.folder / "renamed").touch()
+        return self.output(job)
 
 
 class UnconfinedTest(WorkerTest):

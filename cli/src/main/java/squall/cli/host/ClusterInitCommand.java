@@ -20,6 +20,7 @@ import squall.cli.CliException;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.output.Text;
+import squall.cli.worker.ClusterNotes;
 import squall.replication.Server;
 import squall.server.host.config.Addresses;
 import squall.server.host.config.Backup;
@@ -106,6 +107,7 @@ final class ClusterInitCommand implements Callable<Integer> {
     ClusterConfig config =
         ClusterConfig.fresh(all, count, replicas).withLimits(lease, backlogLimit);
     folder.found(config, caFile, backup);
+    new ClusterNotes(terminal).add(dir);
     announce(folder, config);
     return ExitCode.OK;
   }

@@ -61,11 +61,14 @@ final class ConfigOptions {
 
   /** Empty if no file is named. */
   Optional<ServerConfig> read() throws IOException {
-    Path named =
-        file != null ? file : terminal.variable("SQUALL_CONFIG").map(Path::of).orElse(null);
-    return named == null
+    Optional<Path> named = file();
+    return named.isEmpty()
         ? Optional.empty()
-        : Optional.of(ServerConfig.read(overriding(NamedValues.read(named))));
+        : Optional.of(ServerConfig.read(overriding(NamedValues.read(named.get()))));
+  }
+
+  Optional<Path> file() {
+    return Optional.ofNullable(file).or(() -> terminal.variable("SQUALL_CONFIG").map(Path::of));
   }
 
   /** For a server that joins. Its --data is a whole server's folder, which has the data inside. */

@@ -10,6 +10,7 @@ import picocli.CommandLine.Mixin;
 import squall.cli.CliException;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
+import squall.cli.worker.ClusterNotes;
 import squall.server.host.SquallServer;
 import squall.server.host.config.ServerConfig;
 import squall.server.host.config.SpareFolder;
@@ -49,6 +50,7 @@ final class ServerCommand implements Callable<Integer> {
                       CliException.usage(
                           "Give --config FILE, which 'squall cluster init' writes, or --join"
                               + " URL."));
+      options.file().ifPresent(new ClusterNotes(terminal)::addOfServer);
       startLog(config);
       start(config);
       Thread.currentThread().join();

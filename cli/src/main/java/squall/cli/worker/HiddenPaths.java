@@ -7,36 +7,46 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import squall.cli.ConnectionOptions;
 import squall.cli.Main;
 import squall.cli.Terminal;
 import squall.client.AccessToken;
-import squall.client.ServerUrl;
 
 /** Finds the files and folders on this machine that hold tokens, which jobs must not see. */
 final class HiddenPaths {
   /** Where the unit in deploy/systemd keeps the worker's token. */
   private static final Path UNIT_ENVIRONMENT = Path.of("/etc/squall/worker.env");
 
+  /** Other tokens, the authority's certificate, and what Kubernetes keeps in a secret's volume. */
+  private static final Pattern BESIDE_A_TOKEN = Pattern.compile(".*\\.token|ca\\.pem|\\.\\..*");
+
   private static final int LONGEST_SERVER_COMMAND = 32 << 10;
 
   private final Set<Path> paths = new LinkedHashSet<>();
 
-  private HiddenPaths() {}
+  private final ClusterNotes notes;
+  private final Set<Path> tokenFiles = new LinkedHashSet<>();
 
-  static List<Path> find(
-      Terminal terminal, ConnectionOptions connection, List<ServerUrl> servers, Path workDir)
+  private HiddenPaths(ClusterNotes notes) {
+    this.notes = notes;
+  }
+
+  static HiddenPaths find(Terminal terminal, ConnectionOptions connection, Path workDir)
       throws IOException {
-    HiddenPaths found = new HiddenPaths();
+    HiddenPaths found = new HiddenPaths(new ClusterNotes(terminal));
+    found.paths.add(found.notes.folder);
     found.paths.add(UNIT_ENVIRONMENT);
     found.paths.add(terminal.localClusterDir().toAbsolutePath());
     found.paths.add(terminal.joinedServerDir().toAbsolutePath());
@@ -50,14 +60,39 @@ final class HiddenPaths {
     // It may be a pipe, which has nothing left to give.
     if (tokenFile != null && Files.isRegularFile(tokenFile)) {
       found.paths.add(tokenFile.toAbsolutePath());
+      found.tokenFiles.add(tokenFile.toAbsolutePath().normalize());
       found.addIfClusterFolder(tokenFile.toRealPath().resolveSibling(""));
     }
-    if (servers.stream().anyMatch(HiddenPaths::isLoopback)) {
-      for (Path config : configsOfRunningServers()) {
-        found.addIfClusterFolder(config.resolveSibling("").resolveSibling(""));
-      }
+    for (Path config : configsOfRunningServers()) {
+      found.addIfClusterFolder(config.resolveSibling("").resolveSibling(""));
     }
-    return List.copyOf(found.paths);
+    return found;
+  }
+
+  /** What a process that starts now must not see. Any thread may ask. */
+  synchronized List<Path> now() {
+    notes.read().stream().filter(it -> !paths.contains(it)).forEach(this::addIfClusterFolder);
+    Stream<Path> tokenFolders =
+        tokenFiles.stream().filter(HiddenPaths::hasOwnFolder).map(it -> it.resolveSibling(""));
+    return Stream.concat(paths.stream(), tokenFolders).toList();
+  }
+
+  /**
+   * The cover on a file goes when that is replaced, and the one on a folder stays. But jobs may
+   * need a home, a folder that all may write to, or one with other things in it.
+   */
+  private static boolean hasOwnFolder(Path token) {
+    Path folder = token.resolveSibling("");
+    String name = String.valueOf(token.getFileName());
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+              .map(file -> String.valueOf(file.getFileName()))
+              .allMatch(other -> other.startsWith(name) || BESIDE_A_TOKEN.matcher(other).matches())
+          && !Files.getPosixFilePermissions(folder).contains(PosixFilePermission.OTHERS_WRITE)
+          && !folder.equals(Path.of(System.getProperty("user.home")));
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
   }
 
   /** The file that the worker's token came from, which it must not start without hiding. */
@@ -87,11 +122,7 @@ final class HiddenPaths {
     }
   }
 
-  private static boolean isLoopback(ServerUrl server) {
-    return server.host().matches("localhost|127\\..*|\\[?::1]?");
-  }
-
-  /** A worker that is given only a local cluster's address and token can find its folder so. */
+  /** These may be another user's, whose notes this one lacks. */
   private static List<Path> configsOfRunningServers() {
     List<Path> configs = new ArrayList<>();
     String before = String.join("\0", Main.class.getName(), "server", "--config", "");

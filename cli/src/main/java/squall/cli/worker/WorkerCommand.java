@@ -206,9 +206,7 @@ public final class WorkerCommand implements Callable<Integer> {
     RunnerSettings running = runnerSettings(settings.name());
     WorkerProcess.Notices notices = notices();
     ConnectionSettings cluster = connection.workerSettings();
-    running =
-        running.hiding(
-            HiddenPaths.find(terminal, connection, cluster.servers(), running.workDir()));
+    running = running.hiding(HiddenPaths.find(terminal, connection, running.workDir())::now);
     return new WorkerProcess(terminal, settings, running)
         .run(cluster, HiddenPaths.guardedToken(connection, cluster.token()), notices, rehearsal);
   }
@@ -263,7 +261,7 @@ public final class WorkerCommand implements Callable<Integer> {
         variables("--secret", secrets),
         jobUser != null ? JobUser.named(jobUser) : JobUser.SAME,
         !noConfine,
-        List.of(),
+        List::of,
         grace,
         finallyTime,
         (long) Sizes.mebibytes(cacheSize) << 20);

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.worker.linux.Child;
 import squall.worker.linux.Descriptor;
@@ -38,7 +40,8 @@ final class Confinement {
   private static final List<Set<Extra>> FOR_OTHERS = List.of(Set.of(USER_NAMESPACE));
 
   private final JobUser user;
-  private final List<Path> hidden;
+  private final Supplier<List<Path>> tokens;
+  private final List<Path> hidden = new ArrayList<>();
   private final boolean isWanted;
 
   /** Null if jobs are not confined. */
@@ -52,7 +55,7 @@ final class Confinement {
       throws IOException, InterruptedException {
     user = settings.user();
     isWanted = settings.confine();
-    hidden = new ArrayList<>(settings.hidden());
+    tokens = settings.hidden();
     hidden.add(workspace.sharedFolder());
     for (Path standard : new WorkFolders(settings.environment()).candidates()) {
       hidden.add(Workspace.sharedFolderIn(standard));
@@ -195,7 +198,7 @@ final class Confinement {
 
   private void requireTokensUnreadable() throws IOException, InterruptedException {
     if (user instanceof JobUser.Other other && !user.isRoot()) {
-      for (Path file : hidden) {
+      for (Path file : tokens.get()) {
         if (jobsCanRead(file)) {
           throw new IOException(
               "Jobs run as %s, who can read the token in %s. Run 'chmod 600' on it."
@@ -208,7 +211,7 @@ final class Confinement {
   /** Looked up for each process, since a token's file may be replaced, or a cluster made, later. */
   private List<Path> hiddenNow() {
     List<Path> paths = new ArrayList<>();
-    for (Path path : hidden) {
+    for (Path path : Stream.concat(tokens.get().stream(), hidden.stream()).toList()) {
       try {
         if (path.toFile().exists()) {
           Path real = path.toRealPath();

@@ -54,7 +54,7 @@ public final class ProcessRunner implements Runner {
     MachineHealth health = new MachineHealth(settings, supervisor);
     FolderEvents events = new FolderEvents(loop);
     if (confinement.isInForce()) {
-      TokenFiles.keepHidden(settings.hidden(), supervisor, events);
+      TokenFiles.keepHidden(settings.hidden().get(), supervisor, events);
     }
     CacheSpace space = new CacheSpace(settings.cacheBytes());
     Transfers transfers = new Transfers(loop, servers);

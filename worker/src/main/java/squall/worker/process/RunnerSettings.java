@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * How a worker runs jobs.
@@ -11,7 +12,8 @@ import java.util.Map;
  * @param workDir where the worker makes its own folder
  * @param environment the variables that every job inherits
  * @param secrets the variables that a job gets only if it asks
- * @param hidden files and folders that hold tokens, which a confined job finds empty
+ * @param hidden files and folders that hold tokens, which a confined job finds empty. It is asked
+ *     for each process
  * @param grace the time between TERM and KILL
  * @param finallyTime the time limit of a job's finally script
  * @param cacheBytes the size above which unused setup folders are removed
@@ -23,12 +25,12 @@ public record RunnerSettings(
     Map<String, String> secrets,
     JobUser user,
     boolean confine,
-    List<Path> hidden,
+    Supplier<List<Path>> hidden,
     Duration grace,
     Duration finallyTime,
     long cacheBytes) {
 
-  public RunnerSettings hiding(List<Path> paths) {
+  public RunnerSettings hiding(Supplier<List<Path>> paths) {
     return new RunnerSettings(
         worker,
         workDir,

@@ -73,7 +73,7 @@ abstract class Bench {
             Map.of("LICENCE", SECRET, "PIN", "483920175534"),
             user,
             confine,
-            List.of(),
+            List::of,
             Duration.ofSeconds(1),
             Duration.ofSeconds(2),
             1 << 20);
