@@ -228,6 +228,29 @@ class CampaignTest {
   }
 
   @Test
+  void anExportFromBeforeAWaiverOrARerunDeletesNothing(@TempDir Path desk) {
+    String sweep = cluster.squall("submit --array 1-2 -- false".split(" ")).ok();
+    String job = cluster.squall("submit -- false".split(" ")).ok();
+    cluster.squall("wait", sweep, job);
+
+    for (String change :
+        List.of(
+            "rerun --wait " + sweep,
+            "waive --reason=known " + sweep,
+            "waive --reason=known " + job)) {
+      String id = change.substring(change.lastIndexOf(' ') + 1);
+      cluster.squall("export", id, "--out=" + desk.resolve(id)).ok();
+      cluster.squall(change.split(" "));
+      assertThat(cluster.squall("delete", "--from=" + desk.resolve(id)).err()).contains("was kept");
+    }
+    for (String id : List.of(sweep, job)) {
+      cluster.squall("export", id, "--out=" + desk.resolve(id)).ok();
+      assertThat(cluster.squall("delete", "--from=" + desk.resolve(id)).ok())
+          .endsWith(id.equals(job) ? "deleted 1 job" : "deleted 4 jobs");
+    }
+  }
+
+  @Test
   void anEmptyFolderReachesTheJobAndItsReproduction(@TempDir Path desk) throws IOException {
     Files.createDirectories(desk.resolve("kit/out/logs"));
     String kit = "--file=" + desk.resolve("kit");

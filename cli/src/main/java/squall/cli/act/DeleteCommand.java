@@ -87,19 +87,26 @@ final class DeleteCommand extends ActCommand {
     var status = ClusterStatusRequest.getDefaultInstance();
     String cluster = client.call(AdminGrpc.getGetClusterMethod(), status).getClusterId();
     ExportedSubmissions exported = ExportedSubmissions.read(export, cluster);
+    OlderServers.refuseBelow(2, client, "delete reruns and waivers that the export lacks");
     // One sweep at a time, since a rerun can go only after its original.
     long deleted =
-        delete(client, exported.sweeps(), 1) + delete(client, exported.jobs(), CALLS_AT_ONCE);
+        delete(client, exported, exported.sweeps(), 1)
+            + delete(client, exported, exported.jobs(), CALLS_AT_ONCE);
     ActReply reply = ActReply.newBuilder().setChanged(deleted).build();
     json.print(terminal, reply, () -> export + ": deleted " + Text.count(deleted, "job"));
     return ExitCode.OK;
   }
 
-  private long delete(SquallClient client, List<String> ids, int atOnce) {
+  private long delete(
+      SquallClient client, ExportedSubmissions exported, List<String> ids, int atOnce) {
     long deleted = 0;
     List<Selector> selectors = Lists.transform(ids, id -> Selector.newBuilder().setId(id).build());
     for (List<ActRequest> some : Lists.partition(requests(selectors), atOnce)) {
-      var calls = some.stream().map(it -> client.callAsync(JobsGrpc.getActMethod(), it)).toList();
+      var calls =
+          some.stream()
+              .map(exported::guard)
+              .map(it -> client.callAsync(JobsGrpc.getActMethod(), it))
+              .toList();
       deleted += calls.stream().mapToLong(DeleteCommand::changed).sum();
     }
     return deleted;

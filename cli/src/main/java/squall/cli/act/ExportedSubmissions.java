@@ -1,25 +1,43 @@
 package squall.cli.act;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import com.google.common.graph.Traverser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import squall.api.ActRequest;
+import squall.api.CaseReports;
+import squall.api.Exported;
 import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobCounts;
+import squall.api.Result;
 import squall.api.Sweep;
 import squall.cli.CliException;
 import squall.cli.exports.ExportFile;
 
 /** What can be deleted with no loss, since an export holds its results. */
 final class ExportedSubmissions implements ExportFile.Visitor {
-  private final List<Sweep> sweeps = new ArrayList<>();
+  private final Map<String, Sweep> sweeps = new LinkedHashMap<>();
+
+  /** By sweep, or else by the jobs that go together. */
+  private final Multiset<String> waivers = HashMultiset.create();
+
   private final Multiset<String> endedBySweep = HashMultiset.create();
+  private final SetMultimap<String, String> rerunsOf = LinkedHashMultimap.create();
   private final List<String> jobs = new ArrayList<>();
   private String cluster = "";
   private long unfinished;
+  private String lacksList = "";
 
   private ExportedSubmissions() {}
 
@@ -30,7 +48,7 @@ final class ExportedSubmissions implements ExportFile.Visitor {
     if (!exported.cluster.equals(cluster)) {
       throw CliException.usage("%s is an export of another cluster, so nothing was deleted.", file);
     }
-    for (Sweep sweep : exported.sweeps) {
+    for (Sweep sweep : exported.sweeps.values()) {
       if (exported.endedBySweep.count(sweep.getId()) < sweep.getTotal()) {
         throw CliException.usage(
             "%s lacks results of %s, so nothing was deleted. Export it with no filter, once it has"
@@ -42,11 +60,40 @@ final class ExportedSubmissions implements ExportFile.Visitor {
       throw CliException.usage(
           "%s has jobs that had not ended, so nothing was deleted. Export them again.", file);
     }
+    if (!exported.lacksList.isEmpty()) {
+      throw CliException.usage(
+          "%s lacks the list of the cases or files of %s, so nothing was deleted. Export it again."
+              + " If the store has lost that list for good, delete by ID.",
+          file, exported.lacksList);
+    }
     return exported;
   }
 
+  /** Has the servers refuse a delete if they know more than the export does. */
+  ActRequest guard(ActRequest delete) {
+    String id = delete.getSelector().getId();
+    Exported.Builder exported = Exported.newBuilder();
+    if (!sweeps.containsKey(id)) {
+      exported.setWaived(waivers.count(Ids.batchOf(id)));
+    } else {
+      for (String member : Traverser.forTree(this::reruns).breadthFirst(id)) {
+        exported.setWaived(exported.getWaived() + waivers.count(member));
+        exported.setMayLackRuns(
+            exported.getMayLackRuns() || requireNonNull(sweeps.get(member)).getMayLackRuns());
+        if (!member.equals(id)) {
+          exported.addReruns(member);
+        }
+      }
+    }
+    return delete.toBuilder().setExported(exported).build();
+  }
+
+  private Set<String> reruns(String sweep) {
+    return rerunsOf.get(sweep);
+  }
+
   List<String> sweeps() {
-    return sweeps.stream().map(Sweep::getId).toList();
+    return List.copyOf(sweeps.keySet());
   }
 
   /** Those outside sweeps. */
@@ -61,12 +108,19 @@ final class ExportedSubmissions implements ExportFile.Visitor {
 
   @Override
   public void sweep(Sweep sweep) {
-    sweeps.add(sweep);
+    sweeps.put(sweep.getId(), sweep);
+    rerunsOf.put(sweep.getRerunOf(), sweep.getId());
   }
 
   @Override
   public void job(Job job) {
     String sweep = Ids.sweepOf(job.getId());
+    if (job.hasWaiver()) {
+      waivers.add(sweep.isEmpty() ? Ids.batchOf(job.getId()) : sweep);
+    }
+    if (lacksStoredList(job.getResult())) {
+      lacksList = job.getId();
+    }
     if (!JobCounts.hasEnded(job)) {
       unfinished++;
     } else if (sweep.isEmpty()) {
@@ -74,5 +128,10 @@ final class ExportedSubmissions implements ExportFile.Visitor {
     } else {
       endedBySweep.add(sweep);
     }
+  }
+
+  private static boolean lacksStoredList(Result result) {
+    return (result.getReport().hasList() && !CaseReports.isWhole(result.getReport()))
+        || (result.hasFileList() && result.getFilesCount() < result.getFileCount());
   }
 }

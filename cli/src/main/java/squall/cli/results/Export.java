@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,6 @@ import squall.api.Release;
 import squall.api.Selector;
 import squall.api.Sweep;
 import squall.cli.CliException;
-import squall.cli.Terminal;
 import squall.cli.exports.ExportFile;
 import squall.cli.output.ProtoJson;
 import squall.cli.select.ListedFiles;
@@ -68,16 +68,17 @@ final class Export {
    */
   record Totals(long jobs, long unfinished, Set<String> sweeps) {}
 
+  /** Tells {@code onGap}, on any thread, of each list of cases or files that the store lacks. */
   static Totals write(
       SquallClient client,
-      Terminal terminal,
+      Consumer<String> onGap,
       Selector selector,
       OutputStream to,
       boolean compressed)
       throws IOException {
-    Layout layout = new JsonLayout("{\"job\":", "}", new ListedFiles(client, terminal)::complete);
+    Layout layout = new JsonLayout("{\"job\":", "}", new ListedFiles(client, onGap)::complete);
     try (JobWriter out = new JobWriter(layout, to, compressed)) {
-      out.complete(new CaseFetches(client::casesAsync, Supplier::get, terminal::warn));
+      out.complete(new CaseFetches(client::casesAsync, Supplier::get, onGap));
       return new Export(client, out).write(selector);
     }
   }

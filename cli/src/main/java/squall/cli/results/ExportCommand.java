@@ -29,7 +29,9 @@ import squall.client.SquallClient;
       "That is the commands, shipped files, parameters, attempts and results, and who submitted,"
           + " cancelled, held or reprioritised what. A sweep brings its reruns. With no ID, it"
           + " exports the whole cluster.",
-      "It exits with 1 if a job had not ended, since the export then lacks that job's result."
+      "It exits with 1 if a job had not ended, since the export then lacks that job's result. It"
+          + " also does, and writes no file, if the store cannot give a job's list of cases or"
+          + " files."
     },
     footer = "  squall export $sweep --out release-42.jsonl.gz")
 final class ExportCommand extends ClientCommand {
@@ -49,6 +51,14 @@ final class ExportCommand extends ClientCommand {
   @Option(names = "--allow-unfinished", description = "Exit with 0 even if a job had not ended.")
   private boolean allowUnfinished;
 
+  /** The way out for a list that is gone for good. `delete --from` refuses such a file. */
+  @Option(
+      names = "--allow-missing-lists",
+      description = "Write the export, and exit with 0, though the store lacks such a list.")
+  private boolean allowMissingLists;
+
+  private volatile boolean lacksList;
+
   /** Accepted as by every command that reads, though there is no other format. */
   @Option(names = "--json", hidden = true)
   boolean json;
@@ -62,8 +72,15 @@ final class ExportCommand extends ClientCommand {
     Selector selector = selection.oneOrAll();
     Export.Totals totals =
         file == null
-            ? Export.write(client, terminal, selector, terminal.out(), false)
+            ? Export.write(client, this::onGap, selector, terminal.out(), false)
             : writeFile(client, selector, file);
+    if (lacksList) {
+      terminal.note(
+          "squall: the export lacks those lists%s. Export again once the store has them, or add"
+                  .formatted(file == null ? "" : ", and was not written")
+              + " --allow-missing-lists.");
+      return ExitCode.FAILED;
+    }
     if (totals.jobs() == 0) {
       terminal.warn(Selectors.noMatch(selector));
     }
@@ -78,6 +95,11 @@ final class ExportCommand extends ClientCommand {
     return ExitCode.OK;
   }
 
+  private void onGap(String what) {
+    terminal.warn(what);
+    lacksList = !allowMissingLists;
+  }
+
   /** The jobs may be deleted next, so the file is on the disk before this returns. */
   private Export.Totals writeFile(SquallClient client, Selector selector, Path given)
       throws IOException {
@@ -88,7 +110,11 @@ final class ExportCommand extends ClientCommand {
     try {
       Export.Totals totals;
       try (OutputStream out = Files.newOutputStream(draft)) {
-        totals = Export.write(client, terminal, selector, out, given.toString().endsWith(".gz"));
+        totals = Export.write(client, this::onGap, selector, out, given.toString().endsWith(".gz"));
+      }
+      if (lacksList) {
+        // The file that is there may have them.
+        return totals;
       }
       // After the listing: a job that is still there was not missed by it.
       if (before.isPresent()) {

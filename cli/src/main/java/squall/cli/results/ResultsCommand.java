@@ -139,7 +139,7 @@ final class ResultsCommand extends ReadingCommand {
     return switch (format) {
       case JSONL ->
           jobs instanceof JobSource.Live(var client)
-              ? new JsonLayout("", "", new ListedFiles(client, terminal)::complete)
+              ? new JsonLayout("", "", new ListedFiles(client, terminal::warn)::complete)
               : new JsonLayout();
       case CSV -> new CsvLayout(parameters(jobs, selector));
       case JUNIT -> junit(jobs, selector, filter);

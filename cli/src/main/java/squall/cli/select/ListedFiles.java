@@ -1,8 +1,8 @@
 package squall.cli.select;
 
 import java.io.IOException;
+import java.util.function.Consumer;
 import squall.api.Job;
-import squall.cli.Terminal;
 import squall.client.ListedJob;
 import squall.client.SquallClient;
 import squall.client.SquallException;
@@ -14,12 +14,12 @@ import squall.client.files.DamagedObjectException;
  */
 public final class ListedFiles {
   private final SquallClient client;
-  private final Terminal terminal;
+  private final Consumer<String> warn;
   private boolean givenUp;
 
-  public ListedFiles(SquallClient client, Terminal terminal) {
+  public ListedFiles(SquallClient client, Consumer<String> warn) {
     this.client = client;
-    this.terminal = terminal;
+    this.warn = warn;
   }
 
   public ListedJob complete(ListedJob listed) {
@@ -33,7 +33,7 @@ public final class ListedFiles {
       return ListedJob.of(whole.build());
     } catch (IOException | SquallException e) {
       givenUp = !(e instanceof DamagedObjectException);
-      terminal.warn(
+      warn.accept(
           "the files of %s%s are counted, but not listed: %s"
               .formatted(job.getId(), givenUp ? " and of later jobs" : "", e.getMessage()));
       return listed;

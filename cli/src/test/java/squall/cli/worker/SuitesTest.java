@@ -166,7 +166,7 @@ class SuitesTest extends OnACluster {
   }
 
   @Test
-  void aDamagedListStopsNoExportButPassesNoComparison() throws Exception {
+  void aDamagedListPassesNoComparisonExportOrDelete() throws Exception {
     yard.worker("w");
     String sweep = night(2_000, "adc", "none");
     String list = yard.endedSweep(sweep).getFirst().getResult().getReport().getList().getName();
@@ -174,12 +174,23 @@ class SuitesTest extends OnACluster {
     var request = DownloadRequest.newBuilder().addNames(list).build();
     Path stored =
         Path.of(URI.create(yard.client.call(ObjectsGrpc.getDownloadMethod(), request).getUrls(0)));
+    Path record = yard.dir.resolve("record.jsonl");
+    cluster.squall("export", sweep, "--out=" + record).ok();
+    byte[] whole = Files.readAllBytes(record);
     Files.write(stored, new byte[(int) Files.size(stored)]);
 
     assertThat(cluster.squall("compare", sweep, sweep, "--cases").exitCode()).isEqualTo(2);
     Files.delete(stored);
     assertThat(cluster.squall("results", sweep, "--cases").exitCode()).isEqualTo(2);
-    assertThat(cluster.squall("export", sweep).ok()).contains("\"total\":2001");
+    assertThat(cluster.squall("export", sweep).exitCode()).isEqualTo(1);
+    assertThat(cluster.squall("export", sweep, "--out=" + record).exitCode()).isEqualTo(1);
+    assertThat(record).hasBinaryContent(whole);
+
+    Path part = yard.dir.resolve("part.jsonl");
+    cluster.squall("export", sweep, "--out=" + part, "--allow-missing-lists").ok();
+    assertThat(part).content().contains("\"total\":2001");
+    assertThat(cluster.squall("delete", "--from=" + part).err()).contains("lacks the list");
+    assertThat(cluster.squall("delete", "--from=" + record).ok()).endsWith("deleted 1 job");
   }
 
   @Test

@@ -1,7 +1,9 @@
 package squall.core.command;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Verb;
@@ -10,6 +12,7 @@ import squall.core.model.BatchIds;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnBatch;
 import squall.core.proto.ActOnQueue;
+import squall.core.proto.ExportedPart;
 import squall.core.proto.Notice;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
@@ -54,6 +57,9 @@ final class Actions {
     if (!batch.queue().startsWith(order.getQueuePrefix())) {
       return reply.setRuling(Ruling.RULING_FORBIDDEN);
     }
+    if (order.hasExported() && !isAsExported(batch, order)) {
+      return reply.setRuling(Ruling.RULING_EXPORT_OUTDATED);
+    }
     if (act.getVerb() == Verb.VERB_DELETE && batch.holdsSingles()) {
       int deleted = submissions.deleteSingles(batch, RoaringBitmap.bitmapOf(order.getIndex()), 0);
       return deleted == 0 ? reply.setRuling(Ruling.RULING_UNFINISHED) : reply.setChanged(deleted);
@@ -70,6 +76,19 @@ final class Actions {
           apply(act, batch, RoaringBitmap.bitmapOf(order.getIndex()), select(act)));
     }
     return onWhole(batch, act);
+  }
+
+  /** Results never change and waivers are never taken back, so their count tells. */
+  private boolean isAsExported(Batch batch, ActOnBatch order) {
+    ExportedPart exported = order.getExported();
+    if (batch.holdsSingles()) {
+      return exported.getWaived() == (batch.waived().contains(order.getIndex()) ? 1 : 0);
+    }
+    List<Batch> members = state.families.members(batch);
+    Set<Long> sweeps = new HashSet<>(exported.getSweepsList());
+    return members.stream().allMatch(it -> sweeps.contains(it.id))
+        && exported.getWaived()
+            == members.stream().mapToLong(it -> it.waived().getLongCardinality()).sum();
   }
 
   /** To delete such a rerun would change the verdict on a sweep that stays. */

@@ -20,6 +20,7 @@ import squall.core.filter.Fold;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
 import squall.core.proto.ActOnBatch;
+import squall.core.proto.ExportedPart;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.server.FrontParts;
@@ -28,6 +29,7 @@ import squall.server.call.Refusal;
 import squall.server.chores.OutboxRelay;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Repeats;
+import squall.server.jobs.find.Standing;
 import squall.server.jobs.find.Standings;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.IdempotencyKeys;
@@ -61,7 +63,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
                 job -> {
                   Rights.checkQueue(token, job.getSpec().getQueue());
                   return !JobCounts.hasEnded(job)
-                      ? send(keyed(deed), job.getSpec(), false)
+                      ? send(keyed(deed), job.getSpec(), ActOnBatch.newBuilder())
                           .thenCompose(_ -> Calls.afterSaving(finder.job(id, false)))
                       : completedFuture(job);
                 });
@@ -96,7 +98,8 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
                   return checkNamed(deed)
                       .thenCompose(_ -> tellHomeOfLosses(deed))
                       .thenCompose(_ -> checkEnded(deed))
-                      .thenCompose(allCancelled -> send(keyed(deed), spec, allCancelled));
+                      .thenCompose(allCancelled -> withExport(deed, allCancelled))
+                      .thenCompose(act -> send(keyed(deed), spec, act));
                 });
     return Repeats.orFirstReply(attempt, finder, partition(target), deed.stamp())
         .thenCompose(reply -> changed(partition(target), accepted(reply, target)));
@@ -156,14 +159,40 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
             });
   }
 
+  /** A sweep's home holds it to its export in the entry that deletes it, but sees only its part. */
+  private CompletableFuture<ActOnBatch.Builder> withExport(
+      ValidatedAction deed, boolean allCancelled) {
+    ActOnBatch.Builder act = ActOnBatch.newBuilder().setAllCancelled(allCancelled);
+    ValidatedAction.Export export = deed.export();
+    if (export == null) {
+      return completedFuture(act);
+    }
+    ExportedPart.Builder part = ExportedPart.newBuilder().setWaived(export.waived());
+    if (!deed.target().isSweep()) {
+      return completedFuture(act.setExported(part));
+    }
+    return Standings.COUNTS
+        .read(finder, export.sweeps())
+        .thenApply(
+            found -> {
+              List<Standing> sweeps = found.stream().filter(Standing::exists).toList();
+              if (sweeps.stream().anyMatch(Standing::mayLackRuns) != export.mayLackRuns()) {
+                throw outdated(deed.target());
+              }
+              long elsewhere =
+                  sweeps.stream()
+                      .mapToLong(it -> it.counts().getWaived() - it.home().getCounts().getWaived())
+                      .sum();
+              return act.setExported(
+                  part.addAllSweeps(export.sweeps()).setWaived(export.waived() - elsewhere));
+            });
+  }
+
   private CompletableFuture<OrderReply> send(
-      ValidatedAction deed, JobSpec spec, boolean allCancelled) {
-    ActOnBatch.Builder act =
-        ActOnBatch.newBuilder()
-            .setBatch(deed.target().batch())
-            .setAct(deed.act())
-            .setAllCancelled(allCancelled)
-            .setQueuePrefix(deed.token().getQueuePrefix());
+      ValidatedAction deed, JobSpec spec, ActOnBatch.Builder act) {
+    act.setBatch(deed.target().batch())
+        .setAct(deed.act())
+        .setQueuePrefix(deed.token().getQueuePrefix());
     JobId job = deed.target().job();
     if (job != null) {
       act.setIndex(job.index());
@@ -193,6 +222,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
                       + " Delete the original first: `squall status %1$s` names it. To let a"
                       + " failure pass a gate, waive it.")
                   .formatted(target.id()));
+      case RULING_EXPORT_OUTDATED -> throw outdated(target);
       case RULING_NO_SUCH_JOB -> throw Refusal.noSuchJob(target.id());
       case RULING_FORBIDDEN,
           RULING_STALE,
@@ -223,6 +253,13 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
                 + " none was. Name them all (in the API, with `alongWith`), or delete from their"
                 + " queue by age.")
             .formatted(size, new JobId(batch, 0), new JobId(batch, size - 1)));
+  }
+
+  private static Refusal outdated(Target target) {
+    return CONFLICT.because(
+        ("%s was kept, since its export lacks a rerun, a waiver or a loss of it, and so may give"
+                + " another verdict. Export it again: squall export %1$s --out FILE")
+            .formatted(target.id()));
   }
 
   private static Refusal unwaived(Target target) {

@@ -5,11 +5,16 @@ import static squall.server.call.Refusal.Kind.INVALID;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import squall.api.ActRequest;
 import squall.api.Action;
+import squall.api.Exported;
 import squall.api.Limits;
+import squall.api.Selector;
 import squall.api.Token;
 import squall.api.Verb;
 import squall.api.Waiver;
@@ -30,7 +35,21 @@ import squall.server.jobs.input.Rights;
  * @param named it names every job of the target's batch below this index
  * @param stamp the start of every order for it: the caller's key, if any, a digest and a name
  */
-record ValidatedAction(Target target, int named, Act act, Action audit, Order stamp, Token token) {
+record ValidatedAction(
+    Target target,
+    int named,
+    Act act,
+    Action audit,
+    Order stamp,
+    Token token,
+    @Nullable Export export) {
+
+  /**
+   * What the caller's export holds of the jobs that it deletes.
+   *
+   * @param sweeps the target and its reruns
+   */
+  record Export(List<Long> sweeps, long waived, boolean mayLackRuns) {}
 
   static ValidatedAction of(ActRequest request, Token token, int partitions) {
     Checks.atMost(
@@ -97,18 +116,36 @@ record ValidatedAction(Target target, int named, Act act, Action audit, Order st
         act.setVerb(verb).build(),
         audit.build(),
         stamp,
-        token);
+        token,
+        request.hasExported() ? export(request, target, partitions) : null);
+  }
+
+  private static Export export(ActRequest request, Target target, int partitions) {
+    if (request.getVerb() != Verb.VERB_DELETE || target.batch() == 0) {
+      throw INVALID.because("`exported` is only for VERB_DELETE of a job or a sweep.");
+    }
+    Exported exported = request.getExported();
+    Checks.atMost("IDs in `reruns`", exported.getRerunsCount(), Limits.JOBS_IN_SUBMISSION);
+    Set<Long> sweeps = new LinkedHashSet<>(List.of(target.batch()));
+    for (String id : exported.getRerunsList()) {
+      Target rerun = Target.of(Selector.newBuilder().setId(id).build(), partitions);
+      if (!rerun.isSweep()) {
+        throw INVALID.because("`reruns` must name sweeps.");
+      }
+      sweeps.add(rerun.batch());
+    }
+    return new Export(List.copyOf(sweeps), exported.getWaived(), exported.getMayLackRuns());
   }
 
   ValidatedAction withKey(ByteString key) {
     return new ValidatedAction(
-        target, named, act, audit, stamp.toBuilder().setKey(key).build(), token);
+        target, named, act, audit, stamp.toBuilder().setKey(key).build(), token, export);
   }
 
   /** Once it is the last of this many in the record of actions. */
   ValidatedAction recorded(long actions) {
     return new ValidatedAction(
-        target, named, act, audit, stamp.toBuilder().setActions(actions).build(), token);
+        target, named, act, audit, stamp.toBuilder().setActions(actions).build(), token, export);
   }
 
   /** The start of the order for one of many steps, each of which a repeat must skip. */
