@@ -1,5 +1,6 @@
 """Jobs in OCI images, from a real registry."""
 
+import os
 import shutil
 import signal
 import sys
@@ -127,6 +128,60 @@ class ImagesTest(WorkerTest):
         archive.unlink()
         self.worker()
         self.assertEqual(self.output(job), "tool of archived\nrun\n")
+
+    def archive(self, name: str, more: str = "", *options: str) -> str:
+        target = f"oci-archive:{self.host.folder / name}.tar"
+        source = build(self.host, name, more)
+        self.host.run("skopeo", "--insecure-policy", "copy", *options, source, target)
+        return target
+
+    def test_each_rows_image_gets_its_own_setup(self) -> None:
+        self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
+        self.archive("good")
+        self.image = self.archive("bad").replace("bad.tar", "{fw}.tar")
+        check = '[ "$(cat $SQUALL_SETUP_DIR/version)" = "$SQUALL_PARAM_FW" ]'
+        sweep = self.submit(
+            "--product=fw=good,bad", "--setup=cp /version .", "--", "sh", "-c", check
+        )
+        self.worker()
+        self.one.squall("wait", sweep)
+
+    def test_layers_in_zstd_are_unpacked(self) -> None:
+        self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
+        self.image = self.archive("zstd", "", "--dest-compress-format=zstd")
+        self.worker()
+        self.assertEqual(self.output(self.submit("--", "tool")), "tool of zstd\n")
+
+    def test_every_job_user_has_a_name_and_reads_the_whole_image(self) -> None:
+        more = """
+            mkdir -m 750 etc home; echo miscompare > home/test; chmod 600 home/test
+            printf app:x:4711:4711::/home:/bin/sh > etc/passwd; chmod 444 etc/passwd
+        """
+        self.image = self.registry.push(build(self.host, "closed", more))
+        for options, under in ((("--job-user=nobody",), ()), ((), NOBODY)):
+            worker = self.keyed_worker(*options, under=under)
+            job = self.submit("--", "sh", "-ec", "cat /home/*; whoami; id -gn; id -u app")
+            self.assertEqual(self.output(job).split(), ["miscompare", "nobody", "nobody", "4711"])
+            self.assertEqual(worker.stop(signal.SIGTERM), 0, worker.log)
+
+    def test_no_pass_counts_after_part_of_the_image_was_removed(self) -> None:
+        self.keyed_worker()
+        suite = "echo ready; [ $SQUALL_ATTEMPT != 1 ] || while [ -e /version ]; do sleep 0.1; done"
+        job = self.submit("--", "sh", "-c", suite + "; [ ! -e /version ]")
+        until(lambda: "ready" in self.one.squall("logs", job).stdout, 60, "the job is ready")
+        next(self.host.folder.glob("sq-*/*/setup-*/root/version")).unlink()
+        self.output(job, "failed")
+
+    def test_a_fetch_that_stalls_is_given_up(self) -> None:
+        layer = max(self.host.folder.glob("registry*/**/blobs/**/data"), key=os.path.getsize)
+        job = self.submit("--", "tool")
+        whole = layer.rename(layer.with_name("whole"))
+        os.mkfifo(layer)
+        self.keyed_worker()
+        until(lambda: "No byte" in self.one.squall("explain", job).stdout, 150, "explain says why")
+        whole.replace(layer)
+        self.keyed_worker()
+        self.assertEqual(self.output(job), "tool of one\n")
 
     def test_a_corrupt_archive_is_blamed_on_the_image(self) -> None:
         self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")

@@ -6,12 +6,12 @@ import java.util.List;
 public final class SetupScripts {
   /** An sh without pipefail is an older dash. Bash stands in for it, with an echo like dash's. */
   private static final String WITH_PIPEFAIL =
-      "(set -o pipefail) 2>/dev/null && exec /bin/sh -o pipefail -c \"$0\";"
-          + " exec /bin/bash -O xpg_echo -o pipefail -c \"$0\"";
+      "(set -o pipefail) 2>/dev/null && exec /bin/sh -e -o pipefail -c \"$0\";"
+          + " exec /bin/bash -O xpg_echo -O inherit_errexit -e -o pipefail -c \"$0\"";
 
   private SetupScripts() {}
 
-  /** A pipe in it fails if any of its commands does, so that half a download is never cached. */
+  /** It stops at a command that fails, even in a pipe, so that half a build is never cached. */
   public static List<String> command(JobSpec spec) {
     return List.of("/bin/sh", "-c", WITH_PIPEFAIL, spec.getSetupScript());
   }

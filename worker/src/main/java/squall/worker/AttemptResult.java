@@ -104,6 +104,33 @@ public record AttemptResult(
         trouble);
   }
 
+  /** The same end, for a job that is itself blamed for its trouble. */
+  AttemptResult withoutTrouble() {
+    return new AttemptResult(
+        outcome,
+        exitCode,
+        output,
+        outputOffset,
+        data,
+        cpuMs,
+        peakMemoryMib,
+        finallyFailed,
+        killedProcesses,
+        stored,
+        cause,
+        null);
+  }
+
+  /**
+   * Whether a TERM to the job could have led to it. Such a job may exit with any code, and leave
+   * any report, output, result data or checkpoint. No TERM makes it break a limit.
+   */
+  boolean mayComeOfASignal() {
+    return outcome == Outcome.OUTCOME_UNSPECIFIED
+        || outcome == Outcome.OUTCOME_FAILED
+        || outcome == Outcome.OUTCOME_CHECKPOINT_TOO_LARGE;
+  }
+
   /** Whether it succeeded, or counts as skipped. */
   boolean passed(List<Integer> skipOn) {
     return succeeded() || (outcome == Outcome.OUTCOME_UNSPECIFIED && skipOn.contains(exitCode));

@@ -210,16 +210,17 @@ final class HeldLease {
 
   /** Until then a shutdown voids the verdict, which is therefore not reported. */
   long verdictStandsAtMs() {
-    boolean byExitCode = verdict != null && verdict.outcome() == Outcome.OUTCOME_UNSPECIFIED;
-    return decidedAtMs + (byExitCode ? Runner.SHUTDOWN_RACE_MS : 0);
+    boolean voidable = verdict != null && verdict.mayComeOfASignal();
+    return decidedAtMs + (voidable ? Runner.SHUTDOWN_RACE_MS : 0);
   }
 
-  /** Such an exit is no verdict, but the job's history keeps it. */
+  /** Such an exit is no verdict, whatever is learnt of it later. The job's history keeps it. */
   void voidExit(AttemptResult exit) {
     verdict = null;
     voided = true;
     String detail = signals.detail(exit);
     releaseMark = release -> release.setDetail(detail);
+    stop(Outcome.OUTCOME_RELEASED);
   }
 
   /** How long its command ran, or has run. */

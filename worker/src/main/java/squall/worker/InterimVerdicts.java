@@ -1,11 +1,9 @@
 package squall.worker;
 
-import squall.api.Outcome;
-
 /**
  * Leaves a verdict with the servers while the job's files are stored and its finally script runs,
- * so that it outlasts this machine. It goes once no shutdown can void it. A failure's script waits
- * for that. A success's does not, since losing a success in that second costs only another run.
+ * so that it outlasts this machine. It goes once no shutdown can void it. The script waits for
+ * that, since it may act on the verdict, or take the machine down.
  */
 final class InterimVerdicts {
   /** The script may give back a licence or a board, so it does not wait out an outage. */
@@ -36,17 +34,12 @@ final class InterimVerdicts {
   /** See {@link Runner.Events#beforeFinally}. */
   void onFinally(HeldLease claim, AttemptResult ifLost, Runnable begin) {
     if (claim.verdict == null) {
-      claim.stop(Outcome.OUTCOME_RELEASED);
       begin.run();
       return;
     }
     long standsInMs = Math.max(0, claim.verdictStandsAtMs() - scheduler.nowMs());
     scheduler.schedule(standsInMs, () -> send(claim, ifLost, begin));
-    if (ifLost.succeeded()) {
-      begin.run();
-    } else {
-      scheduler.schedule(standsInMs + PATIENCE_MS, begin);
-    }
+    scheduler.schedule(standsInMs + PATIENCE_MS, begin);
   }
 
   private void send(HeldLease claim, AttemptResult ifLost, Runnable then) {

@@ -113,8 +113,9 @@ public interface Runner {
     }
 
     /**
-     * The job has come to its end by itself, and only tidying up is left. It is told again when
-     * more is known. A runner whose jobs no shutdown can reach need not tell it.
+     * The job has come to its end by itself, and only tidying up is left. It is told at once, when
+     * a pass still lacks its files, and again when more is known. A runner whose jobs no shutdown
+     * can reach need not tell it.
      *
      * @param soFar how it ended; its output may be missing
      */
@@ -134,7 +135,8 @@ public interface Runner {
      * A job that was decided has a finally script to run.
      *
      * @param ifLost what to record if the machine goes before the script has ended
-     * @param begin starts the script, and is harmless to repeat
+     * @param begin starts the script, and is harmless to repeat. A job whose end does not count is
+     *     stopped first
      */
     default void beforeFinally(AttemptResult ifLost, Runnable begin) {
       begin.run();

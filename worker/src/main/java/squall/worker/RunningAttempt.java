@@ -2,6 +2,8 @@ package squall.worker;
 
 import com.google.protobuf.ByteString;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import squall.api.Checkpoint;
 import squall.api.Lease;
 import squall.api.Outcome;
@@ -16,6 +18,7 @@ final class RunningAttempt implements Runner.Events {
   private final Troubles.Past pastTroubles;
   private final String setupKey;
   private final OptionalLong clearedAfterMs;
+  private @Nullable CompletableFuture<Boolean> isBlamed;
 
   RunningAttempt(HeldLeases leases, Scheduler scheduler, HeldLease claim, Lease lease) {
     this.leases = leases;
@@ -90,6 +93,9 @@ final class RunningAttempt implements Runner.Events {
 
   @Override
   public void decided(AttemptResult soFar) {
+    if (claim.voided) {
+      return;
+    }
     if (claim.verdict == null) {
       if (leases.shutdown.mayComeOfLeaving(claim, soFar)) {
         claim.voidExit(soFar);
@@ -112,7 +118,30 @@ final class RunningAttempt implements Runner.Events {
 
   @Override
   public void beforeFinally(AttemptResult ifLost, Runnable begin) {
-    leases.interimVerdicts.onFinally(claim, ifLost, begin);
+    if (claim.verdict == null || ifLost.trouble() == null) {
+      leases.interimVerdicts.onFinally(claim, ifLost, begin);
+      return;
+    }
+    var _ =
+        judge(ifLost)
+            .thenAccept(
+                blamed -> {
+                  if (blamed && claim.verdict != null) {
+                    claim.verdict = Troubles.verdict(claim, claim.verdict);
+                    leases.interimVerdicts.onFinally(claim, Troubles.verdict(claim, ifLost), begin);
+                  } else {
+                    claim.stop(Outcome.OUTCOME_RELEASED);
+                    begin.run();
+                  }
+                });
+  }
+
+  /** Asks only once, so that the finally script and the servers are told the same. */
+  private CompletableFuture<Boolean> judge(AttemptResult troubled) {
+    if (isBlamed == null) {
+      isBlamed = leases.troubles.judge(claim, pastTroubles, troubled);
+    }
+    return isBlamed;
   }
 
   @Override
@@ -124,12 +153,8 @@ final class RunningAttempt implements Runner.Events {
   private void conclude(AttemptResult ending) {
     // Lost files count even so, or a job that is always interrupted would never get its own.
     boolean lostFiles = ending.trouble() != null && ending.trouble().voidsPass();
-    if (claim.verdict == null
-        && !lostFiles
-        && (claim.stopping
-            || claim.askedToSave
-            || claim.voided
-            || leases.shutdown.isShuttingDown())) {
+    boolean interrupted = claim.stopping || claim.askedToSave || leases.shutdown.isShuttingDown();
+    if (claim.voided || (claim.verdict == null && !lostFiles && interrupted)) {
       // Even exit code 0 may mean only "I have saved", so the next holder must find out.
       leases.reports.release(claim, ending);
     } else if (ending.passedWithoutFiles(claim.skipOn) && ending.trouble() == null) {
@@ -146,7 +171,7 @@ final class RunningAttempt implements Runner.Events {
 
   private void weigh(AttemptResult ending) {
     if (ending.trouble() != null) {
-      leases.troubles.onTrouble(claim, pastTroubles, ending, ending.trouble());
+      leases.troubles.onTrouble(claim, ending, ending.trouble(), judge(ending));
     } else if (ending.succeeded()) {
       leases.reports.report(claim, claim.completion(ending));
       leases.troubles.onSuccess();

@@ -2,7 +2,6 @@ package squall.worker;
 
 import java.util.Collection;
 import java.util.List;
-import squall.api.Outcome;
 
 /** What becomes of jobs and their exits when the machine is leaving or being shut down. */
 final class Shutdown {
@@ -67,7 +66,7 @@ final class Shutdown {
   }
 
   boolean mayComeOfLeaving(HeldLease claim, AttemptResult exit) {
-    return exit.outcome() == Outcome.OUTCOME_UNSPECIFIED
+    return exit.mayComeOfASignal()
         && (shuttingDown
             || claim.signals.voidsExit()
             || (leaving && exit.exitCode() == KILLED_BY_TERM));
@@ -82,8 +81,6 @@ final class Shutdown {
         claim.voidExit(exit);
         if (claim.run == null) {
           reports.release(claim, exit);
-        } else {
-          claim.stop(Outcome.OUTCOME_RELEASED);
         }
       }
     }

@@ -67,8 +67,7 @@ public final class TermLimits {
 
   /** What the job's history is to say of an exit that was no verdict. */
   String detail(AttemptResult exit) {
-    return "it exited with code "
-        + exit.exitCode()
+    return (exit.exitCode() < 0 ? "it ended" : "it exited with code " + exit.exitCode())
         + (swept ? " after " + Shutdown.SWEPT : " as its machine was leaving");
   }
 

@@ -1,9 +1,13 @@
 package squall.worker;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -89,39 +93,50 @@ final class Troubles {
     throttle.onSuccess();
   }
 
-  void onTrouble(HeldLease lease, Past past, AttemptResult ending, Trouble trouble) {
+  /** Finds out, now or within seconds, whether the job is to blame for its attempt's trouble. */
+  CompletableFuture<Boolean> judge(HeldLease lease, Past past, AttemptResult ending) {
+    if (!requireNonNull(ending.trouble()).mayBeJobsDoing()) {
+      return completedFuture(false);
+    }
     boolean likeTheLast =
         blamedInARow >= ENOUGH_BLAMED
             && lease.kind.equals(blamedKind)
             && !isVoidPass(lease, ending);
     boolean proven =
         past.troubles() >= (past.troubles() > past.here() ? ENOUGH_DOUBTS : MOST_DOUBTS);
-    if (trouble.mayBeJobsDoing() && (likeTheLast || proven)) {
-      blame(lease, ending);
-      return;
+    if (likeTheLast || proven || lease.atMostOnce || past.troubles() < ENOUGH_DOUBTS) {
+      return completedFuture(likeTheLast || proven);
     }
-    throttle.onTrouble(trouble, busySlots.getAsInt());
-    if (lease.atMostOnce) {
-      String output = Texts.detail(ending.output()) + "\nsquall: it met trouble: " + trouble.what();
-      report.accept(lease, lease.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, output, ending));
-      return;
-    }
-    if (!trouble.mayBeJobsDoing() || past.troubles() < ENOUGH_DOUBTS) {
-      handBack(lease, ending, trouble);
-      return;
-    }
-    asking.put(
-        lease.jobId(),
-        anotherMayFit -> {
-          if (anotherMayFit) {
-            handBack(lease, ending, trouble);
-          } else {
-            blame(lease, ending);
-          }
-        });
+    CompletableFuture<Boolean> isBlamed = new CompletableFuture<>();
+    asking.put(lease.jobId(), anotherMayFit -> isBlamed.complete(!anotherMayFit));
     inquire.accept(
         Inquiry.newBuilder().setJobId(lease.jobId()).setEpoch(lease.ref.getEpoch()).build());
     scheduler.schedule(ANSWER_MS, () -> answer(lease.jobId(), true));
+    return isBlamed;
+  }
+
+  /** Ends the lease, once it is known who is to blame. */
+  void onTrouble(
+      HeldLease lease, AttemptResult ending, Trouble trouble, CompletableFuture<Boolean> isBlamed) {
+    if (!isBlamed.getNow(false)) {
+      throttle.onTrouble(trouble, busySlots.getAsInt());
+    }
+    var _ =
+        isBlamed.thenAccept(
+            blamed -> {
+              if (blamed) {
+                blame(lease, ending);
+              } else {
+                handBack(lease, ending, trouble);
+              }
+            });
+  }
+
+  /** What is recorded for a job that is blamed. */
+  static AttemptResult verdict(HeldLease lease, AttemptResult ending) {
+    return isVoidPass(lease, ending)
+        ? AttemptResult.of(Outcome.OUTCOME_FAILED, -1, Texts.detail(ending.output()) + VOID_PASS)
+        : ending.withoutTrouble();
   }
 
   void onFinding(Finding finding) {
@@ -139,12 +154,7 @@ final class Troubles {
     blamedInARow = lease.kind.equals(blamedKind) ? blamedInARow + 1 : 1;
     blamedKind = lease.kind;
     throttle.forgive();
-    AttemptResult verdict =
-        isVoidPass(lease, ending)
-            ? AttemptResult.of(
-                Outcome.OUTCOME_FAILED, -1, Texts.detail(ending.output()) + VOID_PASS)
-            : ending;
-    report.accept(lease, lease.completion(verdict));
+    report.accept(lease, lease.completion(verdict(lease, ending)));
   }
 
   private static boolean isVoidPass(HeldLease lease, AttemptResult ending) {
@@ -153,6 +163,11 @@ final class Troubles {
 
   /** Only a doubt counts against the job. */
   private void handBack(HeldLease lease, AttemptResult ending, Trouble trouble) {
+    if (lease.atMostOnce) {
+      String output = Texts.detail(ending.output()) + "\nsquall: it met trouble: " + trouble.what();
+      report.accept(lease, lease.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, output, ending));
+      return;
+    }
     Outcome outcome =
         trouble.mayBeJobsDoing() ? Outcome.OUTCOME_MACHINE_IN_DOUBT : Outcome.OUTCOME_RELEASED;
     String detail = (trouble.mayBeJobsDoing() ? "it met trouble: " : "") + trouble.what();

@@ -104,6 +104,7 @@ final class FakeMachine implements Runner {
     Outcome stoppedFor = Outcome.OUTCOME_UNSPECIFIED;
     boolean ended;
     boolean tidying;
+    boolean stoppedBeforeTidying;
     boolean toldWorkerToStop;
     private boolean interrupted;
     private final Events events;
@@ -117,6 +118,11 @@ final class FakeMachine implements Runner {
       if (!ended) {
         events.saved(ByteString.copyFromUtf8(text));
       }
+    }
+
+    /** Its command has ended, and the runner tells what it knows so far. */
+    void decide(AttemptResult soFar) {
+      events.decided(soFar);
     }
 
     void stall() {
@@ -183,6 +189,7 @@ final class FakeMachine implements Runner {
     private void tidy(AttemptResult ending) {
       if (!tidying) {
         tidying = true;
+        stoppedBeforeTidying = interrupted;
         process.schedule(tidyMs, () -> events.ended(ending));
       }
     }

@@ -58,7 +58,7 @@ class ConfinementTest extends OnACluster {
     start(who, "--token-file", yard.dir.resolve("token").toString());
     startAJobWithASecret();
     String arguments = who == Who.ORDINARY_USER ? "" : "cat /proc/$pid/cmdline;";
-    String look = "(" + LOOK + arguments + "echo looked) >> $DIR/seen 2>/dev/null";
+    String look = "(set +e;" + LOOK + arguments + "echo looked) >> $DIR/seen 2>/dev/null";
 
     yard.ended(
         yard.submit(look, "--setup", look, "--finally", look, "--env", "CLUSTER=" + cluster.dir()));

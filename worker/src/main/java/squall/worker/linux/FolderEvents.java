@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -21,6 +22,11 @@ public final class FolderEvents implements AutoCloseable {
 
   /** A file that has been replaced is no longer the one that is watched. */
   private static final int IN_EXCL_UNLINK = 0x4000000;
+
+  private static final int IN_ATTRIB = 0x4;
+  private static final int IN_MOVED_FROM = 0x40;
+  private static final int IN_DONT_FOLLOW = 0x2000000;
+  private static final int IN_MASK_ADD = 0x20000000;
 
   /** What happened to a file. */
   public enum Event {
@@ -59,7 +65,23 @@ public final class FolderEvents implements AutoCloseable {
 
   /** Watches one file in a folder of its own. Running the result ends the watch. */
   public Runnable watch(Path file, Consumer<Event> listener) throws IOException {
-    return watch(file.resolveSibling(""), ALL, new Watch(file.getFileName() + "\0", listener));
+    Watch watch = new Watch(file.getFileName() + "\0", listener);
+    return watch(file.resolveSibling(""), ALL | IN_MOVED_FROM, watch);
+  }
+
+  /**
+   * The kernel merges like events that follow each other unread. This puts another between two
+   * renames, if the first replaces one of these files or the second comes from one of these
+   * folders. It lasts until they are removed.
+   */
+  public void keepRenamesApart(List<Path> paths) {
+    try (Arena arena = Arena.ofConfined()) {
+      for (Path path : paths) {
+        int mask = IN_ATTRIB | IN_MOVED_FROM | IN_DONT_FOLLOW | IN_MASK_ADD;
+        long name = arena.allocateFrom(path.toString()).address();
+        Libc.INOTIFY_ADD_WATCH.call(inotify.number(), name, mask);
+      }
+    }
   }
 
   /** Tells, for good, whenever a file is created in a folder or moved there. */

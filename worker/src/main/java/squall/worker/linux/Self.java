@@ -35,6 +35,10 @@ public final class Self {
     return Libc.GETEUID.call();
   }
 
+  public static int groupId() {
+    return Libc.GETEGID.call();
+  }
+
   /**
    * Does something on this thread with the file rights of a path's owner. Root in a container has
    * no right to lease another user's file or to look into their process, but may become them.

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.FolderEvents;
@@ -24,6 +25,7 @@ final class CheckpointFile {
     void onWrittenInPlace();
   }
 
+  private final JobFolder jobFolder;
   private final Path path;
   private final Supervisor supervisor;
   private final FolderEvents events;
@@ -37,6 +39,9 @@ final class CheckpointFile {
   private long renames;
   private long renamesRead;
 
+  /** How many there had been when the next was to be the last that counts, or -1. */
+  private long renamesWhenAsked = -1;
+
   /** The number of the rename whose file was open for writing at the last read, or 0. */
   private long openRename;
 
@@ -45,7 +50,8 @@ final class CheckpointFile {
   private boolean done;
 
   CheckpointFile(JobSite site, Listener listener) throws IOException {
-    path = site.folder.checkpoint();
+    jobFolder = site.folder;
+    path = jobFolder.checkpoint();
     supervisor = site.machine.supervisor();
     events = site.machine.events();
     output = site.output;
@@ -67,6 +73,22 @@ final class CheckpointFile {
     } else if (save != null) {
       listener.onSave(save);
     }
+  }
+
+  /**
+   * The job is about to be asked for a save.
+   *
+   * @param onlyOne its first is to be its last, so renames are counted, and each is read at once
+   */
+  void awaitAnswer(boolean onlyOne) {
+    renamesWhenAsked = onlyOne ? renames : -1;
+    if (onlyOne) {
+      events.keepRenamesApart(List.of(path, jobFolder.work(), jobFolder.tmp()));
+    }
+  }
+
+  long renamesSinceAsked() {
+    return renamesWhenAsked < 0 ? 0 : renames - renamesWhenAsked;
   }
 
   /** Whether a writer kept the last save from being read. */
@@ -93,6 +115,8 @@ final class CheckpointFile {
     if (!busy) {
       busy = true;
       supervisor.loop.schedule(0, this::look);
+    } else if (event == FolderEvents.Event.RENAMED_ONTO && renamesSinceAsked() == 1) {
+      supervisor.loop.schedule(0, this::catchUp);
     }
   }
 
@@ -104,7 +128,7 @@ final class CheckpointFile {
         && folder != null
         && (known == null || !known.identity().equals(file.identity()))
         && folder.written().compareTo(file.written()) >= 0) {
-      renames++;
+      renames += 2; // Nothing shows that it was only one.
     }
   }
 

@@ -2,13 +2,23 @@ package squall.worker.process;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
+import squall.api.Files;
 import squall.worker.Trouble;
 
 /** Measures what one attempt depends on: its files, its setup and its machine. */
 final class Conditions {
+  private enum End {
+    SAVE,
+    PASS,
+    FAILURE
+  }
+
+  private record Whole(boolean inputs, boolean twins, boolean image, boolean setup) {}
+
   private static final String SETUP_LOST =
       "the job's setup folder, or part of it, was removed while it ran";
 
@@ -18,26 +28,38 @@ final class Conditions {
       "files in the worker's folder were removed while the job ran, so it needs a --work-dir that"
           + " nothing cleans";
 
+  private static final String IMAGE_LOST = "part of the job's image was removed while it ran";
+  private static final String FOLDER_LOST = "the job's folder was removed while it ran";
+
   private final JobSite site;
   private final RunnerContext machine;
   private final SetupCache.@Nullable Setup setup;
+  private final SetupCache.@Nullable Setup image;
   private final MachineHealth.Before before;
+  private final Twins twins;
   private long cleaningsBefore;
   private boolean hasFolder;
 
-  Conditions(JobSite site, SetupCache.@Nullable Setup setup) {
+  Conditions(JobSite site, SetupCache.@Nullable Setup setup, SetupCache.@Nullable Setup image) {
     this.site = site;
     this.setup = setup;
+    this.image = image;
     machine = site.machine;
     before = machine.health().before(site.lease.getJobId());
+    twins = new Twins(machine);
   }
 
   void beforeFolder() {
     cleaningsBefore = machine.workspace().cleanings();
   }
 
-  void onFolder() {
+  void onFolder(Files shipped) throws IOException {
+    twins.layOut(shipped);
     hasFolder = true;
+  }
+
+  void close(Runnable then) {
+    twins.remove(then);
   }
 
   /**
@@ -45,42 +67,37 @@ final class Conditions {
    * that find none end in the order of asking.
    */
   void checkFilesForSave(Consumer<@Nullable Trouble> then) {
-    if (wasCleaned()) {
-      then.accept(cleaned(false));
-    } else {
-      unlessInputsAreLost(then, () -> checkSetupForSave(then));
-    }
-  }
-
-  private void unlessInputsAreLost(Consumer<@Nullable Trouble> onLost, Runnable otherwise) {
-    site.inputs.check(
-        whole -> {
-          if (whole) {
-            otherwise.run();
-          } else {
-            onLost.accept(new Trouble(Cause.CAUSE_FILES_LOST, INPUT_LOST, true, true));
-          }
-        });
-  }
-
-  private void checkSetupForSave(Consumer<@Nullable Trouble> then) {
-    if (setup == null) {
-      then.accept(null);
-    } else {
-      setup.check(whole -> then.accept(whole || isSetupItsOwn() ? null : setupLost()));
-    }
+    checkFiles(End.SAVE, then);
   }
 
   /** Tells of a loss that puts the job's own end in doubt. */
   void checkFilesForExit(boolean passed, Consumer<@Nullable Trouble> then) {
-    unlessInputsAreLost(then, () -> checkSetupForExit(passed, then));
+    checkFiles(passed ? End.PASS : End.FAILURE, then);
   }
 
-  private void checkSetupForExit(boolean passed, Consumer<@Nullable Trouble> then) {
-    if (setup == null) {
-      then.accept(loss(passed, false));
+  private void checkFiles(End end, Consumer<@Nullable Trouble> then) {
+    site.inputs.check(
+        hasInputs ->
+            twins.check(
+                hasTwins ->
+                    check(
+                        image,
+                        hasImage ->
+                            check(
+                                setup,
+                                hasSetup ->
+                                    then.accept(
+                                        loss(
+                                            end,
+                                            new Whole(
+                                                hasInputs, hasTwins, hasImage, hasSetup)))))));
+  }
+
+  private static void check(SetupCache.@Nullable Setup shared, Consumer<Boolean> isWhole) {
+    if (shared == null) {
+      isWhole.accept(true);
     } else {
-      setup.checkAfterJob(passed, inDoubt -> then.accept(loss(passed, inDoubt)));
+      shared.check(isWhole);
     }
   }
 
@@ -99,15 +116,31 @@ final class Conditions {
     return end.succeeded() ? null : machine.health().explain(end, before);
   }
 
-  private @Nullable Trouble loss(boolean passed, boolean ofSetup) {
-    if (hasFolder && !site.folder.root().toFile().isDirectory()) {
-      return new Trouble(
-          Cause.CAUSE_FILES_LOST, "the job's folder was removed while it ran", true, wasCleaned());
+  private @Nullable Trouble loss(End end, Whole whole) {
+    if (!whole.inputs()) {
+      return new Trouble(Cause.CAUSE_FILES_LOST, INPUT_LOST, true, true);
     }
-    if (wasCleaned()) {
-      return cleaned(!passed);
+    boolean cleaned = wasCleaned() || !whole.twins();
+    if (hasFolder && !site.folder.work().toFile().isDirectory()) {
+      boolean voidsPass = cleaned || end == End.SAVE || hasFailedWithoutFiles();
+      return new Trouble(Cause.CAUSE_FILES_LOST, FOLDER_LOST, true, voidsPass);
     }
-    return ofSetup ? setupLost() : null;
+    if (cleaned) {
+      return cleaned(end == End.FAILURE);
+    }
+    if (!whole.image()) {
+      return new Trouble(Cause.CAUSE_FILES_LOST, IMAGE_LOST, true, true);
+    }
+    // What goes from a setup that no other job uses is most likely this job's doing.
+    return whole.setup() || (isSetupItsOwn() && end != End.PASS) ? null : setupLost();
+  }
+
+  /** A job that always removes its own folder must not pass by the runs that this earns it. */
+  private boolean hasFailedWithoutFiles() {
+    return site.lease.getAttemptsList().stream()
+            .filter(it -> it.getFailedInDoubt() && it.getCause() == Cause.CAUSE_FILES_LOST)
+            .count()
+        > site.spec.getRetries();
   }
 
   /**

@@ -96,6 +96,14 @@ final class FailuresAtSaves {
     }
   }
 
+  void whenRead(Runnable task) {
+    if (latest.isDone()) {
+      task.run();
+    } else {
+      var _ = latest.thenRun(() -> loop.execute(task));
+    }
+  }
+
   /** The job is on its way out. */
   void hurry() {
     hurried = true;

@@ -39,11 +39,11 @@ final class FinallyScript {
   }
 
   /** Runs it, and then a task, whatever became of it. */
-  void run(Outcome outcome, int exitCode, Runnable then) {
+  void run(Outcome outcome, int exitCode, boolean skippedEveryCase, Runnable then) {
     Map<String, String> variables =
         Map.of(
             "SQUALL_OUTPUT", site.folder.output().toString(),
-            "SQUALL_OUTCOME", word(outcome, exitCode),
+            "SQUALL_OUTCOME", word(outcome, exitCode, skippedEveryCase),
             "SQUALL_EXIT_CODE", String.valueOf(exitCode));
     start(variables, site.machine.settings().finallyTime().toMillis(), then);
   }
@@ -87,7 +87,7 @@ final class FinallyScript {
     }
   }
 
-  private String word(Outcome outcome, int exitCode) {
+  private String word(Outcome outcome, int exitCode, boolean skippedEveryCase) {
     if (outcome != Outcome.OUTCOME_UNSPECIFIED) {
       return outcome.name().substring("OUTCOME_".length()).toLowerCase(Locale.ROOT);
     }
@@ -96,6 +96,9 @@ final class FinallyScript {
             .noneMatch(it -> Retries.isFailure(it, site.spec))) {
       return "skipped";
     }
-    return exitCode == 0 ? "succeeded" : "failed";
+    if (exitCode != 0) {
+      return "failed";
+    }
+    return skippedEveryCase ? "skipped" : "succeeded";
   }
 }

@@ -15,27 +15,38 @@ import squall.worker.linux.SpawnRequest;
  * Fetches an image with skopeo, which checks its digests, and unpacks it with umoci. They run as
  * the worker, with its registry's keys. See journal/images.md.
  */
-record ImageFetch(String key, String source, boolean plainHttp) implements SetupCache.Recipe {
+record ImageFetch(String key, String source, boolean plainHttp, JobUser user)
+    implements SetupCache.Recipe {
+  /** Skopeo waits for ever on a connection that stalls. Not every umoci reads layers in zstd. */
   private static final String SCRIPT =
       """
       set -e
       skopeo --insecure-policy --tmpdir "$2" copy --quiet --retry-times 3 \
-        --src-tls-verify="$3" "$1" "oci:$2/image:it"
+        --dest-compress-format gzip --src-tls-verify="$3" "$1" "oci:$2/image:it" &
+      size= idle=0
+      while kill -0 $! 2>/dev/null; do
+        sleep 0.2
+        last=$size size=$(du -sk "$2" 2>/dev/null || true)
+        [ "$size" = "$last" ] && idle=$((idle + 1)) || idle=0
+        [ $idle -lt 300 ] || { echo "No byte of the image has come for a minute."; kill -9 $!; exit 1; }
+      done
+      wait $!
       skopeo inspect "oci:$2/image:it" > facts.json
       umoci raw unpack --rootless --image "$2/image:it" root
       chmod 755 root
+      [ "$4" = false ] || chmod -R a+rX root
       """;
 
   private static final List<String> TOOLS = List.of("skopeo", "umoci");
 
-  static ImageFetch of(String image, JobInputs inputs) {
+  static ImageFetch of(String image, JobInputs inputs, JobUser user) {
     if (image.startsWith(ImageName.ARCHIVE)) {
       String input = image.substring(ImageName.ARCHIVE.length());
       String key = ImageName.ARCHIVE + inputs.digests().get(input);
-      return new ImageFetch(key, ImageName.ARCHIVE + inputs.cached(input), false);
+      return new ImageFetch(key, ImageName.ARCHIVE + inputs.cached(input), false, user);
     }
     ImageName name = ImageName.parse(image);
-    return new ImageFetch(name.source(), name.source(), name.isOnLoopback());
+    return new ImageFetch(name.source(), name.source(), name.isOnLoopback(), user);
   }
 
   /** Why a worker with this folder can run no image, or nothing if it can. */
@@ -66,9 +77,17 @@ record ImageFetch(String key, String source, boolean plainHttp) implements Setup
 
   @Override
   public SpawnRequest command(Path folder, Path tmp) {
-    SpawnRequest chore = SpawnRequest.chore(SCRIPT, source, tmp.toString(), "" + !plainHttp);
+    // All that is unpacked is the worker's, so another user must be given what the owner has.
+    boolean opened = user instanceof JobUser.Other;
+    SpawnRequest chore =
+        SpawnRequest.chore(SCRIPT, source, tmp.toString(), "" + !plainHttp, "" + opened);
     Map<String, String> variables = new HashMap<>(System.getenv());
     variables.putAll(chore.environment());
     return new SpawnRequest(chore.arguments(), variables, folder);
+  }
+
+  @Override
+  public void finish(Path folder) throws IOException {
+    ImageAccounts.add(Image.in(folder).root(), user);
   }
 }

@@ -75,7 +75,13 @@ final class JobReports {
     return report != null && CaseReports.fails(report);
   }
 
-  /** Set if this machine may be to blame for that. */
+  boolean skipAll() {
+    return report != null
+        && report.getCounts().getPassed() == 0
+        && report.getCounts().getSkipped() > 0;
+  }
+
+  /** Set if this machine may be to blame for a report that fails the job. */
   @Nullable Trouble trouble() {
     return trouble;
   }

@@ -60,7 +60,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   /** The job came to its end before we disturbed it. */
   private boolean decided;
 
-  /** Why we cut the job short, if we did. */
+  /** Why we cut the job short, or why its own end does not count. */
   private Outcome interruption = Outcome.OUTCOME_UNSPECIFIED;
 
   /** Starts the finally script while that waits for the worker's leave. */
@@ -99,7 +99,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       machine.workspace().restore();
       conditions.beforeFolder();
       site.folder.create(site.lease, files, site.inputs, output, machine.settings().user());
-      conditions.onFolder();
+      conditions.onFolder(files);
       reports.onFolder(files);
       saves.open();
       starting =
@@ -156,14 +156,11 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   void stop(Outcome reason) {
     boolean isRepeat = reason == interruption;
     wanted = false;
-    if (!decided || endWait != null) {
-      interruption = reason;
-    }
+    interruption = reason;
     if (reason != Outcome.OUTCOME_RELEASED) {
       saves.abandonUploads();
     }
     if (outputs.isStoring()) {
-      interruption = reason;
       outputs.abandon();
     } else if (endWait != null) {
       endWait.run();
@@ -218,7 +215,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
             || (e instanceof Supervisor.Stuck && site.isPastWorkersFiles())
             || machine.health().mayHaveFilledDisk(site.lease.getJobId());
     Trouble trouble = new Trouble("a job could not be started (" + why + ")", mayBeJobsDoing);
-    saves.close(false, false, () -> {});
+    saves.close(false);
     output.finish();
     machine.makeRoom();
     tidy(new Decision(end.outcome(), end.exitCode(), trouble.cause(), trouble));
@@ -241,7 +238,13 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
       decided = true;
       resultFile.look();
-      events.decided(result(decide(null, null), NO_OUTPUT));
+      Decision unchecked = decide(false, null, null);
+      AttemptResult soFar = result(unchecked, NO_OUTPUT);
+      // Until its files are checked, no pass can be recorded.
+      events.decided(
+          isPass(unchecked)
+              ? soFar.withStored(soFar.stored().toBuilder().setLacksFiles(true).build())
+              : soFar);
     }
   }
 
@@ -259,14 +262,23 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   @Override
   public void onGone(ProcessTree.Result result) {
     end = result;
-    saves.close(
-        decided,
-        isPass() && !resultFile.isLost(),
+    saves.close(decided);
+    afterSaves(
+        decided && isPass() && saves.breach() == Decision.Breach.NONE,
         () -> {
           output.finish();
           site.explainMissingMount();
           resultFile.read(this::readReports);
         });
+  }
+
+  /** Only another attempt could use the last saves, so one that may yet pass does not wait. */
+  private void afterSaves(boolean mayPass, Runnable then) {
+    if (mayPass) {
+      saves.whenReportsAreRead(then);
+    } else {
+      saves.whenPassedOn(then);
+    }
   }
 
   private void readReports() {
@@ -279,13 +291,18 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   private void checkFiles() {
     if (decided) {
-      conditions.checkFilesForExit(isPass(), this::storeOutputs);
+      conditions.checkFilesForExit(
+          isPass(), loss -> afterSaves(isPass() && !isIncomplete(), () -> storeOutputs(loss)));
     } else {
-      conclude(decide(saves.loss(), shortage()));
+      conclude(decide(saves.loss()));
     }
   }
 
-  private Decision decide(@Nullable Trouble loss, @Nullable Trouble shortage) {
+  private Decision decide(@Nullable Trouble loss) {
+    return decide(isIncomplete(), loss, shortage());
+  }
+
+  private Decision decide(boolean incomplete, @Nullable Trouble loss, @Nullable Trouble shortage) {
     return Decision.of(
         new Decision.Facts(
             decided,
@@ -293,7 +310,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
             end.exitCode(),
             isPass(),
             saves.breach(),
-            isIncomplete(),
+            incomplete,
             saves.whyUnsaved(),
             loss,
             shortage));
@@ -317,7 +334,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   private void storeOutputs(@Nullable Trouble loss) {
-    Decision decision = decide(loss, shortage());
+    Decision decision = decide(loss);
     boolean passed = isPass(decision);
     if (!wanted || !outputs.areDue(passed)) {
       conclude(decision);
@@ -328,7 +345,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     outputs.store(
         passed,
         passed && decision.exitCode() != 0,
-        () -> conclude(passed && outputs.areUnmet() ? decide(loss, shortage()) : decision));
+        () -> conclude(passed && outputs.areUnmet() ? decide(loss) : decision));
   }
 
   private boolean isPass(Decision decision) {
@@ -346,6 +363,13 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   private void conclude(Decision decision) {
+    if (decided && wanted && isPass(decision) && decision.trouble() == null) {
+      saves.discard();
+    }
+    saves.whenPassedOn(() -> windUp(decision));
+  }
+
+  private void windUp(Decision decision) {
     if (decision.trouble() != null) {
       output.note(decision.trouble().what() + ".");
       machine.makeRoom();
@@ -376,9 +400,17 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private void runFinally(Decision decision) {
 
     finallyScript.run(
-        interruption == Outcome.OUTCOME_UNSPECIFIED ? decision.outcome() : interruption,
-        decision.exitCode(),
-        () -> afterFinally(decision));
+        told(decision), decision.exitCode(), reports.skipAll(), () -> afterFinally(decision));
+  }
+
+  private Outcome told(Decision decision) {
+    if (interruption != Outcome.OUTCOME_UNSPECIFIED) {
+      return interruption;
+    }
+    Trouble trouble = decision.trouble();
+    return trouble != null && trouble.voidsPass() && isPass(decision)
+        ? Outcome.OUTCOME_FAILED
+        : decision.outcome();
   }
 
   private void afterFinally(Decision decision) {
@@ -426,7 +458,9 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
           if (decided) {
             events.decided(result);
           }
-          machine.supervisor().remove(site.folder.root(), () -> onEnd.accept(result));
+          machine
+              .supervisor()
+              .remove(site.folder.root(), () -> conditions.close(() -> onEnd.accept(result)));
         });
   }
 }

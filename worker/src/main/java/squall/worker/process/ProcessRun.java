@@ -165,7 +165,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     if (name.isEmpty()) {
       setUp();
     } else {
-      ImageFetch fetch = ImageFetch.of(name, inputs);
+      ImageFetch fetch = ImageFetch.of(name, inputs, machine.settings().user());
       imageFetch = machine.setups().join(fetch.key(), fetch, newOutput(), imageUser, false);
     }
   }
@@ -176,7 +176,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       return;
     }
     boolean alone = needsOwnSetup();
-    String key = alone ? lease.getJobId() + " " + lease.getEpoch() : lease.getSetupKey();
+    // The lease's key is that of the whole sweep, whose rows may each have another image.
+    String shared = lease.getSetupKey() + " " + (imageFetch == null ? "" : imageFetch.key());
+    String key = alone ? lease.getJobId() + " " + lease.getEpoch() : shared;
     var script = new SetupScript(machine, lease.getSpec(), files, image);
     setup = machine.setups().join(key, script, newOutput(), this, alone);
   }
@@ -195,7 +197,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
     events.starting();
     JobSite site = new JobSite(machine, lease, output, inputs, setupFolder, image);
-    launch = new Launch(site, files, new Conditions(site, setup), events, this::end);
+    launch = new Launch(site, files, new Conditions(site, setup, imageFetch), events, this::end);
     launch.start();
   }
 

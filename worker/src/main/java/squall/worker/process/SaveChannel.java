@@ -64,6 +64,10 @@ final class SaveChannel
 
   private boolean mustGo;
   private boolean answered;
+
+  /** It has saved since its signal, whether or not that save counts. */
+  private boolean reacted;
+
   private boolean sealed;
   private boolean savedAfterSeal;
   private boolean droppedForShortage;
@@ -96,7 +100,9 @@ final class SaveChannel
     return withSignal(
         signal -> {
           mustGo = true;
-          if (request == null || request.isOverdue()) {
+          if (request != null && mayHaveSeenSaverEnd(request)) {
+            owner.handBack();
+          } else if (request == null || request.isOverdue()) {
             // The worker stops the job when its save time is over.
             findAndSend(signal, Integer.MAX_VALUE, SEARCHES, owner::handBack);
           }
@@ -171,11 +177,14 @@ final class SaveChannel
     if (request == null) {
       return mustGo;
     }
-    boolean ignored = request.isOverdue() && !answered && !mustGo;
     boolean failedByItself =
         end.outcome() != Outcome.OUTCOME_UNSPECIFIED
-            || (!isPass && request.wentToTheCommand() && !request.killedTheSaver());
-    return !(ignored && failedByItself);
+            || (!isPass && !request.isSignalsCode(end.exitCode()));
+    return !(isIgnored(request) && failedByItself);
+  }
+
+  private boolean isIgnored(SaveRequest sent) {
+    return sent.isOverdue() && !reacted && !mustGo;
   }
 
   /** Takes the last save. */
@@ -213,8 +222,8 @@ final class SaveChannel
     }
   }
 
-  /** Runs a task once no save is on its way. Call it when the job's processes are gone. */
-  void close(boolean byItself, boolean isPass, Runnable then) {
+  /** Call it when the job's processes are gone. */
+  void close(boolean byItself) {
     seal();
     if (file != null) {
       file.close();
@@ -222,12 +231,23 @@ final class SaveChannel
     settleAnswers();
     SaveNotes.about(breach, byItself ? Cause.CAUSE_UNSPECIFIED : whyUnsaved(), site.spec)
         .ifPresent(site.output::note);
-    if (byItself && isPass && breach == Decision.Breach.NONE) {
-      held.dropAll();
-      uploads.abandon();
-    }
     uploads.hurry();
-    held.whenEmpty(then);
+  }
+
+  /** Runs a task once no save is held. Call it after {@link #close}, like the next two. */
+  void whenPassedOn(Runnable task) {
+    held.whenEmpty(task);
+  }
+
+  /** Runs a task once no save has the job's reports still to read. */
+  void whenReportsAreRead(Runnable task) {
+    failures.whenRead(task);
+  }
+
+  /** The job has passed, so nothing will resume from them. */
+  void discard() {
+    held.dropAll();
+    uploads.abandon();
   }
 
   @Override
@@ -257,10 +277,14 @@ final class SaveChannel
     } else if (data.bytes()
         > (isLarge ? Limits.STORED_CHECKPOINT_BYTES : Limits.CHECKPOINT_BYTES)) {
       onBreach(Decision.Breach.TOO_LARGE);
-    } else if (request != null && request.isOverdue() && mayHaveSeenSaverEnd(request)) {
+    } else if (request != null && (mayHaveSeenSaverEnd(request) || isPastTheAnswer())) {
+      reacted = true;
+      sealed = true;
+      site.output.noteOnce(SaveNotes.PAST_ANSWER);
       endRequest();
     } else {
       answered = request != null && request.isSent();
+      reacted |= answered;
       long ranMs = tree == null ? 0 : tree.ranMs();
       hold(new HeldSaves.Save(data, loop.nowMs(), ranMs, answered, failures.forSave(tree)));
       // This save may have been under way already, so a save time that was asked for is kept.
@@ -269,6 +293,11 @@ final class SaveChannel
         endRequest();
       }
     }
+  }
+
+  /** The one save that was to count has been replaced, by one that may record a test cut short. */
+  private boolean isPastTheAnswer() {
+    return requireNonNull(file).renamesSinceAsked() > 1;
   }
 
   @Override
@@ -283,12 +312,17 @@ final class SaveChannel
   @Override
   public void onSignalling() {
     requireNonNull(file).catchUp();
+    file.awaitAnswer(site.spec.getSaveTimeMs() == 0);
   }
 
+  /** Those above a saver that ignored its signal run on, since they pass on its failure. */
   @Override
   public void onSaverEnded() {
-    seal();
-    endRequest();
+    requireNonNull(file).catchUp();
+    if (!isIgnored(requireNonNull(request))) {
+      seal();
+      endRequest();
+    }
   }
 
   @Override
@@ -298,12 +332,13 @@ final class SaveChannel
       endRequest();
     } else {
       noteUnanswered();
+      file.awaitAnswer(true);
       requireNonNull(request).letJobRunOn();
     }
   }
 
-  private static boolean mayHaveSeenSaverEnd(SaveRequest overdue) {
-    return !overdue.wentToTheCommand() && overdue.hasSaverEnded();
+  private static boolean mayHaveSeenSaverEnd(SaveRequest sent) {
+    return sent.isOverdue() && !sent.wentToTheCommand() && sent.hasSaverEnded();
   }
 
   private void endRequest() {

@@ -10,6 +10,9 @@ final class SaveNotes {
   static final String BESIDE_TERM =
       "a checkpoint was dropped, as the worker was told to stop before it was a second old.";
 
+  static final String PAST_ANSWER =
+      "a checkpoint was dropped, as it may have come after the job's answer to its checkpoint"
+          + " signal. Save once and exit, or give a --save-time.";
   static final String STILL_OPEN =
       "a checkpoint was dropped, as a process still had it open for writing. Close it before"
           + " the rename, and let no child inherit it.";

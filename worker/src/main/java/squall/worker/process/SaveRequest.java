@@ -82,9 +82,9 @@ final class SaveRequest {
     pipes.forEach(Descriptor::close);
   }
 
-  /** Whether it did not want the signal after all. */
-  boolean killedTheSaver() {
-    return diedOf(saver.signal());
+  /** Whether that exit code tells of a death by the signal. Wrappers pass it on. */
+  boolean isSignalsCode(int exitCode) {
+    return exitCode == 128 + saver.signal().number();
   }
 
   /** Whether it is known to have ended of its own accord. */

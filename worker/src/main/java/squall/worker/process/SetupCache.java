@@ -36,6 +36,9 @@ final class SetupCache {
 
     /** Not for the event loop. */
     SpawnRequest command(Path folder, Path tmp) throws IOException;
+
+    /** Follows a command that has succeeded. Not for the event loop. */
+    default void finish(Path folder) throws IOException {}
   }
 
   /** A job that needs a setup folder. */
@@ -129,9 +132,6 @@ final class SetupCache {
     /** Those who wait for a check of the folder that has not begun. */
     private List<Consumer<Boolean>> askers = new ArrayList<>();
 
-    /** A job has come to its end and left the folder whole. */
-    private boolean outlastedAJob;
-
     private long scriptEndedMs = Long.MAX_VALUE;
     private boolean swept;
     private boolean checking;
@@ -145,6 +145,10 @@ final class SetupCache {
       this.recipe = recipe;
       this.output = output;
       name = recipe.name();
+    }
+
+    String key() {
+      return key;
     }
 
     private void add(User user) {
@@ -167,20 +171,6 @@ final class SetupCache {
     void check(Consumer<Boolean> then) {
       askers.add(then);
       checkIfAsked();
-    }
-
-    /**
-     * Finds out whether the folder has lost something that puts a job's end in doubt. Any loss does
-     * so for a pass. It excuses a failure only if it cannot be what these jobs always do.
-     */
-    void checkAfterJob(boolean passed, Consumer<Boolean> inDoubt) {
-      check(
-          whole -> {
-            outlastedAJob |= whole;
-            inDoubt.accept(
-                !whole
-                    && (passed || outlastedAJob || wasCleaned() || !folder.toFile().isDirectory()));
-          });
     }
 
     private void checkIfAsked() {
@@ -317,6 +307,7 @@ final class SetupCache {
 
     private Optional<Manifest> record() {
       try {
+        requireNonNull(recipe).finish(folder);
         return Optional.of(Manifest.of(folder));
       } catch (IOException e) {
         output.note("the setup folder could not be kept: " + e.getMessage() + ".");

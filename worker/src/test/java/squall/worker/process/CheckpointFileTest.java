@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Checkpoint;
+import squall.api.JobSpec;
 import squall.api.Limits;
 
 /** Only a rename is a save. */
@@ -91,6 +92,18 @@ class CheckpointFileTest extends Bench {
   @Test
   void aJobThatFailsOnlyForItsResultDataKeepsItsLastSave() throws Exception {
     Job job = start(script(SAVE + "echo junk > $SQUALL_RESULT; save last"));
+    assertThat(job.end().outcome()).isEqualTo(OUTCOME_FAILED);
+    assertThat(job.saves).containsExactly("last");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatFailsOnlyForItsReportOrItsOutput(boolean byReport) throws Exception {
+    JobSpec.Builder spec = JobSpec.newBuilder();
+    Job job =
+        start(
+            script(SAVE + "save last")
+                .setSpec(byReport ? spec.addReports("tap:-") : spec.addOutputs("absent")));
     assertThat(job.end().outcome()).isEqualTo(OUTCOME_FAILED);
     assertThat(job.saves).containsExactly("last");
   }

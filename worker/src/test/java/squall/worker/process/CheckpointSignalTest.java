@@ -173,6 +173,38 @@ class CheckpointSignalTest extends Bench {
     assertThat(job.saves).containsExactly("periodic", "last");
   }
 
+  /** The runner is held, so that it finds the answer already replaced. */
+  @ParameterizedTest
+  @ValueSource(strings = {"$SQUALL_CHECKPOINT.new", "new", "$TMPDIR/new"})
+  void aSaveAfterTheAnswerNeverCounts(String draft) throws Throwable {
+    String save = "save() { printf $1 > %1$s; mv %1$s $SQUALL_CHECKPOINT; }; ".formatted(draft);
+    String answer = "echo heard; " + AWAITS_GO + "; save last; save wrong; : > $DIR/ended";
+    Job job = ready(save + "trap '" + answer + "' USR1; sh $DIR/test & wait; wait", spec("USR1"));
+    job.run.askToSave();
+    job.saying("heard");
+    withRunnerHeld(() -> outside("touch go; until [ -e ended ]; do sleep 0.02; done"));
+    assertThat(job.end().output()).contains("Save once and exit");
+    assertThat(job.saves).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "timeout 99 sh $DIR/deaf, 7, true",
+    "sh $DIR/deaf; code=$?; sleep 0.6; exit $code, 7, true",
+    "timeout 99 sh $DIR/deaf, 0, false",
+    "timeout 99 sh $DIR/deaf, 138, false"
+  })
+  void belowAWrapperOnlyAFailureStandsAfterAnIgnoredSlice(String wrapper, int code, boolean stands)
+      throws Exception {
+    Files.writeString(dir.resolve("deaf"), "trap : USR1; " + AWAITS_GO + "; exit " + code);
+    Job job = ready(wrapper, spec("USR1"));
+    job.run.askToSaveOrRunOn(0);
+    job.saying("did not save");
+    outside("touch go");
+    assertThat(job.end().exitCode()).isEqualTo(code);
+    assertThat(job.decided != null).isEqualTo(stands);
+  }
+
   @Test
   void anAnswerInPlaceFailsTheJob() throws Exception {
     Job job = ready("trap 'echo > $SQUALL_CHECKPOINT' USR1; sh $DIR/test & wait", spec("USR1"));

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Attempt;
 import squall.api.File;
 import squall.api.JobSpec;
@@ -70,6 +72,22 @@ class ScriptsTest extends Bench {
     AttemptResult ending = run(withSetup("true", download + " | tar -x"));
     assertThat(ending.outcome()).isEqualTo(OUTCOME_SETUP_FAILED);
     assertThat(ending.output()).contains("code 18");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cp /absent .\ntouch made", "false; true", "x=$(false; true)"})
+  void aSetupFailsIfAStepInItsMiddleDoes(String setup) throws Exception {
+    assertThat(run(withSetup("true", setup)).outcome()).isEqualTo(OUTCOME_SETUP_FAILED);
+    assertThat(run(withSetup("true", "false || true\n[ -e x ] && rm x\ntrue")).succeeded())
+        .isTrue();
+  }
+
+  @Test
+  void finallyIsToldOfASuiteThatSkippedEveryCase() throws Exception {
+    JobSpec.Builder spec =
+        JobSpec.newBuilder().setFinallyScript("echo $SQUALL_OUTCOME > $DIR/told");
+    run(script("echo 1..1; echo 'ok # skip no drive'").setSpec(spec.addReports("tap:-")));
+    assertThat(read("told")).isEqualTo("skipped\n");
   }
 
   @Test

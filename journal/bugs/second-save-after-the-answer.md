@@ -1,0 +1,13 @@
+# A second save was taken for the answer to a checkpoint signal
+
+runner-2. Found by a model that tested the worker.
+
+**How it showed.** A handler saved and called `sys.exit`. unittest took that for a test's error and saved again. 8 of 8 sound suites failed after a reclaim.
+
+**Cause.** The worker read only the newest file, however many renames had come since the signal.
+
+**Fix.** It counts the renames, after the read too, and drops the save if there were two. The first is read with no rest. The kernel merges like events that follow each other, so the worker also watches the old checkpoint and the folders that drafts come from, whose events keep two renames apart. A job's first two saves can still merge if both drafts lie in a subfolder.
+
+**Test.** `CheckpointSignalTest.aSaveAfterTheAnswerNeverCounts`.
+
+**Cost.** Such a job may resume from the save before its answer. Its output says so.
