@@ -39,7 +39,7 @@ final class SnapshotReceiver {
   /** The sender leads in the current term. */
   void receive(String from, Envelope message) {
     if (room.waits(seat.group) || (receiving && seat.site.storeStopped())) {
-      // The leader sends it again, or learns from a pulse that it must wait.
+      // The leader asks again, or learns from a pulse that it must wait.
       return;
     }
     Chunk chunk = message.getChunk();
@@ -66,7 +66,10 @@ final class SnapshotReceiver {
       return;
     }
     idleMs = 0;
-    boolean next = chunk.getSequence() == expected;
+    boolean next = chunk.getQuestion() == 0 && chunk.getSequence() == expected;
+    if (chunk.getSequence() > expected) {
+      ack.setGapAtQuestion(chunk.getQuestion());
+    }
     if (next) {
       stage(pieces.join(chunk));
     }

@@ -13,13 +13,14 @@ import squall.replication.wire.ChunkAck;
 
 /**
  * Streams a {@link Snapshot} to one follower. Chunks are read on a disk loop, within a window and
- * the server's rate, and sent again if the follower stops acknowledging them.
+ * the server's rate. They are sent again only if the follower reports a gap: a small question
+ * follows them on their stream once acknowledgements stop, since those may only be slow.
  */
 final class SnapshotSender {
   private static final int AT_ONCE = 3;
   private static final int WINDOW_CHUNKS = 8;
   private static final int CHUNK_BYTES = 256 << 10;
-  private static final long RESEND_MS = 1000;
+  private static final long ASK_MS = 1000;
   private static final long GIVE_UP_MS = 60_000;
 
   private final ReplicaContext seat;
@@ -38,6 +39,10 @@ final class SnapshotSender {
   private boolean mayRead;
 
   private int sequence;
+
+  /** Raised by each repeat, so that the questions which were ahead of it cause no other. */
+  private int question = 1;
+
   private long idleMs;
   private long sentBytes;
   private boolean closed;
@@ -80,14 +85,19 @@ final class SnapshotSender {
       idleMs = 0;
       readNext();
     }
+    if (ack.getGapAtQuestion() == question) {
+      question++;
+      unacknowledged.forEach(this::send);
+    }
     return ack.getOver();
   }
 
   /** Says whether to go on. */
   boolean tick() {
     idleMs += PULSE_MS;
-    if (idleMs % RESEND_MS == 0) {
-      unacknowledged.forEach(this::send);
+    if (idleMs % ASK_MS == 0 && !unacknowledged.isEmpty()) {
+      Chunk.Builder ask = Chunk.newBuilder().setTransfer(transfer).setSequence(sequence);
+      seat.send(to, Traffic.BULK, seat.envelope().setChunk(ask.setQuestion(question)));
     }
     return idleMs < GIVE_UP_MS;
   }
