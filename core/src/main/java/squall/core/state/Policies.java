@@ -143,8 +143,7 @@ public final class Policies {
     boolean plain = policy.getWeight() <= 1 && policy.getMaxRunning() == 0 && !policy.getHeld();
     queue.policy = plain && policy.getQueuePrefix().isEmpty() ? null : policy;
     if (!policy.getQueuePrefix().equals(before.getQueuePrefix())) {
-      meter.file();
-      queues.assignTeams();
+      queues.assignTeams(meter::settle);
     }
     if (policy.getMaxRunning() == 0) {
       queue.permits = null;

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.Footprints;
 import squall.core.model.PoolKeys;
@@ -69,7 +70,7 @@ public final class Queues {
       }
     }
     image.getLanesList().forEach(this::add);
-    assignTeams();
+    assignTeams(_ -> {});
   }
 
   void save(Image.Builder image) {
@@ -164,18 +165,20 @@ public final class Queues {
   }
 
   /** After a team's prefix has changed: moves queues to their teams, with their running jobs. */
-  void assignTeams() {
+  void assignTeams(Consumer<List<QueueState>> beforeMoving) {
     teams.clear();
     queues.values().stream()
         .filter(team -> !team.queuePrefix().isEmpty())
         .forEach(team -> teams.put(team.queuePrefix(), team));
-    for (QueueState queue : List.copyOf(queues.values())) {
-      QueueState team = TeamKeys.teamOf(queue.name, teams);
-      if (!Objects.equals(team, queue.team)) {
-        countInTeam(queue, -queue.running, -queue.runningSlots, false);
-        queue.team = team;
-        countInTeam(queue, queue.running, queue.runningSlots, false);
-      }
+    List<QueueState> moving =
+        queues.values().stream()
+            .filter(queue -> !Objects.equals(TeamKeys.teamOf(queue.name, teams), queue.team))
+            .toList();
+    beforeMoving.accept(moving);
+    for (QueueState queue : moving) {
+      countInTeam(queue, -queue.running, -queue.runningSlots, false);
+      queue.team = TeamKeys.teamOf(queue.name, teams);
+      countInTeam(queue, queue.running, queue.runningSlots, false);
     }
   }
 

@@ -2,6 +2,7 @@ package squall.core.state;
 
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ public final class SlotMeter {
   private final ApplyContext now;
   private final AttemptClock clock;
   private final Queues queues;
+  private final StartedJobs started;
 
   private final UsagePeriods hours;
   private final UsagePeriods days;
@@ -53,7 +55,8 @@ public final class SlotMeter {
   private long hour;
   private long readMs;
 
-  SlotMeter(Store store, ApplyContext now, Queues queues, StoredMeter stored) {
+  SlotMeter(Store store, ApplyContext now, Queues queues, StartedJobs started, StoredMeter stored) {
+    this.started = started;
     this.now = now;
     this.queues = queues;
 
@@ -119,8 +122,22 @@ public final class SlotMeter {
       file();
     }
     long untilMs = now.clockMs - Math.min(now.leaseMs + ApplyContext.TICK_MS, LONGEST_DOUBT_MS);
-    for (QueueState queue : queues.all()) {
-      long soFar = queue.runningSlots * untilMs - queue.startedSlotMs;
+    advance(queues.all(), untilMs);
+  }
+
+  /** Charges these queues' running attempts up to now, as it must before they change teams. */
+  void settle(Collection<QueueState> moving) {
+    if (now.format >= 10) {
+      advance(moving, now.clockMs);
+    }
+    file();
+  }
+
+  private void advance(Iterable<QueueState> some, long untilMs) {
+    Map<String, Long> early = now.format >= 10 ? slotMsBeforeStarts(untilMs) : Map.of();
+    for (QueueState queue : some) {
+      long soFar =
+          queue.runningSlots * untilMs - queue.startedSlotMs + early.getOrDefault(queue.name, 0L);
       if (soFar > queue.advanceSlotMs && !queue.isTeam && !PoolKeys.isPool(queue.name)) {
         add(queue, soFar - queue.advanceSlotMs);
         queue.advanceSlotMs = soFar;
@@ -128,8 +145,24 @@ public final class SlotMeter {
     }
   }
 
-  /** Moves what it holds to the store, as it must before a queue changes its team. */
-  void file() {
+  /** By queue: what its sums would take off for the attempts that began after a time. */
+  private Map<String, Long> slotMsBeforeStarts(long sinceMs) {
+    Map<String, Long> early = new HashMap<>();
+    started.forEachWithin(
+        Column.STARTED_CLOCK_MS,
+        sinceMs + 1,
+        Long.MAX_VALUE,
+        job -> {
+          if (job.isRunning()) {
+            early.merge(
+                job.batch.queue(), (job.startedClockMs() - sinceMs) * job.slots(), Long::sum);
+          }
+        });
+    return early;
+  }
+
+  /** Moves what it holds to the store. */
+  private void file() {
     if (!unfiled.isEmpty()) {
       List<UsageEntry> entries = unfiled();
       hours.add(hour, entries);

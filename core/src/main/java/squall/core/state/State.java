@@ -95,7 +95,7 @@ public final class State {
     families = new Families(batches);
     queues = new Queues(store, now, image);
     timers = new Timers(batches.started(), now);
-    meter = new SlotMeter(store, now, queues, image.getMeter());
+    meter = new SlotMeter(store, now, queues, batches.started(), image.getMeter());
     records = new Records(store);
     journal = new CompletionLog(store, image.getTotals().getEnded() - image.getUnlisted());
     pruner = new CompletionLogPruner(store, journal, image.getPruning());

@@ -81,6 +81,36 @@ class UsageTest {
   }
 
   @Test
+  void timeStaysWithTheTeamThatAQueueThenHad() {
+    fleet.add(1, 4);
+    cluster.call(
+        cluster.front(1).fleets()::setTeam,
+        SetTeamRequest.newBuilder().setName("old").setQueuePrefix("q").build());
+    fleet.submit(job("q", 50_000), 4);
+    cluster.advance(40_000);
+    cluster.call(
+        cluster.front(1).fleets()::removeTeam,
+        RemoveTeamRequest.newBuilder().setName("old").build());
+    cluster.advance(15_000);
+
+    List<UsageRow> rows = usage(UsageBy.USAGE_BY_TEAM);
+    assertThat(rows).map(UsageRow::getName).containsExactly("old", "q");
+    assertThat(rows.getFirst().getSlotSeconds()).isCloseTo(160, within(4.0));
+    assertThat(rows.getLast().getSlotSeconds()).isCloseTo(40, within(4.0));
+  }
+
+  @Test
+  void aLongAttemptCountsThoughYoungOnesRunBesideIt() {
+    fleet.add(1, 32);
+    fleet.submit(job("q", 600_000), 1);
+    cluster.advance(60_000);
+    fleet.submit(job("q", 600_000).setSlots(1), 31);
+    cluster.advance(25_000);
+
+    assertThat(slotSeconds()).isBetween(52.0, 56.0);
+  }
+
+  @Test
   void aCancelledAttemptCountsUntilItsCancel() {
     fleet.add(1, 2);
     String id = fleet.submit(job("q", 100_000), 1).getFirst();
