@@ -105,6 +105,24 @@ class JoiningTest(FaultTest):
         cluster.stop("a")
         becomes(cluster, "bcd")
 
+    def test_a_replaced_server_asks_those_that_it_knew_though_its_first_has_died(self) -> None:
+        cluster = self.quick_cluster()
+        token = cluster.join_token()
+        cluster.names = "c"
+        late = cluster.join("d", token, env=QUICK)
+        awaits_vacancy(late)
+        cluster.stop("c")
+        becomes(cluster, "abd")
+        awaits_vacancy(cluster.join("e", token, env=QUICK))
+        late.send(signal.SIGSTOP)
+        becomes(cluster, "abe")
+        late.send(signal.SIGCONT)
+        until(lambda: not (cluster.home / "d/data").exists(), 60, "d is a spare again")
+
+        cluster.stop("e")
+
+        becomes(cluster, "abd")
+
     @KnownIssue("replaced-server-knows-nobody", "it becomes a spare")
     def test_a_replaced_server_whose_peers_are_all_gone_is_the_next_spare(self) -> None:
         cluster = self.quick_cluster()

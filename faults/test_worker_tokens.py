@@ -29,7 +29,7 @@ class ConfinedTest(WorkerTest):
         self.assertEqual("", self.read_successor(self.host.folder))
 
     def read_successor(self, folder: Path) -> str:
-        """What a running job sees of a rotation, in which a draft is renamed to the token's file."""
+        """What a running job sees of a rotation, in which a draft replaces the token."""
         file, draft = folder / "worker.token", folder / "worker.token.new"
         file.write_text(self.one.worker_token)
         self.worker("--token-file", file)

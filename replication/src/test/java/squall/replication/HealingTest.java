@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.replication.SimCluster.Box;
 
 /** Spares fill vacancies, and dead servers are retired, with no operator. */
@@ -43,6 +44,45 @@ class HealingTest {
     assertThat(admitted(cluster, a, first, 3)).isTrue();
     assertThat(admitted(cluster, cluster.box("b"), first, 3)).as("a repeat").isTrue();
     assertThat(cluster.admit(cluster.box("b"), second, 3)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aVacancyGoesToItsOwnZoneIfASpareWaitsThere(boolean oneWaits) {
+    SimCluster cluster = new SimCluster(1, List.of("x", "y", "z"), 2, 3, Tuning.TINY);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+    Box a = cluster.box("a");
+    Box other = cluster.newBox("x");
+    Box own = cluster.newBox("z");
+    cluster.box("c").losePower();
+
+    for (int second = 0; second < SILENCE_MS / 1_000 + 8; second++) {
+      cluster.world.runFor(1_000);
+      for (Box spare : oneWaits ? List.of(other, own) : List.of(other)) {
+        cluster.admit(a, spare, 3);
+      }
+    }
+
+    assertThat(names(a)).contains(oneWaits ? own.name : other.name).hasSize(4);
+  }
+
+  @Test
+  void aServerThatWasReplacedIsAdmittedAgainWithTheSameKey() {
+    SimCluster cluster = SimCluster.of(3, 2, 3);
+    Box a = cluster.box("a");
+    Box first = cluster.newBox("");
+    Box dying = cluster.box("c");
+    for (Box spare : List.of(first, cluster.newBox(""), first)) {
+      dying.losePower();
+      dying.host.disk().wipe();
+      cluster.world.runFor(SILENCE_MS + 1_000);
+      assertThat(admitted(cluster, a, spare, 3)).isTrue();
+      spare.start();
+      cluster.within(20_000, () -> names(a).equals(List.of("a", "b", spare.name)));
+      dying = spare;
+    }
+    assertThat(cluster.settle().problems()).isEmpty();
   }
 
   @Test

@@ -90,13 +90,15 @@ final class JoinOptions {
   }
 
   /** Only a spare reads its token, so a member outlives that file. */
-  ConnectionSettings connection() throws IOException {
+  ConnectionSettings connection(List<String> moreUrls) throws IOException {
     if (tokenFile == null) {
       throw CliException.usage(
           "Give --token-file FILE. 'squall token create NAME --role join' makes the token.");
     }
     return new ConnectionSettings(
-        servers(),
+        Stream.concat(servers().stream(), moreUrls.stream().map(ServerUrl::parse))
+            .distinct()
+            .toList(),
         AccessToken.parse(Files.readString(tokenFile)),
         caFile != null ? caFile : terminal.variable("SQUALL_CA_FILE").map(Path::of).orElse(null));
   }

@@ -70,7 +70,7 @@ final class ServerCommand implements Callable<Integer> {
     while (!server.superseded()) {
       Thread.sleep(WATCH);
     }
-    folder.supersede();
+    folder.supersede(server.othersUrls());
     server.restart("A spare took this server's place while it was silent");
   }
 

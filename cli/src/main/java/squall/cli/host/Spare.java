@@ -64,7 +64,7 @@ final class Spare {
       checkStillAt(Addresses.ofUrl(config.self()));
       return config;
     }
-    ConnectionSettings connection = join.connection();
+    ConnectionSettings connection = join.connection(folder.knownUrls());
     Server self = describe();
     // Whatever could stop the start comes first, so that no vacancy is taken in vain.
     ServerConfig trial = options.over(folder.trialSettings(self), folder.root());

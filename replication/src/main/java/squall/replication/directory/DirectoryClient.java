@@ -26,6 +26,9 @@ import squall.replication.wire.Listing;
  * that callers can tell which is worth trying again.
  */
 public final class DirectoryClient {
+  /** Spares ask once a second. */
+  private static final long OWN_ZONES_TURN_MS = 5_000;
+
   private static final long TIMEOUT_MS = 10_000;
   private static final long GREETING_MS = 1000;
   private static final long DROP_MS = 8000;
@@ -99,7 +102,7 @@ public final class DirectoryClient {
       Server spare, String key, String proof, int size, long silentMs, Consumer<Answer> callback) {
     List<String> silent =
         roster.names().stream()
-            .filter(name -> roster.absentMs(name) >= silentMs)
+            .filter(name -> roster.absentMs(name) >= silentMs + yieldsMs(spare, name))
             .filter(name -> !roster.lost(name))
             .sorted(Comparator.comparingLong(roster::absentMs).reversed())
             .toList();
@@ -115,6 +118,17 @@ public final class DirectoryClient {
     } catch (Refusal refusal) {
       callback.accept(new Answer.Refused(String.valueOf(refusal.getMessage())));
     }
+  }
+
+  /** A spare that would crowd its zone lets those of the silent server's zone go first. */
+  private long yieldsMs(Server spare, String silent) {
+    List<Listing> servers = roster.directory().getServersList();
+    List<String> ofItsZone =
+        servers.stream()
+            .filter(server -> !server.getLeaving() && server.getZone().equals(spare.zone()))
+            .map(Listing::getName)
+            .toList();
+    return ofItsZone.isEmpty() || ofItsZone.contains(silent) ? 0 : OWN_ZONES_TURN_MS;
   }
 
   private Listing.Builder listing(Server server, String key) {

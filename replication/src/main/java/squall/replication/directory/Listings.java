@@ -84,8 +84,12 @@ final class Listings {
   static void join(Directory.Builder next, DirectoryChange.Join join) throws Refusal {
     Listing spare = join.getServer();
     String key = spare.getKeys(0);
+    // A server that was only superseded may have no other key. Entries of 0.4.0 have no proof.
+    Standing standing = standing(next, key);
     require(
-        standing(next, key) == Standing.WELCOME, "A server with this key has left the cluster.");
+        standing == Standing.WELCOME
+            || (standing == Standing.SUPERSEDED && !spare.getJoinProof().isEmpty()),
+        "A server with this key has left the cluster.");
     List<Listing.Builder> staying =
         next.getServersBuilderList().stream().filter(server -> !server.getLeaving()).toList();
     Predicate<Listing.Builder> there = server -> sameAddress(server.build(), spare);

@@ -19,6 +19,7 @@ import squall.platform.real.LibraryFolder;
 import squall.platform.real.RealPlatform;
 import squall.replication.Cluster;
 import squall.replication.Node;
+import squall.replication.Server;
 import squall.server.Front;
 import squall.server.FrontConfig;
 import squall.server.Thresholds;
@@ -142,6 +143,14 @@ public final class SquallServer {
   /** Whether a spare has taken this server's place, and others hold all that it had. */
   public boolean superseded() {
     return node.superseded();
+  }
+
+  /** Of the other servers, as last heard. */
+  public List<String> othersUrls() {
+    return node.listed().stream()
+        .filter(server -> !server.name().equals(node.self()))
+        .map(Server::url)
+        .toList();
   }
 
   /** Runs this process's command again in its place. */

@@ -19,17 +19,15 @@ import squall.server.host.security.Authority;
 
 /** The folder of `server --join`: empty while its machine is a spare, and then a server's. */
 public final class SpareFolder {
-  /** Says that all else here is to be deleted. */
+  /** Says that the server here is to be deleted. */
   private static final String SUPERSEDED = "superseded";
 
+  /** The URLs that a superseded server last knew. */
+  private static final String KNOWN = "known-servers";
+
+  /** Certificates stay, since they may be the operator's. A join replaces its own. */
   private static final List<String> WRITTEN =
-      List.of(
-          ServerFolder.CONFIG,
-          ServerFolder.CERTIFICATE,
-          ServerFolder.KEY,
-          ServerFolder.TRUSTED,
-          ServerFolder.DATA,
-          SUPERSEDED);
+      List.of(ServerFolder.CONFIG, ServerFolder.DATA, SUPERSEDED);
 
   /** Signs of data that a join must not bury. */
   private static final Set<String> IN_USE =
@@ -90,8 +88,16 @@ public final class SpareFolder {
     folder.writeSettings(server, reply.getConfig());
   }
 
+  /** Those that it knew when it was last a server, as --join may name only dead ones by now. */
+  public List<String> knownUrls() throws IOException {
+    return Files.exists(root().resolve(KNOWN))
+        ? Files.readAllLines(root().resolve(KNOWN))
+        : List.of();
+  }
+
   /** The next start is that of a spare again. */
-  public void supersede() throws IOException {
+  public void supersede(List<String> knownUrls) throws IOException {
+    PrivateFiles.write(root().resolve(KNOWN), String.join("\n", knownUrls));
     PrivateFiles.write(folder.root().resolve(SUPERSEDED), "");
   }
 }
