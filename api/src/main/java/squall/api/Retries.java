@@ -26,6 +26,11 @@ public final class Retries {
 
   /** After such an attempt, a skip is one more failure. */
   public static boolean isFailure(Attempt attempt, JobSpec spec) {
-    return attempt.getFailedInDoubt() || usesOne(attempt, spec);
+    return attempt.getFailedInDoubt() || failedBeforeRelease(attempt) || usesOne(attempt, spec);
+  }
+
+  /** It was handed back, which uses no retry, but some of its cases had failed by then. */
+  public static boolean failedBeforeRelease(Attempt attempt) {
+    return attempt.getOutcome() == Outcome.OUTCOME_RELEASED && attempt.hasFailedCases();
   }
 }

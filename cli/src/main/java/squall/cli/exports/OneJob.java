@@ -66,13 +66,21 @@ public record OneJob(Job job, RoaringBitmap all, List<String> columns) implement
   }
 
   @Override
+  public RoaringBitmap cancelledAfterFailure(RoaringBitmap among) {
+    return itIf(job.hasFailureBeforeCancel(), among);
+  }
+
+  @Override
   public String sweep() {
     return Ids.sweepOf(job.getId());
   }
 
   @Override
   public RoaringBitmap failedAfter(String newer, RoaringBitmap among) {
-    return itIf(job.getResult().getFailedAfterList().contains(newer), among);
+    return itIf(
+        job.getResult().getFailedAfterList().contains(newer)
+            || job.getFailureBeforeCancel().getFailedAfterList().contains(newer),
+        among);
   }
 
   /** All states but one have a count of the same name. */

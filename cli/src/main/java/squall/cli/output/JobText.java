@@ -29,6 +29,7 @@ public final class JobText {
         + aside(
             job.getState() == JobState.JOB_STATE_FAILED ? ending(job) : "",
             job.getProvisionalFailure() ? "provisional failure" : "",
+            job.hasFailureBeforeCancel() ? "after a failure" : "",
             job.hasWaiver() ? "waived" : "",
             job.getResult().getSkipped() ? "skipped" : "",
             job.getFlaky() ? "flaky" : "",

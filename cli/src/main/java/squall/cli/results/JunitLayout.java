@@ -212,7 +212,7 @@ final class JunitLayout implements Layout {
       }
       case JOB_STATE_FAILED -> failure(xml, job, JobText.failure(job), job.getResult().getOutput());
       case JOB_STATE_CANCELLED ->
-          mark(xml, "error", ("cancelled " + job.getCancelReason()).strip(), "");
+          mark(xml, "error", (JobText.state(job) + " " + job.getCancelReason()).strip(), "");
       case JOB_STATE_QUEUED, JOB_STATE_RUNNING, JOB_STATE_UNSPECIFIED, UNRECOGNIZED ->
           mark(xml, "error", "still " + JobText.state(job), "");
     }

@@ -3,6 +3,7 @@ package squall.cli.watch;
 import java.util.List;
 import squall.api.Attempt;
 import squall.api.CheckpointInfo;
+import squall.api.FailureBeforeCancel;
 import squall.api.Job;
 import squall.api.Outcome;
 import squall.api.Result;
@@ -27,6 +28,7 @@ final class JobView {
             .add("Job", job.getId())
             .add("State", JobText.state(job))
             .add("Reason", job.getCancelReason())
+            .addIf(job.hasFailureBeforeCancel(), "Failure", failure(job.getFailureBeforeCancel()))
             .addIf(job.hasWaiver(), "Waived", JobText.waiver(job))
             .add(job.getSpec())
             .add("Parameters", JobText.pairs(job.getParamsMap()))
@@ -96,5 +98,11 @@ final class JobView {
   private static List<String> lastLines(String text, int count) {
     List<String> lines = Text.block(text).stripTrailing().lines().toList();
     return lines.subList(Math.max(0, lines.size() - count), lines.size());
+  }
+
+  private static String failure(FailureBeforeCancel failure) {
+    return failure.getOutcome() == Outcome.OUTCOME_FAILED && failure.getExitCode() == 0
+        ? "before the cancel"
+        : JobText.ending(failure.getOutcome(), failure.getExitCode()) + ", before the cancel";
   }
 }

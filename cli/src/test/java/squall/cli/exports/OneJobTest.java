@@ -60,4 +60,20 @@ class OneJobTest {
         .map(Fold.Standing::member)
         .containsExactly(lost);
   }
+
+  @Test
+  void anExportedRunThatWasCancelledAfterAFailureStandsLikeOne() {
+    Job.Builder pass = Job.newBuilder().setState(JobState.JOB_STATE_SUCCEEDED);
+    Job.Builder cut = Job.newBuilder().setId("s2:0").setState(JobState.JOB_STATE_CANCELLED);
+    cut.getFailureBeforeCancelBuilder().addFailedAfter("s3");
+    List<OneJob> runs =
+        List.of(
+            new OneJob(pass.setId("s1:0").build()),
+            new OneJob(cut.build()),
+            new OneJob(pass.setId("s3:0").build()));
+
+    assertThat(Fold.of(runs, runs.getFirst().all()))
+        .map(Fold.Standing::member)
+        .containsExactly(runs.get(1));
+  }
 }

@@ -20,6 +20,7 @@ import squall.core.state.ApplyContext;
 import squall.core.state.Batch;
 import squall.core.state.Batches;
 import squall.core.state.Checkpoints;
+import squall.core.state.Exits;
 import squall.core.state.FailureLimits;
 import squall.core.state.JobTransitions;
 import squall.core.state.PartitionView;
@@ -36,7 +37,6 @@ public final class Leases {
   /** Leases expired by one tick, so that other commands get through a mass expiry. */
   private static final int EXPIRIES_IN_TICK = 1_000;
 
-  private static final int DEFAULT_EXCUSES = 10;
   private static final long FIRST_PAUSE_MS = 1_000;
   private static final long LONGEST_PAUSE_MS = 60_000;
 
@@ -119,7 +119,7 @@ public final class Leases {
     }
     if (finish.getProvisional()) {
       Verdict kept = finish.getVerdict();
-      reviews.onProvisional(job, kept, passed(job, kept), wouldFail(job, kept));
+      reviews.onProvisional(job, kept, Exits.passed(job, kept), wouldFail(job, kept));
       return Ruling.RULING_ACCEPTED;
     }
     if (job.batch.spec().getAtMostOnce() && isRelease(finish.getVerdict())) {
@@ -134,7 +134,7 @@ public final class Leases {
       reviews.onFailure(job, machine(job, finish), finish.getForReview());
     } else if (finish.hasForReview()) {
       reviews.onPass(job, machine(job, finish), finish.getForReview());
-    } else if (inDoubt || isExcused(job, verdict)) {
+    } else if (inDoubt || Exits.isExcused(job, verdict)) {
       reviews.voidAttempt(job);
     } else if (!isRelease(verdict)) {
       reviews.onComplete(job, verdict);
@@ -160,7 +160,7 @@ public final class Leases {
     } else if (isRelease(verdict)) {
       ledger.requeue(job, attempt(job, verdict), 0);
     } else if (chargeRetry(job, verdict)) {
-      Attempt.Builder failure = withFailedCases(attempt(job, verdict), verdict);
+      Attempt.Builder failure = attempt(job, verdict);
       if (now.format() >= 4) {
         int cut = JobViews.output(verdict).size() - failure.getDetailBytes().size();
         failure.setDetailOffset(verdict.getOutputOffset() + cut);
@@ -217,7 +217,7 @@ public final class Leases {
   }
 
   private Verdict withSkip(Started job, Verdict verdict) {
-    if (!skipped(job, verdict)) {
+    if (!Exits.skipped(job, verdict)) {
       return verdict;
     }
     return now.format() >= 5 && ledger.hasFailedBefore(job)
@@ -356,7 +356,7 @@ public final class Leases {
     if (outcome == Outcome.OUTCOME_SUCCEEDED || outcome == Outcome.OUTCOME_KILLS_MACHINES) {
       return false;
     }
-    if (isExcused(job, verdict)) {
+    if (Exits.isExcused(job, verdict)) {
       ledger.countRetry(job, true);
       return true;
     }
@@ -367,30 +367,9 @@ public final class Leases {
     return false;
   }
 
-  private static boolean isExcused(Started job, Verdict verdict) {
-    if (verdict.getOutcome() != Outcome.OUTCOME_FAILED) {
-      return false;
-    }
-    JobSpec spec = job.batch.spec();
-    int excuses = spec.getRetryOnLimit() == 0 ? DEFAULT_EXCUSES : spec.getRetryOnLimit();
-    return spec.getRetryOnList().contains(verdict.getExitCode()) && job.excuses() < excuses;
-  }
-
-  /** Only a job's own exit can skip it: not a timeout, whatever code that left. */
-  private static boolean skipped(Started job, Verdict verdict) {
-    return verdict.getOutcome() == Outcome.OUTCOME_FAILED
-        && job.batch.spec().getSkipOnList().contains(verdict.getExitCode());
-  }
-
-  private static boolean passed(Started job, Verdict verdict) {
-    return verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED || skipped(job, verdict);
-  }
-
   /** Whether the job would end as failed, if this were recorded. */
   private static boolean wouldFail(Started job, Verdict verdict) {
-    return !passed(job, verdict)
-        && !isExcused(job, verdict)
-        && job.failures() >= job.batch.spec().getRetries();
+    return Exits.isFailure(job, verdict) && job.failures() >= job.batch.spec().getRetries();
   }
 
   /** Doubles with each try, and differs between jobs so that they do not all return at once. */
@@ -401,9 +380,11 @@ public final class Leases {
   }
 
   private Attempt.Builder attempt(Started job, Verdict verdict) {
-    return ledger
-        .stopClock(job, JobViews.withVerdict(job.attempt(), verdict), verdict)
-        .setDetail(tail(JobViews.output(verdict)));
+    Attempt.Builder attempt =
+        ledger
+            .stopClock(job, JobViews.withVerdict(job.attempt(), verdict), verdict)
+            .setDetail(tail(JobViews.output(verdict)));
+    return withFailedCases(attempt, verdict);
   }
 
   private static Attempt.Builder withFailedCases(Attempt.Builder attempt, Verdict failure) {

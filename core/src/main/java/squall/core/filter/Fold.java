@@ -13,8 +13,9 @@ import squall.api.JobSpec;
  * Folds a sweep and its reruns into one. Jobs with the same index, parameters and inputs are runs
  * of one test, and one of them stands for it: the newest that has not ended, or else the newest
  * that passed or failed, or else the newest that was skipped, or else the newest. Any other job is
- * another test. A job whose record was lost may have failed, so it ranks with those. The newest is
- * the last to be submitted, but a failure also stands over results that came before it.
+ * another test. A job that was cancelled after a failure ranks with those that failed, and so does
+ * one whose record was lost, as it may have failed. The newest is the last to be submitted, but a
+ * failure also stands over results that came before it.
  */
 public final class Fold {
   /** Why such a job is cancelled. Stored data and exports have these very words. */
@@ -118,7 +119,7 @@ public final class Fold {
     /** Where this run of a test, or one that it stands for, has had a failure. */
     private final RoaringBitmap everFailed;
 
-    /** Without those that were lost. */
+    /** Without those that were lost, or had failed. */
     private final RoaringBitmap cancelled;
 
     /** Those that were cancelled or skipped. */
@@ -133,10 +134,12 @@ public final class Fold {
     Runs(S member, RoaringBitmap jobs) {
       this.member = member;
       this.jobs = jobs;
-      RoaringBitmap failed = member.inState("failed", jobs);
+      RoaringBitmap failed =
+          RoaringBitmap.or(member.inState("failed", jobs), member.cancelledAfterFailure(jobs));
       everFailed = RoaringBitmap.or(failed, member.inState("flaky", jobs));
       lost = member.lost(jobs);
-      cancelled = RoaringBitmap.andNot(member.inState("cancelled", jobs), lost);
+      cancelled =
+          RoaringBitmap.andNot(member.inState("cancelled", jobs), RoaringBitmap.or(lost, failed));
       untested = RoaringBitmap.or(cancelled, member.inState("skipped", jobs));
       ended = RoaringBitmap.or(cancelled, member.inState("succeeded", jobs), failed, lost);
     }

@@ -41,6 +41,9 @@ public interface JobSet {
   /** Those that were cancelled as {@link Fold#LOST}. */
   RoaringBitmap lost(RoaringBitmap among);
 
+  /** Those that were cancelled after a failure. */
+  RoaringBitmap cancelledAfterFailure(RoaringBitmap among);
+
   /** The ID of their sweep, if they have one. */
   String sweep();
 

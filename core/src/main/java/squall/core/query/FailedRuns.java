@@ -2,10 +2,13 @@ package squall.core.query;
 
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
 import squall.api.FailedCases;
 import squall.api.Retries;
 import squall.core.filter.Fold;
+import squall.core.model.BatchIds;
 import squall.core.model.JobId;
 import squall.core.model.Parameters;
 import squall.core.proto.Ended;
@@ -22,21 +25,45 @@ public final class FailedRuns {
     if (!job.batch.settings().shape().getReports()) {
       return Map.of();
     }
+    List<Batch> failed =
+        state.failedAt(job.batch, job.index).stream()
+            .filter(other -> Fold.haveSameInputs(other.spec(), job.batch.spec()))
+            .filter(
+                other ->
+                    params(state, other, job.index).equals(params(state, job.batch, job.index)))
+            .toList();
     Map<String, FailedCases> runs = new LinkedHashMap<>();
-    for (Batch other : state.failedAt(job.batch, job.index)) {
+    for (Batch other : failed) {
       Ended record = state.record(other.id, job.index);
-      if (record != null
-          && !other.waived().contains(job.index)
-          && Fold.haveSameInputs(other.spec(), job.batch.spec())
-          && params(state, other, job.index).equals(params(state, job.batch, job.index))) {
+      if (record != null && !isWaived(other, job.index, failed)) {
         String id = new JobId(other.id, job.index).toString();
-        runs.put(id, ObjectReads.stored(state, other.id, record).getReport().getFailedCases());
+        runs.put(
+            id,
+            record.hasFailureBeforeCancel()
+                ? record.getFailureBeforeCancel().getFailedCases()
+                : ObjectReads.stored(state, other.id, record).getReport().getFailedCases());
         record.getEarlierList().stream()
             .filter(it -> it.hasFailedCases() && Retries.isFailure(it, other.spec()))
             .forEach(it -> runs.put(id + " epoch " + it.getEpoch(), it.getFailedCases()));
       }
     }
     return Collections.unmodifiableMap(runs);
+  }
+
+  /** A cancelled run has no waiver of its own, so that of a later failure covers it. */
+  private static boolean isWaived(Batch run, int index, List<Batch> failed) {
+    return run.cancelledAfterFailure().contains(index)
+        ? failed.stream().anyMatch(it -> it.waived().contains(index) && isLater(it, run, index))
+        : run.waived().contains(index);
+  }
+
+  private static boolean isLater(Batch one, Batch other, int index) {
+    return one.id < other.id ? failedAfter(one, other, index) : !failedAfter(other, one, index);
+  }
+
+  private static boolean failedAfter(Batch older, Batch newer, int index) {
+    RoaringBitmap jobs = older.failedAfter().get(BatchIds.sweepText(newer.id));
+    return jobs != null && jobs.contains(index);
   }
 
   private static Map<String, String> params(PartitionView state, Batch sweep, int index) {

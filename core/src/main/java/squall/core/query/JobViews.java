@@ -1,6 +1,7 @@
 package squall.core.query;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Struct;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.Columns;
@@ -302,21 +304,19 @@ public final class JobViews {
     String cancelReason = batch.cancelReason(index);
     if (cancelReason != null) {
       job.setState(JobState.JOB_STATE_CANCELLED).setCancelReason(cancelReason);
+      if (record != null && record.hasFailureBeforeCancel()) {
+        job.setFailureBeforeCancel(
+            record.getFailureBeforeCancel().toBuilder()
+                .addAllFailedAfter(failedAfter(batch, index)));
+      }
     } else {
       boolean succeeded = batch.succeeded().contains(index);
       job.setState(succeeded ? JobState.JOB_STATE_SUCCEEDED : JobState.JOB_STATE_FAILED)
           .setFlaky(batch.flaky().contains(index))
           .setResult(
               result(batch, Objects.requireNonNull(record, "A result is missing"))
-                  .setSkipped(batch.skipped().contains(index)));
-      batch
-          .failedAfter()
-          .forEach(
-              (newer, jobs) -> {
-                if (jobs.contains(index)) {
-                  job.getResultBuilder().addFailedAfter(newer);
-                }
-              });
+                  .setSkipped(batch.skipped().contains(index))
+                  .addAllFailedAfter(failedAfter(batch, index)));
       Waiver waiver = state.waiver(batch, index);
       if (waiver != null) {
         job.setWaiver(waiver);
@@ -339,6 +339,12 @@ public final class JobViews {
     if (record.hasCheckpoint()) {
       job.setCheckpoint(record.getCheckpoint());
     }
+  }
+
+  private static Set<String> failedAfter(Batch batch, int index) {
+    return batch.failedAfter().isEmpty()
+        ? Set.of()
+        : Maps.filterValues(batch.failedAfter(), jobs -> jobs.contains(index)).keySet();
   }
 
   public static ByteString output(Verdict verdict) {

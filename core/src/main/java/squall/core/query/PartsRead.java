@@ -67,7 +67,9 @@ final class PartsRead extends Read {
     if (batch == null) {
       return;
     }
-    part.setAwaiting(batch.awaitingCount()).setHasLost(!batch.cancelledFor(Fold.LOST).isEmpty());
+    part.setAwaiting(batch.awaitingCount())
+        .setCancelsCount(
+            !batch.cancelledFor(Fold.LOST).isEmpty() || !batch.cancelledAfterFailure().isEmpty());
     part.setMayLackRuns(state.mayLackRuns(batch)).setAwaitsWaiver(state.awaitsWaiver(batch));
     part.setBlocked(batch.blocked()).setCounts(batch.counts(state.isHeld(batch.queue())));
     List<Bucket.Kind> startable =

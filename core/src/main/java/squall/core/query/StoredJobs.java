@@ -92,6 +92,11 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
   }
 
   @Override
+  public RoaringBitmap cancelledAfterFailure(RoaringBitmap among) {
+    return RoaringBitmap.and(among, batch.cancelledAfterFailure());
+  }
+
+  @Override
   public String sweep() {
     return BatchIds.sweepText(batch.id);
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import squall.api.Attempt;
 import squall.api.Outcome;
+import squall.api.Retries;
 import squall.api.RunTime;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
@@ -55,11 +56,21 @@ final class Attempts {
   }
 
   /** Whether it names cases that a pass must have, or alone makes a pass flaky. */
-  private static boolean bearsOnVerdict(List<Attempt> all, int place) {
+  private boolean bearsOnVerdict(List<Attempt> all, int place) {
     Attempt attempt = all.get(place);
-    return attempt.hasFailedCases()
+    return (attempt.hasFailedCases() && (now.format < 10 || !isRepeated(all, place)))
         || (attempt.getFailedInDoubt()
             && all.stream().skip(place + 1L).noneMatch(Attempt::getFailedInDoubt));
+  }
+
+  /** Each slice of a job may hand back the same failed cases, which would crowd out others. */
+  private static boolean isRepeated(List<Attempt> all, int place) {
+    Attempt attempt = all.get(place);
+    return Retries.failedBeforeRelease(attempt)
+        && all.stream()
+            .skip(place + 1L)
+            .filter(Retries::failedBeforeRelease)
+            .anyMatch(later -> later.getFailedCases().equals(attempt.getFailedCases()));
   }
 
   /** Marks the attempts that failed in doubt of a machine, which has been found broken. */

@@ -83,6 +83,7 @@ public final class Batch {
   RoaringBitmap flaky;
   private RoaringBitmap skipped;
   private RoaringBitmap finallyFailed;
+  private RoaringBitmap cancelledAfterFailure;
   @Nullable Waivers waivers;
   private Map<String, RoaringBitmap> cancelledByReason = Map.of();
   private Map<String, RoaringBitmap> failedAfter = Map.of();
@@ -183,6 +184,7 @@ public final class Batch {
     flaky = indexes(progress.getFlaky());
     skipped = indexes(progress.getSkipped());
     finallyFailed = indexes(progress.getFinallyFailed());
+    cancelledAfterFailure = indexes(progress.getCancelledAfterFailure());
     waivers = progress.getWaivedCount() == 0 ? null : new Waivers(progress.getWaivedList());
     reruns = header.hasSweep() ? new ArrayList<>(progress.getRerunsList()) : List.of();
     all = total == 1 && !header.hasSweep() && !holdsSingles() ? ONLY_JOB : null;
@@ -205,6 +207,7 @@ public final class Batch {
             .setFlaky(Codecs.encode(flaky))
             .setSkipped(Codecs.encode(skipped))
             .setFinallyFailed(Codecs.encode(finallyFailed))
+            .setCancelledAfterFailure(Codecs.encode(cancelledAfterFailure))
             .setDeleted(Codecs.encode(deleted))
             .setAsOf(asOf)
             .addAllReruns(reruns);
@@ -299,6 +302,7 @@ public final class Batch {
     flaky = RoaringBitmap.andNot(flaky, jobs);
     skipped = RoaringBitmap.andNot(skipped, jobs);
     finallyFailed = RoaringBitmap.andNot(finallyFailed, jobs);
+    cancelledAfterFailure = RoaringBitmap.andNot(cancelledAfterFailure, jobs);
     if (!cancelledByReason.isEmpty()) {
       cancelledByReason.values().forEach(cancelled -> cancelled.andNot(jobs));
       cancelledByReason.values().removeIf(RoaringBitmap::isEmpty);
@@ -518,6 +522,10 @@ public final class Batch {
     finallyFailed = with(finallyFailed, index);
   }
 
+  void addCancelledAfterFailure(int index) {
+    cancelledAfterFailure = with(cancelledAfterFailure, index);
+  }
+
   void addFailedAfter(String newer, RoaringBitmap jobs) {
     failedAfter = failedAfter.isEmpty() ? new TreeMap<>() : failedAfter;
     failedAfter.computeIfAbsent(newer, _ -> new RoaringBitmap()).or(jobs);
@@ -560,7 +568,7 @@ public final class Batch {
   /** About the heap that it takes, without its settings and its started jobs. */
   int footprint() {
     long sets = footprint(succeeded) + footprint(failed) + footprint(flaky) + footprint(skipped);
-    sets += footprint(finallyFailed) + footprint(deleted);
+    sets += footprint(finallyFailed) + footprint(cancelledAfterFailure) + footprint(deleted);
     sets += waivers == null ? 0 : waivers.footprint();
     for (Bucket bucket : buckets) {
       sets += footprint(bucket.jobs());
@@ -742,6 +750,16 @@ public final class Batch {
 
   public RoaringBitmap failed() {
     return failed;
+  }
+
+  /** Part of those that were cancelled. */
+  public RoaringBitmap cancelledAfterFailure() {
+    return cancelledAfterFailure;
+  }
+
+  /** Whether that job has failed, or was cancelled after a failure. */
+  boolean endedOnFailure(int index) {
+    return failed.contains(index) || cancelledAfterFailure.contains(index);
   }
 
   /** Part of those that succeeded. */

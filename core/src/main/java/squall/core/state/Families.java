@@ -17,7 +17,7 @@ import squall.core.model.Store;
 public final class Families {
   private final Batches batches;
 
-  /** By sweep: the jobs that this entry has failed, if it has reruns or is one. */
+  /** By sweep: the jobs that this entry has ended on a failure, if it has reruns or is one. */
   private final Map<Long, RoaringBitmap> failed = new TreeMap<>();
 
   /** Of the family that was last looked at, by its eldest's ID. It only saves reading. */
@@ -63,7 +63,7 @@ public final class Families {
         .filter(span -> span.first <= at && at <= span.last)
         .map(span -> batches.find(span.id))
         .filter(Objects::nonNull)
-        .filter(member -> member.failed.contains(index))
+        .filter(member -> member.endedOnFailure(index))
         .toList();
   }
 
@@ -127,7 +127,8 @@ public final class Families {
   }
 
   private static void placeAfter(Batch newer, Batch sweep, RoaringBitmap jobs) {
-    for (RoaringBitmap results : List.of(newer.succeeded, newer.failed)) {
+    for (RoaringBitmap results :
+        List.of(newer.succeeded, newer.failed, newer.cancelledAfterFailure())) {
       if (RoaringBitmap.intersects(jobs, results)) {
         sweep.addFailedAfter(BatchIds.sweepText(newer.id), RoaringBitmap.and(jobs, results));
       }

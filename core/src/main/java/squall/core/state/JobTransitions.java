@@ -1,7 +1,6 @@
 package squall.core.state;
 
 import com.google.common.base.Preconditions;
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +49,7 @@ public final class JobTransitions {
   private final Checkpoints checkpoints;
   private final Attempts attempts;
   private final ProvisionalResults provisionalResults;
+  private final HeardFailures failures;
   private final ReviewTable reviews;
   private final Prerequisites prerequisites;
   private final StartOrder order;
@@ -98,6 +98,7 @@ public final class JobTransitions {
     this.checkpoints = checkpoints;
     this.attempts = attempts;
     this.provisionalResults = provisionalResults;
+    failures = new HeardFailures(attempts, provisionalResults, checkpoints);
     this.reviews = reviews;
     this.prerequisites = prerequisites;
   }
@@ -242,7 +243,7 @@ public final class JobTransitions {
   }
 
   public boolean hasFailedBefore(Started job) {
-    return job.failures() > 0 || Iterables.any(attempts.of(job), Attempt::getFailedInDoubt);
+    return failures.inEarlierAttempts(job);
   }
 
   /** Whether its present worker, by name, has lost it before. */
@@ -459,6 +460,14 @@ public final class JobTransitions {
   private void retire(Started job, @Nullable Verdict verdict, boolean keepCheckpoint) {
     Ended.Builder record =
         Ended.newBuilder().setIndex(job.index).setEpoch(job.epoch()).setPriority(job.priority());
+    if (now.format >= 10
+        && (verdict == null || verdict.getOutcome() == Outcome.OUTCOME_CANCELLED)) {
+      failures.last(job).ifPresent(record::setFailureBeforeCancel);
+    }
+    if (record.hasFailureBeforeCancel()) {
+      job.batch.addCancelledAfterFailure(job.index);
+      prerequisites.cancelledAfterFailure(job.batch, job.index);
+    }
     attempts.of(job).forEach(record::addEarlier);
     attempts.drop(job);
     if (record.getEarlierCount() > 0

@@ -117,6 +117,10 @@ public final class Prerequisites {
     }
   }
 
+  void cancelledAfterFailure(Batch batch, int index) {
+    families.failed(batch, index);
+  }
+
   private boolean mayBeAwaited(Batch batch) {
     return !batch.awaited.isEmpty() || (batch.isRerun() && now.format >= 3);
   }

@@ -72,6 +72,11 @@ class FoldTest {
     }
 
     @Override
+    public RoaringBitmap cancelledAfterFailure(RoaringBitmap among) {
+      return new RoaringBitmap();
+    }
+
+    @Override
     public String sweep() {
       return "";
     }

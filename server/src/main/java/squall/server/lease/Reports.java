@@ -11,6 +11,7 @@ import squall.api.Checkpoint;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.Durations;
+import squall.api.FailedCases;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
@@ -205,6 +206,11 @@ final class Reports {
             .setSpentMs(Math.clamp(request.getSpentMs(), 0, Durations.LONGEST.toMillis()))
             .setCpuMs(request.getCpuMs())
             .setPeakMemoryMib(request.getPeakMemoryMib());
+    if (request.hasFailedCases() && outcome == Outcome.OUTCOME_RELEASED) {
+      FailedCases cases = request.getFailedCases();
+      requireSize("failed_cases", cases.getSerializedSize(), Limits.FAILED_CASES_BYTES);
+      verdict.getStoredBuilder().getReportBuilder().setFailedCases(cases);
+    }
     Finish.Builder finish =
         Finish.newBuilder()
             .setVerdict(verdict)

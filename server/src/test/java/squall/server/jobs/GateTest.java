@@ -374,4 +374,33 @@ class GateTest {
     assertRefused(400, () -> desk.submit(product(1, 1).setJob(fetch))).contains("uses $FW");
     assertRefused(400, () -> rerun(id(sweep), Map.of("firmware", "{seed}"))).contains("{seed}");
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1_100})
+  void aFailureLimitDropsNoFailureThatARerunHadYetToRecord(int size) {
+    var sweep = array("1-" + size).setJob(job("test").setRetries(1));
+    sweep.getOptionsBuilder().setMaxFailures(1);
+    String tests = desk.submit(sweep);
+    desk.run(_ -> 0);
+    String rerun = desk.rerun(id(tests).setIndexes("1,2").putWhere("state", "succeeded"));
+    desk.end(desk.lease(2), _ -> "broken");
+    desk.cluster.advance(2_000);
+    desk.end(desk.lease(2).subList(0, 1), _ -> "broken");
+    desk.cluster.advance(1_000);
+    desk.waive(id(rerun), "known");
+
+    assertThat(desk.count(id(tests).setWithReruns(true).putWhere("state", "cancelled"))).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1_100})
+  void aRerunThatWasCancelledAfterAFailureStaysWithItsOriginal(int size) {
+    String tests = desk.submit(array("1-" + size).setJob(job("test").setRetries(1)));
+    desk.run(_ -> 0);
+    String rerun = desk.rerun(id(tests).setIndexes("2").putWhere("state", "succeeded"));
+    desk.end(desk.lease(1), _ -> "broken");
+    desk.act(Verb.VERB_CANCEL, id(rerun));
+
+    assertRefused(409, () -> desk.act(Verb.VERB_DELETE, id(rerun))).contains("counts in");
+  }
 }

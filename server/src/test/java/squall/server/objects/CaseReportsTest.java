@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Ability;
+import squall.api.Attempt;
 import squall.api.Case;
 import squall.api.CaseCounts;
 import squall.api.CaseReport;
@@ -29,7 +30,9 @@ import squall.api.Limits;
 import squall.api.ListCasesRequest;
 import squall.api.NewObject;
 import squall.api.ObjectRef;
+import squall.api.ReleaseRequest;
 import squall.api.RerunRequest;
+import squall.api.Retries;
 import squall.api.SavedFailures;
 import squall.api.Stored;
 import squall.api.SubmitRequest;
@@ -166,6 +169,42 @@ class CaseReportsTest {
 
     assertThat(depot.lease().getFailedRunsMap())
         .containsValue(crcFailed().getReport().getFailedCases());
+  }
+
+  @Test
+  void casesThatFailedBeforeAReleaseOutlastItAndACancel() {
+    String sweep = desk.submit(array("1").setJob(suite));
+    FailedCases crc = crcFailed().getReport().getFailedCases();
+    for (int slice = 0; slice < 25; slice++) {
+      Lease lease = depot.lease();
+      var release = ReleaseRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
+      release.setFailedCases(slice == 20 ? crc : FailedCases.newBuilder().addNames("usb").build());
+      depot.cluster.call(depot.cluster.front(0).leases()::release, release.build());
+    }
+    assertThat(depot.lease().getAttemptsList())
+        .filteredOn(attempt -> Retries.isFailure(attempt, suite.build()))
+        .map(Attempt::getFailedCases)
+        .contains(crc);
+
+    desk.act(Verb.VERB_CANCEL, Desk.id(sweep));
+    desk.rerun(Desk.id(sweep).putWhere("state", "cancelled"));
+
+    assertThat(depot.lease().getFailedRunsMap()).containsValue(crc);
+  }
+
+  @Test
+  void aCancelKeepsTheFailedCasesOfACheckpoint() {
+    String sweep = desk.submit(array("1").setJob(suite));
+    Lease lease = depot.lease();
+    var save = CheckpointRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
+    save.setSequence(1).getFailuresBuilder().addKeys(1).addCasesBuilder().setName("crc");
+    depot.cluster.call(depot.cluster.front(0).leases()::saveCheckpoint, save.build());
+
+    desk.act(Verb.VERB_CANCEL, Desk.id(sweep));
+    desk.rerun(Desk.id(sweep).putWhere("state", "cancelled"));
+
+    assertThat(depot.lease().getFailedRunsMap())
+        .containsValue(FailedCases.newBuilder().addNames("crc").build());
   }
 
   @Test

@@ -79,7 +79,13 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
                   "It failed with exit code %d. `squall logs %s` shows its output."
                       .formatted(job.getResult().getExitCode(), id)));
       case JOB_STATE_CANCELLED ->
-          completedFuture(because("cancelled", "It was cancelled: " + job.getCancelReason() + "."));
+          completedFuture(
+              because(
+                  "cancelled",
+                  "It was cancelled%s: %s."
+                      .formatted(
+                          job.hasFailureBeforeCancel() ? " after a failure" : "",
+                          job.getCancelReason())));
       case JOB_STATE_QUEUED, JOB_STATE_UNSPECIFIED, UNRECOGNIZED ->
           finder
               .ask(id, Query.newBuilder().setPlace(id.toRef()).build())

@@ -54,10 +54,11 @@ public record Standing(long batch, List<Part> parts) {
     return unfinished() == 0 && parts.stream().anyMatch(Part::getAwaitsWaiver);
   }
 
-  /** Whether all its jobs were cancelled, and none of them in place of a lost result. */
+  /** Whether all its jobs were cancelled, and none after a failure or in place of a lost result. */
   public boolean leftNoResult() {
     Counts counts = counts();
-    return counts.getCancelled() == counts.getTotal() && parts.stream().noneMatch(Part::getHasLost);
+    return counts.getCancelled() == counts.getTotal()
+        && parts.stream().noneMatch(Part::getCancelsCount);
   }
 
   /**

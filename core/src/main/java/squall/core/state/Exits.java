@@ -1,0 +1,36 @@
+package squall.core.state;
+
+import squall.api.JobSpec;
+import squall.api.Outcome;
+import squall.core.proto.Verdict;
+
+/** What a job's settings make of the way in which its command ended. */
+public final class Exits {
+  private static final int DEFAULT_EXCUSES = 10;
+
+  private Exits() {}
+
+  /** Only a job's own exit can skip it: not a timeout, whatever code that left. */
+  public static boolean skipped(Started job, Verdict verdict) {
+    return verdict.getOutcome() == Outcome.OUTCOME_FAILED
+        && job.batch.spec().getSkipOnList().contains(verdict.getExitCode());
+  }
+
+  public static boolean passed(Started job, Verdict verdict) {
+    return verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED || skipped(job, verdict);
+  }
+
+  public static boolean isExcused(Started job, Verdict verdict) {
+    if (verdict.getOutcome() != Outcome.OUTCOME_FAILED) {
+      return false;
+    }
+    JobSpec spec = job.batch.spec();
+    int excuses = spec.getRetryOnLimit() == 0 ? DEFAULT_EXCUSES : spec.getRetryOnLimit();
+    return spec.getRetryOnList().contains(verdict.getExitCode()) && job.excuses() < excuses;
+  }
+
+  /** Whether it would use a retry or fail the job, if it were recorded. */
+  public static boolean isFailure(Started job, Verdict verdict) {
+    return !passed(job, verdict) && !isExcused(job, verdict);
+  }
+}
