@@ -180,4 +180,22 @@ class PrivacyTest {
     cluster.useToken(OWNER);
     assertThat(sweep(job("b-tests", Depot.from(sweep)).build())).isNotEmpty();
   }
+
+  @Test
+  void aStrangerMayRepeatAJobThatWasGivenTheOutputsButNotChangeIt() {
+    depot.finish(depot.lease(), 0);
+    cluster.useToken(token(Role.ROLE_ADMIN, ""));
+    Input byRow = Depot.from(sweep).toBuilder().setPath("1/{file}").build();
+    var given = SubmitSweepRequest.newBuilder().setJob(job("a-main", byRow));
+    given.addProductBuilder().setName("file").addValues("public");
+    String id = cluster.call(jobs::submitSweep, given.build()).getId();
+    depot.complete(depot.lease(), 1, Stored.newBuilder());
+    cluster.useToken(STRANGERS.getFirst());
+    var rerun = RerunRequest.newBuilder().setSelector(Selector.newBuilder().setId(id));
+
+    RerunRequest other = rerun.clone().putSet("file", "secret").setReuse(true).build();
+    assertThatThrownBy(() -> cluster.call(jobs::rerun, other))
+        .hasMessageContaining("where it may submit");
+    assertThat(cluster.call(jobs::rerun, rerun.build()).getTotal()).isEqualTo(1);
+  }
 }

@@ -71,9 +71,8 @@ record Reruns(Finder finder, Intake intake) {
             BatchIds.home(target.batch()),
             order,
             () ->
-                new Privacy(finder)
-                    .checkInputs(token, request.getInputsList())
-                    .thenCompose(_ -> finder.header(target))
+                finder
+                    .header(target)
                     .thenCombine(
                         filesToCheck(request, target),
                         (original, shipped) ->
@@ -82,11 +81,24 @@ record Reruns(Finder finder, Intake intake) {
                                 original,
                                 request,
                                 shipped))
+                    .thenCompose(header -> checkInputs(header, request, token))
                     .thenCompose(header -> withDependencies(header, request))
                     .thenCompose(
                         header ->
                             Indexes.select(finder, target)
                                 .thenApply(indexes -> submit(header, files, target, indexes))));
+  }
+
+  /**
+   * A token may repeat a job that was given another team's outputs. With a new value or input it
+   * could take other files of those, or print them.
+   */
+  private CompletableFuture<BatchHeader> checkInputs(
+      BatchHeader rerun, RerunRequest request, Token token) {
+    boolean repeats = request.getSetCount() + request.getInputsCount() == 0;
+    return new Privacy(finder)
+        .checkInputs(token, repeats ? List.of() : rerun.getSpec().getInputsList())
+        .thenApply(_ -> rerun);
   }
 
   private CompletableFuture<Files> filesToCheck(RerunRequest request, Target target) {
