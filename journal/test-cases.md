@@ -66,7 +66,7 @@ XML is read by the JDK's StAX parser, whose limits on entities are turned off, s
 
 `Comparison` is written once, against `Side`. The command runs it itself when given an export.
 
-A test is 64 bits of a hash and one packed word. Among 3 million, two share a hash about once in 4 million comparisons, and the worse of them then stands for both.
+A test is [124 bits of a hash](bugs/two-tests-shared-a-hash.md) and one packed word. The figures below are from when it had 64.
 The table may take a sixteenth of the heap, and with more tests the sweeps are read again for the rest of the hashes. Names are read only for the page that is asked for.
 A page token holds a digest of the differences, so another server can carry on, and a waiver between pages gives an error.
 

@@ -1,7 +1,12 @@
 package squall.api;
 
+import java.util.Set;
+
 /** What workers, servers and clients all know of a job's test cases. */
 public final class CaseReports {
+  /** The exit codes for ILL, ABRT, BUS, FPE, KILL and SEGV. No failed case accounts for those. */
+  private static final Set<Integer> CRASHES = Set.of(132, 134, 135, 136, 137, 139);
+
   private CaseReports() {}
 
   /** Whether it fails its job, whatever the exit code. */
@@ -21,7 +26,8 @@ public final class CaseReports {
         ? report.getCounts().getTotal() > 0
         : job.getResult().getOutcome() == Outcome.OUTCOME_FAILED
             && report.getCounts().getFailed() > 0
-            && report.getProblem().isEmpty();
+            && report.getProblem().isEmpty()
+            && !CRASHES.contains(job.getResult().getExitCode());
   }
 
   /** For a report that is not whole, and has no list. */

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,7 +14,6 @@ import picocli.CommandLine.Parameters;
 import squall.api.CompareReply;
 import squall.api.CompareRequest;
 import squall.api.SuitesGrpc;
-import squall.api.Sweep;
 import squall.cli.CliException;
 import squall.cli.ClientCommand;
 import squall.cli.ExitCode;
@@ -56,7 +54,10 @@ final class CompareCommand extends ClientCommand {
               + " that agree in them, the worst counts.")
   private List<String> match = new ArrayList<>();
 
-  @Option(names = "--cases", description = "Compare the test cases of the jobs that match.")
+  @Option(
+      names = "--cases",
+      description =
+          "Compare the test cases of the jobs that match. The default if both have reports.")
   private boolean cases;
 
   @Option(
@@ -94,7 +95,6 @@ final class CompareCommand extends ClientCommand {
     }
     CompareRequest.Builder request = request(old, now).toBuilder();
     return print(
-        () -> client.sweep(now),
         token -> client.call(SuitesGrpc.getCompareMethod(), request.setPageToken(token).build()));
   }
 
@@ -107,7 +107,6 @@ final class CompareCommand extends ClientCommand {
           new Comparison(request, before, after, TESTS_AT_ONCE, Thread::startVirtualThread);
       long[] offsets = new long[Comparison.LISTS];
       return print(
-          () -> after.sweep(after.id()),
           _ ->
               comparison
                   .page(before, after, offsets, request.getPageSize())
@@ -137,17 +136,13 @@ final class CompareCommand extends ClientCommand {
         .build();
   }
 
-  /** Takes the ways to the new sweep, and from a page's token to that page. */
-  private int print(Supplier<Sweep> newer, Function<String, CompareReply> pages)
-      throws IOException {
+  /** Takes the way from a page's token to that page. */
+  private int print(Function<String, CompareReply> pages) throws IOException {
     CompareReply first = pages.apply("");
     if (json.wanted()) {
       ComparisonJson.write(first, pages, terminal.out());
     } else {
       terminal.println(ComparisonText.of(first));
-    }
-    if (!cases && !byName && first.getStillFailingCount() > 0 && newer.get().hasCases()) {
-      terminal.warn("a job that still fails may now fail other cases too. Add --cases.");
     }
     return first.getPassed() ? ExitCode.OK : ExitCode.FAILED;
   }

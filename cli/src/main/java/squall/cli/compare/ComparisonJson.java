@@ -33,10 +33,11 @@ final class ComparisonJson {
       }
       String[] match = first.getMatchList().toArray(String[]::new);
       out.write(
-          "{\"passed\":%b,\"counts\":%s,\"match\":%s"
+          "{\"passed\":%b,\"counts\":%s,\"byCase\":%b,\"match\":%s"
               .formatted(
                   first.getPassed(),
                   ProtoJson.toString(first.getCounts()),
+                  first.getByCase(),
                   ProtoJson.toString(json -> json.writeArray(match, 0, match.length)))
               .getBytes(UTF_8));
       for (var list : lists.entrySet()) {

@@ -54,7 +54,8 @@ record CaseLayout(boolean csv) implements Layout {
     if (!CaseReports.isWhole(report)) {
       throw CliException.usage("%s", CaseReports.whyNotKept(job.getId()));
     }
-    if (CaseReports.explain(job) || !JobCounts.hasEnded(job)) {
+    boolean hidesFlake = job.getFlaky() && report.getCasesList().stream().noneMatch(Case::getFlaky);
+    if ((CaseReports.explain(job) && !hidesFlake) || !JobCounts.hasEnded(job)) {
       return report.getCasesList();
     }
     Case.Builder own = Case.newBuilder().setName(WHOLE_JOB);

@@ -1,14 +1,15 @@
 package squall.cli.worker;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.cli.testing.TestCluster.eventually;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,18 +64,14 @@ class SuitesTest extends OnACluster {
     assertThat(cluster.squall("failures", now).ok()).containsPattern("3 jobs, .*: crc");
 
     var request = CompareRequest.newBuilder().setOld(old).setNew(now);
-    CompareReply byJob = yard.client.compare(request.build());
-    assertThat(
-            List.of(
-                byJob.getNewFailuresList(),
-                byJob.getFixedList(),
-                byJob.getStillFailingList(),
-                byJob.getFlakyList(),
-                byJob.getMissingList(),
-                byJob.getAddedList()))
-        .map(list -> Iterables.getOnlyElement(list).getParamsOrThrow("test"))
-        .containsExactly("can", "adc", "bus", "dma", "gone", "new");
-    CompareReply byCase = yard.client.compare(request.setCases(true).build());
+    CompareReply byCase = yard.client.compare(request.build());
+    assertThat(testOfEachList(byCase)).containsExactly("can", "adc", "bus", "dma", "gone", "new");
+    assertThat(byCase).isEqualTo(yard.client.compare(request.setCases(true).build()));
+    assertThat(cluster.squall("results", now, "--cases", "--with-reruns").ok().lines())
+        .filteredOn(it -> it.contains("\"flaky\":true"))
+        .singleElement()
+        .asString()
+        .contains("\"name\":\"crc\"", "dma");
     assertThat(byCase.getFlakyList()).map(Change::getName).containsExactly("crc");
     assertThat(byCase.getMissingList()).hasSize(cases + 1).doesNotHaveDuplicates();
     for (String how : List.of("--match=test", "--cases", "--by-name")) {
@@ -82,6 +79,44 @@ class SuitesTest extends OnACluster {
           .isEqualTo(cluster.squall("compare", old, now, how, "--json"))
           .matches(it -> it.out().contains("\"stillFailing\":[{"));
     }
+  }
+
+  @Test
+  void sweepsWithoutReportsAreComparedByJob() throws Exception {
+    yard.worker("w", "--slots", "8");
+    String script = "case $BROKEN in *{test}*) [ -e $DIR/{test} ];; esac";
+    String old = yard.submit(script, "--product=test=adc,bus,can,dma,gone", "--env=BROKEN=adc bus");
+    String now =
+        yard.submit(script, "--product=test=new,dma,can,bus,adc", "--env=BROKEN=bus can dma");
+    yard.endedSweep(old);
+    yard.endedSweep(now);
+    Files.createFile(yard.dir.resolve("dma"));
+    cluster.squall("rerun", now, "--where=test=dma", "--wait").ok();
+    String export = yard.dir + "/now.jsonl.gz";
+    cluster.squall("export", now, "--out", export).ok();
+
+    var request = CompareRequest.newBuilder().setOld(old).setNew(now).build();
+    assertThat(testOfEachList(yard.client.compare(request)))
+        .containsExactly("can", "adc", "bus", "dma", "gone", "new");
+    assertThat(cluster.squall("compare", old, export))
+        .isEqualTo(cluster.squall("compare", old, now));
+  }
+
+  private static List<String> testOfEachList(CompareReply reply) {
+    return Stream.of(
+            reply.getNewFailuresList(),
+            reply.getFixedList(),
+            reply.getStillFailingList(),
+            reply.getFlakyList(),
+            reply.getMissingList(),
+            reply.getAddedList())
+        .map(
+            list ->
+                list.stream()
+                    .map(it -> it.getParamsOrThrow("test"))
+                    .distinct()
+                    .collect(onlyElement()))
+        .toList();
   }
 
   @Test
@@ -103,7 +138,7 @@ class SuitesTest extends OnACluster {
 
     cluster.squall("rerun", now, "--set=test=bus", "--wait").ok();
     assertThat(cluster.squall("compare", old, now).ok())
-        .contains("test=adc  (passed -> waived", "test=bus  (absent -> passed");
+        .contains("test=adc crc  (passed -> waived", "test=bus crc  (absent -> passed");
   }
 
   @ParameterizedTest
@@ -147,7 +182,11 @@ class SuitesTest extends OnACluster {
     yard.endedSweep(now);
 
     assertThat(cluster.squall("compare", old, now))
-        .matches(it -> it.exitCode() == 1 && it.out().contains("failed -> skipped"));
+        .matches(
+            it ->
+                it.exitCode() == 1
+                    && it.out().contains("crc  (failed -> absent")
+                    && !it.out().contains("Fixed"));
   }
 
   @Test

@@ -20,11 +20,14 @@ enum ChangeKind {
       case FAILED, WAIVED -> old.isFailure() ? STILL_FAILING : NEW_FAILURES;
       case FLAKY -> FLAKY;
       case PASSED -> old.isFailure() ? FIXED : old == Mark.ABSENT ? ADDED : null;
-      case SKIPPED ->
+      case SKIPPED, SKIPPED_IN_SCOPE ->
           old == Mark.ABSENT ? ADDED : old == Mark.SKIPPED || old.isByCases() ? null : MISSING;
       case CANCELLED, UNFINISHED -> MISSING;
       case ABSENT -> old.isByCases() ? null : MISSING;
-      case PASSED_BY_CASES -> old.isFailure() ? FIXED : null;
+      // If the old job had cases, they are missing in its place.
+      case SKIPPED_BY_CASES ->
+          old.isFailure() || old == Mark.PASSED || old == Mark.CANCELLED ? MISSING : null;
+      case PASSED_BY_CASES, RAN_IN_SCOPE -> old.isFailure() ? FIXED : null;
       case FAILED_BY_CASES -> null;
     };
   }

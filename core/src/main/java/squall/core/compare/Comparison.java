@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -35,13 +36,16 @@ public final class Comparison {
   /** The lists that a reply has, each of which is paged by itself. */
   public static final int LISTS = ChangeKind.values().length;
 
-  /** The memory that a test takes while sweeps are compared. */
+  /** The memory that a comparison may take for each of its {@code mostTests}. */
   public static final int BYTES_FOR_TEST = 24;
+
+  /** The rest of that is for the table to grow in. */
+  private static final int WORDS_FOR_TEST = 2;
 
   private static final int LIST_BYTES = Limits.PAGE_BYTES / (LISTS + 2);
 
   /** A sweep has no verdict yet, or has changed since it was compared. */
-  public static final class Unsettled extends IllegalArgumentException {
+  public static class Unsettled extends IllegalArgumentException {
     public Unsettled(String message) {
       super(message);
     }
@@ -54,10 +58,11 @@ public final class Comparison {
   private final CompareRequest request;
   private final Match match;
   private final ChangeCounts counts;
+  private boolean byCase;
   private final Map<ChangeKind, long[]> lists = new EnumMap<>(ChangeKind.class);
 
   /**
-   * Reads both sweeps, once for about every {@code mostTests} of their tests. Throws an
+   * Reads both sweeps, once for about every third of {@code mostTests} tests. Throws an
    * IllegalArgumentException, for the user to read, if they cannot be compared.
    *
    * @param beside reads the old sweep while this thread reads the new
@@ -65,33 +70,28 @@ public final class Comparison {
   public Comparison(CompareRequest request, Side old, Side now, int mostTests, Executor beside) {
     this.request = request;
     Sweep newer = now.sweep(request.getNew());
-    match = Match.of(request, old.sweep(request.getOld()), newer);
+    Sweep older = old.sweep(request.getOld());
+    match = Match.of(request, older, newer);
     if (newer.getMayLackRuns()) {
       throw new Unsettled(Fold.whyNoPass(newer.getId()));
     }
-    Tests before = tests(old, request.getOld());
-    Tests after = tests(now, request.getNew());
-    before.requireEnded();
-    after.requireEnded();
-    Sorter sorter = new Sorter(2L * mostTests);
-    for (int bucket = 0; bucket < PairTable.BUCKETS; ) {
-      PairTable table = new PairTable(bucket, mostTests);
-      CompletableFuture<Void> marked =
-          CompletableFuture.runAsync(
-              () ->
-                  before.mark(
-                      match,
-                      (key, mark, index, place) ->
-                          table.add(key, new Pair(index, place, Mark.ABSENT, mark))),
-              beside);
-      try {
-        after.mark(
-            match,
-            (key, mark, index, place) -> table.add(key, new Pair(index, place, mark, Mark.ABSENT)));
-      } finally {
-        marked.join();
+    Tests.requireEnded(old, request.getOld());
+    Tests.requireEnded(now, request.getNew());
+    boolean asked = request.getCases() || request.getByName();
+    byCase = asked || (hasReports(older) && hasReports(newer));
+    Sorter sorter;
+    try {
+      sorter = sort(old, now, mostTests, beside);
+    } catch (Tests.NotKept e) {
+      if (asked) {
+        throw e;
       }
-      bucket = table.finish(sorter::add);
+      // Jobs must do, unless an old failure could hide a new one.
+      byCase = false;
+      sorter = sort(old, now, mostTests, beside);
+      if (sorter.anyStillFails) {
+        throw e;
+      }
     }
     for (ChangeKind kind : ChangeKind.values()) {
       long[] pairs = sorter.list(kind).build().toArray();
@@ -100,6 +100,35 @@ public final class Comparison {
       sorter.counts.setField(kind.fieldOf(sorter.counts), pairs.length);
     }
     counts = sorter.counts.build();
+  }
+
+  private static boolean hasReports(Sweep sweep) {
+    return sweep.getJob().getReportsCount() > 0;
+  }
+
+  private Sorter sort(Side old, Side now, int mostTests, Executor beside) {
+    Sorter sorter = new Sorter(2L * mostTests);
+    for (int bucket = 0; bucket < PairTable.BUCKETS; ) {
+      PairTable table = new PairTable(bucket, (long) WORDS_FOR_TEST * mostTests);
+      CompletableFuture<Void> marked =
+          CompletableFuture.runAsync(
+              () -> tests(old, request.getOld()).mark(match, false, table::add), beside);
+      try {
+        tests(now, request.getNew()).mark(match, true, table::add);
+      } finally {
+        await(marked);
+      }
+      bucket = table.finish(sorter::add);
+    }
+    return sorter;
+  }
+
+  private static void await(CompletableFuture<Void> work) {
+    try {
+      work.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof IllegalArgumentException refusal ? refusal : e;
+    }
   }
 
   /** The same for two comparisons whose pages may be mixed. It is not negative. */
@@ -119,6 +148,7 @@ public final class Comparison {
         CompareReply.newBuilder()
             .setPassed(counts.getMissing() == 0 && counts.getNewFailures() == counts.getWaived())
             .setCounts(counts)
+            .setByCase(byCase)
             .addAllMatch(match.columns());
     int number = 0;
     for (var list : lists.entrySet()) {
@@ -146,7 +176,7 @@ public final class Comparison {
     for (List<Pair> some : Lists.partition(pairs, 500)) {
       Map<Pair, Change> found = new HashMap<>();
       var byAbsence =
-          some.stream().collect(Collectors.partitioningBy(pair -> pair.now() == Mark.ABSENT));
+          some.stream().collect(Collectors.partitioningBy(pair -> !pair.now().isListed()));
       byAbsence.forEach(
           (absent, part) ->
               find(
@@ -170,7 +200,7 @@ public final class Comparison {
     Map<Spot, Pair> wanted =
         Maps.uniqueIndex(
             pairs,
-            it -> new Spot(it.index(), it.place(), it.now() == Mark.ABSENT ? it.old() : it.now()));
+            it -> new Spot(it.index(), it.place(), it.now().isListed() ? it.now() : it.old()));
     tests.visit(
         pairs.stream().mapToInt(Pair::index),
         test -> {
@@ -198,7 +228,7 @@ public final class Comparison {
   }
 
   private Tests tests(Side side, String sweep) {
-    return new Tests(side, sweep, request.getCases() || request.getByName());
+    return new Tests(side, sweep, byCase, request.getByName());
   }
 
   /** Puts each test in its list. */
@@ -207,13 +237,13 @@ public final class Comparison {
     private final Map<ChangeKind, LongStream.Builder> lists = new EnumMap<>(ChangeKind.class);
     private final long most;
     private long listed;
+    boolean anyStillFails;
 
     Sorter(long most) {
       this.most = most;
     }
 
-    void add(long packed) {
-      Pair pair = Pair.unpack(packed);
+    void add(Pair pair) {
       if (pair.old() == Mark.UNFINISHED || pair.now() == Mark.UNFINISHED) {
         throw new Unsettled();
       }
@@ -227,7 +257,8 @@ public final class Comparison {
           ++listed <= most,
           "The sweeps differ in over %s tests. Match on the columns that name a test.",
           most);
-      list(kind).add(packed);
+      list(kind).add(pair.pack());
+      anyStillFails |= kind == ChangeKind.STILL_FAILING && pair.now() == Mark.FAILED;
       if (kind == ChangeKind.NEW_FAILURES && pair.now() == Mark.WAIVED) {
         counts.setWaived(counts.getWaived() + 1);
       }

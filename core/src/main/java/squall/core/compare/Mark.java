@@ -6,6 +6,10 @@ import squall.api.Job;
 /** How a test stands in one sweep. Of several runs that match, the last in this order counts. */
 public enum Mark {
   ABSENT,
+  /** A stand-in that is gone, as the cases that it stood for are listed. */
+  SKIPPED_IN_SCOPE,
+  RAN_IN_SCOPE,
+  SKIPPED_BY_CASES,
   /** A job that has passed, and whose cases stand for it. */
   PASSED_BY_CASES,
   FAILED_BY_CASES,
@@ -44,10 +48,14 @@ public enum Mark {
   }
 
   boolean isByCases() {
-    return this == PASSED_BY_CASES || this == FAILED_BY_CASES;
+    return this == SKIPPED_BY_CASES || this == PASSED_BY_CASES || this == FAILED_BY_CASES;
+  }
+
+  boolean isListed() {
+    return this != ABSENT && this != SKIPPED_IN_SCOPE && this != RAN_IN_SCOPE;
   }
 
   String word() {
-    return Ascii.toLowerCase(name().replace("_BY_CASES", ""));
+    return Ascii.toLowerCase(name().replaceFirst("_.*", "").replace("RAN", "PASSED"));
   }
 }

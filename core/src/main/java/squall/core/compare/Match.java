@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import squall.api.Columns;
@@ -16,11 +17,14 @@ import squall.api.Job;
 import squall.api.Sweep;
 
 /**
- * The columns that name a test. A test is known by 64 bits of a hash of its values and its case.
+ * The columns that name a test. A test is known by 124 bits of a hash of its values and its case.
  */
 public record Match(List<String> columns) {
   private static final String INDEX = "index";
-  private static final HashFunction HASH = Hashing.farmHashFingerprint64();
+  private static final HashFunction HASH = Hashing.murmur3_128();
+
+  /** That hash. */
+  public record Key(long first, long second) {}
 
   /** Throws an IllegalArgumentException, for the user to read, unless both sweeps have them. */
   static Match of(CompareRequest request, Sweep old, Sweep now) {
@@ -51,13 +55,14 @@ public record Match(List<String> columns) {
   }
 
   /** The name is empty for the job itself. */
-  public long key(int index, Map<String, String> params, String name) {
+  public Key key(int index, Map<String, String> params, String name) {
     StringBuilder text = new StringBuilder(64);
     for (String column : columns) {
       String value = value(index, params, column);
       text.append(value.length()).append(':').append(value);
     }
-    return HASH.hashString(text.append(name), UTF_8).asLong();
+    ByteBuffer hash = ByteBuffer.wrap(HASH.hashString(text.append(name), UTF_8).asBytes());
+    return new Key(hash.getLong(), hash.getLong());
   }
 
   Map<String, String> values(Job job) {

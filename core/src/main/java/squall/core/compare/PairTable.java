@@ -1,69 +1,75 @@
 package squall.core.compare;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.primitives.ImmutableLongArray;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Joins tests by their keys, in 16 bytes each. They are dealt into buckets that fit a processor's
+ * Joins the two sweeps' entries by their keys. They are dealt into buckets that fit a processor's
  * cache. If they are too many, the later buckets are left for another pass.
  */
 final class PairTable {
   static final int BUCKETS = 1_024;
 
   private final int first;
-  private final int mostTests;
+  private final long mostWords;
 
-  /** From {@code first} on. Each holds a key and a packed pair in turn. */
+  /** From {@code first} on. */
   private final List<ImmutableLongArray.Builder> buckets = new ArrayList<>();
 
-  private long size;
+  private long words;
 
-  PairTable(int first, int mostTests) {
+  PairTable(int first, long mostWords) {
     this.first = first;
-    this.mostTests = mostTests;
+    this.mostWords = mostWords;
     IntStream.range(first, BUCKETS).forEach(_ -> buckets.add(ImmutableLongArray.builder()));
   }
 
-  synchronized void add(long key, Pair pair) {
-    int bucket = (int) (key & (BUCKETS - 1)) - first;
+  synchronized void add(Entry entry) {
+    int bucket = (int) (entry.key().first() & (BUCKETS - 1)) - first;
     if (bucket >= 0 && bucket < buckets.size()) {
-      buckets.get(bucket).add(key).add(pair.pack());
-      if (++size > mostTests) {
+      words += entry.writeTo(buckets.get(bucket));
+      if (words > mostWords) {
         shrink();
       }
     }
   }
 
-  /** Visits each test's packed pair, and returns the first bucket that is left for another pass. */
-  int finish(LongConsumer visitor) {
-    buckets.forEach(bucket -> join(bucket).values().forEach(visitor::accept));
+  /** Visits each test's pair, and returns the first bucket that is left for another pass. */
+  int finish(Consumer<Pair> visitor) {
+    for (ImmutableLongArray.Builder bucket : buckets) {
+      Entry.read(bucket.build()).stream()
+          .collect(Collectors.groupingBy(Entry::key))
+          .values()
+          .forEach(entries -> Namesakes.pair(entries, visitor));
+    }
     return first + buckets.size();
   }
 
   private void shrink() {
-    size = 0;
+    words = 0;
     int kept = 0;
-    for (; kept < buckets.size() && size <= mostTests * 3L / 4; kept++) {
-      Map<Long, Long> joined = join(buckets.get(kept));
-      ImmutableLongArray.Builder bucket = ImmutableLongArray.builder(2 * joined.size());
-      joined.forEach((key, pair) -> bucket.add(key).add(pair));
+    for (; kept < buckets.size(); kept++) {
+      Map<List<Object>, Entry> merged = new HashMap<>();
+      for (Entry one : Entry.read(buckets.get(kept).build())) {
+        merged.merge(List.of(one.key(), one.isNew(), one.kind(), one.id()), one, Entry::merge);
+      }
+      ImmutableLongArray.Builder bucket = ImmutableLongArray.builder();
+      long size = merged.values().stream().mapToLong(it -> it.writeTo(bucket)).sum();
+      if (words + size > mostWords * 3 / 4) {
+        break;
+      }
       buckets.set(kept, bucket);
-      size += joined.size();
+      words += size;
     }
+    checkArgument(kept > 0, "Too many tests share a name. Match on the columns that name a test.");
     buckets.subList(kept, buckets.size()).clear();
-  }
-
-  private static Map<Long, Long> join(ImmutableLongArray.Builder bucket) {
-    ImmutableLongArray entries = bucket.build();
-    Map<Long, Long> pairs = HashMap.newHashMap(Math.min(entries.length() / 2, 1 << 14));
-    for (int i = 0; i < entries.length(); i += 2) {
-      pairs.merge(entries.get(i), entries.get(i + 1), Pair::merge);
-    }
-    return pairs;
   }
 }

@@ -12,7 +12,7 @@ public interface Side {
   /** Takes a sweep's tests. */
   interface Marks {
     /** The place is among the tests at that index, in the order of a listing. */
-    void add(long key, Mark mark, int index, int place);
+    void add(Match.Key key, Mark mark, int index, int place);
   }
 
   Sweep sweep(String id);

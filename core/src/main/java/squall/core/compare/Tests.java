@@ -6,20 +6,27 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import squall.api.Case;
+import squall.api.CaseId;
+import squall.api.CaseNames;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.CaseState;
 import squall.api.Ids;
 import squall.api.Job;
+import squall.api.SameCases;
 import squall.api.Selector;
 import squall.core.filter.Fold;
 
@@ -30,45 +37,158 @@ final class Tests {
 
   private static final int CASES_AT_ONCE = 50_000;
 
+  /** A job's cases were too many for its result, and there was no store. */
+  static final class NotKept extends Comparison.Unsettled {
+    NotKept(Job job) {
+      super(CaseReports.whyNotKept(job.getId()));
+    }
+  }
+
   /**
    * One of them.
    *
-   * @param name empty for the job itself
+   * @param one has no name for the job itself
    * @param place among those at its job's index
    */
-  record Test(Job job, String name, Mark mark, String message, int place) {}
+  record Test(Job job, Case one, Mark mark, int place) {
+    String name() {
+      return one.getName();
+    }
+
+    String message() {
+      return one.getMessage();
+    }
+  }
+
+  private static final Case THE_JOB = Case.getDefaultInstance();
+
+  /** Keeps the keys of cases and scopes from that of their job. */
+  private static final String OF_CASE = "/";
 
   private final Side side;
   private final Selector all;
   private final boolean byCase;
+  private final boolean byName;
 
-  Tests(Side side, String sweep, boolean byCase) {
+  Tests(Side side, String sweep, boolean byCase, boolean byName) {
     this.side = side;
     this.byCase = byCase;
-    all = Selector.newBuilder().setId(sweep).setWithReruns(true).build();
+    this.byName = byName;
+    all = withReruns(sweep);
   }
 
-  void requireEnded() {
-    long left = side.unfinished(all);
+  private static Selector withReruns(String sweep) {
+    return Selector.newBuilder().setId(sweep).setWithReruns(true).build();
+  }
+
+  static void requireEnded(Side side, String sweep) {
+    long left = side.unfinished(withReruns(sweep));
     if (left > 0) {
       throw new Comparison.Unsettled(
           "%s has not ended: %d of its jobs, with its reruns, are left. Wait for it first."
-              .formatted(all.getId(), left));
+              .formatted(sweep, left));
     }
   }
 
-  void mark(Match match, Side.Marks marks) {
-    if (byCase || !side.scan(all, match, marks)) {
-      new Walk(
-              test -> {
-                int index = test.job.getIndex();
-                marks.add(
-                    match.key(index, test.job.getParamsMap(), test.name),
-                    test.mark,
-                    index,
-                    test.place);
-              })
-          .over(all);
+  void mark(Match match, boolean isNew, Consumer<Entry> table) {
+    Side.Marks jobs =
+        (key, mark, index, place) ->
+            table.accept(
+                new Entry(key, isNew, Entry.Kind.TEST, Entry.PLAIN, 0, mark, index, place));
+    if (byCase || !side.scan(all, match, jobs)) {
+      new Walk(new Entries(match, isNew, table)).over(all);
+    }
+  }
+
+  /** Makes entries of a walk's tests, which end each job with the job itself. */
+  private final class Entries implements Consumer<Test> {
+    private record Scope(String name, List<Integer> places) {}
+
+    private final Match match;
+    private final boolean isNew;
+    private final Consumer<Entry> table;
+
+    // Of the present job.
+    private final Map<Scope, Integer> ranInScope = new HashMap<>();
+    private int names;
+
+    Entries(Match match, boolean isNew, Consumer<Entry> table) {
+      this.match = match;
+      this.isNew = isNew;
+      this.table = table;
+    }
+
+    @Override
+    public void accept(Test test) {
+      if (test.name().isEmpty()) {
+        addJob(test);
+      } else {
+        addCase(test);
+      }
+    }
+
+    private void addCase(Test test) {
+      Optional<String> scope = CaseNames.scope(test.one);
+      String stem = CaseNames.stem(test.name());
+      String group = scope.orElse(stem);
+      CaseId id = CaseId.of(test.one);
+      add(
+          test,
+          OF_CASE + group,
+          scope.isPresent() ? Entry.Kind.STAND_IN : Entry.Kind.TEST,
+          new CaseId(group.equals(stem) ? 0 : id.stem(), id.number(), id.places()),
+          test.one.getLeastInScope(),
+          test.mark);
+      names += Long.hashCode(id.stem());
+      if (isNew && scope.isEmpty()) {
+        int ran = test.mark == Mark.SKIPPED ? 0 : 1;
+        List<String> scopes = CaseNames.scopesOf(stem);
+        for (String outer : scopes.subList(0, scopes.size() - 1)) {
+          ranInScope.merge(new Scope(outer, id.places()), ran, Integer::sum);
+        }
+      }
+    }
+
+    private void addJob(Test job) {
+      ranInScope.forEach(
+          (scope, ran) ->
+              add(
+                  job,
+                  OF_CASE + scope.name,
+                  Entry.Kind.SCOPE,
+                  new CaseId(0, 0, scope.places),
+                  ran,
+                  ran > 0 ? Mark.PASSED : Mark.SKIPPED));
+      if (byName) {
+        addShard(job);
+      } else {
+        add(job, "", Entry.Kind.TEST, Entry.PLAIN, 0, job.mark);
+      }
+      ranInScope.clear();
+      names = 0;
+    }
+
+    /**
+     * Shards are dealt anew, so a failure outside the cases is an old one only if its job has the
+     * same cases, or has none and the same row. It is fixed once no such job has it.
+     */
+    private void addShard(Test shard) {
+      Job job = shard.job;
+      boolean hasCases = job.getResult().getReport().getCounts().getTotal() > 0;
+      List<Integer> places = new ArrayList<>(hasCases ? List.of(names) : List.of());
+      if (!hasCases || !shard.mark.isFailure()) {
+        places.add(job.getParamsCount() == 0 ? job.getIndex() : job.getParamsMap().hashCode());
+      }
+      if (shard.mark != Mark.PASSED_BY_CASES && shard.mark != Mark.PASSED) {
+        add(shard, "", Entry.Kind.STAND_IN, new CaseId(0, 0, places), 0, shard.mark);
+      }
+      add(shard, "", Entry.Kind.SCOPE, Entry.PLAIN, 0, Mark.PASSED);
+    }
+
+    private void add(Test test, String group, Entry.Kind kind, CaseId id, int count, Mark mark) {
+      int index = test.job.getIndex();
+      Match.Key key = match.key(index, test.job.getParamsMap(), group);
+      table.accept(new Entry(key, isNew, kind, id, count, mark, index, test.place));
     }
   }
 
@@ -111,7 +231,7 @@ final class Tests {
 
     private void take(List<Job> jobs) {
       if (!byCase) {
-        jobs.forEach(job -> give(job, "", Mark.of(job), ""));
+        jobs.forEach(job -> give(job, THE_JOB, Mark.of(job)));
         return;
       }
       List<Run> standing = jobs.stream().map(this::read).toList();
@@ -121,27 +241,40 @@ final class Tests {
 
     /** A rerun clears a case's failure only by passing that case. */
     private void giveCases(Run run, List<Run> failedRuns) {
-      Map<String, Test> failedBefore = failuresOf(run.job, failedRuns);
-      boolean anyFlaky = !failedBefore.isEmpty();
-      for (Case one : run.cases.join()) {
-        if (one.getState() == CaseState.CASE_STATE_SKIPPED
-            && failedBefore.containsKey(one.getName())) {
-          continue;
-        }
-        boolean flaky = failedBefore.remove(one.getName()) != null || one.getFlaky();
-        give(run.job, one.getName(), mark(run.job, one, flaky), one.getMessage());
+      List<Case> cases = run.cases.join();
+      Collection<Test> failedBefore = failuresOf(run.job, failedRuns);
+      SameCases<Integer> own = new SameCases<>((first, _) -> first);
+      for (int i = 0; i < cases.size() && !failedBefore.isEmpty(); i++) {
+        own.add(CaseId.of(cases.get(i)), i);
       }
-      failedBefore.values().forEach(it -> give(it.job, it.name, it.mark, it.message));
-      Mark own = Mark.of(run.job);
-      boolean explained = CaseReports.explain(run.job) && (own != Mark.FLAKY || anyFlaky);
-      Mark byCases = own.isFailure() ? Mark.FAILED_BY_CASES : Mark.PASSED_BY_CASES;
-      give(run.job, "", explained ? byCases : own, "");
+      BitSet repeated = new BitSet();
+      for (Test failure : failedBefore) {
+        Optional<Integer> same = own.find(CaseId.of(failure.one));
+        same.ifPresent(repeated::set);
+        if (same.isEmpty() || isSkipped(cases.get(same.get()))) {
+          give(failure.job, failure.one, failure.mark);
+        }
+      }
+      for (int i = 0; i < cases.size(); i++) {
+        Case one = cases.get(i);
+        if (!repeated.get(i) || !isSkipped(one)) {
+          give(run.job, one, mark(run.job, one, repeated.get(i) || one.getFlaky()));
+        }
+      }
+      boolean anyFlaky = !failedBefore.isEmpty() || cases.stream().anyMatch(Case::getFlaky);
+      Mark mark = Mark.of(run.job);
+      boolean explained = CaseReports.explain(run.job) && (mark != Mark.FLAKY || anyFlaky);
+      Mark byCases =
+          mark.isFailure()
+              ? Mark.FAILED_BY_CASES
+              : mark == Mark.SKIPPED ? Mark.SKIPPED_BY_CASES : Mark.PASSED_BY_CASES;
+      give(run.job, THE_JOB, explained || (byName && mark == Mark.SKIPPED) ? byCases : mark);
     }
 
-    private void give(Job job, String name, Mark mark, String message) {
+    private void give(Job job, Case one, Mark mark) {
       place = job.getIndex() == index ? place + 1 : 0;
       index = job.getIndex();
-      visitor.accept(new Test(job, name, mark, message, place));
+      visitor.accept(new Test(job, one, mark, place));
     }
 
     /** Those that these jobs may stand for. */
@@ -169,6 +302,9 @@ final class Tests {
 
     private Run read(Job job) {
       CaseReport report = job.getResult().getReport();
+      if (!CaseReports.isWhole(report) && !report.hasList()) {
+        throw new NotKept(job);
+      }
       return new Run(
           job,
           CaseReports.isWhole(report)
@@ -179,19 +315,25 @@ final class Tests {
 
   private record Run(Job job, CompletableFuture<List<Case>> cases) {}
 
-  /** By name: the failed cases of those runs that are of the same test as a job. */
-  private static Map<String, Test> failuresOf(Job job, List<Run> runs) {
-    Map<String, Test> failures = new LinkedHashMap<>();
+  private static boolean isSkipped(Case one) {
+    return one.getState() == CaseState.CASE_STATE_SKIPPED;
+  }
+
+  /** The failed cases of those runs that are of the same test as a job. */
+  private static Collection<Test> failuresOf(Job job, List<Run> runs) {
+    Map<CaseId, Test> failures = new LinkedHashMap<>();
     for (Run run : runs) {
       if (run.job.getParamsMap().equals(job.getParamsMap())
           && Fold.haveSameInputs(run.job.getSpec(), job.getSpec())) {
         run.cases.join().stream()
-            .filter(one -> one.getState() == CaseState.CASE_STATE_FAILED && !one.getFixture())
-            .map(one -> new Test(run.job, one.getName(), Mark.of(run.job), one.getMessage(), 0))
-            .forEach(test -> failures.put(test.name, test));
+            .filter(
+                one ->
+                    one.getState() == CaseState.CASE_STATE_FAILED && CaseNames.scope(one).isEmpty())
+            .map(one -> new Test(run.job, one, Mark.of(run.job), 0))
+            .forEach(test -> failures.put(CaseId.of(test.one), test));
       }
     }
-    return failures;
+    return failures.values();
   }
 
   private static Mark mark(Job job, Case one, boolean flaky) {

@@ -12,7 +12,7 @@ import squall.core.state.PartitionView;
 
 /** Gives a sweep's jobs as tests to compare. It reads their rows, but none of their results. */
 final class MarkScan extends Scan {
-  /** About 400 KB. */
+  /** About 650 KB. */
   private static final int JOBS_IN_REPLY = 30_000;
 
   private final Match match;
@@ -46,8 +46,10 @@ final class MarkScan extends Scan {
             cancelled.contains(index)
                 ? Mark.CANCELLED
                 : waived.contains(index) ? Mark.WAIVED : mark(share, index);
+        Match.Key key = match.key(index, views.params(share.batch(), index), "");
         marks
-            .addKeys(match.key(index, views.params(share.batch(), index), ""))
+            .addKeys(key.first())
+            .addKeyEnds(key.second())
             .addMarks(mark.code())
             .addIndexes(index)
             .addPlaces(place);

@@ -1,12 +1,15 @@
 package squall.core.compare;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -24,6 +27,7 @@ import squall.api.CompareReply;
 import squall.api.CompareRequest;
 import squall.api.Ids;
 import squall.api.Job;
+import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Outcome;
 import squall.api.Selector;
@@ -52,7 +56,7 @@ class ComparisonTest {
   private final CompareRequest.Builder request =
       CompareRequest.newBuilder().setOld("s1").setNew("s2");
   private final List<Job> jobs = new ArrayList<>();
-  private final Side side = new Listed(jobs);
+  private Side side = new Listed(jobs, false);
 
   @ParameterizedTest
   @ValueSource(ints = {250, 1_000_000})
@@ -132,6 +136,135 @@ class ComparisonTest {
     assertThat(changes(10)).containsExactly("new_failures b passed>failed");
   }
 
+  @Test
+  void sweepsWithReportsGoByCaseUnasked() {
+    side = new Listed(jobs, true);
+    add("s1", 1, "t", "failed", "-a", "+b");
+    add("s2", 1, "t", "failed", "-a", "-b");
+
+    assertThat(changes(50))
+        .containsExactly("new_failures tb passed>failed", "still_failing ta failed>failed");
+  }
+
+  @Test
+  void withoutTheirListsJobsDoUnlessOneStillFails() {
+    side = new Listed(jobs, true);
+    add("s1", 1, "t", "failed", "-a");
+    Job.Builder cut = jobs.removeLast().toBuilder();
+    cut.getResultBuilder().getReportBuilder().clearCases();
+    jobs.add(cut.build());
+    add("s2", 1, "t", "passed", "+a");
+    assertThat(changes(50)).containsExactly("fixed t failed>passed");
+
+    add("s2", 1, "t", "failed", "-a");
+    assertThatThrownBy(() -> changes(50)).hasMessageContaining("were not stored");
+  }
+
+  @Test
+  void byNameOneOldCrashHidesNoOther() {
+    request.setByName(true);
+    add("s1", 1, "one", "failed", "+a");
+    add("s1", 2, "two", "passed", "+b");
+    add("s1", 3, "three", "failed", "+c");
+    add("s2", 1, "one", "failed", "+b");
+    add("s2", 2, "two", "failed", "+a");
+    add("s2", 3, "three", "passed", "+c");
+
+    assertThat(changes(100))
+        .containsExactly(
+            "new_failures  absent>failed", "fixed  failed>passed", "still_failing  failed>failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCrashIsNotFixedBySkippingEveryCase(boolean byName) {
+    request.setCases(true).setByName(byName);
+    add("s1", 1, "t", "failed");
+    add("s2", 1, "t", "skipped", "~a");
+
+    assertThat(changes(50)).anyMatch(it -> it.matches("missing t? failed>skipped"));
+  }
+
+  @Test
+  void anOldFailedCaseHidesNoNewCrash() {
+    request.setCases(true);
+    add("s1", 1, "t", "failed", "-a");
+    add("s2", 1, "t", "failed", "-a");
+    Job.Builder crashed = jobs.removeLast().toBuilder();
+    crashed.getResultBuilder().setExitCode(134);
+    jobs.add(crashed.build());
+
+    assertThat(changes(50)).contains("new_failures t failed>failed");
+  }
+
+  /** After a name come its places, with @, or its scope, with =. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          -m=m;+h.a         | +m.b;+h.a         | fixed tm failed>passed;added tm.b absent>passed
+          -m=m;+h.a         | +mm.b;+h.a        | missing tm failed>absent;added tmm.b absent>passed
+          -m=m              | ~m.b              | missing tm failed>skipped;added tm.b absent>skipped
+          ~m=m              | +m.b              | added tm.b absent>passed
+          ~all              | +b                | added tb absent>passed
+          +a;~2             | +a;+b             | added tb absent>passed
+          -a;-a (2)=a       | +a                | fixed ta failed>passed;fixed ta (2) failed>passed
+          -a (1)=a;-a (2)=a | -a (1)=a          | fixed ta (2) failed>passed;still_failing ta (1) failed>failed
+          -m=m@1;+m.b@2     | +m.b@2            | missing tm failed>absent
+          -r@1;+r (2)@2     | -r@3;+r (2)@1;+r (3)@2 | new_failures tr absent>failed;fixed tr (2) failed>passed
+          +r@2              | +r@1;+r (2)@2     | added tr absent>passed
+          -r@1@9            | -r@2@9            | still_failing tr failed>failed
+          -r;+r (2)         | +r@1;-r (2)@2     | new_failures tr (2) passed>failed;fixed tr failed>passed
+          """)
+  void aCaseIsPairedByItsPlaceAndAStandInWithItsScope(String old, String now, String changes) {
+    request.setCases(true);
+    add("s1", 1, "t", old.contains("-") ? "failed" : "passed", old.split(";", -1));
+    add("s2", 1, "t", now.contains("-") ? "failed" : "passed", now.split(";", -1));
+
+    assertThat(String.join(";", changes(100))).isEqualTo(changes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1_000_000})
+  void namesakesKeepTheirListsInAnyOrderWhateverTheMemory(int mostTests) {
+    request.setCases(true);
+    Random random = new Random(mostTests);
+    List<String> expected = new ArrayList<>();
+    for (int test = 0; test < 100; test++) {
+      int[] old = addNamesakes("s1", test, random);
+      int[] now = addNamesakes("s2", test, random);
+      for (int i = 0; i < old.length; i++) {
+        expected.add(
+            "%s t%d %s>%s"
+                .formatted(
+                    LISTS.get(old[i]).get(now[i]), test, STATES.get(old[i]), STATES.get(now[i])));
+      }
+    }
+    expected.removeIf(it -> it.startsWith("-"));
+
+    assertThat(changes(mostTests))
+        .map(it -> it.replaceFirst("(\\d)r( \\(\\d\\))?", "$1"))
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  /** Returns the state of the one in each place. */
+  private int[] addNamesakes(String sweep, int test, Random random) {
+    int[] states =
+        random.ints(4, 0, 4).map(it -> it == 3 ? STATES.indexOf("failed") : it).toArray();
+    List<Integer> places = Lists.newArrayList(0, 1, 2, 3);
+    places.removeIf(place -> states[place] == 0);
+    Collections.shuffle(places, random);
+    List<String> cases = new ArrayList<>(List.of("+other"));
+    for (int place : places) {
+      String number = cases.size() == 1 ? "" : " (" + cases.size() + ")";
+      cases.add(" ~+   -".charAt(states[place]) + "r" + number + "@" + place);
+    }
+    boolean fails = cases.stream().anyMatch(it -> it.startsWith("-"));
+    add(sweep, test, "t" + test, fails ? "failed" : "passed", cases.toArray(String[]::new));
+    return states;
+  }
+
   /** Returns the place of the worst state. */
   private int addRuns(String sweep, String test, Random random) {
     int[] states = random.ints(1 + random.nextInt(2), 0, STATES.size()).toArray();
@@ -155,11 +288,12 @@ class ComparisonTest {
     }
     CaseReport.Builder report = job.getResultBuilder().getReportBuilder();
     for (String text : cases) {
-      Case one =
-          Case.newBuilder()
-              .setName(text.substring(1))
-              .setStateValue(" +-~".indexOf(text.charAt(0)))
-              .build();
+      List<String> parts = Splitter.on('@').splitToList(text.substring(1));
+      List<String> names = Splitter.on('=').splitToList(parts.getFirst());
+      Case.Builder draft =
+          Case.newBuilder().setName(names.getFirst()).setStateValue(" +-~".indexOf(text.charAt(0)));
+      parts.stream().skip(1).map(Integer::valueOf).forEach(draft::addPlaces);
+      Case one = (names.size() > 1 ? draft.setScope(names.getLast()) : draft).build();
       CaseReports.count(report.addCases(one).getCountsBuilder(), one);
     }
     jobs.add((state.equals("waived") ? job.setWaiver(Waiver.getDefaultInstance()) : job).build());
@@ -192,12 +326,13 @@ class ComparisonTest {
   }
 
   /** In which s3 is a rerun of s2. */
-  private record Listed(List<Job> jobs) implements Side {
+  private record Listed(List<Job> jobs, boolean hasReports) implements Side {
     @Override
     public Sweep sweep(String id) {
       return Sweep.newBuilder()
           .setId(id)
           .addColumns("test")
+          .setJob(JobSpec.newBuilder().addAllReports(hasReports ? List.of("tap:-") : List.of()))
           .addAllReruns(id.equals("s2") ? List.of("s3") : List.of())
           .build();
     }

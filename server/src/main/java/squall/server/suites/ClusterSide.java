@@ -117,7 +117,10 @@ final class ClusterSide implements Side {
       TestMarks page = reply.getMarks();
       for (int i = 0; i < page.getKeysCount(); i++) {
         marks.add(
-            page.getKeys(i), Mark.ofCode(page.getMarks(i)), page.getIndexes(i), page.getPlaces(i));
+            new Match.Key(page.getKeys(i), page.getKeyEnds(i)),
+            Mark.ofCode(page.getMarks(i)),
+            page.getIndexes(i),
+            page.getPlaces(i));
       }
     }
     return true;

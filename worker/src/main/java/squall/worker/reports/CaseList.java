@@ -6,11 +6,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import squall.api.Case;
 import squall.api.CaseCounts;
 import squall.api.CaseReport;
@@ -32,6 +35,15 @@ public final class CaseList implements CaseSink {
   private final CaseTexts texts;
   private final CaseCounts.Builder counts = CaseCounts.newBuilder();
   private final List<Case> cases = new ArrayList<>();
+
+  /** What later runs must pass beside its failed cases. */
+  private final List<Case> alsoOwed = new ArrayList<>();
+
+  // Until all reports are read.
+  private final List<CasePlaces.Found> found = new ArrayList<>();
+  private final List<CasePlaces.Found> brokenOff = new ArrayList<>();
+  private CasePlaces.Report report = new CasePlaces.Report(0, "");
+
   private long bytes;
   private String problem = "";
   private List<String> heldTo = List.of();
@@ -42,20 +54,60 @@ public final class CaseList implements CaseSink {
     texts = new CaseTexts(mask);
   }
 
+  /** The cases that follow are of this report. */
+  void begin(CasePlaces.Report next) {
+    report = next;
+  }
+
   @Override
-  public void add(Case.Builder found) {
+  public void add(Case.Builder one, Origin origin) {
     if (bytes > Limits.STORED_CASES_BYTES) {
       return;
     }
     // Many failures must not crowd out the names of the rest.
     boolean hasRoom = bytes < Limits.STORED_CASES_BYTES / 4;
+    String name = texts.name(one.getName());
     Case kept =
-        found
-            .setName(texts.uniqueName(found.getName()))
-            .setMessage(hasRoom ? texts.line(found.getMessage(), CaseTexts.MESSAGE_CHARS) : "")
-            .setDetail(hasRoom ? texts.detail(found.getDetail()) : "")
+        texts
+            .withScope(one)
+            .setName(texts.uniqueName(name))
+            .setMessage(hasRoom ? texts.line(one.getMessage(), CaseTexts.MESSAGE_CHARS) : "")
+            .setDetail(hasRoom ? texts.detail(one.getDetail()) : "")
             .build();
-    keep(kept);
+    if (keep(kept)) {
+      found.add(new CasePlaces.Found(kept, name, report, origin));
+    }
+  }
+
+  @Override
+  public void onBrokenOff(String program, String message) {
+    if (brokenOff.size() < Limits.SAVED_FAILURES) {
+      String name = texts.name(program.isEmpty() ? CaseTexts.nameOfReport(report.path()) : program);
+      Case one = texts.withScope(StandIns.failed(name, program, "")).build();
+      brokenOff.add(new CasePlaces.Found(one, name, report, Origin.LOCAL));
+    }
+  }
+
+  /** Once all reports are read. */
+  void settle() {
+    int count = found.size();
+    found.addAll(brokenOff);
+    List<Case> placed = new CasePlaces(found).placed();
+    replaceAll(placed.subList(0, count));
+    alsoOwed.addAll(placed.subList(count, placed.size()));
+    // Only their order tells such namesakes apart, so a later run must have as many.
+    Map<List<Object>, Case> lastOfFailed = new LinkedHashMap<>();
+    for (int i = 0; i < count; i++) {
+      Case one = placed.get(i);
+      List<Object> spot = found.get(i).spot();
+      boolean ran = one.getState() != CaseState.CASE_STATE_SKIPPED && !one.getFixture();
+      if (ran && (hasFailed(one) || lastOfFailed.containsKey(spot))) {
+        lastOfFailed.put(spot, one);
+      }
+    }
+    lastOfFailed.values().stream().filter(it -> !hasFailed(it)).forEach(alsoOwed::add);
+    found.clear();
+    brokenOff.clear();
   }
 
   /**
@@ -65,25 +117,40 @@ public final class CaseList implements CaseSink {
     if (counts.getFailed() > 0 || !problem.isEmpty()) {
       return;
     }
-    EarlierFailures.Standing standing = EarlierFailures.after(lease, cases);
+    EarlierFailures earlier = new EarlierFailures(lease, cases);
     heldTo = List.copyOf(lease.getFailedRunsMap().keySet());
-    earlierFailureStands = !standing.cases().isEmpty() || !standing.problem().isEmpty();
-    if (!earlierFailureStands) {
-      return;
+    earlierFailureStands = !earlier.standing.isEmpty() || !earlier.problem.isEmpty();
+    List<Case> judged = new ArrayList<>();
+    for (int i = 0; i < cases.size(); i++) {
+      Case one = cases.get(i);
+      if (!earlier.repeated.get(i)) {
+        judged.add(one);
+      } else if (one.getState() == CaseState.CASE_STATE_PASSED) {
+        judged.add(one.toBuilder().setFlaky(true).build());
+      }
     }
-    removeIf(it -> standing.cases().containsKey(it.getName()));
-    standing
-        .cases()
-        .forEach(
-            (name, where) ->
-                keep(
-                    Case.newBuilder()
-                        .setName(name)
-                        .setState(CaseState.CASE_STATE_FAILED)
-                        .setMessage(LEFT_OUT)
-                        .setDetail("It failed in " + where + ".")
-                        .build()));
-    fail(standing.problem());
+    Set<String> taken =
+        judged.stream().map(Case::getName).collect(Collectors.toCollection(HashSet::new));
+    earlier.standing.forEach(
+        (one, where) ->
+            judged.add(
+                one.toBuilder()
+                    .setName(freeName(one.getName(), taken))
+                    .setState(CaseState.CASE_STATE_FAILED)
+                    .setFixture(one.hasScope())
+                    .setMessage(LEFT_OUT)
+                    .setDetail("It failed in " + where + ".")
+                    .build()));
+    replaceAll(judged);
+    fail(earlier.problem);
+  }
+
+  private String freeName(String wanted, Set<String> taken) {
+    String name = wanted;
+    while (!taken.add(name)) {
+      name = texts.anotherName(wanted);
+    }
+    return name;
   }
 
   /** Adds the cases that failed before the save that it resumed from, and have not run again. */
@@ -96,16 +163,14 @@ public final class CaseList implements CaseSink {
         saved.getCasesList().stream().map(Case::getName).collect(Collectors.toSet());
     Predicate<Case> didNotRun =
         it -> it.getState() == CaseState.CASE_STATE_SKIPPED || it.getMessage().equals(LEFT_OUT);
-    removeIf(didNotRun.and(it -> names.contains(it.getName())));
+    replaceAll(
+        cases.stream().filter(didNotRun.and(it -> names.contains(it.getName())).negate()).toList());
     Set<String> taken =
-        cases.stream()
-            .map(Case::getName)
-            .filter(names::contains)
-            .collect(Collectors.toCollection(HashSet::new));
+        cases.stream().map(Case::getName).collect(Collectors.toCollection(HashSet::new));
     for (Case one : saved.getCasesList()) {
       keep(
           one.toBuilder()
-              .setName(taken.add(one.getName()) ? one.getName() : texts.anotherName(one.getName()))
+              .setName(freeName(one.getName(), taken))
               .setState(CaseState.CASE_STATE_FAILED)
               .setDetail("It failed before the job's checkpoint, and has not run since.")
               .build());
@@ -121,35 +186,30 @@ public final class CaseList implements CaseSink {
     }
   }
 
-  private void removeIf(Predicate<Case> unwanted) {
-    List<Case> others = cases.stream().filter(unwanted.negate()).toList();
+  private void replaceAll(List<Case> others) {
     cases.clear();
     counts.clear();
     bytes = 0;
     others.forEach(this::keep);
   }
 
-  private void keep(Case kept) {
+  private boolean keep(Case kept) {
     bytes += size(kept);
     if (bytes > Limits.STORED_CASES_BYTES) {
       fail(
           "its cases pass the limit of %d MiB. Share them among more jobs"
               .formatted(Limits.STORED_CASES_BYTES >> 20));
-    } else {
-      cases.add(kept);
-      CaseReports.count(counts, kept);
+      return false;
     }
+    cases.add(kept);
+    CaseReports.count(counts, kept);
+    return true;
   }
 
   /** Fails the job whatever its cases say. The first reason is kept. */
   @Override
   public void fail(String why) {
     problem = problem.isEmpty() ? texts.line(why, 2 * CaseTexts.MESSAGE_CHARS) : problem;
-  }
-
-  @Override
-  public void failSuite(String suite, String message) {
-    fail("the suite '%s' failed outside its cases: %s".formatted(suite, message));
   }
 
   public boolean isEmpty() {
@@ -176,14 +236,16 @@ public final class CaseList implements CaseSink {
         kept = asManyAsFit(Iterables.filter(brief, CaseList::hasFailed));
       }
     }
-    CaseReport.Builder report =
+    CaseReport.Builder result =
         CaseReport.newBuilder()
             .setCounts(counts)
             .setProblem(problem)
             .addAllCases(kept)
             .addAllHeldTo(heldTo)
             .setEarlierFailureStands(earlierFailureStands);
-    return (counts.getFailed() > 0 ? report.setFailedCases(EarlierFailures.of(cases)) : report)
+    List<Case> owed =
+        Stream.concat(cases.stream().filter(CaseList::hasFailed), alsoOwed.stream()).toList();
+    return (owed.isEmpty() ? result : result.setFailedCases(EarlierFailures.of(owed, cases)))
         .build();
   }
 

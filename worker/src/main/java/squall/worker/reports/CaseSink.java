@@ -4,14 +4,11 @@ import squall.api.Case;
 
 /** Takes what a reader finds in a report. */
 public interface CaseSink {
-  void add(Case.Builder found);
+  void add(Case.Builder found, Origin origin);
 
   /** The report is at fault, whatever its cases say. */
   void fail(String why);
 
-  /** A suite has failed outside its cases. */
-  void failSuite(String suite, String message);
-
   /** Tells at once of a TAP program that will fail its report. Only those of prove have names. */
-  default void onBrokenOff(String program, String message) {}
+  void onBrokenOff(String program, String message);
 }

@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import squall.api.Case;
 
 /** Masks and cuts the texts of one list of cases, and gives each case a name of its own. */
 final class CaseTexts {
@@ -22,9 +23,22 @@ final class CaseTexts {
     this.mask = mask;
   }
 
+  /** For what stands in for a whole report. */
+  static String nameOfReport(String path) {
+    return path.isEmpty() ? "(report)" : "(report " + path + ")";
+  }
+
+  String name(String given) {
+    return line(given, NAME_CHARS);
+  }
+
+  Case.Builder withScope(Case.Builder one) {
+    return one.hasScope() ? one.setScope(name(one.getScope())) : one;
+  }
+
   /** A numbered name is a name too, which another case may have as its own. */
-  String uniqueName(String given) {
-    String name = line(given, NAME_CHARS);
+  String uniqueName(String own) {
+    String name = own;
     for (int uses; (uses = usesOfNames.merge(hash(name), 1, Integer::sum)) > 1; ) {
       name += " (" + uses + ")";
     }

@@ -1,90 +1,263 @@
 package squall.worker.reports;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.CodedOutputStream;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import squall.api.Attempt;
 import squall.api.Case;
+import squall.api.CaseId;
+import squall.api.CaseNames;
 import squall.api.CaseState;
 import squall.api.FailedCases;
 import squall.api.Lease;
 import squall.api.Limits;
+import squall.api.Outcome;
 import squall.api.Retries;
+import squall.api.SameCases;
 
-/** A skip never erases a failure: a retry, second run or rerun must pass the cases that failed. */
+/**
+ * A skip never erases a failure: a retry, second run or rerun must pass the cases that failed, and
+ * for a failed stand-in, a case in its scope. This holds one run, in which no case has failed, to
+ * the earlier ones.
+ */
 final class EarlierFailures {
-  /** Leaves room for the count and the digest. */
-  private static final int NAMES_BYTES = Limits.FAILED_CASES_BYTES - 16;
+  /** Leaves room for the counts and the digests. */
+  private static final int ROOM_BYTES = Limits.FAILED_CASES_BYTES - 40;
 
-  /**
-   * What a run has not cleared.
-   *
-   * @param cases by name: where each had failed
-   * @param problem a failure that names no case, or ""
-   */
-  record Standing(Map<String, String> cases, String problem) {}
+  private static final int MOST_KEYS = ROOM_BYTES / Integer.BYTES;
 
-  private EarlierFailures() {}
+  /** What this run has not cleared, and where each had failed. */
+  final Map<Case, String> standing = new LinkedHashMap<>();
 
-  /** What a run with these cases asks of later ones. */
-  static FailedCases of(List<Case> cases) {
-    FailedCases.Builder failed = FailedCases.newBuilder();
-    int room = NAMES_BYTES;
-    for (Case one : cases) {
-      if (one.getState() == CaseState.CASE_STATE_FAILED && !one.getFixture()) {
-        room -= CodedOutputStream.computeStringSize(FailedCases.NAMES_FIELD_NUMBER, one.getName());
-        if (room < 0) {
-          List<String> ran = ran(cases);
-          return failed.setRan(ran.size()).setRanDigest(digest(ran, ran.size())).build();
-        }
-        failed.addNames(one.getName());
-      }
-    }
-    return failed.build();
-  }
+  /** Among its cases: those that had failed, and that it has passed or has skipped. */
+  final BitSet repeated = new BitSet();
 
-  /** For a run in which no case has failed. */
-  static Standing after(Lease lease, List<Case> cases) {
+  /** A failure that names no case, or "". */
+  String problem = "";
+
+  private final List<Case> cases;
+  private final SameCases<Integer> byId = new SameCases<>((first, _) -> first);
+  private final SameCases<Integer> passesInScope = new SameCases<>(Integer::sum);
+
+  EarlierFailures(Lease lease, List<Case> cases) {
+    this.cases = cases;
     Map<String, FailedCases> earlier = new LinkedHashMap<>(lease.getFailedRunsMap());
     for (Attempt attempt : lease.getAttemptsList()) {
-      if (Retries.isFailure(attempt, lease.getSpec())) {
+      if (Retries.isFailure(attempt, lease.getSpec())
+          || (attempt.getOutcome() == Outcome.OUTCOME_RELEASED
+              && attempt.hasFailedCases()
+              && !attempt.getErased())) {
         earlier.put("its attempt of epoch " + attempt.getEpoch(), attempt.getFailedCases());
       }
     }
-    List<String> inOrder = earlier.isEmpty() ? List.of() : ran(cases);
-    Set<String> passed = new HashSet<>(inOrder);
-    Map<String, String> unmet = new LinkedHashMap<>();
-    String problem = "";
-    for (var run : earlier.entrySet()) {
-      FailedCases failed = run.getValue();
-      failed.getNamesList().stream()
-          .filter(name -> !passed.contains(name))
-          .forEach(name -> unmet.putIfAbsent(name, run.getKey()));
-      if (passed.isEmpty() || digest(inOrder, failed.getRan()) != failed.getRanDigest()) {
-        problem =
-            "it did not pass all that ran in %s, whose failure stands".formatted(run.getKey());
+    index(earlier.values().stream().flatMap(it -> named(it).stream()).toList());
+    earlier.forEach(this::holdTo);
+    problem = standing.isEmpty() ? problem : "";
+  }
+
+  /**
+   * What a run asks of later ones.
+   *
+   * @param owed the cases that they must pass
+   * @param cases all of its own
+   */
+  static FailedCases of(List<Case> owed, List<Case> cases) {
+    // Only a whole case tells how many a scope must have.
+    List<Case> brief =
+        owed.stream()
+            .map(EarlierFailures::brief)
+            .distinct()
+            .sorted(Comparator.comparing(it -> it.getLeastInScope() <= 1))
+            .toList();
+    FailedCases.Builder failed = FailedCases.newBuilder();
+    if (brief.size() > MOST_KEYS) {
+      return byDigests(brief, cases);
+    }
+    int room = ROOM_BYTES - Integer.BYTES * brief.size();
+    for (Case one : brief) {
+      boolean isName = !one.hasScope() && one.getPlacesCount() == 0;
+      int bytes =
+          isName
+              ? CodedOutputStream.computeStringSize(FailedCases.NAMES_FIELD_NUMBER, one.getName())
+              : CodedOutputStream.computeMessageSize(FailedCases.CASES_FIELD_NUMBER, one);
+      room -= bytes - Integer.BYTES;
+      var _ =
+          room < 0
+              ? failed.addKeys(key(one))
+              : isName ? failed.addNames(one.getName()) : failed.addCases(one);
+      room = Math.max(-ROOM_BYTES, room);
+    }
+    return failed.getNamesCount() == brief.size()
+        ? failed.build()
+        : withRan(failed, ran(cases)).setWhole(true).build();
+  }
+
+  private static FailedCases byDigests(List<Case> owed, List<Case> cases) {
+    List<Integer> scopes =
+        owed.stream().filter(Case::hasScope).map(EarlierFailures::key).distinct().toList();
+    List<String> listed = listed(cases);
+    FailedCases.Builder failed =
+        FailedCases.newBuilder()
+            .setListed(listed.size())
+            .setListedDigest(digest(listed, listed.size()));
+    if (scopes.size() > MOST_KEYS) {
+      withRan(failed, listed);
+    } else {
+      withRan(failed, ran(cases)).addAllKeys(scopes);
+    }
+    cases.stream()
+        .filter(EarlierFailures::isSkipped)
+        .limit(MOST_KEYS - failed.getKeysCount())
+        .forEach(it -> failed.addSkipped(CasePlaces.hash(it.getName())));
+    return failed.build();
+  }
+
+  private static FailedCases.Builder withRan(FailedCases.Builder failed, List<String> ran) {
+    return failed.setRan(ran.size()).setRanDigest(digest(ran, ran.size()));
+  }
+
+  /** Only what could answer one of these, since a run may have 200,000 cases. */
+  private void index(List<Case> owed) {
+    Set<String> stems =
+        owed.stream().map(it -> CaseNames.stem(it.getName())).collect(Collectors.toSet());
+    Set<String> scopes =
+        owed.stream().flatMap(it -> CaseNames.scope(it).stream()).collect(Collectors.toSet());
+    for (int i = 0; i < cases.size() && !owed.isEmpty(); i++) {
+      Case one = cases.get(i);
+      if (stems.contains(CaseNames.stem(one.getName()))) {
+        byId.add(CaseId.of(one), i);
+      }
+      if (!isSkipped(one)) {
+        CaseNames.scopesOf(one.getName()).stream()
+            .filter(scopes::contains)
+            .forEach(scope -> passesInScope.add(CaseId.of(scope, one.getPlacesList()), 1));
       }
     }
-    return new Standing(unmet, unmet.isEmpty() ? problem : "");
+  }
+
+  private void holdTo(String run, FailedCases failed) {
+    for (Case owed : named(failed)) {
+      Optional<Integer> same = byId.find(CaseId.of(owed));
+      boolean cleared =
+          CaseNames.scope(owed)
+              .map(
+                  scope ->
+                      passesInScope.find(CaseId.of(scope, owed.getPlacesList())).orElse(0)
+                          >= Math.max(1, owed.getLeastInScope()))
+              .orElse(same.isPresent() && !isSkipped(cases.get(same.get())));
+      same.filter(it -> cleared != isSkipped(cases.get(it))).ifPresent(repeated::set);
+      if (!cleared) {
+        standing.putIfAbsent(owed, run);
+      }
+    }
+    List<String> passed = ran(cases);
+    boolean meetsRest =
+        failed.getWhole()
+            || digest(passed, failed.getRan()) == failed.getRanDigest()
+            || meetsListed(failed);
+    if (!meetsKeys(failed)) {
+      problem = "it did not pass all that failed in %s, whose failure stands".formatted(run);
+    } else if (passed.isEmpty() || !meetsRest) {
+      problem = "it did not pass all that ran in %s, whose failure stands".formatted(run);
+    }
+  }
+
+  private boolean meetsKeys(FailedCases failed) {
+    Set<Integer> wanted = new HashSet<>(failed.getKeysList());
+    Set<Integer> met = new HashSet<>();
+    for (int i = 0; i < cases.size() && !wanted.isEmpty(); i++) {
+      Case one = cases.get(i);
+      if (isSkipped(one)) {
+        continue;
+      }
+      List<Integer> keys = new ArrayList<>();
+      for (int place : Iterables.concat(one.getPlacesList(), List.of(0))) {
+        if (wanted.contains(key(one.getName(), place))) {
+          keys.add(key(one.getName(), place));
+          repeated.set(i);
+        }
+        CaseNames.scopesOf(one.getName()).forEach(it -> keys.add(keyOfScope(it, place)));
+      }
+      keys.stream().filter(wanted::contains).forEach(met::add);
+    }
+    return met.size() == wanted.size();
+  }
+
+  /** It may run cases that were skipped, wherever they lie among the rest. */
+  private boolean meetsListed(FailedCases failed) {
+    List<String> listed = listed(cases);
+    Set<String> first =
+        listed.stream()
+            .limit(Integer.toUnsignedLong(failed.getListed()))
+            .collect(Collectors.toSet());
+    Set<Integer> skippedBefore = new HashSet<>(failed.getSkippedList());
+    return !first.isEmpty()
+        && digest(listed, failed.getListed()) == failed.getListedDigest()
+        && cases.stream()
+            .filter(it -> isSkipped(it) && first.contains(listedAs(it)))
+            .allMatch(it -> skippedBefore.contains(CasePlaces.hash(it.getName())));
+  }
+
+  private static List<Case> named(FailedCases failed) {
+    List<Case> named = new ArrayList<>(failed.getCasesList());
+    failed.getNamesList().forEach(name -> named.add(Case.newBuilder().setName(name).build()));
+    return named;
+  }
+
+  private static Case brief(Case one) {
+    Case.Builder brief =
+        Case.newBuilder()
+            .setName(one.getName())
+            .addAllPlaces(one.getPlacesList())
+            .setLeastInScope(one.getLeastInScope());
+    CaseNames.scope(one).ifPresent(brief::setScope);
+    return brief.build();
+  }
+
+  /** With room for one place, it is the one that is likeliest to last. */
+  private static int key(Case owed) {
+    int place = Iterables.getLast(owed.getPlacesList(), 0);
+    return owed.hasScope() ? keyOfScope(owed.getScope(), place) : key(owed.getName(), place);
+  }
+
+  private static int key(String name, int place) {
+    return CasePlaces.hash(place + " case " + (place == 0 ? name : CaseNames.stem(name)));
+  }
+
+  private static int keyOfScope(String scope, int place) {
+    return CasePlaces.hash(place + " scope " + scope);
+  }
+
+  private static boolean isSkipped(Case one) {
+    return one.getState() == CaseState.CASE_STATE_SKIPPED;
   }
 
   private static List<String> ran(List<Case> cases) {
     return cases.stream()
-        .filter(it -> it.getState() != CaseState.CASE_STATE_SKIPPED && !it.getFixture())
+        .filter(it -> !isSkipped(it) && !it.getFixture())
         .map(Case::getName)
         .toList();
   }
 
+  private static List<String> listed(List<Case> cases) {
+    return cases.stream().map(EarlierFailures::listedAs).distinct().toList();
+  }
+
+  /** A failed subtest of unittest's, or a teardown, is listed as its test once it passes. */
+  private static String listedAs(Case one) {
+    return one.getFixture() && one.hasScope() ? one.getScope() : one.getName();
+  }
+
   private static int digest(List<String> names, int first) {
-    return names.stream()
-        .limit(Integer.toUnsignedLong(first))
-        .mapToInt(name -> Hashing.murmur3_32_fixed().hashString(name, UTF_8).asInt())
-        .sum();
+    return names.stream().limit(Integer.toUnsignedLong(first)).mapToInt(CasePlaces::hash).sum();
   }
 }

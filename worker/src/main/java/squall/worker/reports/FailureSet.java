@@ -8,16 +8,23 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import squall.api.Case;
+import squall.api.CaseNames;
 import squall.api.Limits;
 import squall.api.SavedFailures;
 
 /**
  * Failed cases, by a key of their name and their report: two reports may each have a case "1". A
- * fixture's key has the name of its suite and a dot, since it is listed only when it fails.
+ * stand-in's key has its scope and a dot, since it is listed only when it fails.
  */
 final class FailureSet {
-  /** The suite that is around every case of a report. */
-  static final String WHOLE_REPORT = "(report)";
+  /** The key's name for the scope that has every case of a report. */
+  private static final String WHOLE_REPORT = "(report)";
+
+  /** The same for a report that had not ended. */
+  private static final String UNFINISHED = "(unfinished)";
+
+  /** A path with so many is named by the time, and the next attempt's will differ in them. */
+  private static final int DIGITS_OF_TIME = 8;
 
   /** Past this, the names matter more. */
   private static final int BYTES_WITH_MESSAGES = 2 << 10;
@@ -44,9 +51,27 @@ final class FailureSet {
     return byKey.size();
   }
 
-  void add(Case failed, String report) {
-    String name = failed.getName();
-    put(key(failed.getFixture() ? JunitReader.suiteOfFixture(name) + "." : name, report), failed);
+  /** The case is known by {@code id} in its report. */
+  void add(Case failed, String id, String report, boolean inAnyReport) {
+    long key = key(CaseNames.scope(failed).map(FailureSet::idOfScope).orElse(id), report);
+    put(inAnyReport ? key & NAME_BITS : key, failed);
+  }
+
+  /** It stands until the job writes that report again. */
+  void addUnfinished(Case report, String path) {
+    put(keyOfUnfinished(path), report);
+  }
+
+  void removeUnfinished(String path) {
+    remove(keyOfUnfinished(path));
+  }
+
+  private static long keyOfUnfinished(String path) {
+    return key(UNFINISHED, CasePlaces.steady(path, DIGITS_OF_TIME));
+  }
+
+  private static String idOfScope(String scope) {
+    return (scope.isEmpty() ? WHOLE_REPORT : scope) + ".";
   }
 
   void addAll(FailureSet other) {
@@ -62,16 +87,17 @@ final class FailureSet {
     return set;
   }
 
-  /** A case has run again, and so have the fixtures of the suites and program around it. */
-  void remove(String name, String report) {
+  /** A case has run again. */
+  void remove(String id, String report) {
     if (!byKey.isEmpty()) {
-      remove(key(name, report));
-      remove(key(WHOLE_REPORT + ".", report));
-      for (int end = 0; end <= name.length(); end++) {
-        if (end == name.length() || name.charAt(end) == '.' || name.startsWith(": ", end)) {
-          remove(key(name.substring(0, end) + ".", report));
-        }
-      }
+      remove(key(id, report));
+    }
+  }
+
+  /** So have the fixtures of the suites and the program around it. */
+  void removeScopesOf(String name, String report) {
+    if (!byKey.isEmpty()) {
+      CaseNames.scopesOf(name).forEach(scope -> remove(key(idOfScope(scope), report)));
     }
   }
 

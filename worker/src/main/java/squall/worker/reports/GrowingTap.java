@@ -3,8 +3,10 @@ package squall.worker.reports;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
+import java.util.function.BiConsumer;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
+import squall.api.Case;
 
 /**
  * Reads the whole lines of a TAP report that is still being written, each once. Only later lines
@@ -25,6 +27,20 @@ final class GrowingTap {
 
   boolean isByProve() {
     return byProve;
+  }
+
+  /** Whether it could end here. */
+  boolean isWhole() {
+    return byProve ? asProve.hasEnded() : asPlain.whyNotWhole().isEmpty();
+  }
+
+  /** As in {@link TapStream}. */
+  void showFailedSubtests(BiConsumer<Case.Builder, Origin> sink) {
+    if (byProve) {
+      asProve.showFailedSubtests(sink);
+    } else {
+      asPlain.showFailedSubtests(sink);
+    }
   }
 
   /** Whether it still begins with what has been read. */

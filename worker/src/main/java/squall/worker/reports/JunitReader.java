@@ -6,6 +6,8 @@ import com.google.common.primitives.Doubles;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,9 +23,13 @@ public final class JunitReader {
   /** The parser holds a whole tag or comment in memory. */
   private static final int TAG_BYTES = 8 << 20;
 
-  /** What Surefire, Gradle and unittest call a failure of a whole class. */
-  private static final Set<String> FIXTURES =
-      Set.of("", "initializationError", "executionError", "setUpClass", "tearDownClass");
+  private static final int SUITE_CHARS = 500;
+  private static final int MOST_FAILURES_OUTSIDE = 100;
+
+  /** Where GoogleTest lists a failure of its global environment. */
+  private static final String ENVIRONMENT = "NonTestSuiteFailure";
+
+  private static final Set<String> GENERIC_SUITES = Set.of("", "pytest", ENVIRONMENT);
 
   private final XMLStreamReader xml;
   private final Meter input;
@@ -49,13 +55,18 @@ public final class JunitReader {
     this.cases = cases;
   }
 
-  /** Adds a report's cases to the list, and any fault of it under the name {@code source}. */
-  public static void read(InputStream report, String source, CaseSink cases) {
+  /**
+   * Adds a report's cases to the list, and any fault of it under the name {@code source}. Returns
+   * false if it is cut short or unreadable.
+   */
+  public static boolean read(InputStream report, String source, CaseSink cases) {
     try {
       new JunitReader(new Meter(report), source, cases).readDocument();
+      return true;
     } catch (XMLStreamException e) {
       String why = String.valueOf(e.getMessage()).replaceAll("(?s)^.*Message: |\\.$", "");
       cases.fail(source + " is cut short or is no JUnit report: " + why);
+      return false;
     }
   }
 
@@ -63,7 +74,7 @@ public final class JunitReader {
     if (!nextChild() || !isSuite()) {
       throw new XMLStreamException("It does not begin with <testsuites> or <testsuite>");
     }
-    readSuite();
+    readSuite(List.of());
     while (xml.hasNext()) {
       var _ = next();
     }
@@ -74,38 +85,50 @@ public final class JunitReader {
   }
 
   /** Any element may hold cases, so none is passed over. */
-  private void readSuite() throws XMLStreamException {
+  private void readSuite(List<String> outer) throws XMLStreamException {
     String suite = attribute("name");
+    boolean isNamed = xml.getLocalName().equals("testsuite") && !suite.isBlank();
+    List<String> suites = isNamed ? with(outer, suite) : outer;
     boolean admitsFailure = isSuite() && number("failures") + number("errors") > 0;
     int failuresBefore = failures;
-    while (nextChild()) {
-      switch (xml.getLocalName()) {
-        case "testcase" -> add(suite, readCase());
-        case "failure", "error" -> {
-          Case.Builder outside = Case.newBuilder();
-          readMark(outside, CaseState.CASE_STATE_FAILED);
-          add(suite, outside);
+    Members members = new Members(suite);
+    try {
+      while (nextChild()) {
+        switch (xml.getLocalName()) {
+          case "testcase" -> readCase(suites, members);
+          case "failure", "error" -> {
+            Case.Builder outside = Case.newBuilder();
+            readMark(outside, CaseState.CASE_STATE_FAILED);
+            members.fail(outside);
+          }
+          default -> readSuite(suites);
         }
-        default -> readSuite();
       }
+    } finally {
+      members.failed.forEach(outside -> failSuite(members, outside));
     }
     if (admitsFailure && failures == failuresBefore) {
       cases.fail(source + " counts a failure, but names no failed case");
     }
   }
 
-  /** GoogleTest gives a failure of a suite's own set-up as a case with no name. */
-  private void add(String suite, Case.Builder found) {
-    boolean failed = found.getState() == CaseState.CASE_STATE_FAILED;
-    failures += failed || found.getFlaky() ? 1 : 0;
-    if (failed && found.getName().isEmpty()) {
-      cases.failSuite(suite, found.getMessage());
-    } else {
-      cases.add(found.getName().isEmpty() ? found.setName("(no name)") : found);
-    }
+  /** A suite's name is its scope, unless its cases show that they are named otherwise. */
+  private void failSuite(Members suite, Case.Builder outside) {
+    failures++;
+    boolean isScope = suite.inScope || (!suite.any && !GENERIC_SUITES.contains(suite.name));
+    outside.setName(suite.name.isBlank() ? "(suite)" : CasePlaces.steady(suite.name));
+    boolean isLate = suite.any || suite.name.equals(ENVIRONMENT);
+    cases.add(
+        StandIns.mark(outside, isScope ? suite.name : ""),
+        Origin.of(
+            suite.inScope
+                ? Origin.Kind.QUALIFIED
+                : isLate ? Origin.Kind.AFTER_OTHERS : Origin.Kind.BEFORE_OTHERS));
   }
 
-  private Case.Builder readCase() throws XMLStreamException {
+  private void readCase(List<String> suites, Members members) throws XMLStreamException {
+    String className = attribute("classname").strip();
+    String ownName = attribute("name").strip();
     Case.Builder found =
         Case.newBuilder()
             .setName(
@@ -114,7 +137,7 @@ public final class JunitReader {
                     .distinct()
                     .collect(Collectors.joining(".")))
             .setRunMs((int) (number("time") * 1_000 + 0.5));
-    String ownName = attribute("name").strip();
+    boolean fromPython = attribute("file").endsWith(".py");
     String status = Ascii.toLowerCase(attribute("status"));
     String output = "";
     while (nextChild()) {
@@ -123,34 +146,60 @@ public final class JunitReader {
             readMark(found, CaseState.CASE_STATE_FAILED);
         case "skipped" -> readMark(found, CaseState.CASE_STATE_SKIPPED);
         case "flakyFailure", "flakyError" -> readMark(found.setFlaky(true), found.getState());
-        case "testcase" -> add(found.getName(), readCase());
+        case "testcase" -> readCase(with(suites, ownName), members);
         case "system-out" -> output = readText();
-        default -> readSuite();
+        default -> readSuite(suites);
       }
     }
     found.setState(withStatus(found, status));
     boolean failed = found.getState() == CaseState.CASE_STATE_FAILED;
-    found.setFixture(failed && isFixture(found, ownName));
+    if (failed && found.getDetail().isBlank()) {
+      found.setDetail(output);
+    }
+    if (found.getName().isEmpty()) {
+      addNameless(found, members);
+      return;
+    }
+    members.any = true;
+    members.inScope |= found.getName().startsWith(members.name + ".");
+    failures += failed || found.getFlaky() ? 1 : 0;
+    boolean repeated = found.getName().equals(lastFailed);
     lastFailed = failed ? found.getName() : "";
-    boolean saysNothing = failed && found.getDetail().isBlank();
-    return saysNothing ? found.setDetail(output) : found;
+    Origin origin = origin(className, suites);
+    cases.add(found, StandIns.inJunit(found, className, ownName, fromPython, repeated, origin));
   }
 
-  /** pytest lists a module that it cannot load, and repeats a failed test for its teardown. */
-  private boolean isFixture(Case.Builder found, String ownName) {
-    return FIXTURES.contains(ownName)
-        || found.getMessage().equals("collection failure")
-        || (found.getName().equals(lastFailed)
-            && found.getMessage().startsWith("failed on teardown"));
+  /** GoogleTest lists a suite's own set-up so, and pytest the test in which it gave up. */
+  private void addNameless(Case.Builder found, Members members) {
+    switch (found.getState()) {
+      case CASE_STATE_FAILED -> members.fail(found);
+      case CASE_STATE_SKIPPED ->
+          cases.add(
+              StandIns.mark(found.setName("(no name)"), ""), Origin.of(Origin.Kind.BEFORE_OTHERS));
+      default -> cases.fail(source + " is cut short: it has a case with no name and no verdict");
+    }
   }
 
-  /** What the names of the cases that it serves begin with. */
-  static String suiteOfFixture(String name) {
-    String unnumbered = name.replaceFirst(" \\(\\d+\\)$", "");
-    int dot = unnumbered.lastIndexOf('.');
-    return dot > 0 && FIXTURES.contains(unnumbered.substring(dot + 1))
-        ? unnumbered.substring(0, dot)
-        : unnumbered;
+  /** Node gives every case the class "test", so only its suites tell which it is. */
+  private static Origin origin(String className, List<String> suites) {
+    if (className.isEmpty() || className.equals("test")) {
+      return new Origin(Origin.Kind.LOCAL, "/" + String.join("/", suites), "");
+    }
+    String own = CasePlaces.steady(className);
+    return new Origin(
+        Origin.Kind.QUALIFIED,
+        suites.stream()
+            .filter(it -> !it.equals(own) && !GENERIC_SUITES.contains(it))
+            .collect(Collectors.joining("/")),
+        "");
+  }
+
+  /** Some tools name a suite by the time, or by a path in the job's folder. */
+  private static List<String> with(List<String> outer, String suite) {
+    String name = suite.startsWith("/") ? suite.substring(suite.lastIndexOf('/') + 1) : suite;
+    String brief = name.substring(0, Math.min(name.length(), SUITE_CHARS));
+    String steady = CasePlaces.steady(brief.replaceFirst("-\\d{14}$", ""));
+    return Stream.concat(outer.stream(), Stream.of(steady)).toList();
   }
 
   /** CTest fails a test that it could not start, but writes it as skipped. */
@@ -223,6 +272,29 @@ public final class JunitReader {
   private double number(String name) {
     Double value = Doubles.tryParse(attribute(name).replace(",", "").strip());
     return value != null && value > 0 ? value : 0;
+  }
+
+  /** What one suite has held so far. */
+  private static final class Members {
+    final String name;
+
+    /** Outside its cases. */
+    final List<Case.Builder> failed = new ArrayList<>();
+
+    boolean any;
+
+    /** A case's name begins with the suite's. */
+    boolean inScope;
+
+    Members(String name) {
+      this.name = name;
+    }
+
+    void fail(Case.Builder outside) {
+      if (failed.size() < MOST_FAILURES_OUTSIDE) {
+        failed.add(outside);
+      }
+    }
   }
 
   /** Counts what the parser reads for one event. */

@@ -1,5 +1,6 @@
 package squall.worker.reports;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import squall.api.Lease;
 import squall.api.ReportSource;
@@ -39,16 +41,24 @@ public record ReportFiles(
   /** Takes the file with the job's whole output, and a real folder that it must lie in. */
   public void readInto(CaseList cases, Path root, Path output) throws IOException {
     Set<ReportSource> seen = new HashSet<>();
-    for (String source : new LinkedHashSet<>(lease.getSpec().getReportsList())) {
-      if (!source.equals(ReportSource.OUTPUT)) {
-        readFiles(ReportSource.parse(source), seen, cases);
+    List<String> sources = List.copyOf(new LinkedHashSet<>(lease.getSpec().getReportsList()));
+    for (int number = 0; number < sources.size(); number++) {
+      ReportSource source = ReportSource.parse(sources.get(number));
+      int place = number;
+      boolean isOnly = sources.size() == 1 && !isPattern(source);
+      Consumer<String> begin =
+          path -> cases.begin(new CasePlaces.Report(place, isOnly ? "" : path));
+      if (!source.equals(OUTPUT)) {
+        readFiles(source, seen, begin, cases);
       } else {
+        begin.accept(source.place());
         LocalFile said = OutputFiles.inside(root, output, "its output");
         if (!TapReader.read(bytes(said), said.path(), cases) && !optional) {
           cases.fail("its output holds no TAP report");
         }
       }
     }
+    cases.settle();
     if (cases.isEmpty() && !optional) {
       cases.fail("its reports hold no case");
     } else if (!optional) {
@@ -79,6 +89,11 @@ public record ReportFiles(
     return all;
   }
 
+  /** Whether it may match several files. */
+  static boolean isPattern(ReportSource source) {
+    return CharMatcher.anyOf("*?[{").matchesAnyOf(source.place());
+  }
+
   private List<LocalFile> ownFiles(OutputFiles found) {
     return found.all().stream()
         .filter(wasGiven.negate())
@@ -86,7 +101,8 @@ public record ReportFiles(
         .toList();
   }
 
-  private void readFiles(ReportSource source, Set<ReportSource> seen, CaseList cases)
+  private void readFiles(
+      ReportSource source, Set<ReportSource> seen, Consumer<String> begin, CaseList cases)
       throws IOException {
     OutputFiles found = new OutputFiles(folder, lease);
     try {
@@ -101,6 +117,7 @@ public record ReportFiles(
     }
     for (LocalFile file : files) {
       if (seen.add(new ReportSource(source.isTap(), file.path()))) {
+        begin.accept(file.path());
         readFile(file, source.isTap(), cases);
       }
     }

@@ -1,11 +1,13 @@
 package squall.worker.reports;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import squall.api.Case;
@@ -18,13 +20,20 @@ import squall.client.files.LocalFile;
 
 /**
  * Follows the reports of a running attempt, for the failed cases that its saves must carry. A
- * report may be half written, so it is no fault that one is cut short. For one thread at a time.
+ * report may be half written, so one that is cut short fails only a resumed attempt that does not
+ * write it again. For one thread at a time.
  */
 public final class ReportWatch {
   /** They only tell namesakes apart, and every job of a machine may keep this megabyte or two. */
   private static final int MOST_NAMES = 50_000;
 
+  private static final String CUT_SHORT = "It was cut short at the save, and not written again";
+
   private final UnaryOperator<String> mask;
+
+  /** A report that the job names in full must be there at its end anyway. */
+  private final Predicate<ReportSource> mayBeLeftOut;
+
   private final FailureSet inherited;
 
   /** From its checkpoint, and from reports that it has since replaced. None has run again. */
@@ -38,6 +47,9 @@ public final class ReportWatch {
   /** Takes what blanks the job's secrets out of a text. */
   public ReportWatch(Lease lease, UnaryOperator<String> mask) {
     this.mask = mask;
+    List<ReportSource> sources =
+        Lists.transform(lease.getSpec().getReportsList(), ReportSource::parse);
+    mayBeLeftOut = it -> !sources.contains(it) && sources.stream().anyMatch(ReportFiles::isPattern);
     inherited = FailureSet.of(lease.getCheckpoint().getFailures());
     earlier.addAll(inherited);
   }
@@ -47,7 +59,14 @@ public final class ReportWatch {
     read(files);
     FailureSet all = new FailureSet();
     all.addAll(earlier);
-    reports.values().forEach(report -> all.addAll(report.failures()));
+    for (Report report : reports.values()) {
+      all.addAll(report.failures());
+      if (!report.isWhole && mayBeLeftOut.test(report.source)) {
+        String path = report.source.place();
+        String name = new CaseTexts(mask).name(CaseTexts.nameOfReport(path));
+        all.addUnfinished(StandIns.failed(name, "", CUT_SHORT).build(), path);
+      }
+    }
     SavedFailures found = all.encode();
     return isFull() ? found.toBuilder().setTooMany(true).build() : found;
   }
@@ -82,6 +101,7 @@ public final class ReportWatch {
         earlier.addAll(forget(source));
       }
       reports.computeIfAbsent(source, Report::new).read(file);
+      earlier.removeUnfinished(source.place());
     } catch (IOException e) {
       earlier.addAll(forget(source));
       throw e;
@@ -118,6 +138,7 @@ public final class ReportWatch {
     final Tally byProve;
     final GrowingTap tap;
     @Nullable LocalFile lastRead;
+    boolean isWhole;
 
     Report(ReportSource source) {
       this.source = source;
@@ -141,16 +162,21 @@ public final class ReportWatch {
       ByteSource bytes = ReportFiles.bytes(file);
       if (source.isTap()) {
         tap.readOn(bytes, file.bytes());
+        isWhole = tap.isWhole();
       } else {
         try (InputStream in = bytes.slice(0, file.bytes()).openStream()) {
-          JunitReader.read(in, source.place(), plain);
+          isWhole = JunitReader.read(in, source.place(), plain);
         }
       }
       lastRead = file;
     }
 
     FailureSet failures() {
-      return tap.isByProve() ? byProve.failures : plain.failures;
+      Tally tally = tap.isByProve() ? byProve : plain;
+      FailureSet all = new FailureSet();
+      all.addAll(tally.failures);
+      tap.showFailedSubtests((found, origin) -> tally.show(all, found, origin));
+      return all;
     }
   }
 
@@ -164,48 +190,57 @@ public final class ReportWatch {
     }
 
     @Override
-    public void add(Case.Builder found) {
+    public void add(Case.Builder found, Origin origin) {
       if (names >= MOST_NAMES) {
         forgetNames();
       }
       names++;
-      String name = texts.uniqueName(found.getName());
-      if (found.getState() != CaseState.CASE_STATE_SKIPPED) {
-        earlier.remove(name, report);
+      String name = texts.name(found.getName());
+      String id = texts.uniqueName(id(name, origin));
+      if (found.getState() != CaseState.CASE_STATE_SKIPPED && !found.hasScope()) {
+        earlier.removeScopesOf(name, report);
+        // A resumed program may count from 1 again. Only the same plan shows that it began anew.
+        if (!origin.plans().contains(Origin.NO_PLAN)) {
+          earlier.remove(id, report);
+        }
       }
-      if (found.getState() == CaseState.CASE_STATE_FAILED) {
-        keep(found.setName(name));
+      if (found.getState() == CaseState.CASE_STATE_FAILED && !isFull()) {
+        failed -= failures.size();
+        String number = id.substring(id(name, origin).length());
+        keep(failures, found.setName(name + number), id, origin);
+        failed += failures.size();
       }
     }
 
-    private void keep(Case.Builder found) {
-      if (!isFull()) {
-        failed -= failures.size();
-        String message = texts.line(found.getMessage(), CaseTexts.MESSAGE_CHARS);
-        failures.add(found.setMessage(message).clearDetail().build(), report);
-        failed += failures.size();
-      }
+    private static String id(String name, Origin origin) {
+      String around = origin.suites() + origin.plans();
+      return around.isEmpty() ? name : around + "\n" + name;
+    }
+
+    void keep(FailureSet set, Case.Builder found, String id, Origin origin) {
+      String message = texts.line(found.getMessage(), CaseTexts.MESSAGE_CHARS);
+      Case kept = texts.withScope(found).setMessage(message).clearDetail().build();
+      // unittest may write its stand-ins to a report of their own.
+      set.add(kept, id, report, !origin.isPlaced() && !kept.getScope().isEmpty());
     }
 
     @Override
     public void fail(String why) {}
 
     @Override
-    public void failSuite(String suite, String message) {
-      add(failedFixture(suite, message));
-    }
-
-    @Override
     public void onBrokenOff(String program, String message) {
-      keep(failedFixture(program.isEmpty() ? FailureSet.WHOLE_REPORT : program, message));
+      String name = texts.name(program.isEmpty() ? CaseTexts.nameOfReport("") : program);
+      if (!isFull()) {
+        failed -= failures.size();
+        keep(failures, StandIns.failed(name, program, message), name, Origin.LOCAL);
+        failed += failures.size();
+      }
     }
 
-    private static Case.Builder failedFixture(String name, String message) {
-      return Case.newBuilder()
-          .setName(name)
-          .setState(CaseState.CASE_STATE_FAILED)
-          .setFixture(true)
-          .setMessage(message);
+    /** For a subtest that its parent's line may yet excuse. */
+    void show(FailureSet set, Case.Builder found, Origin origin) {
+      String name = texts.name(found.getName());
+      keep(set, found.setName(name), id(name, origin), origin);
     }
   }
 }

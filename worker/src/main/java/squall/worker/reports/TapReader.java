@@ -3,6 +3,7 @@ package squall.worker.reports;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -74,6 +75,15 @@ public final class TapReader {
     stream.flush();
   }
 
+  void showFailedSubtests(BiConsumer<Case.Builder, Origin> sink) {
+    stream.showFailedSubtests(sink);
+  }
+
+  /** Whether prove has given its verdict, and begun nothing since. */
+  boolean hasEnded() {
+    return anyResult && program.isEmpty();
+  }
+
   void take(String printed) {
     Matcher next = PROGRAM.matcher(printed);
     String line = printed.stripTrailing();
@@ -81,7 +91,7 @@ public final class TapReader {
       endProgram();
       program = next.group(1);
       verdict = next.group(2);
-      stream = new TapStream(program + ": ", cases);
+      stream = new TapStream(program, cases);
     } else if (line.startsWith("Bailout called.")) {
       // prove may still say "Result: PASS", of the programs that it has run.
       cases.fail("prove says '" + line + "'");
@@ -113,14 +123,16 @@ public final class TapReader {
       cases.add(
           Case.newBuilder()
               .setName(program)
+              .setScope(program)
               .setState(CaseState.CASE_STATE_SKIPPED)
-              .setMessage(verdict.substring(SKIPPED.length())));
+              .setMessage(verdict.substring(SKIPPED.length())),
+          Origin.LOCAL);
+    } else if (verdict.isEmpty()) {
+      // With --verbose, it will be listed by its cases once it runs.
+      cases.add(StandIns.failed(program, program, "").setFixture(false), Origin.LOCAL);
     } else {
       cases.add(
-          Case.newBuilder()
-              .setName(program)
-              .setState(
-                  verdict.isEmpty() ? CaseState.CASE_STATE_FAILED : CaseState.CASE_STATE_PASSED));
+          Case.newBuilder().setName(program).setState(CaseState.CASE_STATE_PASSED), Origin.LOCAL);
     }
     anyFailed |= verdict.isEmpty();
     program = "";

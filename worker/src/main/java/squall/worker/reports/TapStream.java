@@ -3,11 +3,19 @@ package squall.worker.reports;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import squall.api.Case;
+import squall.api.CaseNames;
 import squall.api.CaseState;
+import squall.api.Limits;
+import squall.worker.reports.Subtests.Level;
+import squall.worker.reports.Subtests.Point;
 
 /** One program's TAP, up to version 14, line by line. What is no TAP is passed over. */
 final class TapStream {
@@ -15,26 +23,34 @@ final class TapStream {
   private static final Pattern POINT =
       Pattern.compile(
           "(?s)(?:(not)"
-              + " ok\\b|ok(?=\\s|$))\\s*+(?:(\\d{1,9})(?=\\s|#|$))?\\s*+(?:-(?:\\s++|$))?(.*)");
+              + " ok\\b|ok(?=\\s|$))\\s*+(?:(\\d{1,9})(?=\\s|#|$))?\\s*+(-(?:\\s++|$))?(.*)");
   private static final Pattern DIRECTIVE =
       Pattern.compile("(?is)(?<!\\\\)#\\s*+(skip\\S*+|todo\\b):?\\s*+(.*)");
   private static final Pattern ESCAPE = Pattern.compile("\\\\([\\\\#])");
+  private static final Pattern TIME =
+      Pattern.compile(" # (?:timeout after \\d+s|time=[\\d.]+m?s|in \\d+ m?s)$");
+  private static final Pattern TIME_OF_BATS = Pattern.compile(" in \\d+ms$");
+  private static final String ANNOUNCEMENT = "# Subtest: ";
+
+  private record Brace(Point parent, boolean toDo) {}
 
   /** No list holds more, and it bounds {@link #numbers}. */
   private static final int MOST_POINTS = 1 << 22;
 
+  private final String program;
   private final String prefix;
   private final CaseSink cases;
   private final BitSet numbers = new BitSet();
   private final StringBuilder comments = new StringBuilder();
+  private final Subtests subtests = new Subtests();
+  private final Level top = subtests.top;
+  private final Map<Integer, Brace> braces = new HashMap<>();
 
   /** The last point, which later lines may describe. */
-  private Case.@Nullable Builder open;
+  private @Nullable Point open;
 
-  private int planned = -1;
-  private int points;
+  private Level openLevel = top;
   private boolean anyFailed;
-  private boolean subtestFailed;
   private String fault = "";
 
   /** Of the YAML block that it is in, or 0. */
@@ -43,9 +59,10 @@ final class TapStream {
   /** Of the line before if that was a point, or -1. */
   private int pointIndent = -1;
 
-  /** Each case's name begins with the prefix. */
-  TapStream(String prefix, CaseSink cases) {
-    this.prefix = prefix;
+  /** Each case's name begins with the program's, if it has one. */
+  TapStream(String program, CaseSink cases) {
+    this.program = program;
+    prefix = program.isEmpty() ? "" : program + CaseNames.PROGRAM;
     this.cases = cases;
   }
 
@@ -64,25 +81,43 @@ final class TapStream {
     yamlIndent = indentOfPoint >= 0 && indent > indentOfPoint && text.equals("---") ? indent : 0;
     Matcher point = POINT.matcher(text);
     Matcher plan = PLAN.matcher(text);
-    if (point.matches()) {
+    // Any program may say "ok", so an indented line needs more to be a pass.
+    if (point.matches()
+        && (indent == 0
+            || point.group(1) != null
+            || point.group(2) != null
+            || point.group(3) != null
+            || point.group(4).isEmpty())) {
       pointIndent = indent;
-      onPoint(point, indent > 0);
+      onPoint(point, indent);
     } else if (indent == 0 && plan.matches()) {
       onPlan(Integer.parseInt(plan.group(1)), Strings.nullToEmpty(plan.group(2)));
+    } else if (plan.matches()) {
+      subtests.at(indent).planned = Integer.parseInt(plan.group(1));
+    } else if (text.equals("}")) {
+      onClosingBrace(indent);
+    } else if (text.startsWith(ANNOUNCEMENT)) {
+      flush();
+      subtests.at(indent).announced = name(text.substring(ANNOUNCEMENT.length()), "-");
     } else if (text.regionMatches(true, 0, "Bail out!", 0, "Bail out!".length())) {
       fault = "says '" + text + "'";
-      cases.onBrokenOff("", text);
+      cases.onBrokenOff(program, text);
     } else if (text.startsWith("#")) {
       describe(text.substring(1).strip());
     }
   }
 
   boolean isEmpty() {
-    return planned < 0 && points == 0 && fault.isEmpty() && !subtestFailed;
+    return top.planned < 0 && top.points == 0 && fault.isEmpty() && !hasFailedSubtest();
+  }
+
+  private boolean hasFailedSubtest() {
+    return (open != null && openLevel != top && open.is(CaseState.CASE_STATE_FAILED))
+        || subtests.anyFailed();
   }
 
   boolean hasMetPlan() {
-    return points == planned;
+    return top.points == top.planned;
   }
 
   boolean anyFailed() {
@@ -92,73 +127,151 @@ final class TapStream {
   /** Ends it, and notes any fault of it under the name {@code source}. */
   void finish(String source) {
     flush();
-    if (!fault.isEmpty()) {
-      cases.fail(source + " " + fault);
-    } else if (planned < 0) {
-      cases.fail(source + " has no TAP plan, such as 1..5, so it may be cut short");
-    } else if (!hasMetPlan()) {
-      cases.fail("%s plans %d cases, and has %d".formatted(source, planned, points));
-    } else if (numbers.nextClearBit(1) <= planned) {
-      cases.fail("%s lacks case %d of its plan".formatted(source, numbers.nextClearBit(1)));
-    } else if (subtestFailed) {
-      cases.fail(source + " ends with a failed subtest");
+    String why = whyNotWhole();
+    if (!why.isEmpty()) {
+      cases.fail(source + " " + why);
     }
+    // A failed case holds a later run to this program anyway.
+    if (!why.isEmpty() && !anyFailed) {
+      cases.onBrokenOff(program, "It " + why);
+    }
+  }
+
+  /** Or "" if it could end here. */
+  String whyNotWhole() {
+    if (!fault.isEmpty()) {
+      return fault;
+    } else if (top.planned < 0) {
+      return "has no TAP plan, such as 1..5, so it may be cut short";
+    } else if (!hasMetPlan()) {
+      return "plans %d cases, and has %d".formatted(top.planned, top.points);
+    } else if (numbers.nextClearBit(1) <= top.planned) {
+      return "lacks case %d of its plan".formatted(numbers.nextClearBit(1));
+    }
+    return hasFailedSubtest() ? "ends with a failed subtest" : "";
   }
 
   private void onPlan(int count, String comment) {
-    fault = planned < 0 ? fault : "has a second TAP plan";
-    planned = count;
+    fault = top.planned < 0 ? fault : "has a second TAP plan";
+    top.planned = count;
     if (count == 0) {
-      cases.add(
-          Case.newBuilder()
-              .setName(prefix + "all")
-              .setState(CaseState.CASE_STATE_SKIPPED)
-              .setMessage(comment));
+      give(
+          new Point(
+              Case.newBuilder()
+                  .setName("all")
+                  .setState(CaseState.CASE_STATE_SKIPPED)
+                  .setMessage(comment),
+              ""));
     }
   }
 
-  /** As for prove, only TODO excuses a "not ok". A subtest counts as part of the next point. */
-  private void onPoint(Matcher point, boolean inSubtest) {
-    String rest = point.group(3);
+  /** As for prove, only TODO excuses a "not ok". Subtests come before their parent's point. */
+  private void onPoint(Matcher point, int indent) {
+    String rest = point.group(4);
     Matcher directive = DIRECTIVE.matcher(rest);
     boolean directed = directive.find();
     boolean toDo = directed && Ascii.equalsIgnoreCase(directive.group(1), "todo");
     boolean ok = point.group(1) == null;
-    boolean failed = subtestFailed || (!ok && !toDo);
-    subtestFailed = inSubtest && failed;
     flush();
-    if (inSubtest) {
-      return;
+    List<Point> children = subtests.takeDeeperThan(indent);
+    Level level = subtests.at(indent);
+    level.points++;
+    level.announced = "";
+    int number = point.group(2) == null ? level.points : Integer.parseInt(point.group(2));
+    if (level == top) {
+      numbers.set(Math.min(number, MOST_POINTS));
     }
-    points++;
-    int number = point.group(2) == null ? points : Integer.parseInt(point.group(2));
-    numbers.set(Math.min(number, MOST_POINTS));
-    String name =
-        ESCAPE.matcher(directed ? rest.substring(0, directive.start()) : rest).replaceAll("$1");
-    Case.Builder found = Case.newBuilder().setName(prefix + (name.isBlank() ? number : name));
+    String name = name(directed ? rest.substring(0, directive.start()) : rest, point.group(3));
+    Case.Builder found = Case.newBuilder().setName(name.isEmpty() ? "" + number : name);
+    Point parent = new Point(found, name.isEmpty() ? level.plan() : "");
+    boolean failed = !ok || children.stream().anyMatch(it -> it.is(CaseState.CASE_STATE_FAILED));
     if (failed && !toDo) {
-      anyFailed = true;
-      open = found.setState(CaseState.CASE_STATE_FAILED);
+      found.setState(CaseState.CASE_STATE_FAILED);
     } else if (directed && !(ok && toDo)) {
-      open = found.setState(CaseState.CASE_STATE_SKIPPED).setMessage(directive.group(2));
+      found.setState(CaseState.CASE_STATE_SKIPPED).setMessage(directive.group(2));
+    } else if (!children.isEmpty()
+        && children.stream().allMatch(it -> it.is(CaseState.CASE_STATE_SKIPPED))) {
+      found.setState(CaseState.CASE_STATE_SKIPPED);
     } else {
-      open = found.setState(CaseState.CASE_STATE_PASSED);
+      found.setState(CaseState.CASE_STATE_PASSED);
     }
+    adopt(level, parent, toDo, children);
+    if (rest.endsWith("{")) {
+      braces.put(indent, new Brace(parent, toDo));
+    }
+    open = parent;
+    openLevel = level;
+  }
+
+  /** Test2 and node-tap may put subtests after their parent's point, in braces. */
+  private void onClosingBrace(int indent) {
+    Brace brace = braces.remove(indent);
+    if (brace != null) {
+      flush();
+      List<Point> children = subtests.takeDeeperThan(indent);
+      adopt(subtests.at(indent), brace.parent, brace.toDo, children);
+    }
+  }
+
+  private void adopt(Level level, Point parent, boolean toDo, List<Point> children) {
+    for (Point child : children) {
+      Point named = child.below(parent.found().getName(), parent.plans());
+      if (toDo && named.is(CaseState.CASE_STATE_FAILED)) {
+        named.found().setState(CaseState.CASE_STATE_SKIPPED).clearDetail();
+      }
+      pass(level, named);
+    }
+  }
+
+  /** Without how long it took. Only bats says "in 5ms", and it writes no dash. */
+  private static String name(String text, @Nullable String dash) {
+    String name = TIME.matcher(text.strip()).replaceFirst("");
+    String untimed = dash == null ? TIME_OF_BATS.matcher(name).replaceFirst("") : name;
+    return ESCAPE.matcher(untimed).replaceAll("$1").strip();
+  }
+
+  private void pass(Level level, Point point) {
+    if (level == top) {
+      give(point);
+    } else if (!subtests.hold(level, point)) {
+      fault = "has a subtest of over %d MiB".formatted(Limits.STORED_CASES_BYTES >> 20);
+    }
+  }
+
+  private void give(Point point) {
+    anyFailed |= point.is(CaseState.CASE_STATE_FAILED);
+    giveTo(cases::add, point);
+  }
+
+  private void giveTo(BiConsumer<Case.Builder, Origin> sink, Point point) {
+    String name = point.found().getName();
+    Case.Builder found = point.found().clone().setName(prefix + name);
+    Origin origin = new Origin(Origin.Kind.LOCAL, "", point.plans());
+    sink.accept(found, StandIns.inAnyFormat(found, name, origin));
+  }
+
+  /** Tells of the failed subtests whose parents have not ended. They stay held. */
+  void showFailedSubtests(BiConsumer<Case.Builder, Origin> sink) {
+    flush();
+    subtests.failed().forEach(point -> giveTo(sink, point));
   }
 
   private void describe(String text) {
     if (open != null
-        && open.getState() == CaseState.CASE_STATE_FAILED
+        && open.is(CaseState.CASE_STATE_FAILED)
         && comments.length() < CaseList.TEXT_CHARS) {
       comments.append(text).append('\n');
     }
   }
 
-  /** Adds the last point now, with what has been said of it so far. */
+  /** Passes the last point on now, with what has been said of it so far. */
   void flush() {
     if (open != null) {
       String said = comments.toString();
-      cases.add(said.isEmpty() ? open : open.setMessage(said).setDetail(said));
+      if (!said.isEmpty() && (openLevel == top || subtests.hasRoomFor(said))) {
+        open.found().setMessage(said).setDetail(said);
+      }
+      pass(openLevel, open);
     }
     open = null;
     comments.setLength(0);

@@ -40,7 +40,7 @@ class ReportsTest extends Bench {
           tap:*.tap | PASS > a.tap; touch -d yesterday a.tap       | -1 | 0 | older than the job
           tap:*.tap | PASS > a.tap; FAIL > $DIR/b; ln -s $DIR/b b.tap | -1 | 1 | link out
           junit:r   | printf '<testsuites/>' > r                   | -1 | 0 | hold no case
-          junit:r   | printf '<testsuite><testcase/>' > r          | -1 | 1 | cut short
+          junit:r   | printf '<testsuite><testcase name="a"/>' > r       | -1 | 1 | cut short
           """)
   void aJobPassesOnlyIfItsReportsDo(
       String report, String text, int exitCode, int cases, @Nullable String said) throws Exception {

@@ -1,8 +1,10 @@
 package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +39,23 @@ class ResumedReportsTest extends Bench {
     assertThat(end.succeeded()).isEqualTo(failed == null);
     assertThat(String.join(" ", end.stored().getReport().getFailedCases().getNamesList()))
         .isEqualTo(failed == null ? "" : failed);
+  }
+
+  /** Many tools write their report only at their end. */
+  @Test
+  @Tag("known-issue")
+  void aFailureThatNoReportShowedAtTheSaveIsStillForgotten() throws Exception {
+    String suite =
+        """
+        [ -e $SQUALL_CHECKPOINT ] || { crc='not ok - crc'; save 1; echo up >&2; sleep 60 & wait; }
+        printf '1..2\\n%s\\nok - adc\\n' "${crc:-ok - crc # SKIP done before}" > r; exit\
+        """;
+    Checkpoint saved = stopped(job("tap:r", suite));
+
+    AttemptResult end = run(job("tap:r", suite).setCheckpoint(saved));
+
+    assertThatThrownBy(() -> assertThat(end.succeeded()).as("the verdict").isFalse())
+        .hasMessageContaining("the verdict");
   }
 
   @Test

@@ -26,12 +26,12 @@ class ReadersTest {
           """
           pytest.xml        | +test_board.test_echo[<a&b>], +test_board.test_echo[gr\\xf6\\xdfe], -test_board.test_crc, ~test_board.test_radio, ~test_board.test_known, -test_board.test_twice, -test_board.test_twice (2) |
           surefire.xml      | -BoardTest.crc, +BoardTest.link?, +BoardTest.boots, -BoardTest.flash, ~BoardTest.radio |
-          googletest.xml    | +Board.Boots, -Board.Crc, ~Board.Radio, ~Board.DISABLED_Old, +Bench.Powers | the bench is stuck
+          googletest.xml    | +Board.Boots, -Board.Crc, ~Board.Radio, ~Board.DISABLED_Old, +Bench.Powers, -Bench |
           ctest.xml         | +boots, -crc, ~radio, ~old, -unbuilt |
-          test-more.tap     | +boots # twice, -crc, ~3, ~sleep, +flash |
+          test-more.tap     | +boots # twice, -crc, ~3, ~sleep, +flash > erase, +flash > write, +flash |
           prove.tap         | -t/board.t, +t/good.t, -t/killed.t, ~t/lab.t |
           prove-passed.tap  | +t/good.t: first, +t/good.t: 2, ~t/lab.t |
-          prove-verbose.tap | +t/board.t: boots # twice, -t/board.t: crc, ~t/board.t: 3, ~t/board.t: sleep, +t/board.t: flash, +t/good.t: first, +t/good.t: 2, +t/killed.t: last, ~t/lab.t | did not pass t/killed.t
+          prove-verbose.tap | +t/board.t: boots # twice, -t/board.t: crc, ~t/board.t: 3, ~t/board.t: sleep, +t/board.t: flash > erase, +t/board.t: flash > write, +t/board.t: flash, +t/good.t: first, +t/good.t: 2, +t/killed.t: last, ~t/lab.t | did not pass t/killed.t
           """)
   void eachToolsReportIsReadAsTheToolMeantIt(String sample, String cases, @Nullable String problem)
       throws IOException {
@@ -46,6 +46,7 @@ class ReadersTest {
     "pytest.xml, 195 == 7",
     "surefire.xml, BoardTest.java:7",
     "googletest.xml, Expected equality",
+    "googletest.xml, the bench is stuck",
     "ctest.xml, the sum is wrong",
     "test-more.tap, t/board.t line 3"
   })
@@ -84,8 +85,13 @@ class ReadersTest {
           1..3;not ok # SKIP;ok # TODO;not ok \\# TODO             | -1, +2, -# TODO     |
           1..0 # SKIP no board                                     | ~all                |
           1..1;ok;  ---;  log: >;    not ok 7;  ...                | +1                  |
-          1..1;    not ok 1 inner;    1..1;ok 1 outer              | -outer              |
-          1..1;    not ok 1 inner # TODO;    1..1;ok 1 outer       | +outer              |
+          1..1;    not ok 1 inner;    1..1;ok 1 outer              | -outer > inner, -outer |
+          1..1;    not ok 1 inner # TODO;    1..1;ok 1 outer       | ~outer > inner, ~outer |
+          1..1;    not ok 1 inner;    ok 2;not ok 1 outer # TODO   | ~outer > inner, +outer > 2, ~outer |
+          1..1;        ok 1 c;    ok 1 b;    ok 2 d;ok 1 a          | +a > b > c, +a > b, +a > d, +a |
+          1..2;not ok 1 a {;    not ok 1 b;};ok 2 c                | -a {, -a { > b, +c  |
+          1..1;  ok then;ok 1 a                                    | +a                  |
+          1..2;not ok 1 a in 9ms # timeout after 4s;ok 2 - b in 5ms | -a, +b in 5ms      |
           1..1;ok;    not ok 1 inner                               | +1                  | failed subtest
           1..3;ok;ok                                               | +1, +2              | plans 3 cases, and has 2
           1..1;ok;ok                                               | +1, +2              | plans 1 cases, and has 2
@@ -112,7 +118,8 @@ class ReadersTest {
           <testsuite><testcase name='a'><failure/><skipped/></testcase></testsuite>          | -a |
           <testsuite><testcase name='a' time='x' status='FAILED'/></testsuite>               | -a |
           <testsuite><group><testcase name='a'><error/></testcase></group></testsuite>       | -a |
-          <testsuite><testcase name='a'/><error message='no board'/></testsuite>             | +a | no board
+          <testsuite><testcase name='a'/><error message='no board'/></testsuite>             | +a, -(suite) |
+          <testsuite><testcase name='a'/><testcase time='0.000'/></testsuite>                | +a | cut short
           <testsuite errors='1'><testcase name='a'/></testsuite>                             | +a | counts a failure
           <testsuite><testcase name='a'/></testsuite><testsuite/>                            | +a | no JUnit report
           <html><testcase name='a'/></html>                                                  | `` | no JUnit report
@@ -154,6 +161,7 @@ class ReadersTest {
     } else if (!TapReader.read(bytes, name, cases)) {
       cases.fail("no TAP");
     }
+    cases.settle();
     return cases.report();
   }
 

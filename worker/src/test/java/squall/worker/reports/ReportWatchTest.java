@@ -125,6 +125,68 @@ class ReportWatchTest {
   }
 
   @Test
+  void aFailedSubtestIsCarriedBeforeItsParentEnds() throws IOException {
+    String begun = "# Subtest: disk\n    # Subtest: head\n        not ok 1 - crc\n";
+    assertThat(save("a.tap", begun)).containsExactly("disk > head > crc");
+    resume();
+    String rest = "        ok 1 - %s\n    ok 1 - head\nok 1 - disk\n";
+
+    assertThat(save("a.tap", rest.formatted("adc"))).containsExactly("disk > head > crc");
+    assertThat(save("a.tap", rest.formatted("crc"))).isEmpty();
+  }
+
+  @Test
+  void aSubtestThatItsParentExcusesIsCarriedNoFurther() throws IOException {
+    assertThat(save("a.tap", "    not ok 1 - crc\n")).hasSize(1);
+    assertThat(save("a.tap", "    not ok 1 - crc\nnot ok 1 - disk # TODO\n")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "not ok 1;, ok 1;ok 2;1..2;, 1",
+    "1..3;not ok 1;, 1..2;ok 1;ok 2;, 1",
+    "1..2;not ok 1;, 1..2;ok 1;ok 2;, 0"
+  })
+  void aNumberClearsANamelessCaseOnlyUnderTheSamePlan(String before, String after, int standing)
+      throws IOException {
+    save("a.tap", before.replace(';', '\n'));
+    resume();
+
+    assertThat(end("a.tap", after.replace(';', '\n')).getKeysCount()).isEqualTo(standing);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a.tap, 1..2;ok 1;, b.tap, 1",
+    "a.tap, '', b.tap, 1",
+    "a.xml, <testsuite>, b.tap, 1",
+    "a.tap, 1..1;ok 1;, b.tap, 0",
+    "a.xml, <testsuite/>, b.tap, 0",
+    "a.tap, 1..2;ok 1;, a.tap, 0",
+    "a-1700000000.tap, 1..2;ok 1;, a-1700000090.tap, 0"
+  })
+  void aReportThatWasCutShortMustBeWrittenAgain(String name, String text, String next, int standing)
+      throws IOException {
+    lease.getSpecBuilder().addReports("tap:*.tap").addReports("junit:*.xml");
+    resume();
+    save(name, text.replace(';', '\n'));
+    resume();
+
+    assertThat(end(next, "1..1\nok 1\n").getKeysCount()).isEqualTo(standing);
+  }
+
+  @Test
+  void aNamesakeInAnotherSuiteDecidesNothing() throws IOException {
+    String one =
+        "<testsuite name='%s'><testcase classname='test' name='resets'>%s</testcase></testsuite>";
+    save("a.xml", one.formatted("spi", "<failure/>"));
+    resume();
+
+    assertThat(save("a.xml", one.formatted("usb", ""))).containsExactly("test.resets");
+    assertThat(save("a.xml", one.formatted("spi", " "))).isEmpty();
+  }
+
+  @Test
   void chatterIsNoProgramOfProves() throws IOException {
     assertThat(save("a.tap", "Compiling ... \nLinking ... \nok - crc\n")).isEmpty();
   }
@@ -150,11 +212,11 @@ class ReportWatchTest {
   @CsvSource({"8192, 8192, false", "8192, 8191, true", "8193, 8193, true"})
   void failuresPastThoseThatCanBeNamedStandToo(int failed, int passed, boolean fails)
       throws IOException {
-    save("a.tap", "not ok\n".repeat(failed));
+    save("a.tap", "not ok - crc\n".repeat(failed));
     resume();
     CaseList cases = new CaseList(UnaryOperator.identity());
 
-    cases.addUnrepeated(end("a.tap", "ok\n".repeat(passed)));
+    cases.addUnrepeated(end("a.tap", "ok - crc\n".repeat(passed)));
 
     assertThat(CaseReports.fails(cases.report())).isEqualTo(fails);
   }

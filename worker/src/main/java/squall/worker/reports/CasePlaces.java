@@ -1,0 +1,155 @@
+package squall.worker.reports;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import squall.api.Case;
+import squall.api.CaseNames;
+import squall.api.CaseState;
+import squall.api.SameCases;
+
+/**
+ * Gives one attempt's cases the places by which {@link SameCases} tells namesakes apart. The first
+ * is a case's report and suites, which do not depend on any other case. Reports may be named by the
+ * time or the board, or dealt anew, so the later ones leave the path out as far as no other case of
+ * this attempt could be meant.
+ */
+final class CasePlaces {
+  /** Words that hold digits, with what joins them in a date, a version or a UUID. */
+  private static final Pattern NUMBERS =
+      Pattern.compile("\\p{Alnum}*\\d\\p{Alnum}*+(?:[-_.:]\\p{Alnum}*\\d\\p{Alnum}*+){0,20}");
+
+  /** Fewer are a board's or a shard's number, and more a time or a process's ID. */
+  private static final int DIGITS_THAT_CHANGE = 4;
+
+  /**
+   * One report.
+   *
+   * @param source the place of its glob among the job's
+   * @param path "" if the job can have no other
+   */
+  record Report(int source, String path) {}
+
+  /** A case as it was read. Its name has yet to be numbered. */
+  record Found(Case one, String name, Report report, Origin origin) {
+    List<Object> spot() {
+      return List.of(report, origin.suites(), name);
+    }
+  }
+
+  private final List<Found> all;
+  private final Multiset<String> names = HashMultiset.create();
+  private final Multiset<Integer> reportsOfSource = HashMultiset.create();
+  private final Map<Report, String> roughPaths = new LinkedHashMap<>();
+
+  // For the scopes of stand-ins.
+  private final SetMultimap<String, Report> reportsInScope = HashMultimap.create();
+  private final Multiset<String> ranInScope = HashMultiset.create();
+
+  CasePlaces(List<Found> all) {
+    this.all = all;
+    Set<String> scopes =
+        all.stream().flatMap(it -> CaseNames.scope(it.one).stream()).collect(Collectors.toSet());
+    Set<Report> reports = new LinkedHashSet<>();
+    for (Found found : all) {
+      reports.add(found.report);
+      Optional<String> own = CaseNames.scope(found.one);
+      own.ifPresent(scope -> reportsInScope.put(scope, found.report));
+      if (own.isEmpty()) {
+        names.add(found.name);
+        for (String scope : scopes.isEmpty() ? List.<String>of() : CaseNames.scopesOf(found.name)) {
+          if (scopes.contains(scope)) {
+            reportsInScope.put(scope, found.report);
+            ranInScope.add(scope, found.one.getState() == CaseState.CASE_STATE_SKIPPED ? 0 : 1);
+          }
+        }
+      }
+    }
+    Multiset<String> alike = HashMultiset.create();
+    Multiset<String> seen = HashMultiset.create();
+    reports.forEach(report -> alike.add(steady(report.path)));
+    for (Report report : reports) {
+      String rough = steady(report.path);
+      reportsOfSource.add(report.source);
+      if (!rough.equals(report.path)) {
+        roughPaths.put(report, rough + " " + seen.add(rough, 1) + "/" + alike.count(rough));
+      }
+    }
+  }
+
+  /** Without what may change from run to run. */
+  static String steady(String text) {
+    return steady(text, DIGITS_THAT_CHANGE);
+  }
+
+  static String steady(String text, int digits) {
+    return NUMBERS
+        .matcher(text)
+        .replaceAll(
+            it -> it.group().chars().filter(Character::isDigit).count() < digits ? "$0" : "#");
+  }
+
+  /** In their order. */
+  List<Case> placed() {
+    Multiset<List<Object>> spots = HashMultiset.create();
+    List<Case> cases = new ArrayList<>();
+    for (Found found : all) {
+      Optional<String> scope = CaseNames.scope(found.one);
+      Case.Builder one = found.one.toBuilder();
+      if (!found.origin.isPlaced()) {
+        int more = found.origin.kind() == Origin.Kind.BEFORE_OTHERS ? 1 : 0;
+        boolean failed = one.getState() == CaseState.CASE_STATE_FAILED;
+        one.setLeastInScope(failed ? ranInScope.count(scope.orElseThrow()) + more : 0);
+      } else if (scope.isPresent()) {
+        // It shares the places of the cases that it stands for.
+        one.addAllPlaces(places(found, "", 0, reportsInScope.get(scope.get()).size() == 1));
+      } else {
+        String number = found.name.substring(CaseNames.stem(found.name).length());
+        int before = spots.add(found.spot(), 1);
+        one.addAllPlaces(places(found, number, before, names.count(found.name) == 1));
+      }
+      cases.add(one.build());
+    }
+    return cases;
+  }
+
+  private List<Integer> places(Found found, String number, int namesakesBefore, boolean alone) {
+    Report report = found.report;
+    String suites = found.origin.suites();
+    List<Integer> places = new ArrayList<>();
+    if (report.path.isEmpty() && suites.isEmpty()) {
+      return places;
+    }
+    String within = "\n" + suites + "\n" + number + "\n" + namesakesBefore;
+    if (!report.path.isEmpty()) {
+      places.add(hash("path " + report.path + within));
+    }
+    if (roughPaths.containsKey(report)) {
+      places.add(hash("rough " + roughPaths.get(report) + within));
+    }
+    if (reportsOfSource.count(report.source) == 1) {
+      places.add(hash("source " + report.source + within));
+    }
+    if (alone && found.origin.kind() == Origin.Kind.QUALIFIED) {
+      places.add(hash("anywhere " + number));
+    }
+    return places;
+  }
+
+  static int hash(String text) {
+    return Hashing.murmur3_32_fixed().hashString(text, UTF_8).asInt();
+  }
+}

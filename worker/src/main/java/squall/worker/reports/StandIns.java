@@ -1,0 +1,93 @@
+package squall.worker.reports;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import squall.api.Case;
+import squall.api.CaseNames;
+import squall.api.CaseState;
+
+/** Knows the names that tools list only when something has failed or was skipped as a whole. */
+final class StandIns {
+  private static final Pattern OF_UNITTEST =
+      Pattern.compile("(setUp|tearDown)(?:Class|Module) \\((.+)\\)");
+  private static final Pattern SUBTEST_OF_UNITTEST = Pattern.compile("(?s)(\\w+) [(\\[].*[)\\]]");
+  private static final String UNLOADED = "unittest.loader._FailedTest";
+  private static final String SKIPPED_MODULE = "unittest.loader.ModuleSkipped";
+
+  /** Of bats and Mocha. */
+  private static final Pattern SET_UP =
+      Pattern.compile(
+          "setup_file failed|setup_suite|bats-gather-tests|.*\"before (?:all|each)\" hook.*");
+
+  private static final Pattern TEARDOWN =
+      Pattern.compile("teardown_file failed|teardown_suite|.*\"after (?:all|each)\" hook.*");
+
+  /** Node lists a file that it could not run, by its path in the job's folder. */
+  private static final Pattern FILE_OF_NODE = Pattern.compile("/(?:.*/)?([^/]+\\.[cm]?[jt]s)");
+
+  private StandIns() {}
+
+  /**
+   * Gives a case of JUnit's its scope, if it has one.
+   *
+   * @param fromPython its report names a file of Python's
+   * @param repeated it has the name of the failed case before it
+   */
+  static Origin inJunit(
+      Case.Builder found,
+      String className,
+      String ownName,
+      boolean fromPython,
+      boolean repeated,
+      Origin origin) {
+    if (found.getState() == CaseState.CASE_STATE_PASSED) {
+      return origin;
+    }
+    Matcher fixture = OF_UNITTEST.matcher(ownName);
+    Matcher subtest = SUBTEST_OF_UNITTEST.matcher(ownName);
+    String message = found.getMessage();
+    if (fixture.matches()) {
+      return unplaced(found, fixture.group(2), fixture.group(1).equals("setUp"));
+    } else if (className.equals(UNLOADED) || className.equals(SKIPPED_MODULE)) {
+      // A module that was asked for by name is listed without its package.
+      return unplaced(found, found.getDetail().contains("loadTestsFromName") ? "" : ownName, true);
+    } else if (fromPython && subtest.matches()) {
+      mark(found, className + "." + subtest.group(1));
+    } else if (message.equals("collection failure") || message.equals("collection skipped")) {
+      mark(found, found.getName());
+      return Origin.of(Origin.Kind.QUALIFIED);
+    } else if (ownName.isEmpty() || (repeated && message.startsWith("failed on teardown"))) {
+      mark(found, found.getName());
+    } else {
+      CaseNames.classOfFixture(found.getName()).ifPresent(scope -> mark(found, scope));
+    }
+    return found.hasScope() ? origin : inAnyFormat(found, ownName, origin);
+  }
+
+  static Origin inAnyFormat(Case.Builder found, String ownName, Origin origin) {
+    if (found.getState() != CaseState.CASE_STATE_FAILED) {
+      return origin;
+    }
+    Matcher file = FILE_OF_NODE.matcher(ownName);
+    if (file.matches()) {
+      return unplaced(found.setName(file.group(1)), "", true);
+    }
+    boolean isSetUp = SET_UP.matcher(ownName).matches();
+    return isSetUp || TEARDOWN.matcher(ownName).matches() ? unplaced(found, "", isSetUp) : origin;
+  }
+
+  static Case.Builder mark(Case.Builder found, String scope) {
+    return found.setScope(scope).setFixture(found.getState() == CaseState.CASE_STATE_FAILED);
+  }
+
+  static Case.Builder failed(String name, String scope, String message) {
+    return mark(
+        Case.newBuilder().setName(name).setState(CaseState.CASE_STATE_FAILED).setMessage(message),
+        scope);
+  }
+
+  private static Origin unplaced(Case.Builder found, String scope, boolean before) {
+    mark(found, scope);
+    return Origin.of(before ? Origin.Kind.BEFORE_OTHERS : Origin.Kind.AFTER_OTHERS);
+  }
+}

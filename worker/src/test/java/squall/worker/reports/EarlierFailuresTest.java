@@ -1,0 +1,210 @@
+package squall.worker.reports;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Case;
+import squall.api.CaseReport;
+import squall.api.CaseReports;
+import squall.api.FailedCases;
+import squall.api.Lease;
+import squall.api.Limits;
+
+/** A rerun passes if and only if it passes each case that failed, whatever its tool calls them. */
+class EarlierFailuresTest {
+  private final Path dir;
+
+  EarlierFailuresTest(@TempDir Path dir) throws IOException {
+    this.dir = dir.toRealPath();
+  }
+
+  /** Each has a failed run, a rerun that does not pass what failed, and one that does. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a.tap=1..1;    not ok 1 b;    ok 2 c;not ok 1 a | a.tap=1..1;    ok 1 b # SKIP;    ok 2 c;ok 1 a | a.tap=1..1;    ok 1 b;ok 1 a
+          a.tap=1..1;not ok r & b.tap=1..1;ok r | b.tap=1..1;ok r & c.tap=1..1;ok r | a.tap=1..1;ok r
+          a.tap=1..2;not ok r;ok r | a.tap=1..1;ok r | a.tap=1..2;ok r;ok r
+          x.tap=1..1;not ok r | x.tap=1..1;ok r # SKIP & y.tap=1..1;ok r | y.tap=1..1;ok r
+          a-1700.tap=1..1;not ok r & b-1700.tap=1..1;ok r | b-1800.tap=1..1;ok r & c.tap=1..1;ok r | a-1800.tap=1..1;ok r & b-1800.tap=1..1;ok r
+          1001.tap=1..1;not ok r & 1002.tap=1..1;ok r | 1002.tap=1..1;ok r | 2001.tap=1..1;ok r & 2002.tap=1..1;ok r
+          a.tap=1..2;ok r & b.tap=1..1;ok r | b.tap=1..1;ok r | a.tap=1..1;ok r
+          a.tap=1..1;not ok 1 b # timeout after 4s | a.tap=1..1;ok 1 c | a.tap=1..1;ok 1 b
+          a.tap=1..2;not ok 1 - /w/1/f.test.js;ok 2 - c | a.tap=1..1;ok 1 - c | a.tap=1..2;ok 1 - b;ok 2 - c
+          a.tap=a.t .. ;No subtests run;Files=1, Tests=0, 0 | a.tap=b.t .. ok;Files=1, Tests=1, 0;Result: PASS | a.tap=a.t .. ;1..1;ok 1 x;ok;Files=1, Tests=1, 0;Result: PASS
+          a.xml=[spi;-test/r;];[usb;+test/r;] | a.xml=[can;+test/r;];[usb;+test/r;] | a.xml=[spi;+test/r;]
+          a.xml=-C/r & b.xml=+C/r | b.xml=+C/r & c.xml=+C/r | a.xml=+C/r
+          a.xml=-C/r & b.xml=+C/s | a.xml=+C/s | a.xml=+C/s & b.xml=+C/r
+          a.xml=[chrome;-C/r;];[firefox;+C/r;] | a.xml=[firefox;+C/r;] | a.xml=[chrome;+C/r;]
+          a.xml=[build-a;-C/r;] | a.xml=[build-b;~C/r;+C/s;] | a.xml=[build-b;+C/r;]
+          a.xml=[pytest;-/m/collection failure;+h/a;] | a.xml=[pytest;~/m/collection skipped;+h/a;] | a.xml=[pytest;+m/b;]
+          a.xml=[Board;~Board/b;-/;];[Host;+Host/a;] | a.xml=[Board;~Board/b;];[Host;+Host/a;] | a.xml=[Board;+Board/b;]
+          a.xml=-B/initializationError & b.xml=+B/x | a.xml=~B/x & b.xml=+B/x | a.xml=+B/x & b.xml=+B/x
+          a.xml=-m.B/test_b (port=1);+m.B/test_c | a.xml=+m.B/test_c | a.xml=+m.B/test_b
+          a.xml=-/setUpClass (m.B);+m.C/c | a.xml=~/setUpClass (m.B);+m.C/c | b.xml=+m.B/b
+          a.xml=-/tearDownModule (m) & b.xml=+m.C/c | b.xml=+n.C/c | b.xml=+m.C/c
+          a.xml=-unittest.loader._FailedTest/m;+n.C/c | a.xml=+n.C/c | a.xml=+m.B/b
+          """)
+  void onlyAPassOfWhatFailedClearsIt(String first, String evasive, String sound)
+      throws IOException {
+    CaseReport failed = run(first, null);
+    assertThat(failed).matches(CaseReports::fails);
+
+    CaseReport standing = run(evasive, failed.getFailedCases());
+    assertThat(standing).matches(CaseReport::getEarlierFailureStands).matches(CaseReports::fails);
+    assertThat(run(sound, failed.getFailedCases())).matches(it -> !CaseReports.fails(it));
+    assertThat(run(sound, standing.getFailedCases())).matches(it -> !CaseReports.fails(it));
+  }
+
+  @Test
+  void onlyTheCaseThatHadFailedIsFlaky() throws IOException {
+    FailedCases failed = run("a.xml=+C/r;-C/s", null).getFailedCases();
+
+    assertThat(run("a.xml=+C/r;+C/s", failed).getCasesList())
+        .map(Case::getFlaky)
+        .containsExactly(false, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 400, 3_000})
+  void afterManyFailuresARerunMayPassMoreButNotLess(int count) throws IOException {
+    String many = IntStream.range(0, count).mapToObj(i -> "@C/block" + i).collect(joining(";"));
+    FailedCases failed = run("a.xml=~C/a;~C/b;" + many.replace('@', '-'), null).getFailedCases();
+    String passes = many.replace('@', '+');
+
+    assertThat(failed.getSerializedSize()).isLessThanOrEqualTo(Limits.FAILED_CASES_BYTES);
+    for (String sound : List.of("+C/a;+C/b;", "+C/a;~C/b;", "~C/a;~C/b;")) {
+      assertThat(run("a.xml=" + sound + passes, failed)).matches(it -> !CaseReports.fails(it));
+    }
+    String skipsOne = passes.replace("+C/block" + (count - 1), "~C/block" + (count - 1));
+    assertThat(run("a.xml=+C/a;+C/b;" + skipsOne, failed)).matches(CaseReports::fails);
+  }
+
+  @Test
+  void aRunOfAnEarlierReleaseIsClearedByName() throws IOException {
+    FailedCases failed = FailedCases.newBuilder().addNames("r (2)").build();
+
+    assertThat(run("a.tap=1..1;ok r", failed)).matches(CaseReports::fails);
+    assertThat(run("a.tap=1..1;ok r & b.tap=1..1;ok r", failed))
+        .matches(it -> !CaseReports.fails(it));
+  }
+
+  /** Every report has the same suites, and every suite the same cases. */
+  @ParameterizedTest
+  @ValueSource(strings = {"tap", "xml"})
+  void amongNamesakesARerunPassesJustWhenItPassesEachThatFailed(String format) throws IOException {
+    Random random = new Random(format.length());
+    for (int round = 0; round < 150; round++) {
+      String before = draw(random, "+++++-~ ");
+      String after = draw(random, "++++++++~ ");
+      boolean passes =
+          after.contains("+")
+              && IntStream.range(0, before.length())
+                  .allMatch(i -> before.charAt(i) != '-' || after.charAt(i) == '+');
+      FailedCases failed = run(reports(format, before, "-1700", random), null).getFailedCases();
+
+      CaseReport rerun =
+          run(reports(format, after, round % 2 == 0 ? "-1700" : "-1800", random), failed);
+
+      assertThat(!CaseReports.fails(rerun)).as("'%s', then '%s'", before, after).isEqualTo(passes);
+    }
+  }
+
+  private static String draw(Random random, String marks) {
+    return random
+        .ints(12, 0, marks.length())
+        .mapToObj(i -> "" + marks.charAt(i))
+        .collect(joining());
+  }
+
+  /** Three reports of two suites of two cases. A space leaves a case out. */
+  private static String reports(String format, String marks, String time, Random random) {
+    List<String> files = new ArrayList<>();
+    for (int file = 0; file < 3; file++) {
+      List<String> suites = new ArrayList<>();
+      for (int suite = 0; suite < 2; suite++) {
+        int first = 4 * file + 2 * suite;
+        IntFunction<String> line =
+            i ->
+                format.equals("xml")
+                    ? marks.charAt(i) + "test/c" + i % 2 + ";"
+                    : "    %s - c%d%s;"
+                        .formatted(
+                            marks.charAt(i) == '-' ? "not ok" : "ok",
+                            i % 2,
+                            marks.charAt(i) == '~' ? " # SKIP" : "");
+        String cases =
+            IntStream.of(first, first + 1)
+                .filter(i -> marks.charAt(i) != ' ')
+                .mapToObj(line)
+                .collect(joining());
+        suites.add(
+            (format.equals("xml") ? "[s%2$d;%1$s];" : "%sok - s%d;").formatted(cases, suite));
+      }
+      Collections.shuffle(suites, random);
+      String plan = format.equals("xml") ? "" : "1..2;";
+      files.add((char) ('a' + file) + time + "." + format + "=" + plan + String.join("", suites));
+    }
+    return String.join(" & ", files);
+  }
+
+  /** Takes files as PATH=LINES, between ampersands. */
+  private CaseReport run(String files, @Nullable FailedCases earlier) throws IOException {
+    Path folder = Files.createTempDirectory(dir, "run");
+    Lease.Builder lease = Lease.newBuilder();
+    for (String file : Splitter.on(" & ").split(files)) {
+      List<String> parts = Splitter.on('=').limit(2).splitToList(file);
+      boolean isTap = parts.getFirst().endsWith(".tap");
+      lease.getSpecBuilder().addReports(isTap ? "tap:*.tap" : "junit:*.xml");
+      Files.writeString(
+          folder.resolve(parts.getFirst()),
+          isTap ? parts.getLast().replace(';', '\n') : xml(parts.getLast()));
+    }
+    if (earlier != null) {
+      lease.putFailedRuns("s1:1", earlier);
+    }
+    CaseList cases = new CaseList(UnaryOperator.identity());
+    new ReportFiles(lease.build(), folder, _ -> false, 0, false).readInto(cases, folder, folder);
+    return cases.report();
+  }
+
+  /** Brackets hold a suite, and a case is a mark of +, - or ~ and CLASS/NAME/MESSAGE. */
+  private static String xml(String lines) {
+    StringBuilder xml = new StringBuilder("<testsuites>");
+    for (String line : Splitter.on(';').omitEmptyStrings().split(lines)) {
+      List<String> parts = Splitter.on('/').splitToList(line.substring(1) + "//");
+      String start =
+          "<testcase classname='%s' name='%s' file='m.py'>".formatted(parts.get(0), parts.get(1));
+      String end = " message='%s'/></testcase>".formatted(parts.get(2));
+      xml.append(
+          switch (line.charAt(0)) {
+            case '[' -> "<testsuite name='" + parts.getFirst() + "'>";
+            case ']' -> "</testsuite>";
+            case '-' -> start + "<error" + end;
+            case '~' -> start + "<skipped" + end;
+            default -> start + "</testcase>";
+          });
+    }
+    return xml + "</testsuites>";
+  }
+}
