@@ -13,7 +13,6 @@ from driver.waiting import until
 
 from faults.case import FaultTest
 from faults.cluster import Cluster
-from faults.verdicts import KnownIssue
 
 CLIENT = """
 import time, squall
@@ -163,7 +162,6 @@ class GoneBackTest(FaultTest):
     def test_an_old_disk_deletes_no_file_that_was_shown_without_a_note(self) -> None:
         self.fetch_after_going_back_without_a_note(with_memory=False)
 
-    @KnownIssue("result-read-before-its-note", "is missing")
     def test_a_rollback_with_memory_deletes_no_file_that_was_shown_without_a_note(self) -> None:
         self.fetch_after_going_back_without_a_note(with_memory=True)
 
@@ -190,7 +188,7 @@ class GoneBackTest(FaultTest):
 
         # Garbage that seems to come after the boot shows when the collector has been there.
         output = next(store.glob("*/outputs/*/*/*"))
-        garbage = output.with_name(output.name + "-later")
+        garbage = output.with_name("0-99-of-another-attempt")
         garbage.touch()
         os.utime(garbage, (time.time() + 3600,) * 2)
         old_disk()

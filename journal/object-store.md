@@ -69,7 +69,7 @@ A reader sees a result one write earlier than its worker does. If that write nev
 |---|---|
 | Reads wait for the position too | No such result could be read while the store is down, and every kind of read, dependant and webhook would need the rule |
 | Write a position before the report is proposed | A copy that is made between the two still lacks the result |
-| Write the objects' names before the report is proposed, and keep what is so claimed | A server that dies leaves claims which nobody can settle, so every crash would keep garbage |
+| Write the objects' names before the report is proposed, and keep what is so claimed | A server that dies leaves claims which nobody can settle. [Added later](bugs/result-read-before-its-note.md), with a week's bound, for rollbacks with memory |
 | Keep what was written before each start of a process, or each election | So would every restart, and a snapshot that is resumed has neither |
 | Keep what was written before the partition's latest [branch](ids-and-epochs.md), for a week | Taken |
 

@@ -135,9 +135,10 @@ def _pending(objects: list[list[_Incoming]]) -> list[list[_Incoming]]:
 def _round(store: Store, objects: list[list[_Incoming]]) -> None:
     objects = _pending(objects)
     reply = store.call("/v1/objects/download", {"names": [it[0].stored.object for it in objects]})
+    folders = reply.get("folders") or [reply.get("folder", "")] * len(objects)
     steps: list[Callable[[], object]] = [
-        functools.partial(_receive, store, url, reply.get("folder", ""), stretch)
-        for files, url in zip(objects, reply["urls"], strict=True)
+        functools.partial(_receive, store, url, folder, stretch)
+        for files, url, folder in zip(objects, reply["urls"], folders, strict=True)
         for stretch in _stretches(files)
     ]
     store.run(steps)

@@ -1,12 +1,14 @@
 """Requests to the store, side by side, which are repeated while it is unavailable."""
 
 import contextlib
+import hashlib
 import http.client
 import os
 import random
 import re
 import threading
 import time
+from base64 import b64encode
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
@@ -21,11 +23,16 @@ CHUNK_BYTES = 1 << 20
 _STREAMS = 8
 _SILENCE_S = 30
 _ENOUGH_FAILURES = 4
+_FOLDER_BITS = 0o2777
+_FILE_BITS = 0o666
 
 Progress = Callable[[int], object]
 """Is told, on any thread, how many more bytes have been moved."""
 
 Read = Callable[[int], bytes]
+
+Content = Callable[[int, int], Iterable[bytes]]
+"""Gives so many bytes of an object, from an offset."""
 
 
 class StoreDownError(Exception):
@@ -92,17 +99,24 @@ class Store:
         if failures:
             raise failures[-1]
 
-    def put(self, url: str, folder: str, offset: int, count: int, body: Iterable[bytes]) -> str:
+    def put(self, url: str, folder: str, offset: int, count: int, content: Content) -> str:
         """Stores one part, and returns its ETag."""
         if url.startswith("file:"):
-            _write(_mounted(url, folder), Path(folder), offset, body)
+            _write(_mounted(url, folder), Path(folder), offset, content(offset, count))
+            _mounted(url, folder)
             return ""
-        with self._request("PUT", url, {"Content-Length": str(count)}, body) as answer:
+        md5 = hashlib.md5(usedforsecurity=False)
+        for chunk in content(offset, count):
+            md5.update(chunk)
+        headers = {"Content-Length": str(count), "Content-MD5": b64encode(md5.digest()).decode()}
+        with self._request("PUT", url, headers, content(offset, count)) as answer:
             if answer.status >= HTTPStatus.MULTIPLE_CHOICES:
                 raise _refusal(answer, "NoSuchUpload")
+            etag = answer.getheader("ETag", "")
             with _at_store():
-                answer.read()
-            return answer.getheader("ETag", "")
+                if answer.read(1) or not etag:
+                    raise StoreDownError("something other than the store answered")
+            return etag
 
     @contextlib.contextmanager
     def get(self, url: str, folder: str, offset: int, count: int) -> Iterator[Read]:
@@ -111,6 +125,7 @@ class Store:
             path = _mounted(url, folder)
             with _at_store():
                 if not path.exists():
+                    _mounted(url, folder)
                     raise AbsentError("is missing")
                 file = path.open("rb")
             with file:
@@ -118,7 +133,8 @@ class Store:
                 yield _exactly(file.read, AbsentError("is cut short"))
             return
         with self._request("GET", url, {"Range": f"bytes={offset}-{offset + count - 1}"}) as answer:
-            whole = answer.status == HTTPStatus.OK and offset == 0
+            # Any other answer of 200 is a proxy's own page.
+            whole = answer.status == HTTPStatus.OK and offset == 0 and answer.length == count
             if answer.status == HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE:
                 raise AbsentError("is cut short")
             if answer.status != HTTPStatus.PARTIAL_CONTENT and not whole:
@@ -184,10 +200,27 @@ def _mounted(url: str, folder: str) -> Path:
     return Path(unquote(urlsplit(url).path))
 
 
+def _share(made: Path, model: os.stat_result, bits: int) -> None:
+    """Other users write and delete here too. Only root may give a file away."""
+    handle = os.open(made, os.O_RDONLY | os.O_NOFOLLOW)
+    try:
+        with contextlib.suppress(OSError):
+            os.fchown(handle, model.st_uid if os.geteuid() == 0 else -1, model.st_gid)
+        with contextlib.suppress(OSError):
+            os.fchmod(handle, model.st_mode & bits)
+    finally:
+        os.close(handle)
+
+
 def _write(path: Path, root: Path, offset: int, body: Iterable[bytes]) -> None:
     with _at_store():
-        path.parent.mkdir(parents=True, exist_ok=True)
+        model = root.parent.stat()
+        for folder in reversed(path.parents):
+            if not folder.is_dir():
+                folder.mkdir(exist_ok=True)
+                _share(folder, model, _FOLDER_BITS)
         with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+            _share(path, model, _FILE_BITS)
             file.seek(offset)
             file.writelines(body)
         for synced in (path, *path.parents):

@@ -12,7 +12,7 @@ from . import _file_sets, errors
 from ._file_sets import StoredFile
 from ._inputs import LocalFile
 from ._json import Json
-from ._store import AbsentError, Store, StoreDownError
+from ._store import AbsentError, Content, Store, StoreDownError
 
 _LARGEST_PACKED = 1 << 20
 _PACK_BYTES = 8 << 20
@@ -27,7 +27,7 @@ class _Object:
 
     label: str
     size: int
-    read: Callable[[int, int], Iterable[bytes]]
+    read: Content
     destination: Json = field(default_factory=dict)
     etags: dict[int, str] = field(default_factory=dict)
     lost_parts: bool = False
@@ -90,6 +90,10 @@ class Upload:
         objects = objects[: len(reply["destinations"])]
         steps: list[Callable[[], object]] = []
         for outgoing, destination in zip(objects, reply["destinations"], strict=True):
+            if outgoing.destination.get("name", destination["name"]) != destination["name"]:
+                # Its parts and its multipart ID are another store's.
+                outgoing.lost_parts = True
+                continue
             outgoing.destination = destination
             steps += [
                 functools.partial(self._put, outgoing, part, reply.get("folder", ""))
@@ -97,14 +101,16 @@ class Upload:
                 if part not in outgoing.etags
             ]
         self._store.run(steps)
-        self._store.run([functools.partial(self._finish, it) for it in objects])
+        self._store.run(
+            [functools.partial(self._finish, it) for it in objects if not it.lost_parts]
+        )
 
     def _put(self, outgoing: _Object, part: int, folder: str) -> None:
         urls, part_bytes = outgoing.destination["urls"], int(outgoing.destination["partBytes"])
         offset = part * part_bytes
         count = outgoing.size - offset if part == len(urls) - 1 else part_bytes
         try:
-            etag = self._store.put(urls[part], folder, offset, count, outgoing.read(offset, count))
+            etag = self._store.put(urls[part], folder, offset, count, outgoing.read)
         except AbsentError:
             outgoing.lost_parts = True
             raise StoreDownError("it has lost the parts of an upload") from None

@@ -8,13 +8,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import squall.api.AdminGrpc;
 import squall.api.BackupPage;
 import squall.api.BackupRequest;
 
 /** Writes a backup to a file, and begins again if a server dies with its share. */
-record BackupDownload(SquallClient client, LongConsumer progress) {
+record BackupDownload(SquallClient client, LongConsumer progress, Consumer<String> warnings) {
   private static final int ATTEMPTS = 10;
 
   long saveAs(Path given) throws IOException {
@@ -54,6 +55,9 @@ record BackupDownload(SquallClient client, LongConsumer progress) {
       progress.accept(bytes);
       BackupRequest request = BackupRequest.newBuilder().setCursor(cursor).build();
       BackupPage page = client.call(AdminGrpc.getBackupMethod(), request);
+      if (!page.getWarning().isEmpty()) {
+        warnings.accept(page.getWarning());
+      }
       page.getData().writeTo(out);
       bytes += page.getData().size();
       cursor = page.getCursor();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import squall.api.ActRequest;
@@ -292,7 +293,13 @@ public final class SquallClient implements AutoCloseable {
 
   /** The same, telling {@code progress} how many bytes are written: 0 again if it begins again. */
   public long backUp(Path file, LongConsumer progress) throws IOException {
-    return new BackupDownload(this, progress).saveAs(file);
+    return backUp(file, progress, warning -> {});
+  }
+
+  /** The same, telling {@code warnings} of objects in the store that it could not pin. */
+  public long backUp(Path file, LongConsumer progress, Consumer<String> warnings)
+      throws IOException {
+    return new BackupDownload(this, progress, warnings).saveAs(file);
   }
 
   private static JobRequest jobRequest(String id) {

@@ -48,8 +48,8 @@ public interface Bucket extends Closeable {
   /** Up to 1,000. One that is gone already is no error. */
   void delete(List<Item> items) throws IOException;
 
-  /** Where a machine that has it mounted finds a folder of objects. Empty unless it is mounted. */
-  String localPath(String folder);
+  /** Where a machine that has it mounted finds an object. Empty unless it is mounted. */
+  String localPath(String name);
 
   /** Whether even an object of one part is begun and finished. */
   boolean finishesEveryUpload();
@@ -59,6 +59,9 @@ public interface Bucket extends Closeable {
 
   /** It may be repeated. */
   void finish(String name, String multipartId, List<String> etags) throws IOException;
+
+  /** Makes sure that the addresses of the next few seconds are signed with valid keys. */
+  default void renewKeys() throws IOException {}
 
   /** Parts count from 1. With no ID, the address is for the whole object. */
   String uploadAddress(String name, String multipartId, int part, long bytes);

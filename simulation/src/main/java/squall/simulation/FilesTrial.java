@@ -143,8 +143,8 @@ final class FilesTrial {
             (front, caller) ->
                 Calls.whenDone(
                     front.objects().pins().around(() -> completedFuture(rules.named())),
-                    named -> {
-                      caller.onNext(named);
+                    pinned -> {
+                      caller.onNext(pinned.cut());
                       caller.onCompleted();
                     },
                     failure -> caller.onError(Calls.toStatus(failure))),

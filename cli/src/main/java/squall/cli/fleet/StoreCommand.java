@@ -56,6 +56,7 @@ final class StoreCommand extends ClientCommand {
     if (!store.getProblem().isEmpty()) {
       text.append('\n').append(Text.line(store.getProblem()));
     }
+    store.getEarlierUrlsList().forEach(url -> text.append("\nAlso reads ").append(Text.line(url)));
     Table pins = new Table("PIN", "BACKUP TAKEN");
     store.getPinsList().forEach(pin -> pins.row(pin.getId(), Text.time(pin.getTakenMs())));
     return pins.isEmpty() ? text.toString() : text + "\n\n" + pins;
@@ -86,6 +87,12 @@ final class StoreCommand extends ClientCommand {
     @Option(names = "--region", paramLabel = "R", description = "Default: the servers' AWS_REGION.")
     private String region = "";
 
+    @Option(
+        names = "--only",
+        description =
+            "Give up all earlier stores. What was not copied to this one is then missing.")
+    private boolean only;
+
     @Mixin private final JsonOption json = new JsonOption();
 
     Change(Terminal terminal) {
@@ -95,7 +102,11 @@ final class StoreCommand extends ClientCommand {
     @Override
     protected int run(SquallClient client) {
       var request =
-          SetStoreRequest.newBuilder().setUrl(url).setEndpoint(endpoint).setRegion(region);
+          SetStoreRequest.newBuilder()
+              .setUrl(url)
+              .setEndpoint(endpoint)
+              .setRegion(region)
+              .setOnly(only);
       StoreStatus store = client.call(ObjectsGrpc.getSetStoreMethod(), request.build());
       json.print(terminal, store, () -> describe(store));
       return ExitCode.OK;

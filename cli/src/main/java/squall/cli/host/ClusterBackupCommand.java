@@ -37,16 +37,20 @@ final class ClusterBackupCommand extends ClientCommand {
   protected int run(SquallClient client) throws IOException {
     long size;
     try (ProgressLine line = new ProgressLine(terminal)) {
-      size = client.backUp(file, bytes -> show(line, bytes));
+      size = client.backUp(file, bytes -> show(line, bytes), warning -> warn(line, warning));
     }
     terminal.note("Saved a backup of %s in %s.".formatted(Text.bytes(size), file));
     return ExitCode.OK;
   }
 
+  private void warn(ProgressLine line, String warning) {
+    line.close();
+    terminal.warn(warning);
+  }
+
   private void show(ProgressLine line, long bytes) {
     if (bytes < written) {
-      line.close();
-      terminal.warn("a server lost its share of the backup, which begins again.");
+      warn(line, "a server lost its share of the backup, which begins again.");
     }
     written = bytes;
     line.show(() -> Text.bytes(bytes) + " written");

@@ -33,6 +33,5 @@ interface Address {
   InputStream get(long offset, long bytes) throws IOException;
 
   /** Stores the part that begins at this offset of its object, and returns its ETag. */
-  String put(long offset, long bytes, InputStream content, Streams.Stream stream)
-      throws IOException;
+  String put(Content object, long offset, long bytes, Streams.Stream stream) throws IOException;
 }

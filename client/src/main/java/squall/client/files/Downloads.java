@@ -200,7 +200,8 @@ public final class Downloads {
   }
 
   private static Address address(DownloadReply reply, int place) {
-    return Address.of(reply.getUrls(place), reply.getFolder());
+    String folder = reply.getFoldersCount() > 0 ? reply.getFolders(place) : reply.getFolder();
+    return Address.of(reply.getUrls(place), folder);
   }
 
   private static String describe(String what, String object, @Nullable String how) {

@@ -11,11 +11,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import squall.api.SharedFolder;
 
 /** An object in a shared folder, which is mounted if {@code root} exists. */
 record FolderAddress(Path file, Path root) implements Address {
   @Override
   public InputStream get(long offset, long bytes) throws IOException {
+    requireMounted();
     try {
       FileChannel channel = FileChannel.open(file);
       return new StoreInput(Channels.newInputStream(channel.position(offset)), bytes, true);
@@ -28,12 +30,15 @@ record FolderAddress(Path file, Path root) implements Address {
   }
 
   @Override
-  public String put(long offset, long bytes, InputStream content, Streams.Stream stream)
+  public String put(Content object, long offset, long bytes, Streams.Stream stream)
       throws IOException {
     requireMounted();
     Path folder = file.resolveSibling("");
-    StoreInput.atStore(() -> Files.createDirectories(folder));
-    try (FileChannel channel = StoreInput.atStore(() -> FileChannel.open(file, CREATE, WRITE))) {
+    SharedFolder shared = new SharedFolder(root.resolveSibling(""));
+    StoreInput.atStore(() -> shared.makeFolders(folder));
+    try (FileChannel channel = StoreInput.atStore(() -> FileChannel.open(file, CREATE, WRITE));
+        InputStream content = object.open(offset, bytes)) {
+      StoreInput.atStore(() -> shared.share(file));
       channel.position(offset);
       byte[] buffer = stream.buffer();
       for (int count; (count = content.read(buffer)) > 0; stream.onMoved(count)) {
@@ -44,6 +49,7 @@ record FolderAddress(Path file, Path root) implements Address {
       }
       StoreInput.atStore(() -> sync(channel, folder));
     }
+    requireMounted();
     return "";
   }
 

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Strings;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.util.Base64;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
@@ -28,9 +31,10 @@ record HttpAddress(URI uri) implements Address {
     HttpURLConnection connection = open();
     connection.setRequestProperty("Range", "bytes=" + offset + "-" + (offset + bytes - 1));
     int status = StoreInput.atStore(connection::getResponseCode);
-    if (status == HttpURLConnection.HTTP_PARTIAL
-        || (status == HttpURLConnection.HTTP_OK && offset == 0)) {
-      long length = connection.getContentLengthLong();
+    long length = connection.getContentLengthLong();
+    // Any other answer of 200 is a proxy's own page.
+    boolean isWhole = status == HttpURLConnection.HTTP_OK && offset == 0 && length == bytes;
+    if (status == HttpURLConnection.HTTP_PARTIAL || isWhole) {
       if (length < 0 || length >= bytes) {
         return new StoreInput(StoreInput.atStore(connection::getInputStream), bytes, false);
       }
@@ -45,11 +49,32 @@ record HttpAddress(URI uri) implements Address {
     throw code.equals("NoSuchKey") ? new Absent("is missing") : refusal(status, code);
   }
 
-  /** A socket's writes have no time limit, so another thread makes them while this one watches. */
   @Override
-  public String put(long offset, long bytes, InputStream content, Streams.Stream stream)
+  public String put(Content object, long offset, long bytes, Streams.Stream stream)
       throws IOException {
     HttpURLConnection connection = open();
+    try (InputStream content = object.open(offset, bytes)) {
+      connection.setRequestProperty("Content-MD5", md5(content, stream));
+    }
+    try (InputStream content = object.open(offset, bytes)) {
+      return put(connection, bytes, content, stream);
+    }
+  }
+
+  /** The one checksum by which every S3 service refuses bytes that were damaged on their way. */
+  @SuppressWarnings("deprecation")
+  private static String md5(InputStream content, Streams.Stream stream) throws IOException {
+    Hasher hasher = Hashing.md5().newHasher();
+    for (int count; (count = content.read(stream.buffer())) > 0; stream.onMoved(0)) {
+      hasher.putBytes(stream.buffer(), 0, count);
+    }
+    return Base64.getEncoder().encodeToString(hasher.hash().asBytes());
+  }
+
+  /** A socket's writes have no time limit, so another thread makes them while this one watches. */
+  private String put(
+      HttpURLConnection connection, long bytes, InputStream content, Streams.Stream stream)
+      throws IOException {
     connection.setRequestMethod("PUT");
     connection.setDoOutput(true);
     connection.setFixedLengthStreamingMode(bytes);
@@ -96,8 +121,17 @@ record HttpAddress(URI uri) implements Address {
       String code = errorCode(connection);
       throw code.equals("NoSuchUpload") ? new Absent("has lost its parts") : refusal(status, code);
     }
-    new StoreInput(StoreInput.atStore(connection::getInputStream), 0, false).close();
-    return Strings.nullToEmpty(connection.getHeaderField("ETag"));
+    String etag = Strings.nullToEmpty(connection.getHeaderField("ETag"));
+    if (StoreInput.atStore(() -> hasBody(connection)) || etag.isEmpty()) {
+      throw refusal(status, "with a page that is not the store's");
+    }
+    return etag;
+  }
+
+  private static boolean hasBody(HttpURLConnection connection) throws IOException {
+    try (InputStream body = connection.getInputStream()) {
+      return body.read() >= 0;
+    }
   }
 
   private HttpURLConnection open() throws IOException {

@@ -3,7 +3,6 @@ package squall.client.files;
 import com.google.common.base.Strings;
 import io.grpc.Status;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +35,9 @@ final class OutgoingObject {
     this.content = content;
     this.transfer = transfer;
     transfer.expect(content.bytes());
-    String multipartId = Strings.nullToEmpty(record.get(request.getLabel()));
-    destination = Destination.newBuilder().setMultipartId(multipartId).build();
+    String name = Strings.nullToEmpty(record.get(request.getLabel() + " name"));
+    String multipartId = Strings.nullToEmpty(record.get(name));
+    destination = Destination.newBuilder().setName(name).setMultipartId(multipartId).build();
   }
 
   String name() {
@@ -52,10 +52,7 @@ final class OutgoingObject {
   NewObject request() {
     if (lostParts) {
       lostParts = false;
-      for (int part : etags.keySet()) {
-        transfer.advance(-bytesOf(part));
-        record.put(key(part), LOST);
-      }
+      etags.keySet().forEach(part -> transfer.advance(-bytesOf(part)));
       etags.clear();
       destination = Destination.getDefaultInstance();
     }
@@ -64,8 +61,20 @@ final class OutgoingObject {
 
   /** A step for each part that is still to go. */
   List<Streams.Step> parts(Destination fresh, String folder) {
+    if (!name().isEmpty() && !name().equals(fresh.getName())) {
+      // Its parts and its multipart ID are another store's.
+      lostParts = true;
+      return List.of();
+    }
+    boolean isNew = name().isEmpty();
     destination = fresh;
-    record.put(request.getLabel(), fresh.getMultipartId());
+    for (int part = 0; isNew && part < fresh.getUrlsCount(); part++) {
+      if (record.get(key(part)) != null) {
+        record.put(key(part), LOST);
+      }
+    }
+    record.put(name(), fresh.getMultipartId());
+    record.put(request.getLabel() + " name", name());
     List<Streams.Step> steps = new ArrayList<>();
     for (int i = 0; i < fresh.getUrlsCount(); i++) {
       int part = i;
@@ -80,8 +89,11 @@ final class OutgoingObject {
     return steps;
   }
 
-  /** Call it once every part has gone. */
+  /** Call it once every step has ended. If it is not stored then, it needs another round. */
   void finish(Calls calls, Uploader uploader) throws StoreUnavailableException {
+    if (lostParts) {
+      return;
+    }
     if (!destination.getMultipartId().isEmpty()) {
       try {
         calls.call(
@@ -104,8 +116,8 @@ final class OutgoingObject {
 
   private void send(int part, Address address, Streams.Stream stream) throws IOException {
     long offset = part * destination.getPartBytes();
-    try (InputStream bytes = content.open(offset, bytesOf(part))) {
-      String etag = address.put(offset, bytesOf(part), bytes, stream);
+    try {
+      String etag = address.put(content, offset, bytesOf(part), stream);
       etags.put(part, etag);
       record.put(key(part), etag);
     } catch (Address.Absent e) {
@@ -119,7 +131,7 @@ final class OutgoingObject {
   }
 
   private String key(int part) {
-    return request.getLabel() + " " + part;
+    return name() + " " + part;
   }
 
   private long bytesOf(int part) {

@@ -91,21 +91,36 @@ public final class Uploads {
   /** Stores bytes as an object of their own. */
   public ObjectRef store(byte[] data, Transfer transfer) throws IOException {
     OutgoingObject object = new OutgoingObject(nextLabel(), Content.of(data), record, transfer);
-    transfer.persist(() -> send(List.of(object), List.of(), transfer));
+    while (!object.isStored()) {
+      transfer.persist(() -> send(List.of(object), List.of(), transfer));
+    }
     return ref(object.name(), data.length, Sha256.of(data));
   }
 
   private void store(List<Pack> packs, Transfer transfer) throws IOException {
     for (List<Pack> some : Lists.partition(packs, OBJECTS_IN_ROUND)) {
       while (some.stream().anyMatch(pack -> !pack.object.isStored())) {
-        transfer.persist(
-            () ->
-                send(
-                    some.stream().map(pack -> pack.object).filter(it -> !it.isStored()).toList(),
-                    some.stream().filter(pack -> !pack.isHashed()).toList(),
-                    transfer));
+        transfer.persist(() -> round(some, transfer));
       }
     }
+    requireUnchanged(packs);
+  }
+
+  private void round(List<Pack> packs, Transfer transfer) throws IOException {
+    List<Pack> unstored = packs.stream().filter(it -> !it.object.isStored()).toList();
+    try {
+      send(
+          Lists.transform(unstored, it -> it.object),
+          packs.stream().filter(pack -> !pack.isHashed()).toList(),
+          transfer);
+    } catch (StoreUnavailableException e) {
+      // The store refuses a file that changes between its checksum and its upload.
+      requireUnchanged(unstored);
+      throw e;
+    }
+  }
+
+  private static void requireUnchanged(List<Pack> packs) throws IOException {
     for (Pack pack : packs) {
       for (LocalFile file : pack.files) {
         file.requireUnchanged();

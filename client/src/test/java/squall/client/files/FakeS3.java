@@ -2,6 +2,7 @@ package squall.client.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -38,6 +40,8 @@ final class FakeS3 implements Calls, AutoCloseable {
     THROTTLED,
     EXPIRED,
     PROXY_404,
+    PROXY_PAGE,
+    FLIPPED,
     CUT_OFF
   }
 
@@ -45,6 +49,9 @@ final class FakeS3 implements Calls, AutoCloseable {
   final Map<String, byte[]> parts = new ConcurrentHashMap<>();
   final AtomicInteger requests = new AtomicInteger();
   final AtomicLong movedBytes = new AtomicLong();
+
+  /** The start of new objects' names, which each store has its own of. */
+  volatile String place = "";
 
   /** By the request's number. */
   volatile IntFunction<Fault> faults = _ -> Fault.NONE;
@@ -79,7 +86,7 @@ final class FakeS3 implements Calls, AutoCloseable {
     UploadReply.Builder reply = UploadReply.newBuilder().setUpload("u");
     for (NewObject object : request.getObjectsList().stream().limit(2).toList()) {
       Destination.Builder to =
-          Destination.newBuilder().setName(object.getLabel()).setPartBytes(PART_BYTES);
+          Destination.newBuilder().setName(place + object.getLabel()).setPartBytes(PART_BYTES);
       if (object.getBytes() <= PART_BYTES) {
         to.addUrls(url(to.getName()));
       } else {
@@ -114,10 +121,16 @@ final class FakeS3 implements Calls, AutoCloseable {
         case THROTTLED -> refuse(exchange, 503, "<Code>SlowDown</Code>");
         case EXPIRED -> refuse(exchange, 403, "<Code>AccessDenied</Code>");
         case PROXY_404 -> refuse(exchange, 404, "no backend");
-        case NONE, CUT_OFF -> {
+        case PROXY_PAGE -> {
+          exchange.getResponseHeaders().set("ETag", "of the page");
+          refuse(exchange, 200, "<html>Down for maintenance</html>");
+        }
+        case NONE, FLIPPED, CUT_OFF -> {
           if (exchange.getRequestMethod().equals("GET")) {
             get(exchange, name, fault == Fault.CUT_OFF);
-          } else if (fault == Fault.NONE) {
+          } else if (!arrivedWhole(exchange, body, fault == Fault.FLIPPED)) {
+            refuse(exchange, 400, "<Code>BadDigest</Code>");
+          } else if (fault != Fault.CUT_OFF) {
             movedBytes.addAndGet(body.length);
             (name.contains(".") ? parts : objects).put(name, body);
             exchange.getResponseHeaders().set("ETag", name);
@@ -126,6 +139,15 @@ final class FakeS3 implements Calls, AutoCloseable {
         }
       }
     }
+  }
+
+  @SuppressWarnings("deprecation")
+  private static boolean arrivedWhole(HttpExchange exchange, byte[] body, boolean flips) {
+    body[0] ^= (byte) (flips ? 1 : 0);
+    String checksum = exchange.getRequestHeaders().getFirst("Content-MD5");
+    return checksum == null
+        || Arrays.equals(
+            Base64.getDecoder().decode(checksum), Hashing.md5().hashBytes(body).asBytes());
   }
 
   private void get(HttpExchange exchange, String name, boolean cutOff) throws IOException {

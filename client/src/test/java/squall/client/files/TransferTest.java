@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -68,6 +69,70 @@ class TransferTest {
 
     assertThat(tree(out)).isEqualTo(tree(source));
     assertThat(transfer.doneBytes()).isEqualTo(transfer.totalBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void whatIsCalledStoredIsWholeWhateverAnswersAndWhereverTheStoreMoves(int seed)
+      throws IOException {
+    write("large", 2 * FakeS3.PART_BYTES + 1);
+    write("medium", 2 << 20);
+    write("small", 10);
+    Random dice = new Random(seed);
+    List<Fault> faults = List.of(Fault.PROXY_PAGE, Fault.FLIPPED, Fault.PROXY_404, Fault.NONE);
+    int[] drawn = dice.ints(8, 0, faults.size()).toArray();
+    int movesAt = dice.nextInt(1, drawn.length);
+    store.faults =
+        number -> {
+          store.place = number == movesAt ? "new-" : store.place;
+          return number < drawn.length ? faults.get(drawn[number]) : Fault.NONE;
+        };
+
+    FileSet set = upload();
+    store.requests.set(4);
+    download(set);
+
+    assertThat(tree(out)).isEqualTo(tree(source));
+    assertThat(transfer.doneBytes()).isEqualTo(transfer.totalBytes());
+  }
+
+  @Test
+  void aLaterProcessBeginsAgainInAnotherStore() throws IOException {
+    write("a", 2 << 20);
+    write("b", 2 << 20);
+    LocalInput input = LocalInput.of("in", source);
+    Path record = out.resolveSibling("record");
+    store.faults = number -> number == 1 ? Fault.NONE : Fault.THROTTLED;
+    Transfer impatient = new Transfer(Duration.ZERO, _ -> {});
+    try (InputUpload first = new InputUpload(store, new UploadRecord(record), impatient)) {
+      assertThatThrownBy(() -> first.add(input)).isInstanceOf(StoreUnavailableException.class);
+    }
+
+    store.faults = _ -> Fault.NONE;
+    store.place = "new-";
+    try (InputUpload second = new InputUpload(store, new UploadRecord(record), transfer)) {
+      download(second.add(input).getFiles());
+    }
+
+    assertThat(tree(out)).isEqualTo(tree(source));
+  }
+
+  @Test
+  void whatIsWrittenToASharedFolderHasItsAccessAndNeedsItsMarker() throws IOException {
+    Path own = Files.createDirectory(out);
+    Files.setPosixFilePermissions(own, PosixFilePermissions.fromString("rwxrwx---"));
+    Path file = own.resolve("inputs/u/f1");
+    Address address = Address.of(file.toUri().toString(), own.resolve("README").toString());
+    List<Streams.Step> put = List.of(stream -> address.put(Content.of(new byte[1]), 0, 1, stream));
+    assertThatThrownBy(() -> Streams.run(put, transfer))
+        .isInstanceOf(StoreUnavailableException.class);
+
+    Files.createFile(own.resolve("README"));
+    Streams.run(put, transfer);
+
+    assertThat(Stream.of(own.resolve("inputs"), own.resolve("inputs/u"), file))
+        .map(it -> PosixFilePermissions.toString(Files.getPosixFilePermissions(it)))
+        .containsExactly("rwxrwx---", "rwxrwx---", "rw-rw----");
   }
 
   @Test

@@ -152,8 +152,8 @@ public final class SimBucket implements Bucket {
   }
 
   @Override
-  public String localPath(String folder) {
-    return "";
+  public String localPath(String name) {
+    return name;
   }
 
   @Override

@@ -205,7 +205,10 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         loop,
         caller,
         () ->
-            (cursor.isEmpty() ? pins.around(read) : read.get())
+            (cursor.isEmpty()
+                    ? pins.around(read)
+                        .thenApply(it -> it.cut().toBuilder().setWarning(it.warning()).build())
+                    : read.get())
                 .thenApply(
                     page -> {
                       if (cursor.isEmpty()) {

@@ -27,6 +27,7 @@ import squall.core.proto.Verdict;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.objects.ObjectStore;
+import squall.server.objects.PartitionRecords;
 import squall.server.objects.References;
 import squall.server.route.CheckedReport;
 import squall.server.route.Partitions;
@@ -56,14 +57,18 @@ final class Reports {
       partitions.report(report, listener, reportId);
       return;
     }
-    CompletableFuture<Ruling> ruled = new CompletableFuture<>();
-    partitions.report(report, ReportListener.of(Reply.completing(ruled)), reportId);
     Calls.whenDone(
-        ruled.thenCompose(
-            ruling ->
-                ruling == Ruling.RULING_ACCEPTED
-                    ? store.writePosition().thenApply(_ -> ruling)
-                    : ruled),
+        store
+            .claims()
+            .around(
+                References.namedBy(report),
+                new PartitionRecords(partitions),
+                () -> {
+                  CompletableFuture<Ruling> ruled = new CompletableFuture<>();
+                  partitions.report(report, ReportListener.of(Reply.completing(ruled)), reportId);
+                  return ruled;
+                },
+                ruling -> ruling == Ruling.RULING_ACCEPTED),
         ruling -> listener.ruled(reportId, ruling),
         failure -> listener.failed(reportId, (Refusal) failure));
   }

@@ -2,19 +2,16 @@ package squall.server.objects;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.primitives.Longs;
-import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import squall.core.model.ObjectName;
 import squall.core.proto.ObjectsQuery;
-import squall.platform.Bucket;
 import squall.platform.Bucket.Item;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
@@ -22,21 +19,23 @@ import squall.server.proto.Place;
 
 /**
  * Keeps the objects that a lost history may have named. A partition that begins a branch may be on
- * old disks, so for a week its "not needed" counts only for what was written since. A marker in the
- * store tells that by the store's own clock. See journal/object-store.md. The front's loop owns it.
+ * old disks, so for a week its "not needed" counts only for what was written since. A {@link
+ * TimeMark} tells that by the store's own clock. See journal/object-store.md. The front's loop owns
+ * it.
  */
 final class BranchMarkers {
-  private static final Duration HOLD = Duration.ofDays(7);
-  private static final int REMEMBERED_MS = 120_000;
-  private static final long NOTHING_HELD = Long.MIN_VALUE;
+  static final Duration HOLD = Duration.ofDays(7);
+  private static final TimeMark NOTHING_HELD = new TimeMark(Long.MIN_VALUE, Long.MIN_VALUE);
 
-  /** A partition has one name in each place, which holds the seed of its latest branch. */
-  private record Marker(Place place, int partition, long seed) {}
+  /** A partition has one name in each place, for the mark of its latest branch. */
+  private record Marker(Place place, int partition) {}
+
+  private record Seen(long seed, TimeMark mark) {}
 
   private final FrontParts parts;
   private final PartitionRecords records;
-  private final Map<Marker, CompletableFuture<Long>> writtenMs = new HashMap<>();
-  private long forgetAtMs = Long.MIN_VALUE;
+  private final Map<Marker, Seen> seen = new HashMap<>();
+  private final Map<Marker, CompletableFuture<?>> turns = new HashMap<>();
 
   BranchMarkers(FrontParts parts) {
     this.parts = parts;
@@ -45,7 +44,7 @@ final class BranchMarkers {
 
   /** The later that a marker comes, the more it holds that it need not. */
   CompletableFuture<?> mark(int partition) {
-    return parts.store().inOwnPlaces(place -> heldThroughMs(place, partition));
+    return parts.store().inOwnPlaces(place -> hold(new Marker(place, partition), _ -> true));
   }
 
   /**
@@ -53,17 +52,18 @@ final class BranchMarkers {
    * before this call, so that it sees the branch which said so, or a later one.
    */
   CompletableFuture<List<Item>> unheld(Place place, List<Item> unneeded) {
-    long[] throughMs = new long[records.count()];
+    TimeMark[] holds = new TimeMark[records.count()];
     return Calls.all(
             unneeded.stream()
                 .flatMapToInt(this::judges)
                 .distinct()
-                .mapToObj(it -> heldThroughMs(place, it).thenApply(ms -> throughMs[it] = ms))
+                .mapToObj(
+                    it -> hold(new Marker(place, it), this::isOver).thenApply(by -> holds[it] = by))
                 .toList())
         .thenApply(
             _ ->
                 unneeded.stream()
-                    .filter(item -> judges(item).allMatch(it -> item.writtenMs() > throughMs[it]))
+                    .filter(item -> judges(item).noneMatch(it -> holds[it].covers(item)))
                     .toList());
   }
 
@@ -74,45 +74,47 @@ final class BranchMarkers {
         : IntStream.range(0, records.count());
   }
 
-  private CompletableFuture<Long> heldThroughMs(Place place, int partition) {
+  /** It asks the store, unless what it last saw there {@code willDo}. */
+  private CompletableFuture<TimeMark> hold(Marker marker, Predicate<TimeMark> willDo) {
     return records
-        .ask(partition, ObjectsQuery.newBuilder().setBranched(true))
+        .ask(marker.partition, ObjectsQuery.newBuilder().setBranched(true))
         .thenCompose(
-            reply ->
-                reply.getYes(0)
-                    ? writtenMs(new Marker(place, partition, reply.getBranch()))
-                    : completedFuture(NOTHING_HELD))
-        .thenApply(ms -> ms > parts.loop().wallMs() - HOLD.toMillis() ? ms : NOTHING_HELD);
+            reply -> {
+              if (!reply.getYes(0)) {
+                return completedFuture(NOTHING_HELD);
+              }
+              Seen last = seen.get(marker);
+              return last != null && last.seed == reply.getBranch() && willDo.test(last.mark)
+                  ? completedFuture(last.mark)
+                  : readOrWrite(marker, reply.getBranch());
+            })
+        .thenApply(mark -> isOver(mark) ? NOTHING_HELD : mark.in(marker.place, parts.store()));
   }
 
-  private CompletableFuture<Long> writtenMs(Marker marker) {
-    if (parts.loop().nowMs() >= forgetAtMs) {
-      forgetAtMs = parts.loop().nowMs() + REMEMBERED_MS;
-      writtenMs.clear();
-    }
-    CompletableFuture<Long> known = writtenMs.get(marker);
-    if (known == null || known.isCompletedExceptionally()) {
-      known = parts.store().link(marker.place).send(bucket -> writeOnce(bucket, marker));
-      writtenMs.put(marker, known);
-    }
-    return known;
+  private boolean isOver(TimeMark mark) {
+    return mark.markedMs() <= parts.loop().wallMs() - HOLD.toMillis();
   }
 
-  private static long writeOnce(Bucket bucket, Marker marker) throws IOException {
+  /** One at a time, since two that write at once would look like a copy. */
+  private CompletableFuture<TimeMark> readOrWrite(Marker marker, long seed) {
     String name = marker.place.getFolder() + "/branches/" + marker.partition;
-    byte[] seed = Longs.toByteArray(marker.seed);
-    if (!holds(bucket, name, seed)) {
-      StoreHealth.checkMounted(bucket, marker.place);
-      bucket.write(name, seed);
-    }
-    return bucket.stat(name).writtenMs();
-  }
-
-  private static boolean holds(Bucket bucket, String name, byte[] seed) throws IOException {
-    try {
-      return Arrays.equals(bucket.read(name, 0, seed.length), seed);
-    } catch (NoSuchFileException _) {
-      return false;
-    }
+    BucketLink.Request<TimeMark> request =
+        bucket -> {
+          Presence.require(bucket, marker.place);
+          Optional<TimeMark> found = TimeMark.read(bucket, name, seed);
+          return found.isPresent() ? found.get() : TimeMark.write(bucket, marker.place, name, seed);
+        };
+    CompletableFuture<TimeMark> read =
+        turns
+            .getOrDefault(marker, completedFuture(true))
+            .handle((_, _) -> parts.store().link(marker.place))
+            .thenCompose(link -> link.send(request))
+            .thenApply(
+                mark -> {
+                  seen.put(marker, new Seen(seed, mark));
+                  return mark;
+                });
+    turns.put(marker, read);
+    return read;
   }
 }

@@ -1,12 +1,10 @@
 package squall.server.objects;
 
-import static squall.server.call.Refusal.Kind.NOT_FOUND;
 import static squall.server.call.Refusal.Kind.UNAVAILABLE;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
-import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -20,13 +18,14 @@ import squall.server.jobs.input.Checks;
 import squall.server.proto.Location;
 
 /**
- * One bucket, as the front's loop reaches it. Futures complete on that loop, and fail as not found
- * or as unavailable.
+ * One bucket, as the front's loop reaches it. Futures complete on that loop, and fail as
+ * unavailable. Only {@link Presence#orMissing} can tell that an object is missing.
  */
 public final class BucketLink {
   private static final int PATIENCE_MS = 30_000;
 
   private static final int SIGNED_ON_THE_LOOP = 4;
+  private static final int KEYS_FRESH_MS = 1_000;
 
   /** Each takes a thread. */
   private static final int REQUESTS_AT_ONCE = 128;
@@ -41,6 +40,7 @@ public final class BucketLink {
   private final Location location;
   private volatile @Nullable Bucket opened;
   private int requests;
+  private long keysFreshUntilMs = Long.MIN_VALUE;
 
   /** The calls in progress bound it, and none stays past its patience. */
   private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
@@ -107,7 +107,23 @@ public final class BucketLink {
 
   /** For work that only makes so many addresses. */
   <T> CompletableFuture<T> sign(int addresses, Request<T> work) {
-    return addresses <= SIGNED_ON_THE_LOOP ? atOnce(work) : send(work);
+    return addresses <= SIGNED_ON_THE_LOOP && loop.nowMs() < keysFreshUntilMs
+        ? atOnce(work)
+        : sendToSign(work);
+  }
+
+  /** For work that makes addresses, and may block. Keys expire, also while nobody uses them. */
+  <T> CompletableFuture<T> sendToSign(Request<T> work) {
+    long sentMs = loop.nowMs();
+    return send(bucket -> {
+          bucket.renewKeys();
+          return work.run(bucket);
+        })
+        .thenApply(
+            value -> {
+              keysFreshUntilMs = sentMs + KEYS_FRESH_MS;
+              return value;
+            });
   }
 
   /** For work of a few microseconds that never blocks, which is not worth another thread. */
@@ -124,10 +140,6 @@ public final class BucketLink {
     try {
       T value = request.run(bucket());
       return () -> reply.complete(value);
-    } catch (NoSuchFileException e) {
-      Refusal missing =
-          NOT_FOUND.because("The store " + location.getUrl() + " has no such object.");
-      return () -> reply.completeExceptionally(missing);
     } catch (IOException e) {
       String kind = e instanceof FileSystemException ? e.getClass().getSimpleName() + ": " : "";
       return () -> reply.completeExceptionally(down(kind + e.getMessage()));

@@ -46,9 +46,9 @@ final class Collector {
     this.parts = parts;
     store = parts.store();
     branches = new BranchMarkers(parts);
-    sweeper = new Sweeper(parts, pins, branches);
-    records = new PartitionRecords(parts.partitions());
     position = new StoredPositions(parts);
+    sweeper = new Sweeper(parts, pins, branches, position);
+    records = new PartitionRecords(parts.partitions());
   }
 
   void start() {

@@ -1,6 +1,5 @@
 package squall.server.objects;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static squall.server.call.Refusal.Kind.CONFLICT;
@@ -10,6 +9,7 @@ import static squall.server.jobs.input.Checks.quote;
 
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,7 +63,9 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
                         : privacy.checkObjects(token, names).thenApply(_ -> true))
             .thenCompose(
                 _ -> parts.store().places(names.stream().map(ObjectName::cluster).toList()))
-            .thenCompose(places -> addresses(request, names, places));
+            .thenCompose(
+                _ -> Calls.all(request.getNamesList().stream().map(parts.store()::locate).toList()))
+            .thenCompose(places -> addresses(request, places));
   }
 
   Supplier<CompletableFuture<ReadObjectReply>> read(ReadObjectRequest request, Token token) {
@@ -76,18 +78,20 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
     return () ->
         privacy
             .checkObjects(token, List.of(name))
-            .thenCompose(_ -> parts.store().link(name.cluster()))
             .thenCompose(
-                link ->
+                _ ->
                     room.read(
                         request.getBytes(),
                         () ->
-                            link.send(
-                                it ->
-                                    it.read(
-                                        request.getName(),
-                                        request.getOffset(),
-                                        request.getBytes()))))
+                            parts
+                                .store()
+                                .read(
+                                    request.getName(),
+                                    it ->
+                                        it.read(
+                                            request.getName(),
+                                            request.getOffset(),
+                                            request.getBytes()))))
             .thenApply(
                 data ->
                     ReadObjectReply.newBuilder()
@@ -149,32 +153,26 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
             });
   }
 
-  private CompletableFuture<DownloadReply> addresses(
-      DownloadRequest request, List<ObjectName> names, Map<String, Place> places) {
+  /** Each name has its place. */
+  private CompletableFuture<DownloadReply> addresses(DownloadRequest request, List<Place> places) {
     DownloadReply.Builder reply =
         DownloadReply.newBuilder()
-            .addAllUrls(Collections.nCopies(names.size(), ""))
+            .addAllUrls(Collections.nCopies(places.size(), ""))
+            .addAllFolders(Collections.nCopies(places.size(), ""))
             .setTtlMs((int) Bucket.ADDRESS_LIFE.toMillis());
-    Map<String, List<Integer>> byFolder =
-        IntStream.range(0, names.size())
+    Map<Place, List<Integer>> byPlace =
+        IntStream.range(0, places.size())
             .boxed()
-            .collect(groupingBy(i -> names.get(i).cluster(), TreeMap::new, Collectors.toList()));
+            .collect(groupingBy(places::get, LinkedHashMap::new, Collectors.toList()));
     return Calls.all(
-            byFolder.entrySet().stream()
-                .map(
-                    each ->
-                        fill(
-                            reply,
-                            request,
-                            requireNonNull(places.get(each.getKey())),
-                            each.getValue()))
+            byPlace.entrySet().stream()
+                .map(each -> fill(reply, request, each.getKey(), each.getValue()))
                 .toList())
         .thenApply(_ -> reply.build());
   }
 
   private CompletableFuture<DownloadReply.Builder> fill(
       DownloadReply.Builder reply, DownloadRequest request, Place place, List<Integer> positions) {
-    var _ = parts.store().health().knownProblem(); // Its probes keep the keys fresh.
     return parts
         .store()
         .link(place)
@@ -182,7 +180,7 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
             positions.size(),
             bucket ->
                 DownloadReply.newBuilder()
-                    .setFolder(bucket.localPath(place.getAnchor()))
+                    .setFolder(Presence.localMarker(bucket, place))
                     .addAllUrls(
                         positions.stream()
                             .map(
@@ -195,6 +193,7 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
             part -> {
               for (int i = 0; i < positions.size(); i++) {
                 reply.setUrls(positions.get(i), part.getUrls(i));
+                reply.setFolders(positions.get(i), part.getFolder());
               }
               return part.getFolder().isEmpty() ? reply : reply.setFolder(part.getFolder());
             });

@@ -52,8 +52,8 @@ public final class ListedFiles {
 
   private CompletableFuture<ByteString> read(ObjectRef list) {
     return store
-        .link(References.parse(list.getName()).cluster())
-        .thenCompose(link -> link.send(PATIENCE_MS, bucket -> asResult(list, bucket)))
+        .locate(list.getName())
+        .thenCompose(at -> store.link(at).send(PATIENCE_MS, bucket -> asResult(list, bucket)))
         .exceptionally(_ -> ByteString.EMPTY);
   }
 

@@ -7,11 +7,9 @@ import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
 import static squall.server.call.Refusal.Kind.UNAVAILABLE;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +46,8 @@ public final class ObjectStore {
   private final Map<Location, BucketLink> links = new HashMap<>();
   private final StoreHealth health;
   private final PositionWriter positionWriter;
+  private final Copies copies;
+  private final Claims claims;
 
   private @Nullable ByteString encoded;
   private StoreSetting setting = StoreSetting.getDefaultInstance();
@@ -58,14 +58,20 @@ public final class ObjectStore {
     this.access = access;
     health = new StoreHealth(loop, this);
     positionWriter = new PositionWriter(loop, this);
+    claims = new Claims(loop, this);
+    copies = new Copies(loop, this);
   }
 
   public StoreHealth health() {
     return health;
   }
 
-  /** Comes between saving what names an object and acknowledging that. */
-  public CompletableFuture<Boolean> writePosition() {
+  public Claims claims() {
+    return claims;
+  }
+
+  /** Stores a position that covers every answer that this server has had. */
+  CompletableFuture<Boolean> writePosition() {
     return positionWriter.write();
   }
 
@@ -134,7 +140,7 @@ public final class ObjectStore {
         : change(this::withOwnPlace).thenApply(changed -> changed.getPlacesList().getLast());
   }
 
-  private StoreSetting.Builder withOwnPlace(StoreSetting.Builder setting) {
+  StoreSetting.Builder withOwnPlace(StoreSetting.Builder setting) {
     if (setting.getPlacesCount() == 0) {
       throw INVALID.because(
           "This cluster has no store for inputs, outputs, whole logs or large checkpoints. An admin"
@@ -154,6 +160,15 @@ public final class ObjectStore {
         .setAnchor(folder)
         .setClusterId(access.clusterId())
         .setLocation(location);
+  }
+
+  String clusterId() {
+    return access.clusterId();
+  }
+
+  /** Whether new objects go there, as last heard. */
+  boolean isCurrent(Place place) {
+    return last().filter(it -> it.getFolder().equals(place.getFolder())).isPresent();
   }
 
   boolean isOwn(Place place) {
@@ -201,33 +216,19 @@ public final class ObjectStore {
                 });
   }
 
-  CompletableFuture<BucketLink> link(String folder) {
-    return places(List.of(folder)).thenApply(all -> link(requireNonNull(all.get(folder))));
+  CompletableFuture<Place> place(String name) {
+    String folder = References.parse(name).cluster();
+    return places(List.of(folder)).thenApply(all -> requireNonNull(all.get(folder)));
   }
 
-  /**
-   * Reads from a folder's place. An object is missing from the current store only if that is
-   * mounted. An earlier store may be gone for good.
-   */
-  <T> CompletableFuture<T> read(String folder, BucketLink.Request<T> request) {
-    return places(List.of(folder))
-        .thenCompose(
-            all -> read(requireNonNull(all.get(folder)), Iterables.getLast(all.values()), request));
+  /** Runs a request where an object is. It fails as not found only if the object is missing. */
+  <T> CompletableFuture<T> read(String name, BucketLink.Request<T> request) {
+    return locate(name).thenCompose(at -> link(at).send(Presence.orMissing(at, request)));
   }
 
-  private <T> CompletableFuture<T> read(Place place, Place current, BucketLink.Request<T> request) {
-    return link(place)
-        .send(
-            bucket -> {
-              try {
-                return request.run(bucket);
-              } catch (NoSuchFileException e) {
-                if (place.getLocation().equals(current.getLocation())) {
-                  StoreHealth.checkMounted(bucket, current);
-                }
-                throw e;
-              }
-            });
+  /** An object's place, with the location that it is to be read from. */
+  CompletableFuture<Place> locate(String name) {
+    return place(name).thenCompose(place -> copies.locate(place, name));
   }
 
   private static Map<String, Place> byFolder(StoreSetting setting) {

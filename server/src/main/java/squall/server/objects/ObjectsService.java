@@ -3,7 +3,9 @@ package squall.server.objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.api.Done;
@@ -106,7 +108,7 @@ public final class ObjectsService extends ObjectsGrpc.ObjectsImplBase {
                       Buckets.parse(request.getUrl(), request.getEndpoint(), request.getRegion()));
           return () ->
               changes
-                  .set(location, request.getIfUnset())
+                  .set(location, request)
                   .thenAccept(
                       setting ->
                           LOG.info(
@@ -139,13 +141,24 @@ public final class ObjectsService extends ObjectsGrpc.ObjectsImplBase {
     }
     return censuses
         .read()
-        .thenApply(
-            counted ->
+        .thenCombine(
+            pins.list(),
+            (counted, pinned) ->
                 counted.toBuilder()
                     .setUrl(location.getUrl())
                     .setEndpoint(location.getEndpoint())
                     .setRegion(location.getRegion())
-                    .addAllPins(pins.list())
+                    .addAllPins(pinned)
+                    .addAllEarlierUrls(earlierUrls(location))
                     .build());
+  }
+
+  private List<String> earlierUrls(Location current) {
+    return store.setting().getPlacesList().stream()
+        .flatMap(it -> Stream.concat(it.getEarlierList().stream(), Stream.of(it.getLocation())))
+        .filter(it -> !it.equals(current))
+        .map(Location::getUrl)
+        .distinct()
+        .toList();
   }
 }

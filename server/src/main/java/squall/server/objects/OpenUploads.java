@@ -63,8 +63,10 @@ public record OpenUploads(FrontParts parts) {
         .thenCompose(
             kept ->
                 kept.contains(true)
-                    ? save.get()
-                        .thenCompose(reply -> parts.store().writePosition().thenApply(_ -> reply))
+                    ? parts
+                        .store()
+                        .claims()
+                        .around(objects, new PartitionRecords(parts.partitions()), save, _ -> true)
                     : save.get());
   }
 

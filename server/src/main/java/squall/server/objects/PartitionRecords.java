@@ -42,6 +42,12 @@ public record PartitionRecords(Partitions partitions) {
         .thenApply(OrderReply::getRuling);
   }
 
+  /** After this, the server's position covers all that had been saved before. */
+  CompletableFuture<?> hearFromAll() {
+    ObjectsQuery.Builder nothing = ObjectsQuery.newBuilder().setOpen(Names.getDefaultInstance());
+    return Calls.all(IntStream.range(0, count()).mapToObj(it -> ask(it, nothing)).toList());
+  }
+
   /** The partition that knows whether an upload has lapsed. */
   public int homeOf(String upload) {
     return Integer.parseInt(upload, 0, 4, 16) % count();

@@ -1,17 +1,20 @@
 package squall.server.objects;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
-import static squall.server.call.Refusal.Kind.NOT_FOUND;
+import static squall.server.call.Refusal.Kind.INVALID;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import squall.api.Pin;
 import squall.core.proto.LastPins;
 import squall.core.proto.Names;
@@ -26,14 +29,14 @@ import squall.server.proto.Place;
 import squall.server.proto.StoreSetting;
 
 /**
- * Keeps the objects that backups need. A pin is set before its backup's cut, and a marker is
- * written to the store after it, so only the store's own clock says what was written in time.
+ * Keeps the objects that backups need. A pin is set before its backup's cut, and a {@link TimeMark}
+ * is written to the store after it, so only the store's own clock says what was written in time.
  * Partition 0 notes the newest pin at the time that an object was first found unneeded, so that
  * later ones do not hold it. The front's loop owns it.
  */
 public final class Pins {
-  /** Past this, the second oldest takes over the oldest. */
-  private static final int MOST = 100;
+  /** Over a year of hourly backups. Every server holds them, in the cluster's settings. */
+  private static final int MOST = 10_000;
 
   /** After this, a backup that has written no marker has made its cut, or never will. */
   private static final int CUT_MS = 120_000;
@@ -44,34 +47,44 @@ public final class Pins {
   private final FrontParts parts;
   private final ObjectStore store;
   private final PartitionRecords records;
+  private final GuestPins guests;
 
   /** By a marker's name: since when this server has missed it. */
   private final Map<String, Long> missedSinceMs = new HashMap<>();
 
-  /** {@code markedMs} is by the store's clock. */
-  private record Hold(long since, long markedMs) {}
+  /**
+   * A backup's cut.
+   *
+   * @param warning names the objects that are not pinned, if any
+   */
+  public record Pinned<T>(T cut, String warning) {}
 
   Pins(FrontParts parts) {
     this.parts = parts;
     store = parts.store();
     records = new PartitionRecords(parts.partitions());
+    guests = new GuestPins(store);
   }
 
   /** Pins the objects of the backup that {@code cut} begins. Any thread may call. */
-  public <T> CompletableFuture<T> around(Supplier<CompletableFuture<T>> cut) {
+  public <T> CompletableFuture<Pinned<T>> around(Supplier<CompletableFuture<T>> cut) {
     return completedFuture(true)
         .thenComposeAsync(_ -> store.change(this::add), parts.loop())
         .thenCompose(
             setting ->
-                store.ownPlaces(setting).isEmpty()
-                    ? cut.get()
+                setting.getPlacesCount() == 0
+                    ? cut.get().thenApply(made -> new Pinned<>(made, ""))
                     : settle(setting.getPinsList().getLast(), cut.get()));
   }
 
   private StoreSetting.Builder add(StoreSetting.Builder setting) {
-    List<String> folders = store.ownPlaces(setting).stream().map(Place::getFolder).toList();
-    if (folders.isEmpty()) {
+    if (setting.getPlacesCount() == 0) {
       return setting;
+    }
+    if (store.withOwnPlace(setting).getPinsCount() >= MOST) {
+      throw INVALID.because(
+          "%,d backups pin objects, which is the limit. Free one with `squall store unpin`."
+              .formatted(MOST));
     }
     long nowMs = parts.loop().wallMs();
     long number = Math.max(setting.getLastPin() + 1, nowMs / 1000);
@@ -81,35 +94,46 @@ public final class Pins {
         .setNumber(number)
         .setSince(number)
         .setTakenMs(nowMs)
-        .addAllFolders(folders);
-    if (setting.getPinsCount() > MOST) {
-      setting.getPinsBuilder(1).setSince(setting.getPins(0).getSince());
-      setting.removePins(0);
-    }
+        .addAllFolders(store.ownPlaces(setting).stream().map(Place::getFolder).toList());
     return setting;
   }
 
   /** A backup needs no store, so its answer stands whatever becomes of this. */
-  private <T> CompletableFuture<T> settle(BackupPin pin, CompletableFuture<T> cut) {
+  private <T> CompletableFuture<Pinned<T>> settle(BackupPin pin, CompletableFuture<T> cut) {
     return cut.handle((_, failure) -> failure == null)
         .thenComposeAsync(
-            made -> (made ? markAll(pin) : remove(id(pin))).handle((_, _) -> true), parts.loop())
-        .thenCompose(_ -> cut);
+            made -> made ? markAll(pin) : remove(id(pin)).handle((_, _) -> ""), parts.loop())
+        .thenCompose(warning -> cut.thenApply(made -> new Pinned<>(made, warning)));
   }
 
-  private CompletableFuture<?> markAll(BackupPin pin) {
+  /** An own place holds everything until it has its mark, but another cluster's knows nothing. */
+  private CompletableFuture<String> markAll(BackupPin pin) {
     return Calls.all(
-        store.ownPlaces().stream().map(place -> markSoon(place, pin, MARK_TRIES)).toList());
+            store.setting().getPlacesList().stream()
+                .map(
+                    place ->
+                        markSoon(place, pin, MARK_TRIES)
+                            .handle(
+                                (_, failure) ->
+                                    failure == null || store.isOwn(place) ? "" : unpinned(failure)))
+                .toList())
+        .thenApply(each -> each.stream().filter(it -> !it.isEmpty()).findFirst().orElse(""));
+  }
+
+  private static String unpinned(Throwable failure) {
+    return "This backup does not pin the objects of the cluster that this one was restored from, so"
+        + " keep their pin there. "
+        + Calls.cause(failure).getMessage();
   }
 
   /** It gives its first try. The later that a marker comes, the more it holds that it need not. */
-  private CompletableFuture<Item> markSoon(Place place, BackupPin pin, int tries) {
-    CompletableFuture<Item> marked = mark(place, pin);
+  private CompletableFuture<TimeMark> markSoon(Place place, BackupPin pin, int tries) {
+    CompletableFuture<TimeMark> marked = mark(place, pin);
     Calls.whenDone(
         marked,
         _ -> {},
         _ -> {
-          if (tries > 1) {
+          if (tries > 1 && store.setting().getPinsList().contains(pin)) {
             parts
                 .loop()
                 .schedule(
@@ -122,42 +146,62 @@ public final class Pins {
     return marked;
   }
 
-  private CompletableFuture<Item> mark(Place place, BackupPin pin) {
+  private CompletableFuture<TimeMark> mark(Place place, BackupPin pin) {
+    String name = store.isOwn(place) ? marker(place, pin) : guests.marker(place, pin);
     return store
         .link(place)
         .send(
             MARK_PATIENCE_MS,
             bucket -> {
-              bucket.write(marker(place, pin.getNumber()), new byte[0]);
-              return bucket.stat(marker(place, pin.getNumber()));
+              Optional<TimeMark> made = TimeMark.read(bucket, name, pin.getNumber());
+              return made.isPresent()
+                  ? made.get()
+                  : TimeMark.write(bucket, place, name, pin.getNumber());
             });
   }
 
   /** Those that a restored cluster starts with are its original's. */
-  List<Pin> list() {
-    return store.ownPlaces().isEmpty()
-        ? List.of()
-        : store.setting().getPinsList().stream()
-            .map(pin -> Pin.newBuilder().setId(id(pin)).setTakenMs(pin.getTakenMs()).build())
-            .toList();
+  CompletableFuture<List<Pin>> list() {
+    List<BackupPin> own = store.ownPlaces().isEmpty() ? List.of() : store.setting().getPinsList();
+    return guests
+        .list()
+        .thenApply(
+            others -> Stream.concat(own.stream().map(Pins::describe), others.stream()).toList());
+  }
+
+  private static Pin describe(BackupPin pin) {
+    return Pin.newBuilder().setId(id(pin)).setTakenMs(pin.getTakenMs()).build();
   }
 
   /** One that is gone already is no error, so that the call can be repeated. */
-  CompletableFuture<StoreSetting> remove(String id) {
-    return store.change(
-        setting -> {
-          List<BackupPin> rest =
-              setting.getPinsList().stream().filter(pin -> !id(pin).equals(id)).toList();
-          return setting.clearPins().addAllPins(rest);
-        });
+  CompletableFuture<?> remove(String id) {
+    if (GuestPins.isId(id)) {
+      return guests.remove(id);
+    }
+    List<BackupPin> removed = new ArrayList<>();
+    return store
+        .change(
+            setting -> {
+              List<BackupPin> rest = new ArrayList<>();
+              setting.getPinsList().forEach(pin -> (id(pin).equals(id) ? removed : rest).add(pin));
+              return setting.clearPins().addAllPins(rest);
+            })
+        .thenCompose(_ -> Calls.all(removed.stream().flatMap(this::leaveAsGuest).toList()));
   }
 
-  /** Whether this is the marker of a pin that has gone. */
+  /** A mark that stays is listed by the original, where it can be let go too. */
+  private Stream<CompletableFuture<Boolean>> leaveAsGuest(BackupPin pin) {
+    return store.setting().getPlacesList().stream()
+        .filter(place -> !store.isOwn(place))
+        .map(place -> guests.remove(place, guests.marker(place, pin)).exceptionally(_ -> false));
+  }
+
+  /** Whether this is of the mark of a pin that has gone. */
   boolean isOldMarker(Place place, Item item) {
     String start = markers(place);
     Long number =
         item.name().startsWith(start)
-            ? Longs.tryParse(item.name().substring(start.length()))
+            ? Longs.tryParse(item.name().substring(start.length()).replace(TimeMark.SEAL, ""))
             : null;
     return number != null
         && number <= store.setting().getLastPin()
@@ -175,38 +219,69 @@ public final class Pins {
             setting ->
                 setting.getLastPin() == 0
                     ? completedFuture(unneeded)
-                    : Calls.all(
-                            setting.getPinsList().stream()
-                                .filter(pin -> pin.getFoldersList().contains(place.getFolder()))
-                                .map(pin -> hold(place, pin))
-                                .toList())
-                        .thenCompose(holds -> unpinned(unneeded, holds, setting.getLastPin())));
+                    : unpinned(place, unneeded, setting))
+        .thenCompose(free -> free.isEmpty() ? completedFuture(free) : guests.unheld(place, free));
   }
 
   private CompletableFuture<List<Item>> unpinned(
-      List<Item> unneeded, List<Hold> holds, long lastPin) {
+      Place place, List<Item> unneeded, StoreSetting setting) {
     Names.Builder names =
         Names.newBuilder().addAllNames(unneeded.stream().map(Item::name).toList());
     return records
         .ask(0, ObjectsQuery.newBuilder().setLastPins(names))
-        .thenCompose(noted -> unpinned(unneeded, noted, holds, lastPin));
+        .thenCompose(
+            noted -> {
+              Map<Long, List<BackupPin>> byNote = new TreeMap<>();
+              noted
+                  .getPinsList()
+                  .forEach(it -> byNote.computeIfAbsent(it, _ -> deciding(place, setting, it)));
+              Map<BackupPin, TimeMark> marks = new HashMap<>();
+              return Calls.all(
+                      byNote.values().stream()
+                          .flatMap(List::stream)
+                          .distinct()
+                          .map(pin -> hold(place, pin).thenApply(it -> marks.put(pin, it) == null))
+                          .toList())
+                  .thenCompose(
+                      _ ->
+                          note(
+                              unneeded,
+                              noted,
+                              setting.getLastPin(),
+                              (item, note) ->
+                                  requireNonNull(byNote.get(note)).stream()
+                                      .anyMatch(
+                                          pin -> requireNonNull(marks.get(pin)).covers(item))));
+            });
   }
 
-  private CompletableFuture<List<Item>> unpinned(
-      List<Item> unneeded, ObjectsReply noted, List<Hold> holds, long lastPin) {
+  /**
+   * The pins whose marks say whether an object with this note is held. Of those that can hold it,
+   * the newest has its mark after the cuts of all that were not taken at about the same time.
+   */
+  private static List<BackupPin> deciding(Place place, StoreSetting setting, long note) {
+    List<BackupPin> able =
+        setting.getPinsList().stream()
+            .filter(pin -> pin.getFoldersList().contains(place.getFolder()))
+            .filter(pin -> note == 0 || pin.getSince() <= note)
+            .toList();
+    return able.stream()
+        .filter(pin -> pin.getTakenMs() >= able.getLast().getTakenMs() - 2L * CUT_MS)
+        .toList();
+  }
+
+  /** Gives those that are free. */
+  private CompletableFuture<List<Item>> note(
+      List<Item> unneeded, ObjectsReply noted, long lastPin, BiPredicate<Item, Long> isHeld) {
     List<Item> free = new ArrayList<>();
     Map<String, Long> changes = new TreeMap<>();
     for (int i = 0; i < unneeded.size(); i++) {
       Item item = unneeded.get(i);
-      boolean isNoted = noted.getPins(i) != 0;
-      long newest = isNoted ? noted.getPins(i) : lastPin;
-      boolean held =
-          holds.stream()
-              .anyMatch(hold -> hold.since <= newest && item.writtenMs() <= hold.markedMs);
+      boolean held = isHeld.test(item, noted.getPins(i));
       if (!held) {
         free.add(item);
       }
-      if (held != isNoted) {
+      if (held != (noted.getPins(i) != 0)) {
         changes.put(item.name(), held ? lastPin : 0);
       }
     }
@@ -216,41 +291,35 @@ public final class Pins {
         : records.order(0, ObjectsOrder.newBuilder().setLastPins(order), "").thenApply(_ -> free);
   }
 
-  /** Until a pin has its marker it holds everything. */
-  private CompletableFuture<Hold> hold(Place place, BackupPin pin) {
-    String marker = marker(place, pin.getNumber());
+  /** Until a pin has its mark it holds everything. */
+  private CompletableFuture<TimeMark> hold(Place place, BackupPin pin) {
+    String marker = marker(place, pin);
     return store
         .link(place)
-        .send(bucket -> bucket.stat(marker))
-        .exceptionallyCompose(
-            failure -> {
-              if (!NOT_FOUND.explains(failure)) {
-                return failedFuture(failure);
+        .send(bucket -> TimeMark.read(bucket, marker, pin.getNumber()))
+        .thenCompose(
+            found -> {
+              if (found.isPresent()) {
+                missedSinceMs.remove(marker);
+                return completedFuture(found.get());
               }
               long nowMs = parts.loop().nowMs();
-              if (nowMs - missedSinceMs.computeIfAbsent(marker, _ -> nowMs) < CUT_MS) {
-                return completedFuture(new Item(marker, 0, Long.MAX_VALUE, ""));
-              }
-              return mark(place, pin);
+              return nowMs - missedSinceMs.computeIfAbsent(marker, _ -> nowMs) < CUT_MS
+                  ? completedFuture(TimeMark.FUTURE)
+                  : mark(place, pin);
             })
-        .thenApply(
-            found -> {
-              if (found.writtenMs() != Long.MAX_VALUE) {
-                missedSinceMs.remove(marker);
-              }
-              return new Hold(pin.getSince(), found.writtenMs());
-            });
+        .thenApply(mark -> mark.in(place, store));
   }
 
   private static String markers(Place place) {
     return place.getFolder() + "/pin-";
   }
 
-  private static String marker(Place place, long number) {
-    return markers(place) + number;
+  private static String marker(Place place, BackupPin pin) {
+    return markers(place) + pin.getNumber();
   }
 
-  private static String id(BackupPin pin) {
+  static String id(BackupPin pin) {
     return "b" + Long.toString(pin.getNumber(), Character.MAX_RADIX);
   }
 }

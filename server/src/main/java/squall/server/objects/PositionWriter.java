@@ -88,7 +88,7 @@ final class PositionWriter {
         .sendFirst(
             PATIENCE_MS,
             bucket -> {
-              StoreHealth.checkMounted(bucket, place);
+              Presence.require(bucket, place);
               bucket.write(path, position.getBytes(UTF_8));
               return true;
             });

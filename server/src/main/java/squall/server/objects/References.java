@@ -7,6 +7,7 @@ import com.google.protobuf.UnknownFieldSet;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import squall.api.Case;
 import squall.api.CaseCounts;
 import squall.api.CaseReport;
@@ -20,11 +21,16 @@ import squall.api.Outcome;
 import squall.api.SavedFailures;
 import squall.api.Stored;
 import squall.api.StoredFile;
+import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.model.ObjectName;
+import squall.core.proto.Commands;
+import squall.core.proto.Finish;
 import squall.core.proto.Verdict;
+import squall.core.proto.WithheldSave;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.SubmittedFiles;
+import squall.server.route.CheckedReport;
 
 /**
  * Checks what names objects: each must be its sender's own, or the collector would judge it by
@@ -72,6 +78,34 @@ public final class References {
             && (verdict.getStored().hasLog()
                 || verdict.getStored().getReport().hasList()
                 || !ObjectName.in(verdict.getStored().getFiles()).isEmpty()));
+  }
+
+  /** An object of each attempt and checkpoint that a report can name, in no place. */
+  public static List<ObjectName> namedBy(CheckedReport report) {
+    return switch (report) {
+      case CheckedReport.Checkpoint it ->
+          List.of(new ObjectName.Saved("", it.job(), it.epoch(), it.sequence()));
+      case CheckedReport.Finish it -> {
+        Finish finish = Codecs.parse(Commands.parser(), it.commands()).getFinishes(0);
+        yield Stream.of(finish.getVerdict(), finish.getForReview())
+            .flatMap(verdict -> namedBy(it.job(), finish.getEpoch(), verdict))
+            .toList();
+      }
+    };
+  }
+
+  private static Stream<ObjectName> namedBy(JobId job, int epoch, Verdict verdict) {
+    Stored stored = verdict.getStored();
+    Stream<ObjectName> files =
+        Stream.concat(
+                Stream.of(stored.getLog().getName(), stored.getReport().getList().getName()),
+                ObjectName.in(stored.getFiles()).stream())
+            .filter(name -> !name.isEmpty())
+            .map(References::parse);
+    WithheldSave save = verdict.getWithheldSave();
+    return save.getByReference()
+        ? Stream.concat(files, Stream.of(new ObjectName.Saved("", job, epoch, save.getSequence())))
+        : files;
   }
 
   public static void check(JobId job, int epoch, Verdict verdict) {
@@ -171,7 +205,7 @@ public final class References {
 
   private static void check(StoredFile file) {
     String path = file.getPath();
-    SubmittedFiles.checkPath(path.endsWith("/") ? path.substring(0, path.length() - 1) : path);
+    SubmittedFiles.checkParts(path.endsWith("/") ? path.substring(0, path.length() - 1) : path);
     Checks.inRange("bytes", file.getBytes(), Limits.STORED_BYTES);
     Checks.inRange("offset", file.getOffset(), Limits.STORED_BYTES);
     if (file.getBytes() > 0) {

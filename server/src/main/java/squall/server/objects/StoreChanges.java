@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import squall.api.SetStoreRequest;
 import squall.core.model.Codecs;
 import squall.platform.Bucket;
 import squall.replication.Answer;
@@ -33,8 +34,8 @@ final class StoreChanges {
     parts.cluster().serve(SERVICE, parts.loop(), this::tryForPeer);
   }
 
-  CompletableFuture<StoreSetting> set(Location location, boolean ifUnset) {
-    return store.latest().thenCompose(old -> set(location, ifUnset, old));
+  CompletableFuture<StoreSetting> set(Location location, SetStoreRequest how) {
+    return store.latest().thenCompose(old -> set(location, how, old));
   }
 
   private static boolean isDefault(StoreSetting.Builder setting, Place fresh, List<String> found) {
@@ -50,12 +51,12 @@ final class StoreChanges {
   }
 
   private CompletableFuture<StoreSetting> set(
-      Location location, boolean ifUnset, StoreSetting old) {
+      Location location, SetStoreRequest how, StoreSetting old) {
     BucketLink link = store.newLink(location);
     Place fresh = store.newPlace(location).build();
     String trial =
         fresh.getFolder() + "/trial-" + Long.toHexString(parts.loop().random().nextLong());
-    return link.send(PATIENCE_MS, bucket -> tryOut(bucket, fresh, trial, old))
+    return link.send(PATIENCE_MS, bucket -> tryOut(bucket, fresh, trial, old, how.getOnly()))
         .whenComplete((_, _) -> link.close())
         .exceptionally(
             failure -> {
@@ -72,16 +73,16 @@ final class StoreChanges {
                         _ ->
                             store.change(
                                 setting ->
-                                    ifUnset && !isDefault(setting, fresh, found)
+                                    how.getIfUnset() && !isDefault(setting, fresh, found)
                                         ? setting
-                                        : with(setting, fresh, found))));
+                                        : with(setting, fresh, found, how.getOnly()))));
   }
 
   /**
    * Uses every right that will be needed. Gives the anchors of the places that were copied here.
    */
-  private static List<String> tryOut(Bucket bucket, Place fresh, String trial, StoreSetting old)
-      throws IOException {
+  private static List<String> tryOut(
+      Bucket bucket, Place fresh, String trial, StoreSetting old, boolean only) throws IOException {
     bucket.create();
     bucket.write(trial, new byte[1]);
     var _ = bucket.read(trial, 0, 1);
@@ -93,10 +94,13 @@ final class StoreChanges {
     } finally {
       bucket.delete(made);
     }
-    StoreHealth.mark(bucket, fresh.getFolder());
+    Presence.mark(bucket, fresh.getFolder());
     List<String> found = new ArrayList<>();
     for (Place place : old.getPlacesList()) {
-      if (StoreHealth.hasMarker(bucket, place.getAnchor())) {
+      if (Presence.isMarked(bucket, place.getAnchor())) {
+        found.add(place.getAnchor());
+      } else if (only) {
+        Presence.mark(bucket, place.getAnchor());
         found.add(place.getAnchor());
       }
     }
@@ -104,22 +108,41 @@ final class StoreChanges {
   }
 
   private static StoreSetting.Builder with(
-      StoreSetting.Builder setting, Place fresh, List<String> found) {
+      StoreSetting.Builder setting, Place fresh, List<String> found, boolean only) {
     List<Place> places = new ArrayList<>(setting.getPlacesList());
     if (!places.isEmpty() && !places.getLast().getClusterId().equals(fresh.getClusterId())) {
       setting.clearPins();
     }
-    places.removeIf(place -> place.getFolder().equals(fresh.getFolder()));
     places.replaceAll(
         place ->
-            found.contains(place.getAnchor())
-                ? place.toBuilder().setLocation(fresh.getLocation()).build()
+            found.contains(place.getAnchor()) || place.getFolder().equals(fresh.getFolder())
+                ? moved(place, fresh.getLocation(), only)
                 : place);
+    Place.Builder current = fresh.toBuilder();
+    for (Place place : List.copyOf(places)) {
+      if (place.getFolder().equals(fresh.getFolder())) {
+        current.addAllEarlier(place.getEarlierList()).setCopied(place.getCopied());
+        places.remove(place);
+      }
+    }
     if (places.size() >= MOST_PLACES) {
       throw INVALID.because(
           "A cluster can have had at most %d stores. Set an earlier one.".formatted(MOST_PLACES));
     }
-    return setting.clearPlaces().addAllPlaces(places).addPlaces(fresh);
+    return setting.clearPlaces().addAllPlaces(places).addPlaces(current);
+  }
+
+  private static Place moved(Place place, Location to, boolean only) {
+    List<Location> earlier = new ArrayList<>(place.getEarlierList());
+    earlier.add(place.getLocation());
+    earlier.removeIf(
+        it -> it.getUrl().equals(to.getUrl()) && it.getEndpoint().equals(to.getEndpoint()));
+    return place.toBuilder()
+        .setLocation(to)
+        .setCopied(place.getCopied() || !earlier.isEmpty())
+        .clearEarlier()
+        .addAllEarlier(only ? List.of() : earlier)
+        .build();
   }
 
   /** A server that does not answer finds out by itself, and then holds back only its own grants. */

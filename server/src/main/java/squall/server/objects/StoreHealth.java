@@ -1,10 +1,7 @@
 package squall.server.objects;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +9,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.core.model.Shapes;
 import squall.core.proto.Shape;
-import squall.platform.Bucket;
 import squall.platform.Loop;
 import squall.server.call.Calls;
 import squall.server.proto.Place;
@@ -29,7 +25,6 @@ public final class StoreHealth {
   private static final int SLOW_MS = 2_000;
   private static final String SLOW = "The store is slow to answer.";
   private static final int READERS_PATIENCE_MS = 1_000;
-  private static final byte[] MARKER = "Squall keeps jobs' files here.\n".getBytes(UTF_8);
 
   /** The others only read, which services charge a tenth for. */
   private static final int PROBES_FOR_EACH_WRITE = 10;
@@ -143,38 +138,11 @@ public final class StoreHealth {
     return link.sendFirst(
         PATIENCE_MS,
         bucket -> {
-          checkMounted(bucket, place);
+          Presence.require(bucket, place);
           if (writes) {
-            mark(bucket, place.getFolder());
+            Presence.mark(bucket, place.getFolder());
           }
           return true;
         });
-  }
-
-  /** A folder that is not mounted may look like an empty one, so the marker must be there first. */
-  static void checkMounted(Bucket bucket, Place place) throws IOException {
-    if (!hasMarker(bucket, place.getAnchor())) {
-      throw new IOException(
-          ("it lacks %s. If it is a folder, mount it. If it has moved or was emptied, run"
-                  + " `squall store set`")
-              .formatted(marker(place.getAnchor())));
-    }
-  }
-
-  static boolean hasMarker(Bucket bucket, String folder) throws IOException {
-    try {
-      var _ = bucket.stat(marker(folder));
-      return true;
-    } catch (NoSuchFileException _) {
-      return false;
-    }
-  }
-
-  static void mark(Bucket bucket, String folder) throws IOException {
-    bucket.write(marker(folder), MARKER);
-  }
-
-  static String marker(String folder) {
-    return folder + "/README";
   }
 }

@@ -28,7 +28,7 @@ public record StoredCases(FrontParts parts) {
     return parts
         .store()
         .read(
-            References.parse(list.getName()).cluster(),
+            list.getName(),
             bucket -> parse(report, bucket.read(list.getName(), 0, (int) list.getBytes())))
         .thenApply(
             cases ->

@@ -6,14 +6,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import squall.core.proto.Names;
-import squall.core.proto.ObjectsQuery;
 import squall.platform.Bucket;
 import squall.platform.Bucket.Item;
 import squall.server.FrontParts;
-import squall.server.call.Calls;
 import squall.server.proto.Place;
 
 /**
@@ -44,12 +40,19 @@ final class StoredPositions {
     return shown();
   }
 
+  /** The same, with all that the store holds now. This server may have been rolled back since. */
+  CompletableFuture<?> showAfresh() {
+    shown = null;
+    return shown();
+  }
+
   /** Writes one that covers them, once the directory and every partition have them all. */
   CompletableFuture<Boolean> advance() {
     return shown()
         .thenCompose(
             notes ->
-                Calls.all(IntStream.range(0, records.count()).mapToObj(this::hearFrom).toList())
+                records
+                    .hearFromAll()
                     .thenCompose(_ -> store.latest())
                     .thenCompose(_ -> store.writePosition())
                     .thenCompose(_ -> deleteOld(notes)));
@@ -74,23 +77,13 @@ final class StoredPositions {
 
   private static List<Note> read(Bucket bucket, Place place) throws IOException {
     List<Note> notes = new ArrayList<>();
-    try (Bucket.Listing listing = bucket.list(PositionWriter.folder(place))) {
-      for (List<Item> page = listing.next(); !page.isEmpty(); page = listing.next()) {
-        for (Item item : page) {
-          if (PositionWriter.wrote(item.name())) {
-            byte[] text = bucket.read(item.name(), 0, MOST_BYTES);
-            notes.add(new Note(place, item, new String(text, UTF_8)));
-          }
-        }
+    for (Item item : Listings.whole(bucket, place, PositionWriter.folder(place))) {
+      if (PositionWriter.wrote(item.name())) {
+        byte[] text = bucket.read(item.name(), 0, MOST_BYTES);
+        notes.add(new Note(place, item, new String(text, UTF_8)));
       }
     }
     return notes;
-  }
-
-  private CompletableFuture<Boolean> hearFrom(int partition) {
-    return records
-        .ask(partition, ObjectsQuery.newBuilder().setOpen(Names.getDefaultInstance()))
-        .thenApply(_ -> true);
   }
 
   /** Only those whose names are out of use, so that they still are what was read. */

@@ -39,11 +39,15 @@ final class Sweeper {
   private final LeaseChecks leases;
   private final Pins pins;
   private final BranchMarkers branches;
+  private final ClaimHolds claims;
+  private final StoredPositions positions;
 
-  Sweeper(FrontParts parts, Pins pins, BranchMarkers branches) {
+  Sweeper(FrontParts parts, Pins pins, BranchMarkers branches, StoredPositions positions) {
+    this.positions = positions;
     this.parts = parts;
     this.pins = pins;
     this.branches = branches;
+    claims = new ClaimHolds(parts);
     records = new PartitionRecords(parts.partitions());
     leases = new LeaseChecks(parts.partitions());
   }
@@ -150,15 +154,31 @@ final class Sweeper {
                       .filter(
                           item -> names.containsKey(item.name()) && !needed.contains(item.name()))
                       .toList();
-              return deleted ? completedFuture(unneeded) : branches.unheld(place, unneeded);
+              return deleted ? completedFuture(unneeded) : ofNoLostHistory(place, unneeded);
             })
         .thenCompose(
             unheld -> unheld.isEmpty() ? completedFuture(unheld) : pins.unpinned(place, unheld))
         .thenApply(
             free ->
                 Stream.concat(
-                        free.stream(), page.stream().filter(it -> pins.isOldMarker(place, it)))
+                        free.stream(),
+                        page.stream()
+                            .filter(
+                                it -> pins.isOldMarker(place, it) || claims.isOldClaim(place, it)))
                     .toList());
+  }
+
+  /**
+   * In this order: a claim goes only once a position covers it, and partitions that lack a position
+   * do not tell their branch.
+   */
+  private CompletableFuture<List<Item>> ofNoLostHistory(Place place, List<Item> unneeded) {
+    return unneeded.isEmpty()
+        ? completedFuture(unneeded)
+        : claims
+            .unheld(unneeded)
+            .thenCompose(
+                rest -> positions.showAfresh().thenCompose(_ -> branches.unheld(place, rest)));
   }
 
   private CompletableFuture<Set<String>> needed(Map<String, ObjectName> names) {

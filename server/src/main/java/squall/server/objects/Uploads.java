@@ -3,6 +3,7 @@ package squall.server.objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.FORBIDDEN;
 import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.call.Refusal.Kind.NOT_FOUND;
 import static squall.server.jobs.input.Checks.quote;
 
 import java.io.IOException;
@@ -100,15 +101,24 @@ final class Uploads {
     }
     return () ->
         admit(uploader, token)
-            .thenCompose(_ -> store.link(name.cluster()))
-            .thenCompose(
-                link ->
-                    link.send(
-                        bucket -> {
-                          bucket.finish(
-                              request.getName(), request.getMultipartId(), request.getEtagsList());
-                          return Done.getDefaultInstance();
-                        }));
+            .thenCompose(_ -> store.place(request.getName()))
+            .thenCompose(place -> finish(request, place));
+  }
+
+  private CompletableFuture<Done> finish(FinishUploadRequest request, Place place) {
+    if (!store.isCurrent(place)) {
+      throw NOT_FOUND.because("The store has changed. Begin that object again.");
+    }
+    return store
+        .link(place)
+        .send(
+            Presence.orMissing(
+                place,
+                bucket -> {
+                  bucket.finish(
+                      request.getName(), request.getMultipartId(), request.getEtagsList());
+                  return Done.getDefaultInstance();
+                }));
   }
 
   private void check(Uploader uploader, Token token) {
@@ -179,7 +189,7 @@ final class Uploads {
     }
     BucketLink.Request<UploadReply> request = bucket -> reply(bucket, place, uploader, objects);
     boolean inParts = objects.stream().anyMatch(object -> object.getBytes() > PART_BYTES);
-    return inParts ? link.send(request) : link.sign(objects.size(), request);
+    return inParts ? link.sendToSign(request) : link.sign(objects.size(), request);
   }
 
   private UploadReply reply(Bucket bucket, Place place, Uploader uploader, List<NewObject> objects)
@@ -188,7 +198,7 @@ final class Uploads {
         UploadReply.newBuilder()
             .setUpload(uploader.getUpload())
             .setTtlMs((int) Bucket.ADDRESS_LIFE.toMillis())
-            .setFolder(bucket.localPath(place.getAnchor()));
+            .setFolder(Presence.localMarker(bucket, place));
     int addresses = 0;
     int begun = 0;
     for (NewObject object : objects) {

@@ -34,6 +34,7 @@ import squall.api.ReleaseRequest;
 import squall.api.RerunRequest;
 import squall.api.Retries;
 import squall.api.SavedFailures;
+import squall.api.SetStoreRequest;
 import squall.api.Stored;
 import squall.api.SubmitRequest;
 import squall.api.Verb;
@@ -247,7 +248,8 @@ class CaseReportsTest {
     }
 
     assertRefused(503, () -> casesOf(id)).contains("mount it");
-    depot.setStore(next);
+    var request = SetStoreRequest.newBuilder().setUrl(next).setOnly(!next.equals(Depot.URL));
+    depot.call(ObjectsService::setStore, request.build());
     assertRefused(404, () -> casesOf(id)).contains("no such object");
   }
 

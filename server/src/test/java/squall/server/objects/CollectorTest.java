@@ -1,6 +1,5 @@
 package squall.server.objects;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Verb.VERB_DELETE;
@@ -20,17 +19,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.FileSet;
-import squall.api.GetStoreRequest;
 import squall.api.Input;
 import squall.api.Lease;
 import squall.api.NewObject;
 import squall.api.ObjectRef;
 import squall.api.Outcome;
-import squall.api.Pin;
 import squall.api.ReadObjectRequest;
 import squall.api.ReleaseRequest;
 import squall.api.Stored;
-import squall.api.UnpinRequest;
 import squall.api.UploadRequest;
 import squall.api.Uploader;
 import squall.api.Verb;
@@ -334,20 +330,20 @@ class CollectorTest {
   void aBackupPinsWhatItNeedsAndNoLaterBackupPinsThatAgain() {
     String old = desk.submit(job("build").addOutputs("out"));
     String pinned = depot.finish(depot.lease(), 0);
-    backUp();
+    depot.backUp();
     desk.act(VERB_DELETE, id(old));
-    depot.pass(1_000);
+    depot.pass(6_000);
     String later = desk.submit(job("build").addOutputs("out"));
     depot.finish(depot.lease(), 0);
     desk.act(VERB_DELETE, id(later));
     depot.pass(TEN_MINUTES_MS);
     assertThat(depot.objects()).containsExactly(pinned);
 
-    backUp();
-    unpin(pins().getFirst());
+    depot.backUp();
+    depot.unpin(depot.pins().getFirst());
     depot.pass(TEN_MINUTES_MS);
     assertThat(depot.objects()).isEmpty();
-    unpin(pins().getFirst());
+    depot.unpin(depot.pins().getFirst());
     depot.pass(TEN_MINUTES_MS);
     assertThat(depot.bucket.names()).singleElement().asString().endsWith("README");
   }
@@ -357,11 +353,11 @@ class CollectorTest {
     String id = desk.submit(job("build").addOutputs("out"));
     String pinned = depot.finish(depot.lease(), 0);
     depot.bucket.setDown(true);
-    backUp();
+    depot.backUp();
     desk.act(VERB_DELETE, id(id));
     depot.pass(TEN_MINUTES_MS);
     depot.bucket.setDown(false);
-    depot.pass(5_000);
+    depot.pass(10_000);
     desk.submit(job("build").addOutputs("out"));
     depot.files(by(depot.lease()), "later, and stale");
     depot.pass(TEN_MINUTES_MS);
@@ -386,17 +382,19 @@ class CollectorTest {
   }
 
   @Test
-  void theOldestOfTooManyPinsIsTakenOver() {
+  void aPinOutlastsAnyNumberOfLaterOnes() {
     String id = desk.submit(job("build").addOutputs("out"));
     String pinned = depot.finish(depot.lease(), 0);
-    backUp();
+    depot.backUp();
     desk.act(VERB_DELETE, id(id));
     depot.pass(TEN_MINUTES_MS);
     for (int i = 0; i < 105; i++) {
-      backUp();
+      depot.backUp();
     }
     depot.pass(TEN_MINUTES_MS);
-    assertThat(pins()).hasSize(100);
+    assertThat(depot.pins()).hasSize(106);
+    depot.pins().stream().skip(1).forEach(depot::unpin);
+    depot.pass(TEN_MINUTES_MS);
     assertThat(depot.objects()).containsExactly(pinned);
   }
 
@@ -411,7 +409,7 @@ class CollectorTest {
             .around(() -> CompletableFuture.failedFuture(Refusal.Kind.UNAVAILABLE.because("No.")));
     depot.pass(1_000);
     assertThat(failed).isCompletedExceptionally();
-    assertThat(pins()).isEmpty();
+    assertThat(depot.pins()).isEmpty();
   }
 
   /** Gives what boots every partition on its log as that is now. */
@@ -441,18 +439,5 @@ class CollectorTest {
       depot.pass(10_000);
     }
     depot.pass(60_000);
-  }
-
-  private void backUp() {
-    depot.cluster.await(
-        depot.cluster.front(1).objects().pins().around(() -> completedFuture(true)));
-  }
-
-  private List<Pin> pins() {
-    return depot.call(ObjectsService::getStore, GetStoreRequest.getDefaultInstance()).getPinsList();
-  }
-
-  private void unpin(Pin pin) {
-    depot.call(ObjectsService::unpin, UnpinRequest.newBuilder().setId(pin.getId()).build());
   }
 }

@@ -1,6 +1,7 @@
 package squall.server.objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
@@ -15,12 +16,15 @@ import squall.api.Ability;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.FileSet;
+import squall.api.GetStoreRequest;
 import squall.api.Input;
 import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.LeaseRequest;
 import squall.api.NewObject;
 import squall.api.ObjectRef;
+import squall.api.Pin;
+import squall.api.ReadObjectRequest;
 import squall.api.ReleaseRequest;
 import squall.api.RenewRequest;
 import squall.api.ResolveInputReply;
@@ -29,6 +33,7 @@ import squall.api.SetStoreRequest;
 import squall.api.StoreStatus;
 import squall.api.Stored;
 import squall.api.StoredFile;
+import squall.api.UnpinRequest;
 import squall.api.UploadReply;
 import squall.api.UploadRequest;
 import squall.api.Uploader;
@@ -46,6 +51,7 @@ final class Depot {
   final TestCluster cluster;
   final SimBucket bucket;
   List<Ability> abilities = List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS);
+  private SimBucket current;
   private int calls;
 
   /** One method of the Objects service. */
@@ -62,6 +68,7 @@ final class Depot {
     this.cluster = cluster;
     desk = new Desk(cluster);
     bucket = cluster.bucket(URL);
+    current = bucket;
   }
 
   <Q, R> R call(Method<Q, R> method, Q request) {
@@ -71,6 +78,33 @@ final class Depot {
 
   StoreStatus setStore(String url) {
     return call(ObjectsService::setStore, SetStoreRequest.newBuilder().setUrl(url).build());
+  }
+
+  /** Only its pin. It gives its warning. */
+  String backUp() {
+    return cluster
+        .await(cluster.front(1).objects().pins().around(() -> completedFuture(true)))
+        .warning();
+  }
+
+  List<Pin> pins() {
+    return call(ObjectsService::getStore, GetStoreRequest.getDefaultInstance()).getPinsList();
+  }
+
+  void unpin(Pin pin) {
+    call(ObjectsService::unpin, UnpinRequest.newBuilder().setId(pin.getId()).build());
+  }
+
+  String read(String object) {
+    var request = ReadObjectRequest.newBuilder().setName(object).setBytes(100).build();
+    return call(ObjectsService::readObject, request).getData().toStringUtf8();
+  }
+
+  /** Sets a store, and uploads there from now on. */
+  SimBucket moveTo(String url) {
+    setStore(url);
+    current = cluster.bucket(url);
+    return current;
   }
 
   /** Without the store's own markers. */
@@ -129,7 +163,7 @@ final class Depot {
 
   void put(String address, byte[] data) {
     try {
-      bucket.put(address, data);
+      current.put(address, data);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

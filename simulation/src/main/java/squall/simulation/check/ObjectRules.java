@@ -17,6 +17,9 @@ import squall.platform.sim.SimBucket;
  * collector goes by.
  */
 public final class ObjectRules {
+  /** The store's own machines may differ by this much. */
+  private static final int MARK_MARGIN_MS = 5_000;
+
   private final Trace trace;
   private final Truth truth;
   private final SimBucket bucket;
@@ -85,7 +88,7 @@ public final class ObjectRules {
   public long lastBranchMs() {
     return bucket.names().stream()
         .filter(it -> it.contains("/branches/"))
-        .mapToLong(bucket::writtenMs)
+        .mapToLong(it -> bucket.writtenMs(it) + MARK_MARGIN_MS)
         .max()
         .orElse(0);
   }

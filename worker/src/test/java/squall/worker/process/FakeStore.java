@@ -67,7 +67,7 @@ final class FakeStore implements Calls {
   }
 
   private UploadReply destinations(UploadRequest request) {
-    UploadReply.Builder reply = UploadReply.newBuilder().setFolder(object("").toString());
+    UploadReply.Builder reply = UploadReply.newBuilder().setFolder(object(".").toString());
     for (NewObject wanted : request.getObjectsList()) {
       String name =
           request.getUploader().getUpload()

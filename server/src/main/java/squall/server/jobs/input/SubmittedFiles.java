@@ -61,8 +61,12 @@ public record SubmittedFiles(ByteString bytes, String digest) {
   }
 
   public static void checkPath(String path) {
-    Checks.noNul("a file's path", path);
     Checks.atMost("Bytes in a file's path", path.getBytes(UTF_8).length, MAX_PATH_BYTES);
+    checkParts(path);
+  }
+
+  public static void checkParts(String path) {
+    Checks.noNul("a file's path", path);
     for (String part : Splitter.on('/').split(path)) {
       if (part.isEmpty() || part.equals(".") || part.equals("..")) {
         throw INVALID.because(

@@ -24,6 +24,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import squall.api.SharedFolder;
 import squall.platform.Bucket;
 
 /**
@@ -47,11 +48,12 @@ record FolderBucket(Path root) implements Bucket {
   @Override
   public void write(String name, byte[] data) throws IOException {
     Path file = root.resolve(name);
-    Files.createDirectories(file.getParent());
+    SharedFolder shared = new SharedFolder(root);
+    shared.makeFolders(file.resolveSibling(""));
     Path draft = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID());
     try {
       Files.write(draft, data, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(shared.share(draft), file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);
     }
@@ -105,8 +107,8 @@ record FolderBucket(Path root) implements Bucket {
   }
 
   @Override
-  public String localPath(String folder) {
-    return root.resolve(folder).toString();
+  public String localPath(String name) {
+    return root.resolve(name).toString();
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
@@ -33,6 +34,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.utils.Md5Utils;
 import squall.platform.Bucket;
 
 /** The keys under a prefix in any S3 service. */
@@ -51,7 +53,7 @@ final class S3Bucket implements Bucket {
   /** Of the prefix. */
   private final SdkHttpRequest address;
 
-  /** As of the last request, since to fetch them may block. Probes keep them fresh. */
+  /** As of the last request, since to fetch them may block. */
   private volatile AwsCredentials keys;
 
   S3Bucket(S3ClientBuilder client, AwsCredentialsProvider provider, String bucket, String prefix) {
@@ -106,8 +108,14 @@ final class S3Bucket implements Bucket {
     var _ =
         send(
             () ->
-                s3.putObject(
-                    it -> it.bucket(bucket).key(prefix + name), RequestBody.fromBytes(data)));
+                said(
+                    s3.putObject(
+                            it ->
+                                it.bucket(bucket)
+                                    .key(prefix + name)
+                                    .contentMD5(Md5Utils.md5AsBase64(data)),
+                            RequestBody.fromBytes(data))
+                        .eTag()));
   }
 
   @Override
@@ -116,8 +124,10 @@ final class S3Bucket implements Bucket {
     return send(
         () -> {
           try {
-            return s3.getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name).range(range))
-                .asByteArrayUnsafe();
+            var found =
+                s3.getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name).range(range));
+            var _ = said(found.response().eTag());
+            return found.asByteArrayUnsafe();
           } catch (AwsServiceException e) {
             if (e.statusCode() == PAST_THE_END) {
               return new byte[0];
@@ -129,18 +139,20 @@ final class S3Bucket implements Bucket {
 
   @Override
   public Item stat(String name) throws IOException {
-    var found = send(() -> s3.headObject(it -> it.bucket(bucket).key(prefix + name)));
-    return new Item(name, found.contentLength(), found.lastModified().toEpochMilli(), "");
+    return send(
+        () -> {
+          var found = s3.headObject(it -> it.bucket(bucket).key(prefix + name));
+          return new Item(
+              name, found.contentLength(), said(found.lastModified()).toEpochMilli(), "");
+        });
   }
 
   @Override
   public Listing list(String start) {
     return pages(
         () ->
-            s3
-                .listObjectsV2Paginator(it -> it.bucket(bucket).prefix(prefix + start))
-                .contents()
-                .stream()
+            s3.listObjectsV2Paginator(it -> it.bucket(bucket).prefix(prefix + start)).stream()
+                .flatMap(page -> said(page.isTruncated() == null ? null : page.contents()).stream())
                 .map(
                     it ->
                         new Item(name(it.key()), it.size(), it.lastModified().toEpochMilli(), "")));
@@ -203,7 +215,7 @@ final class S3Bucket implements Bucket {
   }
 
   @Override
-  public String localPath(String folder) {
+  public String localPath(String name) {
     return "";
   }
 
@@ -214,8 +226,9 @@ final class S3Bucket implements Bucket {
 
   @Override
   public String begin(String name, long bytes) throws IOException {
-    return send(() -> s3.createMultipartUpload(it -> it.bucket(bucket).key(prefix + name)))
-        .uploadId();
+    return send(
+        () ->
+            said(s3.createMultipartUpload(it -> it.bucket(bucket).key(prefix + name)).uploadId()));
   }
 
   @Override
@@ -228,12 +241,14 @@ final class S3Bucket implements Bucket {
       var _ =
           send(
               () ->
-                  s3.completeMultipartUpload(
-                      it ->
-                          it.bucket(bucket)
-                              .key(prefix + name)
-                              .uploadId(multipartId)
-                              .multipartUpload(upload -> upload.parts(parts))));
+                  said(
+                      s3.completeMultipartUpload(
+                              it ->
+                                  it.bucket(bucket)
+                                      .key(prefix + name)
+                                      .uploadId(multipartId)
+                                      .multipartUpload(upload -> upload.parts(parts)))
+                          .eTag()));
     } catch (NoSuchFileException perhapsFinished) {
       var _ = stat(name);
     }
@@ -299,8 +314,21 @@ final class S3Bucket implements Bucket {
   }
 
   private <T> T send(Supplier<T> request) throws IOException {
-    keys = translated(provider::resolveCredentials);
+    renewKeys();
     return translated(request);
+  }
+
+  @Override
+  public void renewKeys() throws IOException {
+    keys = translated(provider::resolveCredentials);
+  }
+
+  /** A proxy may answer 200 with a page of its own, which lacks what the store would have said. */
+  private static <T> T said(@Nullable T field) {
+    if (field == null) {
+      throw SdkException.create("something other than the store answered", null);
+    }
+    return field;
   }
 
   private static <T> T translated(Supplier<T> request) throws IOException {

@@ -14,12 +14,14 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.utils.Md5Utils;
 import squall.platform.Bucket;
 
 class S3BucketTest extends BucketContract {
@@ -92,6 +94,31 @@ class S3BucketTest extends BucketContract {
     bucket().delete(found);
     assertThat(all(bucket().listUnfinished("open/"))).isEmpty();
     assertThat(all(other.listUnfinished("open/"))).hasSize(1);
+  }
+
+  @Test
+  void theStoreRefusesAnUploadThatDoesNotMatchItsChecksum() throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create(bucket().uploadAddress("sum/a", "", 1, 3)))
+            .header("Content-MD5", Md5Utils.md5AsBase64(new byte[] {1, 2, 3}));
+
+    request.PUT(BodyPublishers.ofByteArray(new byte[] {1, 2, 4}));
+    assertThat(HTTP.send(request.build(), BodyHandlers.ofString()).statusCode()).isEqualTo(400);
+    request.PUT(BodyPublishers.ofByteArray(new byte[] {1, 2, 3}));
+    assertThat(HTTP.send(request.build(), BodyHandlers.ofString()).body()).isEmpty();
+    assertThat(bucket().read("sum/a", 0, 3)).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void renewedKeysSignLaterAddresses() throws Exception {
+    AtomicReference<AwsCredentialsProvider> keys = new AtomicReference<>(Seaweed.keys("expired"));
+    Bucket bucket = open(() -> requireNonNull(keys.get()).resolveCredentials(), Seaweed.BUCKET, "");
+    keys.set(Seaweed.KEYS);
+
+    bucket.renewKeys();
+
+    assertThat(send(bucket.uploadAddress("fresh/a", "", 1, 1), new byte[1]).statusCode())
+        .isEqualTo(200);
   }
 
   @Test

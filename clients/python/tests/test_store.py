@@ -1,0 +1,88 @@
+"""Uploads to a store that is not to be trusted, with no cluster."""
+
+import base64
+import hashlib
+import random
+import stat
+import tempfile
+import threading
+import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from squall._inputs import LocalFile
+from squall._json import Json
+from squall._store import Store, StoreDownError
+from squall._uploads import Upload
+
+
+class Bucket:
+    """Each PUT meets the next of its faults. After a "move", new objects get other names."""
+
+    def __init__(self, faults: list[str]) -> None:
+        self.objects: dict[str, bytes] = {}
+        self.place = "old"
+        bucket = self
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_PUT(self) -> None:
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                fault = faults.pop() if faults else ""
+                body = body[::-1] if fault == "damage" else body
+                md5 = base64.b64encode(hashlib.md5(body).digest()).decode()
+                refused = fault == "move" or self.headers.get("Content-MD5", md5) != md5
+                page = b"<html>Down</html>" if fault == "page" else b""
+                bucket.place = "new" if fault == "move" else bucket.place
+                if not refused and not page:
+                    bucket.objects[self.path.strip("/?")] = body
+                self.send_response_only(400 if refused else 200)
+                self.send_header("ETag", "1")
+                self.send_header("Content-Length", str(len(page)))
+                self.end_headers()
+                self.wfile.write(page)
+
+        self.server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=self.server.serve_forever, args=(0.01,), daemon=True).start()
+
+    def call(self, _path: str, request: Json) -> Json:
+        names = [f"{self.place}/{it['label']}" for it in request.get("objects", [])]
+        url = f"http://127.0.0.1:{self.server.server_port}"
+        destinations = [{"name": it, "partBytes": 0, "urls": [f"{url}/{it}"]} for it in names]
+        return {"upload": "u", "destinations": destinations}
+
+
+class StoreTest(unittest.TestCase):
+    def setUp(self) -> None:
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.dir = Path(folder.name)
+
+    def test_what_is_called_stored_is_whole_whatever_answers_and_wherever_it_moves(self) -> None:
+        files = []
+        for name in "abc":
+            (path := self.dir / name).write_bytes(random.Random(name).randbytes(2 << 20))
+            files.append(LocalFile(name, path, 2 << 20, written_ns=path.stat().st_mtime_ns))
+        for seed in range(4):
+            bucket = Bucket(random.Random(seed).sample(["", "move", "page", "damage"], 4))
+            self.addCleanup(bucket.server.server_close)
+            self.addCleanup(bucket.server.shutdown)
+            upload = Upload(Store(bucket.call, 60, None))
+            self.addCleanup(upload.close)
+
+            for stored in upload.files(files)["files"]:
+                data = bucket.objects.get(stored["object"], b"")
+                self.assertEqual(hashlib.sha256(data).hexdigest(), stored["sha256"], seed)
+
+    def test_what_is_written_to_a_shared_folder_has_its_access_and_needs_its_marker(self) -> None:
+        self.dir.chmod(0o770)
+        file, marker = self.dir / "inputs/f1", self.dir / "README"
+        store = Store(lambda *_: {}, 0, None)
+        self.addCleanup(store.close)
+        with self.assertRaises(StoreDownError):
+            store.put(file.as_uri(), str(marker), 0, 1, lambda *_: [b"1"])
+
+        marker.touch()
+        store.put(file.as_uri(), str(marker), 0, 1, lambda *_: [b"1"])
+
+        modes = [stat.S_IMODE(it.stat().st_mode) for it in (file.parent, file)]
+        self.assertEqual(modes, [0o770, 0o660])

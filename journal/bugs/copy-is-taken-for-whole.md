@@ -1,0 +1,15 @@
+# What was stored between a copy and `store set` was missing
+
+Found by a model that tested the store (store-4).
+
+**How it showed.** `fetch` failed for a passed build, and a job failed for its accepted checkpoint. Both objects lay in the old store.
+
+**Cause.** One README in the new store stood for the whole copy, and the old location was forgotten.
+
+**Fix.** A place keeps its earlier locations. `Copies` looks in each, and takes the latest that is whole: as large as the original, and no older. If none has the object and one is away, the reader waits. `store set --only` gives them up.
+
+**What failed.** Comparing listings at `store set` misses uploads that are on their way. Always reading the old store would fail readers while it is being removed.
+
+**Tests.** `KeepingTest.whatACopyLacksIsReadFromTheOldStoreUntilThatIsGivenUp`, and the seeded test beside it.
+
+**Cost.** Until `--only`, an address of a moved object takes a request to each store. A list of cases in an earlier store that is away now gets 503 where it got 404.

@@ -1,0 +1,69 @@
+package squall.server.objects;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static squall.server.call.Refusal.Kind.NOT_FOUND;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import squall.platform.Bucket;
+import squall.server.proto.Place;
+
+/**
+ * Tells a store that is away from one that lacks an object. A folder that is not mounted looks
+ * empty, and a proxy may answer 404 for everything, so each place has a marker.
+ */
+final class Presence {
+  private static final byte[] MARKER = "Squall keeps jobs' files here.\n".getBytes(UTF_8);
+
+  private Presence() {}
+
+  /** Makes a request the only kind that fails as not found: the store was there, and said so. */
+  static <T> BucketLink.Request<T> orMissing(Place place, BucketLink.Request<T> request) {
+    return bucket -> {
+      try {
+        return request.run(bucket);
+      } catch (NoSuchFileException _) {
+        require(bucket, place);
+      }
+      // It may have been away until just now.
+      try {
+        return request.run(bucket);
+      } catch (NoSuchFileException _) {
+        require(bucket, place);
+        throw NOT_FOUND.because(
+            "The store " + place.getLocation().getUrl() + " has no such object.");
+      }
+    };
+  }
+
+  static void require(Bucket bucket, Place place) throws IOException {
+    if (!isMarked(bucket, place.getAnchor())) {
+      throw new IOException(
+          ("it lacks %s. If it is a folder, mount it. If it has moved or was emptied, run"
+                  + " `squall store set`, with --only if it is gone for good")
+              .formatted(marker(place.getAnchor())));
+    }
+  }
+
+  static boolean isMarked(Bucket bucket, String folder) throws IOException {
+    try {
+      var _ = bucket.stat(marker(folder));
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  static void mark(Bucket bucket, String folder) throws IOException {
+    bucket.write(marker(folder), MARKER);
+  }
+
+  /** What other machines look for. Empty unless the store is a folder. */
+  static String localMarker(Bucket bucket, Place place) {
+    return bucket.localPath(marker(place.getAnchor()));
+  }
+
+  private static String marker(String folder) {
+    return folder + "/README";
+  }
+}

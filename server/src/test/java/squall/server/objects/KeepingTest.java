@@ -1,0 +1,303 @@
+package squall.server.objects;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingInt;
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.server.jobs.Desk.assertRefused;
+import static squall.server.jobs.Desk.id;
+import static squall.server.jobs.Desk.job;
+import static squall.server.objects.Depot.TEN_MINUTES_MS;
+import static squall.server.objects.Depot.by;
+import static squall.server.objects.Depot.object;
+
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Destination;
+import squall.api.DownloadRequest;
+import squall.api.FileSet;
+import squall.api.FinishUploadRequest;
+import squall.api.Lease;
+import squall.api.NewObject;
+import squall.api.Pin;
+import squall.api.SetStoreRequest;
+import squall.api.Stored;
+import squall.api.Uploader;
+import squall.api.Verb;
+import squall.platform.sim.SimBucket;
+import squall.server.FakePartition;
+import squall.server.TestCluster;
+import squall.server.jobs.Desk;
+
+/** The store keeps what was confirmed, while it is copied, moved, away and shared. */
+class KeepingTest {
+  private static final String OTHER = "s3://other";
+
+  private final Depot depot = new Depot();
+  private final Desk desk = depot.desk;
+
+  private record Build(String id, String object) {}
+
+  @Test
+  void aPinHoldsWhatAMachineOfTheStoreStampedALittleLater() throws IOException {
+    Build build = build();
+    depot.backUp();
+    depot.pass(2_000);
+    depot.bucket.write(build.object, build.id.getBytes(UTF_8));
+
+    deleteAndCollect(build);
+
+    assertThat(depot.read(build.object)).isEqualTo(build.id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {OTHER, Depot.URL})
+  void aPinHoldsThoughACopyGaveEveryObjectANewTime(String url) throws IOException {
+    Build build = build();
+    depot.backUp();
+    depot.pass(60_000);
+
+    copy(depot.bucket, url, _ -> true);
+    depot.moveTo(url);
+    deleteAndCollect(build);
+
+    assertThat(depot.cluster.bucket(url).has(build.object)).isTrue();
+    depot.unpin(depot.pins().getFirst());
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.cluster.bucket(url).has(build.object)).isFalse();
+  }
+
+  @Test
+  void aPinOfAnEarlierReleaseHolds() throws IOException {
+    Build build = build();
+    depot.backUp();
+    String seal = Iterables.find(depot.bucket.names(), it -> it.endsWith(TimeMark.SEAL));
+    depot.bucket.delete(List.of(depot.bucket.stat(seal)));
+    depot.bucket.write(seal.replace(TimeMark.SEAL, ""), new byte[0]);
+
+    deleteAndCollect(build);
+
+    assertThat(depot.objects()).containsExactly(build.object);
+  }
+
+  @Test
+  void whatACopyLacksIsReadFromTheOldStoreUntilThatIsGivenUp() throws IOException {
+    Build copied = build();
+    Build cutShort = build();
+    copy(depot.bucket, OTHER, _ -> true);
+    depot.cluster.bucket(OTHER).write(cutShort.object, new byte[1]);
+    Build later = build();
+
+    assertThat(depot.setStore(OTHER).getEarlierUrlsList()).containsExactly(Depot.URL);
+    List.of(copied, cutShort, later)
+        .forEach(it -> assertThat(depot.read(it.object)).isEqualTo(it.id));
+
+    depot.bucket.setDown(true);
+    assertThat(depot.read(copied.object)).isEqualTo(copied.id);
+    assertRefused(503, () -> depot.read(later.object)).contains("--only");
+
+    var only = SetStoreRequest.newBuilder().setUrl(OTHER).setOnly(true).build();
+    assertThat(depot.call(ObjectsService::setStore, only).getEarlierUrlsList()).isEmpty();
+    assertRefused(404, () -> depot.read(later.object));
+  }
+
+  @Test
+  void anUploadThatBeganInAnotherStoreCannotBeFinished() throws IOException {
+    desk.submit(job("build").addOutputs("out"));
+    Uploader uploader = by(depot.lease());
+    Destination begun =
+        depot
+            .ask(uploader, NewObject.newBuilder().setLabel("a").setBytes(1 << 30))
+            .getDestinations(0);
+    depot.moveTo(OTHER);
+
+    var finish = FinishUploadRequest.newBuilder().setUploader(uploader).setName(begun.getName());
+    finish.setMultipartId(begun.getMultipartId());
+    assertRefused(404, () -> depot.call(ObjectsService::finishUpload, finish.build()));
+  }
+
+  @Test
+  void nothingIsMissingFromAStoreThatIsNotMountedAndNothingIsWrittenThere() throws IOException {
+    Build build = build();
+    depot.pass(60_000);
+    for (String name : depot.bucket.names()) {
+      depot.bucket.delete(List.of(depot.bucket.stat(name)));
+    }
+
+    depot.backUp();
+    depot.pass(TEN_MINUTES_MS);
+
+    assertRefused(503, () -> depot.read(build.object)).contains("mount it");
+    assertThat(depot.bucket.names()).isEmpty();
+  }
+
+  @Test
+  void eachAddressComesWithTheMarkerOfItsOwnFolder() {
+    Build first = build();
+    depot.moveTo(OTHER);
+    Build second = build();
+
+    var request = DownloadRequest.newBuilder().addNames(first.object).addNames(second.object);
+    assertThat(depot.call(ObjectsService::download, request.build()).getFoldersList())
+        .containsExactly(
+            first.object.substring(0, 12) + "/README", second.object.substring(0, 12) + "/README");
+  }
+
+  @Test
+  void aRestoredClustersBackupPinsWhatItHasFromTheOriginal() {
+    Build build = build();
+    Depot restored = restore();
+    assertThat(restored.backUp()).isEmpty();
+    assertThat(restored.backUp()).isEmpty();
+
+    deleteAndCollect(build);
+    restored.unpin(restored.pins().getFirst());
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).containsExactly(build.object);
+
+    depot.unpin(Iterables.getOnlyElement(depot.pins()));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void aBackupThatCannotPinTheOriginalsObjectsSaysSo() {
+    build();
+    Depot restored = restore();
+    depot.bucket.setDown(true);
+
+    assertThat(restored.backUp()).contains("does not pin", Depot.URL);
+  }
+
+  @Test
+  void noResultIsShownBeforeTheStoreHasAClaimOnItsFiles() {
+    String id = desk.submit(job("build").addOutputs("out"));
+    Lease lease = depot.lease();
+    Stored.Builder stored = Stored.newBuilder().setFiles(depot.files(by(lease), "binary"));
+
+    depot.bucket.setDown(true);
+    assertRefused(503, () -> depot.complete(lease, 0, stored));
+
+    assertThat(desk.get(id).hasResult()).isFalse();
+  }
+
+  /** To these servers, the lease lapsed. In the history that they lost, it gave a result. */
+  @Test
+  void aClaimThatALostHistoryLeftHoldsItsAttemptsObjectsForAWeek() throws IOException {
+    desk.submit(job("build").addOutputs("out"));
+    String output = object(depot.files(by(depot.lease()), "binary"));
+    String claim = output.substring(0, output.indexOf('/')) + "/claims/1" + Claims.SUFFIX;
+    depot.bucket.write(claim, Claims.stem(References.parse(output)).getBytes(UTF_8));
+
+    depot.bucket.age(Duration.ofDays(6));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).containsExactly(output);
+
+    depot.bucket.age(Duration.ofDays(1));
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.bucket.names()).doesNotContain(output, claim);
+  }
+
+  @Test
+  void aClaimWhoseReportWasInDoubtGoesOnceThatIsSettled() {
+    String id = desk.submit(job("build").addOutputs("out"));
+    Lease lease = depot.lease();
+    Stored.Builder stored = Stored.newBuilder().setFiles(depot.files(by(lease), "binary"));
+    FakePartition partition = depot.cluster.partition(Downloads.job(id, 4).partition(4));
+    partition.setDown(true);
+    assertRefused(503, () -> depot.complete(lease, 0, stored));
+    depot.cluster.advance(TEN_MINUTES_MS);
+    assertThat(depot.bucket.names()).anyMatch(it -> it.endsWith(Claims.SUFFIX));
+
+    partition.setDown(false);
+    depot.pass(TEN_MINUTES_MS);
+
+    assertThat(depot.bucket.names()).singleElement().asString().endsWith("README");
+  }
+
+  @Test
+  void anOutputMayHaveAPathAsLongAsAFileSystemAllows() {
+    String id = desk.submit(job("build").addOutputs("out"));
+    Lease lease = depot.lease();
+    FileSet.Builder files = depot.files(by(lease), "binary").toBuilder();
+    files.getFilesBuilder(0).setPath("folder/".repeat(300) + "out");
+
+    depot.complete(lease, 0, Stored.newBuilder().setFiles(files));
+
+    assertThat(desk.get(id).getResult().getFilesList()).isEqualTo(files.getFilesList());
+  }
+
+  /** The model: an object can be read while its job exists, or a backup of that time is pinned. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void whatAJobOrAPinnedBackupNamesCanAlwaysBeRead(int seed) throws IOException {
+    Random random = new Random(seed);
+    List<Build> jobs = new ArrayList<>();
+    Map<Pin, List<Build>> backups = new LinkedHashMap<>();
+    List<SimBucket> stores = new ArrayList<>(List.of(depot.bucket));
+    for (int step = 0; step < 40; step++) {
+      String url = "s3://store-" + random.nextInt(3);
+      SimBucket source = stores.get(random.nextInt(stores.size()));
+      switch (random.nextInt(8)) {
+        case 0, 1 -> jobs.add(build());
+        case 2 -> {
+          if (!jobs.isEmpty()) {
+            desk.act(Verb.VERB_DELETE, id(jobs.remove(random.nextInt(jobs.size())).id));
+          }
+        }
+        case 3 -> {
+          depot.backUp();
+          backups.put(depot.pins().getLast(), List.copyOf(jobs));
+        }
+        case 4 -> {
+          if (!backups.isEmpty()) {
+            Pin pin = Iterables.get(backups.keySet(), random.nextInt(backups.size()));
+            backups.remove(pin);
+            depot.unpin(pin);
+          }
+        }
+        case 5 -> copy(source, url, _ -> random.nextInt(4) > 0);
+        case 6 -> stores.add(depot.moveTo(url));
+        default -> depot.pass(240_000);
+      }
+      for (Build build : Iterables.concat(jobs, Iterables.concat(backups.values()))) {
+        assertThat(depot.read(build.object)).as("step %d", step).isEqualTo(build.id);
+      }
+    }
+  }
+
+  private Build build() {
+    String id = desk.submit(job("build").addOutputs("out"));
+    return new Build(id, depot.finish(depot.lease(), 0));
+  }
+
+  private void deleteAndCollect(Build build) {
+    desk.act(Verb.VERB_DELETE, id(build.id));
+    depot.pass(TEN_MINUTES_MS);
+  }
+
+  private Depot restore() {
+    TestCluster cluster = new TestCluster(2, 3, 4, TestCluster.DEFAULTS);
+    cluster.inherit(depot.cluster);
+    return new Depot(cluster);
+  }
+
+  /** As tools do: the small files near the top come first, and all get the time of their copy. */
+  private void copy(SimBucket from, String url, Predicate<String> reached) throws IOException {
+    for (String name : from.names().stream().sorted(comparingInt(String::length)).toList()) {
+      if (from.has(name) && reached.test(name)) {
+        depot.cluster.bucket(url).write(name, from.read(name, 0, 1_000));
+        depot.cluster.advance(6_000);
+      }
+    }
+  }
+}
