@@ -4,6 +4,7 @@ import concurrent.futures
 import os
 import pickle
 import random
+import signal
 import subprocess
 import sys
 import tempfile
@@ -11,9 +12,11 @@ import threading
 import time
 import unittest
 from pathlib import Path
+from typing import Any
+from unittest import mock
 
 from clusters import Cluster, local_cluster
-from squall import Executor, JobError, Selection
+from squall import Executor, JobError, Page, Selection, UnavailableError, executor
 
 SCRIPT = """
 import squall
@@ -33,6 +36,93 @@ if GUARD:
     print(narrow.result() == sizes.Bus(8), type(wide.exception()) is TooWide)
 """
 SIZES = "import collections\nWIDEST = 64\nBus = collections.namedtuple('Bus', 'width')"
+
+GATE = """
+import os, sys, squall
+os.environ.setdefault("THREADS", "1")
+BUILD = sys.argv[1:]
+
+def build():
+    return BUILD
+
+def board():
+    return os.environ.get("BOARD", "default")
+
+if __name__ == "__main__":
+    os.environ["ONLY_FOR_MAIN"]
+    with squall.Executor() as pool, squall.Executor(env={"BOARD": "named"}) as told:
+        print(pool.submit(build).result(), told.submit(board).result())
+        print(pool.submit(board).exception())
+"""
+
+EDITED = """
+import importlib, pathlib, random, sys, squall
+sys.dont_write_bytecode = True
+
+if __name__ == "__main__":
+    draw, folder, modules, answers = random.Random(7), pathlib.Path(sys.path[0]), {}, []
+    with squall.Executor() as pool:
+        for step in range(40):
+            name = draw.choice(["a", "b", "c", "d", "e", "f"])
+            (folder / f"{name}.py").write_text(f"def version(): return {step}")
+            importlib.invalidate_caches()
+            if name not in modules:
+                modules[name] = importlib.import_module(name)
+            elif draw.random() < 0.3:
+                importlib.reload(modules[name])
+            function = draw.choice(list(modules.values())).version
+            answers.append((function(), pool.submit(function)))
+    print([(here, there.result()) for here, there in answers if here != there.result()])
+"""
+
+UNAWAITED = """
+import os, pathlib, sys, squall
+
+def store(path, data):
+    path.write_bytes(data)
+
+if __name__ == "__main__":
+    pool = squall.Executor()
+    for size in (10, 100_000, 11, 100_001):
+        pool.submit(store, pathlib.Path(sys.argv[1], str(size)), os.urandom(size))
+    pool.submit(int, "unread")
+    pool.shutdown(wait=False)
+"""
+
+INTERRUPTED = """
+import os, signal, sys, threading, time, squall
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    pool = squall.Executor(queue=sys.argv[1])
+    pool.submit(time.sleep, 999), pool.submit(time.sleep, 999)
+    pool.submit(abs, 1).result()
+    try:
+        threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
+        pool.shutdown()
+    except KeyboardInterrupt:
+        if sys.argv[1].endswith("uncaught"):
+            raise
+        pool.shutdown(cancel_futures=True)
+        os._exit(0)
+"""
+
+FORKING = """
+import os, sys, squall
+
+def passes():
+    if os.fork() == 0:
+        sys.exit(7)
+    return os.waitstatus_to_exitcode(os.wait()[1]), os.path.exists(os.environ["SQUALL_RESULT"])
+
+if __name__ == "__main__":
+    with squall.Executor() as pool:
+        answer = pool.submit(passes)
+        if os.fork() == 0:
+            sys.exit()
+        os.wait()
+    print(answer.result())
+"""
 
 
 class ExecutorTest(unittest.TestCase):
@@ -88,17 +178,90 @@ class ExecutorTest(unittest.TestCase):
         self.assertRaises(RuntimeError, self.pool.submit, abs, 1)
 
     def test_a_script_is_shipped_with_its_modules(self) -> None:
-        done = self.run_script('__name__ == "__main__"')
+        done = self.run_script(SCRIPT.replace("GUARD", '__name__ == "__main__"'))
         self.assertEqual("True True\n", done.stdout, done.stderr)
 
     def test_a_script_with_no_guard_does_not_submit_itself_for_ever(self) -> None:
-        self.assertIn("Each job imports the script", self.run_script("True").stderr)
+        done = self.run_script(SCRIPT.replace("GUARD", "True"))
+        self.assertIn("Each job imports the script", done.stderr)
 
-    def run_script(self, guard: str) -> subprocess.CompletedProcess[str]:
+    def test_a_call_has_the_scripts_arguments_and_misses_no_variable_in_silence(self) -> None:
+        done = self.run_script(GATE, "--fw", "4.2", BOARD="b2", ONLY_FOR_MAIN="1")
+        self.assertRegex(done.stdout, r"^\['--fw', '4.2'] named\nBOARD is set for", done.stderr)
+
+    def test_a_call_runs_the_code_that_the_program_would_run_whatever_is_on_disk(self) -> None:
+        done = self.run_script(EDITED)
+        self.assertEqual("[]\n", done.stdout, done.stderr)
+
+    def test_calls_that_are_unsent_at_the_programs_end_still_run(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            done = self.run_script(UNAWAITED, folder)
+            self.assertEqual(4, len(os.listdir(folder)), done.stderr)
+        self.assertIn("'unread'", done.stderr)
+
+    def test_ctrl_c_leaves_no_job_running(self) -> None:
+        for queue, code in (("handled", 0), ("uncaught", -signal.SIGINT)):
+            done = self.run_script(INTERRUPTED, queue)
+            self.assertEqual(code, done.returncode, done.stderr)
+            self.assertEqual(2, self.client.status(Selection(queue=queue)).cancelled)
+
+    def test_a_forked_child_gives_no_answer_and_awaits_none(self) -> None:
+        done = self.run_script(FORKING)
+        self.assertEqual("(7, False)\n", done.stdout, done.stderr)
+
+    def test_a_callback_that_exits_or_shuts_down_strands_no_future(self) -> None:
+        with tempfile.TemporaryDirectory() as folder, self.assertLogs("squall"):
+            gated = self.pool.submit(os.system, f"until [ -e {folder}/go ]; do sleep 0.1; done")
+            gated.add_done_callback(lambda _: self.pool.shutdown())
+            gated.add_done_callback(lambda _: sys.exit(1))
+            last = self.pool.submit(os.system, f"until [ -e {folder}/on ]; do sleep 0.1; done")
+            Path(folder, "go").touch()
+            gated.result(120)
+            Path(folder, "on").touch()
+            self.assertEqual(0, last.result(120))
+
+    def test_a_future_whose_job_was_deleted_unread_ends(self) -> None:
+        def follow(*args: Any, **kwargs: Any) -> Any:
+            return (Page([], page.cursor) for page in self.client.follow(*args, **kwargs))
+
+        def delete_then_count(jobs: Selection) -> Any:
+            self.client.wait(jobs)
+            request = {"verb": "VERB_DELETE", "selector": self.jobs.to_json(), "olderThanMs": 0}
+            self.client.call("/v1/actions", request)
+            return self.client.status(jobs)
+
+        client = mock.Mock(wraps=self.client, follow=follow, status=delete_then_count)
+        with mock.patch.object(executor, "_RECOUNT_S", 0):
+            pool = Executor(client=client, queue=self.id())
+            self.addCleanup(pool.shutdown, cancel_futures=True)
+            self.assertRegex(str(pool.submit(abs, 1).exception(120)), "was deleted")
+
+    def test_a_call_runs_once_and_is_answered_though_replies_and_the_store_are_lost(self) -> None:
+        def failing_first(method: Any) -> Any:
+            def call(*args: Any, **kwargs: Any) -> Any:
+                answer = method(*args, **kwargs)
+                if spy.call_count == 1:
+                    raise UnavailableError("No answer.")
+                return answer
+
+            return (spy := mock.Mock(side_effect=call))
+
+        client = mock.Mock(wraps=self.client)
+        client.submit_all = failing_first(self.client.submit_all)
+        client.fetch = failing_first(self.client.fetch)
+        with mock.patch.object(executor, "_RECOUNT_S", 0), self.assertLogs("squall"):
+            pool = Executor(client=client, queue=self.id())
+            self.addCleanup(pool.shutdown, cancel_futures=True)
+            self.assertEqual(bytes(99_999), pool.submit(bytes, bytes(99_999)).result(120))
+        self.assertEqual(1, self.client.status(self.jobs).total)
+
+    def run_script(self, text: str, *args: str, **env: str) -> subprocess.CompletedProcess[str]:
         with tempfile.TemporaryDirectory() as folder:
             Path(folder, "parts").mkdir()
             Path(folder, "parts", "sizes.py").write_text(SIZES)
-            Path(folder, "my-script.py").write_text(SCRIPT.replace("GUARD", guard))
-            command = [sys.executable, f"{folder}/my-script.py"]
-            env = os.environ | {"SQUALL_CLUSTER": str(self.cluster.folder)}
-            return subprocess.run(command, env=env, capture_output=True, text=True, check=False)
+            Path(folder, "my-script.py").write_text(text)
+            command = [sys.executable, f"{folder}/my-script.py", *args]
+            env |= os.environ | {"SQUALL_CLUSTER": str(self.cluster.folder)}
+            return subprocess.run(
+                command, env=env, capture_output=True, text=True, check=False, timeout=300
+            )

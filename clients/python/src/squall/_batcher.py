@@ -138,14 +138,14 @@ class Batcher:
                 self._deliver(batch[len(batch) // 2 :])
             else:
                 for waiting in batch:
-                    _outlast(waiting.future.set_exception, error)
+                    outlast_callbacks(waiting.future.set_exception, error)
         else:
             for waiting, job_id in zip(batch, ids, strict=True):
-                _outlast(waiting.future.set_result, job_id)
+                outlast_callbacks(waiting.future.set_result, job_id)
 
 
-def _outlast(settle: Callable[[_Outcome], None], outcome: _Outcome) -> None:
-    """A future lets a callback's SystemExit through, which would end the sender and strand jobs."""
+def outlast_callbacks(settle: Callable[[_Outcome], None], outcome: _Outcome) -> None:
+    """A future lets a callback's SystemExit through, which would end the thread and strand jobs."""
     try:
         settle(outcome)
     except BaseException:

@@ -2,23 +2,27 @@
 
 import base64
 import dataclasses
-import functools
 import io
 import pickle
-import sys
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from . import _sources
 from ._call_runner import ANSWER_FILE, CALL_FILE, PROTOCOL, Unpickler
 from .client import Client
-from .errors import JobError
+from .errors import JobError, OverloadedError, UnavailableError
 from .replies import Job, State
 from .requests import File, JobSpec
 
 _SMALL_CALL_BYTES = 48 << 10
 _PROGRAM = "squall-calls.pyz"
+
+
+class Outcome(NamedTuple):
+    value: object = None
+    error: BaseException | None = None
 
 
 def pickled(call: object) -> bytes:
@@ -37,31 +41,36 @@ class CallJobs:
         self._client = client
         self._template = template
         self._has_store = bool(client.call("/v1/store").get("url"))
-        self._program = functools.lru_cache(1)(lambda _modules: File(_PROGRAM, _sources.pack()))
 
-    def submit(self, calls: Sequence[bytes]) -> list[str]:
+    def submit(self, calls: Sequence[bytes], program: bytes, key: str) -> list[str]:
         with tempfile.TemporaryDirectory() as folder:
             jobs = [self._job(call, Path(folder, str(place))) for place, call in enumerate(calls)]
-            return self._client.submit_all(jobs, files=[self._program(len(sys.modules))])
+            return self._client.submit_all(jobs, key=key, files=[File(_PROGRAM, program)])
 
-    def value(self, job: Job) -> object:
-        """Returns what an ended job's call returned, or raises what it raised."""
+    def outcome(self, job: Job) -> Outcome:
+        """What an ended job's call returned or raised. It raises only if the answer must wait."""
         result = job.result
         if result is None:
-            raise JobError(f"Job {job.id} was cancelled: {job.raw.get('cancelReason', '')}")
+            reason = job.raw.get("cancelReason", "")
+            return Outcome(error=JobError(f"Job {job.id} was cancelled: {reason}"))
         how = f"{result.outcome}, with exit code {result.exit_code}"
         failure = JobError(f"Job {job.id} ended as {how}:\n{result.output}")
         if "answer" not in result.data or result.outcome not in ("succeeded", "failed"):
-            raise failure
-        if job.state is State.SUCCEEDED and not result.skipped:
-            return self._load(job.id, result.data["answer"])
+            return Outcome(error=failure)
+        returned = job.state is State.SUCCEEDED and not result.skipped
         try:
-            error = self._load(job.id, result.data["answer"])
-        except Exception as unreadable:
-            raise failure from unreadable
-        if isinstance(error, BaseException):
-            raise error from failure
-        raise failure
+            answer = self._load(job.id, result.data["answer"])
+        except (UnavailableError, OverloadedError):
+            raise
+        except BaseException as unreadable:
+            failure.__cause__ = unreadable
+            return Outcome(error=unreadable if returned else failure)
+        if returned:
+            return Outcome(answer)
+        if isinstance(answer, BaseException):
+            answer.__cause__ = failure
+            return Outcome(error=answer)
+        return Outcome(error=failure)
 
     def _job(self, call: bytes, spare_file: Path) -> JobSpec:
         template = self._template
@@ -80,7 +89,7 @@ class CallJobs:
 
     def _load(self, job_id: str, inline: str) -> object:
         if inline:
-            return _unpickled(io.BytesIO(base64.b64decode(inline)))
+            return _unpickled(io.BytesIO(base64.b64decode(inline, validate=True)))
         with tempfile.TemporaryDirectory() as folder:
             self._client.fetch(job_id, folder)
             with Path(folder, ANSWER_FILE).open("rb") as file:

@@ -2,14 +2,17 @@
 
 import base64
 import io
+import json
 import os
 import pickle
 import sys
 import traceback
+import zipimport
 
 PROTOCOL = 5
 CALL_FILE = "squall-call"
 ANSWER_FILE = "squall-answer"
+CONTEXT_FILE = "squall-context.json"
 IMPORTING = "SQUALL_IMPORTING_MAIN"
 # In Base64, this fits a result's data.
 _SMALL_ANSWER_BYTES = 12_000
@@ -34,11 +37,11 @@ def _call(main: str, inline: str, folder: str) -> object:
         else open(f"{folder}/{CALL_FILE}", "rb") as file
     ):
         function, args, kwargs = Unpickler(file, "__main__", main).load()
-    del os.environ[IMPORTING]
+    os.environ.pop(IMPORTING, None)
     return function(*args, **kwargs)
 
 
-def _answer(value: object, folder: str, has_store: bool) -> None:
+def _answer(value: object, folder: str, result: str, has_store: bool) -> None:
     """A job that passes must have every output that it declares, so the file is always made."""
     data = pickle.dumps(value, PROTOCOL)
     small = len(data) <= _SMALL_ANSWER_BYTES
@@ -46,19 +49,48 @@ def _answer(value: object, folder: str, has_store: bool) -> None:
         raise ValueError(f"An answer of {len(data):,} bytes needs a store: see 'squall store set'.")
     with open(f"{folder}/{ANSWER_FILE}", "wb") as file:
         file.write(b"" if small else data)
-    with open(os.environ["SQUALL_RESULT"], "wb") as file:
+    with open(result, "wb") as file:
         file.write(b'{"answer": "%s"}' % base64.b64encode(data if small else b""))
+
+
+def _refuse_to_miss(withheld: list[str]) -> None:
+    """With the default of a variable that its program has, a call would test something else."""
+    missed = set(withheld) - set(os.environ)
+    look_up = type(os.environ).__getitem__
+
+    def checked(environ: "os._Environ[str]", name: str) -> str:
+        try:
+            return look_up(environ, name)
+        except KeyError:
+            if name not in missed:
+                raise
+        raise RuntimeError(
+            f"{name} is set for the program, but its calls get only the variables that are named."
+            f" Give the Executor env={{{name!r}: os.environ[{name!r}]}} or secrets=[{name!r}],"
+            " or unset it."
+        )
+
+    if missed:
+        type(os.environ).__getitem__ = checked  # type: ignore[method-assign]
 
 
 def _main() -> int:
     main, store, inline = sys.argv[1:]
-    del sys.argv[1:]
-    folder = os.environ["SQUALL_JOB_DIR"]
+    context = json.loads(zipimport.zipimporter(sys.argv[0]).get_data(CONTEXT_FILE))
+    sys.argv[:] = context["argv"]
+    _refuse_to_miss(context["withheld"])
+    where = os.environ["SQUALL_JOB_DIR"], os.environ["SQUALL_RESULT"], bool(store)
+    # A child that the call forks may come back here too, and has no say.
+    caller = os.getpid()
     try:
-        _answer(_call(main, inline, folder), folder, bool(store))
+        value = _call(main, inline, where[0])
+        if os.getpid() == caller:
+            _answer(value, *where)
     except BaseException as error:
+        if os.getpid() != caller:
+            raise
         traceback.print_exc()
-        _answer(error, folder, bool(store))
+        _answer(error, *where)
         return 1
     return 0
 

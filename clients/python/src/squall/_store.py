@@ -75,7 +75,9 @@ class Store:
             except StoreDownError as down:
                 waited_s = time.monotonic() - self._succeeded_at
                 if waited_s >= self._patience_s:
-                    raise errors.UnavailableError(f"The store is unavailable: {down}") from None
+                    raise errors.StoreUnavailableError(
+                        f"The store is unavailable: {down}"
+                    ) from None
                 time.sleep(random.uniform(0.5, 1) * min(4, 0.05 + waited_s))
             else:
                 return

@@ -29,6 +29,10 @@ class UnavailableError(SquallError):
     """No server answered in time. The call may have taken effect: repeat it with the same key."""
 
 
+class StoreUnavailableError(UnavailableError):
+    """It was the store that did not answer in time."""
+
+
 class JobError(SquallError):
     """The job of an `Executor`'s call failed or was cancelled. The message has its output."""
 

@@ -1,30 +1,38 @@
 """A concurrent.futures.Executor whose calls run as jobs."""
 
 import atexit
-import concurrent.futures
+import concurrent.futures.thread
 import contextlib
 import functools
 import itertools
 import logging
 import os
+import sys
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass
+from types import TracebackType
 from typing import Any, ParamSpec, TypeVar
 
-from . import _keys
-from ._call_jobs import CallJobs, is_large, pickled
+from . import _forks, _keys, _outages, _sources
+from ._batcher import outlast_callbacks
+from ._call_jobs import CallJobs, Outcome, is_large, pickled
 from ._call_runner import IMPORTING
 from .client import Client
-from .errors import OverloadedError, SquallError, UnavailableError
-from .replies import Job
+from .errors import JobError, NotFoundError, OverloadedError, SquallError, UnavailableError
+from .replies import Job, State
 from .requests import JobSpec, Selection
 
 _CALLS_IN_SUBMISSION = 1_000
 _BYTES_IN_SUBMISSION = 2 << 20
 _UNSENT_BYTES = 256 << 20
+_RECOUNT_S = 10
+_UNFINISHED = (State.QUEUED, State.RUNNING)
+
+_LOG = logging.getLogger("squall")
 
 _Arguments = ParamSpec("_Arguments")
 _Value = TypeVar("_Value")
@@ -33,8 +41,13 @@ _Value = TypeVar("_Value")
 @dataclass(eq=False)
 class _Call:
     data: bytes
+    program: bytes
     future: Future[Any]
     job_id: str = ""
+
+    def can_go_with(self, other: "_Call") -> bool:
+        """Calls that need the store go apart, so that its absence fails no others."""
+        return self.program is other.program and is_large(self.data) == is_large(other.data)
 
 
 class Executor(concurrent.futures.Executor):
@@ -57,12 +70,23 @@ class Executor(concurrent.futures.Executor):
             raise RuntimeError('Each job imports the script. Use `if __name__ == "__main__":`.')
         own = {"executor": _keys.draw()}
         template = JobSpec([python], **settings | {"tags": {**(settings.get("tags") or {}), **own}})
+        _sources.pack()  # Before the files can change.
         self._owns_client = client is None
         self._client = client or Client()
         self._jobs = CallJobs(self._client, template)
         self._selection = Selection(queue=template.queue, where=own)
         cursor = next(self._client.follow(self._selection, from_now=True, brief=True)).cursor
+        self._start_afresh()
+        self._sender = threading.Thread(target=self._send, name="squall-calls", daemon=True)
+        self._collector = threading.Thread(
+            target=self._collect, args=[cursor], name="squall-answers", daemon=True
+        )
+        _forks.watch(self)
+        _UNFINISHED_POOLS.add(self)
+        self._sender.start()
+        self._collector.start()
 
+    def _start_afresh(self) -> None:
         self._changed = threading.Condition()
         self._open: set[_Call] = set()
         self._unsent: deque[_Call] = deque()
@@ -71,14 +95,14 @@ class Executor(concurrent.futures.Executor):
         self._by_job: dict[str, _Call] = {}
         # Jobs that ended before their submission was answered.
         self._early: dict[str, Job] = {}
+        # How many futures are running their callbacks.
+        self._settling = 0
+        self._sending = False
+        # A submission was given up that may have been saved, or jobs are no longer followed.
+        self._may_have_strays = False
         self._shut_down = False
         self._broken: Exception | None = None
-        self._sender = threading.Thread(target=self._send, name="squall-calls", daemon=True)
-        self._sender.start()
-        threading.Thread(
-            target=self._collect, args=[cursor], name="squall-answers", daemon=True
-        ).start()
-        atexit.register(self.shutdown)
+        self._over = threading.Event()
 
     def submit(
         self,
@@ -90,7 +114,7 @@ class Executor(concurrent.futures.Executor):
         """Pickles the call at once. It blocks while too much waits to be sent."""
         future: Future[_Value] = Future()
         try:
-            call = _Call(pickled((fn, args, kwargs)), future)
+            call = _Call(pickled((fn, args, kwargs)), _sources.pack(), future)
         except Exception as error:
             future.set_exception(error)
             return future
@@ -130,8 +154,38 @@ class Executor(concurrent.futures.Executor):
             self._changed.notify_all()
         for call in unwanted:
             call.future.cancel()
-        if wait:
-            self._sender.join()
+        # Not a join, which Ctrl-C leaves believing that the thread has ended.
+        if wait and threading.current_thread() not in (self._sender, self._collector):
+            self._over.wait()
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        """Ctrl-C reaches the processes of a pool, but not jobs."""
+        self.shutdown(cancel_futures=isinstance(error, KeyboardInterrupt))
+
+    def forget_parent(self) -> None:
+        """A forked child has none of the threads, and leaves the calls to its parent."""
+        self._start_afresh()
+        self._shut_down = True
+        self._over.set()
+
+    def _finish_calls(self) -> None:
+        """At the program's end: waits for the open calls, or after Ctrl-C cancels them."""
+        with self._changed:
+            unread = list(self._open)
+        for call in unread:
+            call.future.add_done_callback(_log_failure)
+        ended_by = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
+        if not isinstance(ended_by, KeyboardInterrupt):
+            with contextlib.suppress(KeyboardInterrupt), self._changed:
+                self._changed.wait_for(self._is_idle)
+                if not self._shut_down:
+                    return  # Another thread may have more calls.
+        self.shutdown(cancel_futures=True)
 
     def _on_done(self, call: _Call) -> None:
         with self._changed:
@@ -142,29 +196,37 @@ class Executor(concurrent.futures.Executor):
             self._open.discard(call)
             self._changed.notify_all()
 
+    def _is_idle(self) -> bool:
+        return not (self._open or self._to_cancel or self._settling or self._sending)
+
     def _is_over(self) -> bool:
-        return self._shut_down and not self._open and not self._to_cancel
+        return self._shut_down and self._is_idle()
 
     def _send(self) -> None:
         while True:
             with self._changed:
+                self._sending = False
+                self._changed.notify_all()
                 self._changed.wait_for(lambda: self._unsent or self._to_cancel or self._is_over())
                 if self._is_over():
                     break
                 unwanted = self._to_cancel.popleft().job_id if self._to_cancel else ""
                 calls = self._take_unsent()
+                self._sending = True
             if unwanted:
                 self._cancel(unwanted)
             if calls:
                 self._submit(calls)
-        atexit.unregister(self.shutdown)
+        if self._may_have_strays:
+            self._cancel(self._selection)
+        _UNFINISHED_POOLS.discard(self)
+        self._over.set()
 
     def _take_unsent(self) -> list[_Call]:
-        """Calls that need the store go apart, so that its absence fails no others."""
         calls: list[_Call] = []
         size = 0
         while self._unsent and len(calls) < _CALLS_IN_SUBMISSION and size < _BYTES_IN_SUBMISSION:
-            if calls and is_large(calls[0].data) != is_large(self._unsent[0].data):
+            if calls and not calls[0].can_go_with(self._unsent[0]):
                 break
             call = self._unsent.popleft()
             size += len(call.data)
@@ -174,71 +236,136 @@ class Executor(concurrent.futures.Executor):
         self._changed.notify_all()
         return calls
 
-    def _cancel(self, job_id: str) -> None:
+    def _cancel(self, jobs: str | Selection) -> None:
         try:
-            self._client.cancel(job_id)
+            self._client.cancel(jobs)
+        except NotFoundError:
+            pass
         except SquallError as error:
-            logging.getLogger("squall").warning("Job %s may run on: %s", job_id, error)
+            _LOG.warning("%s may run on: %s", jobs, error)
 
     def _submit(self, calls: list[_Call]) -> None:
+        def send(key: str) -> list[str]:
+            return self._jobs.submit([call.data for call in calls], calls[0].program, key)
+
+        def is_wanted() -> bool:
+            self._may_have_strays = True
+            return not all(call.future.done() for call in calls)
+
         try:
-            ids = self._jobs.submit([call.data for call in calls])
+            ids = _outages.outlast(send, is_wanted)
         except Exception as error:
             for call in calls:
-                _unless_cancelled(call.future.set_exception, error)
+                self._settle(call, Outcome(error=error))
             return
         for call, job_id in zip(calls, ids, strict=True):
             with self._changed:
                 call.data, call.job_id = b"", job_id
+                self._by_job[job_id] = call
                 ended = self._early.pop(job_id, None)
-                if not ended:
-                    self._by_job[job_id] = call
             if ended:
-                self._settle(call, ended)
+                self._on_ended(ended)
 
     def _collect(self, cursor: str) -> None:
+        recount_at = time.monotonic() + _RECOUNT_S
         try:
-            while self._sender.is_alive():
+            while not self._over.is_set():
                 # Jobs outlive an outage, however long.
                 with contextlib.suppress(UnavailableError, OverloadedError):
                     for page in self._client.follow(self._selection, cursor=cursor, brief=True):
                         cursor = page.cursor
                         for job in page.jobs:
                             self._on_ended(job)
-                        if not self._sender.is_alive():
+                        if self._over.is_set():
                             break
+                        if not page.jobs and time.monotonic() >= recount_at:
+                            self._recount()
+                            recount_at = time.monotonic() + _RECOUNT_S
         except Exception as error:
             with self._changed:
                 self._shut_down, self._broken = True, error
                 stranded = list(self._open)
+                self._may_have_strays |= bool(stranded)
                 self._changed.notify_all()
             for call in stranded:
-                _unless_cancelled(call.future.set_exception, error)
-        self._sender.join()
+                self._settle(call, Outcome(error=error))
+        self._over.wait()
         if self._owns_client:
             self._client.close()
 
+    def _recount(self) -> None:
+        """Finds the ends that `follow` does not give: of deleted jobs, and those put off."""
+        with self._changed:
+            awaited = set(self._by_job)
+        if not awaited:
+            return
+        counts = self._client.status(self._selection)
+        if counts.queued + counts.running >= len(awaited):
+            return
+        listed = self._client.results(self._selection, brief=True)
+        for job_id in awaited - {job.id for job in listed if job.state in _UNFINISHED}:
+            try:
+                job = self._client.job(job_id)
+            except NotFoundError:
+                gone = JobError(f"Job {job_id} was deleted before its answer was read.")
+                self._end(job_id, Outcome(error=gone))
+            else:
+                if job.state not in _UNFINISHED:
+                    self._on_ended(job)
+
     def _on_ended(self, job: Job) -> None:
         with self._changed:
-            call = self._by_job.pop(job.id, None)
-            if not call:
+            if job.id not in self._by_job:
                 self._early[job.id] = job
-        if call:
-            self._settle(call, job)
-
-    def _settle(self, call: _Call, job: Job) -> None:
+                return
         try:
-            value = self._jobs.value(job)
-        except BaseException as error:
-            _unless_cancelled(call.future.set_exception, error)
+            outcome = self._jobs.outcome(job)
+        except (UnavailableError, OverloadedError) as error:
+            _LOG.warning("The answer of job %s must wait. %s", job.id, error)
         else:
-            _unless_cancelled(call.future.set_result, value)
+            self._end(job.id, outcome)
+
+    def _end(self, job_id: str, outcome: Outcome) -> None:
+        with self._changed:
+            call = self._by_job.pop(job_id, None)
+        if call:
+            self._settle(call, outcome)
+
+    def _settle(self, call: _Call, outcome: Outcome) -> None:
+        with self._changed:
+            self._settling += 1
+        outlast_callbacks(functools.partial(_unless_cancelled, call.future), outcome)
+        with self._changed:
+            self._settling -= 1
+            self._changed.notify_all()
 
 
-def _unless_cancelled(settle: Callable[[_Value], None], outcome: _Value) -> None:
+def _unless_cancelled(future: Future[Any], outcome: Outcome) -> None:
     with contextlib.suppress(concurrent.futures.InvalidStateError):
-        settle(outcome)
+        if outcome.error is None:
+            future.set_result(outcome.value)
+        else:
+            future.set_exception(outcome.error)
+
+
+def _log_failure(future: Future[Any]) -> None:
+    if not future.cancelled() and future.exception() is not None:
+        _LOG.error("A call failed after the program's end.", exc_info=future.exception())
 
 
 def _call_each(function: Callable[..., _Value], calls: list[tuple[Any, ...]]) -> list[_Value]:
     return [function(*arguments) for arguments in calls]
+
+
+_UNFINISHED_POOLS: set[Executor] = set()
+
+
+def _before_exit() -> None:
+    for pool in list(_UNFINISHED_POOLS):
+        pool._finish_calls()
+
+
+# The first is the hook of concurrent.futures' own pools, and transfers need one of those. Hooks run
+# last to first, so ours is ahead of theirs. The second is for threads that outlive the main one.
+threading._register_atexit(_before_exit)  # type: ignore[attr-defined]
+atexit.register(_before_exit)

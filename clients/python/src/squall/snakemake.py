@@ -1,19 +1,56 @@
 """The commands of the Snakemake profile: submit SCRIPT, status ID and cancel ID..."""
 
+import contextlib
 import json
 import os
 import re
+import select
 import sys
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from . import _outages
 from .client import Client
-from .errors import OverloadedError, UnavailableError
+from .errors import NotFoundError, OverloadedError, UnavailableError
 from .replies import State
 from .requests import File, JobSpec
+
+# Snakemake kills a command that cancels after 2 s.
+_CANCEL_WAIT_S = 1
+_CANCELS_AT_ONCE = 16
+
+# A variable of a rule's shell, whose braces are doubled, or of Python.
+_READ = re.compile(r"""\$\{*(\w+)|(?:environ(?:\.get\(|\[)|getenv\()\s*["'](\w+)""")
+_SET = re.compile(r"(?<![\w$])(\w+)=(?![^\s;]*\$\{*\1\b)")
+_OF_A_JOB = re.compile(
+    r"PATH|HOME|USER|LOGNAME|LANG|TZ|TMPDIR|PWD|OLDPWD|SHELL|HOSTNAME|_|SQUALL_.*"
+)
+_INCLUDE = re.compile(r"""(?m)^\s*(?:include|script|snakefile):\s*["']([^"'{}]+)["']""")
+
+
+def _check_variables(script: str) -> None:
+    """A rule that took the default of a variable which is set here would build something else."""
+    passed = set(_SET.findall(script))
+    files = [Path(it) for it in re.findall(r"--snakefile '([^']+)'", script)]
+    for file in files:
+        text = re.sub(r"(?m)^\s*#.*", "", file.read_text(errors="replace"))
+        named = (Path(os.path.normpath(file.parent / it)) for it in _INCLUDE.findall(text))
+        files += [it for it in named if it not in files and it.is_file()]
+        own = {*passed, *_SET.findall(text)}
+        for in_shell, in_python in _READ.findall(text):
+            name = in_shell or in_python
+            is_given = name in (own if in_shell else passed) or _OF_A_JOB.fullmatch(name)
+            if name in os.environ and not is_given:
+                sys.exit(
+                    f"{file} reads {name}, which is set here but would not reach its jobs."
+                    f" Run snakemake with --envvars {name}, or unset it."
+                )
 
 
 def _submit(client: Client, script: Path) -> str:
     text = script.read_bytes()
+    _check_variables(text.decode(errors="replace"))
     properties = json.loads(re.findall(rb"(?m)^# properties = (.*)", text)[0])
     resources = properties.get("resources", {})
     job = JobSpec(
@@ -29,7 +66,46 @@ def _submit(client: Client, script: Path) -> str:
         timeout_s=60 * float(resources.get("runtime", 0)),
         use={"gpu": resources["gpu"]} if resources.get("gpu") else None,
     )
-    return client.submit(job, files=[File("job.sh", text, executable=True, as_is=True)])
+    files = [File("job.sh", text, executable=True, as_is=True)]
+
+    def send(key: str) -> str:
+        try:
+            return client.submit(job, key=key, files=files)
+        except KeyboardInterrupt:
+            # Snakemake will never hear of this job, and only a repeat tells its ID.
+            _detach(lambda: client.cancel(client.submit(job, key=key, files=files)), wait_s=0)
+            raise
+
+    # Snakemake would answer a failure with a second job, beside one that may have been saved.
+    return _outages.outlast(send)
+
+
+def _cancel(client: Client, job_ids: list[str]) -> None:
+    def cancel(job_id: str) -> None:
+        with contextlib.suppress(NotFoundError):
+            client.cancel(job_id)
+
+    # The oldest, which come first, have mostly ended.
+    with ThreadPoolExecutor(_CANCELS_AT_ONCE) as threads:
+        cancels = [threads.submit(cancel, job_id) for job_id in reversed(job_ids)]
+    for each in cancels:
+        each.result()
+
+
+def _detach(work: Callable[[], object], wait_s: float) -> None:
+    """Does the work in a process that outlives this one, and waits for it a while."""
+    ended, alive = os.pipe()
+    if os.fork() == 0:
+        try:
+            os.setsid()
+            os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+            work()
+        except BaseException as error:
+            print(f"squall: jobs may run on: {error}", file=sys.stderr, flush=True)
+        finally:
+            os._exit(0)
+    os.close(alive)
+    select.select([ended], [], [], wait_s)
 
 
 def _status(client: Client, job_id: str) -> str:
@@ -50,8 +126,7 @@ def _main() -> None:
             case ["status", job_id]:
                 print(_status(client, job_id))
             case ["cancel", *job_ids]:
-                for job_id in job_ids:
-                    client.cancel(job_id)
+                _detach(lambda: _cancel(client, job_ids), _CANCEL_WAIT_S)
             case _:
                 sys.exit(__doc__)
 

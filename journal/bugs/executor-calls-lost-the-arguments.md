@@ -1,0 +1,13 @@
+# An Executor's calls lost the script's arguments, and tested the default build
+
+Found by a model that tested the clients and connectors (connectors-2).
+
+**How it showed.** `gate.py --firmware candidate` parsed its arguments at the top. A process pool answered for the candidate, and the Executor for the default.
+
+**Cause.** The job emptied `sys.argv`, and then imported the script again.
+
+**Fix.** The archive carries `sys.argv`. Variables have the same trap, but their values may be tokens. So the archive lists only the names that are set and that the code quotes, and a call that looks one up in vain raises an error. A refusal at submission would have hit scripts that read a token only in their main part.
+
+**Test.** `test_a_call_has_the_scripts_arguments_and_misses_no_variable_in_silence`.
+
+**Cost.** The arguments are stored with the shipped code.
