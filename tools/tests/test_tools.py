@@ -19,7 +19,7 @@ from pathlib import Path
 from driver.processes import SQUALL
 
 from clusters import local_cluster
-from squall import Client, DeniedError, JobSpec, Selection
+from squall import Client, DeniedError, Job, JobSpec, Selection, State
 
 SNAKEFILE = """
 rule all:
@@ -63,7 +63,42 @@ class SbatchTest(unittest.TestCase):
             self.assertIn("cannot honour", client.logs(f"{sweep}:4"))
             self.assertEqual("2/3 2 quick\n", Path(name, "fw 02.out").read_text())
             self.assertEqual(f"{sweep}_2\n", Path(name, f"{sweep}_2.err").read_text())
-            self.assertEqual(f"0/3 2 quick\n{sweep}_0\n", client.logs(f"{sweep}:0"))
+            self.assertRegex(client.logs(f"{sweep}:0"), f"^0/3 2 quick\n{sweep}_0\n")
+
+    def test_no_directive_for_files_changes_a_verdict_or_hides_output(self) -> None:
+        chatter = "yes '# read and compared' | head -n 5000"
+        scripts = {
+            f"echo 1..1; echo not ok 1; {chatter}; echo 1..1; echo ok 1": False,
+            f"echo 1..2; echo ok 1; {chatter} >&2 & {chatter}; echo ok 2; wait": True,
+            "sleep 99 & echo 1..1; echo ok 1; trap '' TERM; kill 0": True,
+            "echo 1..1; echo ok 1; . ./all-tasks": False,
+            "echo 1..1; . ./one-task": True,
+        }
+        headers = ("", "-o shared.txt", "-o %j.out -e %j.err", "-e %j.err --open-mode=append")
+        with (
+            tempfile.TemporaryDirectory() as name,
+            local_cluster("--server-count=1", "--workers=1", "--slots=6") as cluster,
+            cluster.client() as client,
+        ):
+            Path(name, "all-tasks").write_text("unset SLURM_TASK_PID; srun -N 1 true || true")
+            Path(name, "one-task").write_text("srun -n 1 sh -c 'echo ok $SLURM_NTASKS'")
+            cases = "".join(f"{i}) {text} ;;\n" for i, text in enumerate(scripts))
+
+            def run(header: str, text: str, *options: str) -> list[Job]:
+                Path(name, "job").write_text(f"#!/bin/bash\n#SBATCH {header}\n{text}\n")
+                command = [str(SQUALL), "submit", f"--cluster={cluster.folder}", *options]
+                command += [f"--sbatch={name}/job", f"--cwd={name}"]
+                submitted = subprocess.check_output(command, text=True).strip()
+                client.wait(submitted)
+                return list(client.results(submitted))
+
+            for header in headers:
+                text = f"case $SLURM_ARRAY_TASK_ID in\n{cases}esac"
+                jobs = run(f"-a 0-4 -n 2 {header}", text, "--report=tap:-")
+                passed = [job.state is State.SUCCEEDED for job in jobs]
+                self.assertEqual(list(scripts.values()), passed, header)
+            (own,) = run("-o own.log", "echo FAIL; read -r line < own.log; [ $line = FAIL ]")
+            self.assertIs(State.SUCCEEDED, own.state)
 
 
 class Receiver(http.server.BaseHTTPRequestHandler):

@@ -55,7 +55,7 @@ public record Script(String name, String text, boolean isShell) {
     return script;
   }
 
-  static Script read(File file, boolean isShell) {
+  public static Script read(File file, boolean isShell) {
     return new Script(file.getPath(), file.getData().toString(ISO_8859_1), isShell);
   }
 
@@ -64,7 +64,12 @@ public record Script(String name, String text, boolean isShell) {
     return linesWith(word).findAny().isPresent();
   }
 
-  Stream<String> linesWith(String word) {
+  /** Its lines, without their comments. */
+  public Stream<String> code() {
+    return text.lines().map(line -> COMMENT.matcher(line).replaceFirst(""));
+  }
+
+  public Stream<String> linesWith(String word) {
     if (!text.contains(word)) {
       return Stream.empty();
     }
@@ -76,9 +81,7 @@ public record Script(String name, String text, boolean isShell) {
 
   /** Roughly: it takes no account of quotes. */
   Stream<String> statements() {
-    return text.lines()
-        .map(line -> COMMENT.matcher(line).replaceFirst(""))
-        .flatMap(Splitter.on(';').trimResults()::splitToStream);
+    return code().flatMap(Splitter.on(';').trimResults()::splitToStream);
   }
 
   /**

@@ -6,6 +6,7 @@ import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ import squall.api.SubmitSweepRequest;
 
 class SbatchTest {
   @AutoClose private final FakeCluster cluster = new FakeCluster();
+  private final Map<String, String> here = new HashMap<>();
   private final Path script;
 
   SbatchTest(@TempDir Path folder) throws IOException {
@@ -99,6 +101,7 @@ class SbatchTest {
         "--gres=gpu:1 --gpus=4",
         "--gres=gpu:a100:1,gpu:v100:1",
         "--constraint=gpu --gres=gpu:a100:1",
+        "--export=A=1,A=2",
         "--ntasks=8 --ntasks-per-node=4"
       })
   void directivesThatCannotBothBeHonouredAreRefused(String directives) throws IOException {
@@ -123,6 +126,77 @@ class SbatchTest {
   }
 
   @Test
+  void eachDirectiveSetsItsVariable() throws IOException {
+    submit("#SBATCH --ntasks-per-node=2 -G a100:3 --mem-per-cpu=1G -p long -D /x --export=D=a\\#b");
+
+    assertThat(cluster.received(SubmitRequest.class).getLast().getJobs(0).getEnvMap())
+        .containsAllEntriesOf(
+            Map.of(
+                "SLURM_NTASKS_PER_NODE", "2",
+                "SLURM_TASKS_PER_NODE", "2",
+                "SLURM_GPUS", "a100:3",
+                "SLURM_GPUS_ON_NODE", "3",
+                "SLURM_MEM_PER_CPU", "1024",
+                "SLURM_JOB_PARTITION", "long",
+                "SLURM_SUBMIT_DIR", Path.of("").toAbsolutePath().toString(),
+                "D", "a#b"));
+  }
+
+  @Test
+  void aScriptThatNeedsAnotherOfSlurmsVariablesIsRefused() throws IOException {
+    String loop = "#SBATCH --ntasks-per-core=2\nfor ((i = 0; i < SLURM_NTASKS_PER_CORE; i++))";
+    String ignore = "--sbatch-ignore=ntasks-per-core,gres";
+
+    assertThat(submit(loop, ignore).err()).contains("--env SLURM_NTASKS_PER_CORE=");
+    assertThat(submit(loop, ignore, "--env=SLURM_NTASKS_PER_CORE=2").exitCode()).isZero();
+    assertThat(submit("#SBATCH --gres=gpu\nseq $SLURM_GPUS_ON_NODE", ignore).exitCode())
+        .isNotZero();
+    assertThat(submit("echo $SLURM_JOB_ID $SLURM_JOB_PARTITION $SLURM_GPUS").exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "run ${FW:-stable}",
+        "export FW=$FW:more",
+        "if x; then\n  FW=a\nfi\nrun \"$FW\"",
+        "((FW > 4)) || exit 0",
+        "python3 -c 'import os; run(os.environ.get(\"FW\"))'",
+        ". \"$SLURM_SUBMIT_DIR\"/common",
+        "make test"
+      })
+  void aVariableThatIsSetHereAndReadThereIsNotDropped(String lines) throws IOException {
+    Files.writeString(script.resolveSibling("common"), "./inner.py");
+    Files.writeString(script.resolveSibling("inner.py"), "os.getenv('FW', 'stable')");
+    Files.writeString(script.resolveSibling("Makefile"), "FW ?= stable");
+    String cwd = "--cwd=" + script.getParent();
+
+    assertThat(submit(lines, cwd).exitCode()).isZero();
+    here.put("FW", "candidate");
+    assertThat(submit(lines, cwd).err()).contains("--env FW");
+    assertThat(submit("#SBATCH --export=ALL,A=1\n" + lines, cwd).err()).contains("--env FW");
+    assertThat(submit(lines, cwd, "--env=FW").exitCode()).isZero();
+    assertThat(submit("#SBATCH --export=NONE\n" + lines, cwd).exitCode()).isZero();
+    assertThat(submit("export FW=own # not $FW\n" + lines, cwd).exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/l/job-%j.out, grep FAIL /l/job-${SLURM_JOB_ID}.out, true",
+    "/l/%x.log, cp /l/*.log /keep, true",
+    "/l/all.txt, grep FAIL \"$DIR/all.txt\", true",
+    "/l/%j.out, $BIN/a.out, false",
+    "/l/job-%j.out, cat job-list.out $ID.out, false"
+  })
+  void aReportOnTheOutputIsRefusedIfTheScriptReadsItsOwnFile(
+      String pattern, String line, boolean reads) throws IOException {
+    String lines = "#SBATCH -o " + pattern + "\n" + line;
+
+    assertThat(submit(lines).exitCode()).isZero();
+    assertThat(submit(lines, "--report=tap:-").err().contains("tap:-")).isEqualTo(reads);
+  }
+
+  @Test
   void aPlainSubmissionOfSuchAScriptPointsToTheOption() throws IOException {
     Files.writeString(script, "#!/bin/sh\n#SBATCH -c 2\n");
 
@@ -133,6 +207,7 @@ class SbatchTest {
   private Desk.Run submit(String lines, String... more) throws IOException {
     Files.writeString(script, "#!/bin/sh\n" + lines);
     String[] start = {"submit", "--sbatch=" + script};
-    return cluster.desk().run(ObjectArrays.concat(start, more, String.class));
+    here.putAll(cluster.desk().environment());
+    return new Desk(here).run(ObjectArrays.concat(start, more, String.class));
   }
 }

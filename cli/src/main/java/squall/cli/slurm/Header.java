@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
 final class Header {
   private static final String MARK = "#SBATCH";
   private static final Pattern WORD =
-      Pattern.compile("#.*|(?:[^\\s\"'#]++|\"[^\"]*+\"|'[^']*+')++|\\S");
-  private static final Pattern QUOTED = Pattern.compile("\"([^\"]*+)\"|'([^']*+)'");
+      Pattern.compile("#.*|(?:\\\\.|[^\\s\"'#\\\\]++|\"[^\"]*+\"|'[^']*+')++|\\S");
+  private static final Pattern QUOTED = Pattern.compile("\"([^\"]*+)\"|'([^']*+)'|\\\\(.)");
   private static final Pattern OPTION = Pattern.compile("--([\\w-]++)(?:=(.*))?|-([a-zA-Z])(.+)?");
   private static final Map<String, String> LONG_NAMES =
       Splitter.on(' ')
@@ -34,6 +34,9 @@ final class Header {
   final List<String> refusals = new ArrayList<>();
 
   final List<String> warnings = new ArrayList<>();
+
+  /** The directives that it has, but that are to be ignored. */
+  final List<String> passedOver = new ArrayList<>();
 
   private final Collection<String> ignored;
 
@@ -54,6 +57,11 @@ final class Header {
     }
   }
 
+  /** Whether Slurm would pass on all of the submitter's variables. */
+  boolean exportsAll() {
+    return values.getOrDefault(Directive.EXPORT, "ALL").matches("(?i)(.*,)?ALL(,.*)?");
+  }
+
   private static String longName(String typed) {
     String name = LONG_NAMES.getOrDefault(typed, typed);
     return name.length() == 1 ? name : Directive.named(name).map(Directive::word).orElse(name);
@@ -64,7 +72,7 @@ final class Header {
     WORD.matcher(line.substring(MARK.length()))
         .results()
         .filter(word -> !word.group().startsWith("#"))
-        .forEach(word -> words.add(QUOTED.matcher(word.group()).replaceAll("$1$2")));
+        .forEach(word -> words.add(QUOTED.matcher(word.group()).replaceAll("$1$2$3")));
     while (!words.isEmpty()) {
       String word = words.remove();
       Matcher option = OPTION.matcher(word);
@@ -83,6 +91,7 @@ final class Header {
 
   private void add(String name, String value) {
     if (ignored.contains(name)) {
+      passedOver.add(name);
       return;
     }
     Optional<Directive> known = Directive.named(name).filter(it -> it.word().equals(name));

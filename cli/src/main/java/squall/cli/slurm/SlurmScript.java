@@ -1,5 +1,7 @@
 package squall.cli.slurm;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ListMultimap;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
@@ -8,28 +10,31 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 import squall.api.File;
 import squall.api.Files;
 import squall.api.JobSpec;
 import squall.api.Limits;
+import squall.api.ReportSource;
 import squall.api.Script;
 import squall.cli.CliException;
 import squall.cli.output.Text;
-import squall.core.model.IndexRanges;
 
 /** A script for sbatch, and the job that runs it unchanged. */
 public final class SlurmScript {
-  private static final List<String> OF_ARRAYS = List.of("ID", "COUNT", "MIN", "MAX", "STEP");
+  private static final Splitter WORDS = Splitter.on(CharMatcher.anyOf(" \t;&|<>()`=,"));
+  private static final CharMatcher QUOTES = CharMatcher.anyOf("\"'");
+  private static final Pattern ONE_TASK = Pattern.compile("\\s(-n ?|--ntasks[= ])1\\b");
 
   private final String name;
   private final ByteString data;
   private final Script script;
   private final Header header;
   private final Translation translation;
+
+  /** Its --chdir counts. A typed --cwd stands for the folder of the submission too. */
+  private final boolean changesFolder;
 
   SlurmScript(Path file, List<String> ignored, boolean hasCwd, String typedSlots)
       throws IOException {
@@ -43,7 +48,8 @@ public final class SlurmScript {
     script = Script.ofProgram(shipped(name, data));
     header = new Header(data.toStringUtf8(), ignored);
     translation = new Translation(header, hasCwd, typedSlots);
-    if (translation.tasks() > 1 && script.mentions("srun")) {
+    changesFolder = !hasCwd && header.values.containsKey(Directive.CHDIR);
+    if (translation.tasks() > 1 && !script.linesWith("srun").allMatch(ONE_TASK.asPredicate())) {
       header.refusals.add("--ntasks=%d: srun runs one task here".formatted(translation.tasks()));
     }
     if (!header.refusals.isEmpty()) {
@@ -81,35 +87,61 @@ public final class SlurmScript {
   /**
    * Has a job run the script, with its command as the arguments.
    *
+   * @param others the files that are shipped beside it
    * @param indexes of its array, if it is one
+   * @param here the submitter's variables
    */
-  public JobSpec wrap(JobSpec job, boolean isSweep, @Nullable String indexes) {
-    String jobName = job.getName().isEmpty() ? name : job.getName();
-    Map<String, String> env = new TreeMap<>();
-    env.put("SLURM_JOB_NAME", jobName);
-    env.put("SLURM_NTASKS", Long.toString(translation.tasks()));
-    env.put("SLURM_NPROCS", Long.toString(translation.tasks()));
-    env.put("SLURM_PROCID", "0");
-    if (job.getMemoryMib() > 0) {
-      env.put("SLURM_MEM_PER_NODE", Integer.toString(job.getMemoryMib()));
-    }
+  public JobSpec wrap(
+      JobSpec given,
+      Files others,
+      boolean isSweep,
+      @Nullable String indexes,
+      Map<String, String> here)
+      throws IOException {
+    JobSpec job = given.getName().isEmpty() ? given.toBuilder().setName(name).build() : given;
+    List<Script> scripts = Helpers.of(script, others.getFilesList(), job.getCwd());
+    var variables = new SlurmVariables(header, ReadVariables.in(scripts), job, translation.tasks());
     if (isSweep) {
-      env.put("SLURM_ARRAY_TASK_ID", "{index}");
+      variables.setSweep(indexes);
     }
-    if (indexes != null) {
-      addRange(indexes, env);
+    String start = ". \"$SQUALL_JOB_DIR/.slurm/job.sh\"; ";
+    if (changesFolder) {
+      variables.setSubmitDir();
+      start += variables.isRead("SLURM_SUBMIT_DIR") ? "need_submit_dir; " : "";
     }
-    env.putAll(job.getEnvMap());
-    OF_ARRAYS.forEach(ending -> requireIfUsed("SLURM_ARRAY_TASK_" + ending, env));
-    String start = ". \"$SQUALL_JOB_DIR/.slurm/job.sh\"; run " + translation.streams() + " \"$@\"";
+    start += "run %s %s \"$@\"".formatted(wayToFiles(job, scripts), translation.streams());
+    String standIns = resource("job.sh").concat(resource("srun.sh")).toStringUtf8();
     return job.toBuilder()
-        .setName(jobName)
         .clearEnv()
-        .putAllEnv(env)
+        .putAllEnv(variables.checked(job, standIns, here))
         .clearCommand()
         .addAllCommand(List.of("sh", "-c", start, "sbatch", "./" + name))
         .addAllCommand(job.getCommandList())
         .build();
+  }
+
+  /** A copy lags a moment, so nothing may depend on its being whole while the script runs. */
+  private String wayToFiles(JobSpec job, List<Script> scripts) {
+    if (translation.written.isEmpty()) {
+      return "copy";
+    }
+    boolean readsFiles =
+        scripts.stream()
+            .flatMap(Script::code)
+            .flatMap(line -> WORDS.splitToStream(QUOTES.removeFrom(line)))
+            .anyMatch(
+                word ->
+                    translation.written.stream().anyMatch(it -> SlurmValues.mayNameFile(word, it)));
+    boolean saves =
+        !job.getCheckpointSignal().isEmpty()
+            || scripts.stream().anyMatch(it -> it.mentions("SQUALL_CHECKPOINT"));
+    if ((readsFiles || saves) && job.getReportsList().contains(ReportSource.OUTPUT)) {
+      throw CliException.usage(
+          "%s has --output or --error and %s, so --report tap:- could miss a failed case. Have it"
+              + " write the report to a file, or add --sbatch-ignore output,error.",
+          name, readsFiles ? "seems to read that file" : "saves checkpoints");
+    }
+    return readsFiles ? "redirect" : "copy";
   }
 
   private static File shipped(String path, ByteString data) {
@@ -119,24 +151,5 @@ public final class SlurmScript {
   private static ByteString resource(String name) throws IOException {
     return ByteString.copyFrom(
         Resources.toByteArray(Resources.getResource(SlurmScript.class, name)));
-  }
-
-  private static void addRange(String indexes, Map<String, String> env) {
-    RoaringBitmap all = IndexRanges.parse(indexes);
-    env.put("SLURM_ARRAY_TASK_COUNT", Long.toString(all.getLongCardinality()));
-    env.put("SLURM_ARRAY_TASK_MIN", Integer.toString(all.first()));
-    env.put("SLURM_ARRAY_TASK_MAX", Integer.toString(all.last()));
-    boolean steps = indexes.matches("\\d++-\\d++:\\d++");
-    env.put("SLURM_ARRAY_TASK_STEP", steps ? indexes.substring(indexes.indexOf(':') + 1) : "1");
-  }
-
-  /** A script that gives the variable a default, or tests for it, expects to do without. */
-  private void requireIfUsed(String variable, Map<String, String> env) {
-    Pattern optional = Pattern.compile("\\{V:?[-=+]|-[znv] \"?\\$?\\{?V".replace("V", variable));
-    if (!env.containsKey(variable)
-        && script.mentions(variable)
-        && !optional.matcher(script.text()).find()) {
-      throw CliException.usage("%s uses %s, so it needs --array.", name, variable);
-    }
   }
 }

@@ -6,6 +6,7 @@ import static squall.cli.slurm.SlurmValues.match;
 import com.google.common.base.Splitter;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +26,9 @@ final class Translation {
       List.of(Directive.NTASKS_PER_NODE, Directive.NTASKS, Directive.CPUS_PER_TASK);
 
   final ListMultimap<String, String> options = LinkedListMultimap.create();
+
+  /** The patterns of the files that the script's streams are written to. */
+  final List<String> written = new ArrayList<>();
 
   private final Header header;
   private final boolean sharesFolder;
@@ -50,7 +54,7 @@ final class Translation {
     return tasks;
   }
 
-  /** The first arguments of "run" in job.sh, as the shell's words. */
+  /** The mode and the files for "run" in job.sh, as the shell's words. */
   String streams() {
     return String.join(" ", openMode, output, error == null ? output : error);
   }
@@ -158,7 +162,12 @@ final class Translation {
     if (variable.equalsIgnoreCase("ALL")) {
       header.warnings.add("in spite of --export=ALL, only variables that are named are passed on.");
     } else if (!variable.matches("(?i)NONE|NIL")) {
-      options.put("--env", variable);
+      int value = variable.indexOf('=') + 1;
+      if (value == 0) {
+        options.put("--env", variable);
+      } else {
+        need("--env", variable.substring(0, value), variable.substring(value));
+      }
     }
   }
 
@@ -176,8 +185,13 @@ final class Translation {
 
   /** A file in a fresh folder would go with that folder, so the store keeps the output instead. */
   private String file(String pattern) {
+    if (pattern.matches("/dev/(null|stdout|stderr)")) {
+      return pattern.endsWith("null") ? pattern : NO_FILE;
+    }
     if (sharesFolder || pattern.startsWith("/")) {
-      return SlurmValues.fileWord(pattern);
+      String word = SlurmValues.fileWord(pattern);
+      written.add(pattern);
+      return word;
     }
     options.put("--keep-log", "always");
     header.warnings.add(

@@ -93,8 +93,9 @@ final class SubmitCommand implements Callable<Integer> {
             .addAllInputs(inputs.draft())
             .build();
     if (script.isPresent()) {
+      spec =
+          script.get().wrap(spec, shipped, sweep.isChosen(), sweep.array(), terminal.environment());
       shipped = script.get().addTo(shipped);
-      spec = script.get().wrap(spec, sweep.isChosen(), sweep.array());
       script.get().warnings().forEach(terminal::warn);
     }
     try (Plan plan = sweep.plan(terminal, spec, job.columns(), shipped)) {
