@@ -46,7 +46,9 @@ class HttpTest(ClusterCase):
         lease = self.lease()
         self.assertEqual(["echo", "é 漢 \U0001f600", ""], lease["command"])
         self.assertEqual((1, 20_000), (lease["epoch"], int(lease["ttlMs"])))
-        self.assertEqual({}, self.expect(self.report(lease, "complete", output="é\0\x1b\n")))
+        self.assertEqual(
+            {}, self.expect(self.report(lease, "complete", exitCode=0, output="é\0\x1b\n"))
+        )
         self.expect(self.report(lease, "complete", exitCode=3, output="second"))
         job = self.expect(self.user.settle(f"/v1/jobs/{job_id}/cancel", {}))
         self.assertEqual(("succeeded", "é\0\x1b\n"), (state_of(job), job["result"]["output"]))
@@ -68,10 +70,13 @@ class HttpTest(ClusterCase):
     def test_an_epoch_that_was_never_granted_is_refused(self) -> None:
         job_id = self.submit()
         for epoch in (0, 1):
-            self.expect(self.report({"jobId": job_id, "epoch": epoch}, "complete"), 400, 409)
+            self.expect(
+                self.report({"jobId": job_id, "epoch": epoch}, "complete", exitCode=0), 400, 409
+            )
         self.lease()
         for epoch, verb in itertools.product((0, 2, 2**32 + 1, -1), ("complete", "release")):
-            self.expect(self.report({"jobId": job_id, "epoch": epoch}, verb), 400, 409)
+            stale = {"jobId": job_id, "epoch": epoch}
+            self.expect(self.report(stale, verb, exitCode=0), 400, 409)
         self.assertEqual([job_id], self.lost({"jobId": job_id, "epoch": 2}))
         self.assertEqual("running", state_of(self.read(job_id)))
 
@@ -94,7 +99,7 @@ class HttpTest(ClusterCase):
 
     def test_long_output_keeps_its_tail_or_is_refused(self) -> None:
         job_id = self.submit()
-        call = self.report(self.lease(), "complete", output="漢" * 100_000 + "end")
+        call = self.report(self.lease(), "complete", exitCode=0, output="漢" * 100_000 + "end")
         self.expect(call, 200, 400, 413)
         if call.ok:
             self.assertRegex(self.read(job_id)["result"]["output"], "^漢{20000,}end$")
@@ -165,7 +170,7 @@ class HttpTest(ClusterCase):
                 lease = {"jobId": job_id, "epoch": 1}
                 self.expect(self.user.call(f"/v1/jobs/{job_id}"), 404)
                 self.expect(self.user.call(f"/v1/jobs/{job_id}/cancel", {}), 404)
-                self.expect(self.report(lease, "complete"), 404)
+                self.expect(self.report(lease, "complete", exitCode=0), 404)
                 self.expect(self.report(lease, "release"), 404)
                 self.expect(self.report(lease, "checkpoint", sequence=1), 404)
 

@@ -68,10 +68,10 @@ class ThreeReplicasTest(CallCase):
         for lease in self.lost_leases:
             self.assertEqual([lease["jobId"]], self.lost(lease))
             self.expect(self.report(lease, "checkpoint", sequence=1, data="YQ=="), 404, 409)
-            self.expect(self.report(lease, "complete", output="lost"), 404, 409)
+            self.expect(self.report(lease, "complete", exitCode=0, output="lost"), 404, 409)
         for lease in leases:
             self.assertEqual(1, lease["attempt"])
-            self.expect(self.report(lease, "complete"))
+            self.expect(self.report(lease, "complete", exitCode=0))
         self.assertEqual(self.old_ids | new_ids, self.followed())
         self.lost_ids |= new_ids
         self.lost_leases += leases

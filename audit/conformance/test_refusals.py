@@ -73,7 +73,7 @@ class BacklogTest(RefusalCase):
         self.assertEqual(3, self.cluster.squall("submit", "--array", "1-500", "--", "x").returncode)
 
         for lease in self.take(300):
-            self.expect(self.report(lease, "complete"))
+            self.expect(self.report(lease, "complete", exitCode=0))
         self.assertTrue(eventually(lambda: self.user.call("/v1/jobs", submission("more")).ok, 20))
 
 
@@ -146,7 +146,7 @@ class FullDiskTest(RefusalCase):
         repeat = self.user.settle("/v1/jobs", self.calls[0].request)
         self.assertEqual(self.calls[0].reply, self.expect(repeat))
         for lease in leases:
-            self.expect(self.report(lease, "complete", output="ended on a short disk"))
+            self.expect(self.report(lease, "complete", exitCode=0, output="ended on a short disk"))
         self.free_and_resume()
 
         for disks in (self.cluster.disks[:1], self.cluster.disks):

@@ -45,7 +45,8 @@ final class Examples {
       case "SaveCheckpoint" -> List.of("{" + HOLDER + ",'sequence':1}");
       case "Complete" ->
           List.of(
-              "{" + HOLDER + ",'data':{'a':1}}", "{" + HOLDER + ",'exitCode':1,'output':'error'}");
+              "{" + HOLDER + ",'exitCode':0,'data':{'a':1}}",
+              "{" + HOLDER + ",'exitCode':1,'output':'error'}");
       case "Work" ->
           List.of(
               "{'hello':{'protocol':1,'worker':'w','slots':2},'offer':{'slots':3},'status':{'busySlots':1},"
@@ -53,7 +54,7 @@ final class Examples {
                       + REF
                       + "]},'reports':[{'complete':{"
                       + HOLDER
-                      + ",'data':{}}}]}"));
+                      + ",'exitCode':0,'data':{}}}]}"));
       case "SetFleet" -> List.of("{'drain':{'machine':'m'}}");
       case "GetFleet" -> List.of("{'machines':10}");
       case "GetGroup" -> List.of("{'name':'spot'}");

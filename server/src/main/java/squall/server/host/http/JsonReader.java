@@ -21,10 +21,9 @@ import com.google.protobuf.Value;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import squall.api.CompleteRequest;
 import squall.api.ResultData;
 import squall.server.call.Refusal;
 import squall.server.call.UnparsedJobs;
@@ -48,13 +47,9 @@ final class JsonReader {
   private static final Map<Descriptor, Map<String, FieldDescriptor>> FIELDS =
       new ConcurrentHashMap<>();
 
-  /** A request, and those of its own fields that were given as null, which leaves them unset. */
-  record Parsed(Message request, Set<FieldDescriptor> nulls) {}
-
   private final JsonParser json;
   private final WireBuffer wire;
   private final boolean exactText;
-  private final Set<FieldDescriptor> nulls = new HashSet<>();
   private int depth;
   private int values;
 
@@ -69,14 +64,14 @@ final class JsonReader {
    *
    * @param exactText whether to refuse text that UTF-8 cannot hold
    */
-  static Parsed read(Message prototype, byte[] body, boolean exactText) {
+  static Message read(Message prototype, byte[] body, boolean exactText) {
     if (!Utf8.isWellFormed(body)) {
       throw INVALID.because("The body is not JSON in UTF-8.");
     }
     try (JsonParser json = STRICT.createParser(body)) {
       JsonReader reader = new JsonReader(json, body.length, exactText);
       reader.request(prototype.getDescriptorForType());
-      return new Parsed(UnparsedJobs.parseRequest(prototype, reader.wire.finish()), reader.nulls);
+      return UnparsedJobs.parseRequest(prototype, reader.wire.finish());
     } catch (IOException e) {
       throw JsonRequests.invalid(
           "The body is not valid JSON",
@@ -130,6 +125,7 @@ final class JsonReader {
     require(JsonToken.START_OBJECT, "an object");
     Map<String, FieldDescriptor> known = FIELDS.computeIfAbsent(type, JsonReader::byName);
     BitSet given = new BitSet();
+    boolean lacksVerdict = type.equals(CompleteRequest.getDescriptor());
     for (String name; (name = json.nextFieldName()) != null; ) {
       FieldDescriptor field = known.get(name);
       if (field == null) {
@@ -137,11 +133,23 @@ final class JsonReader {
       }
       if (next() != JsonToken.VALUE_NULL) {
         giveOnce(field, given);
+        lacksVerdict = lacksVerdict && !isVerdict(field);
         field(field);
-      } else if (depth == 1) {
-        nulls.add(field);
       }
     }
+    if (lacksVerdict) {
+      throw JsonRequests.invalid(
+          "The result is not valid",
+          "it does not say whether the job passed, so nothing was recorded. Give its `exitCode`,"
+              + " even 0, or an `outcome` such as OUTCOME_TIMEOUT.");
+    }
+  }
+
+  /** Once parsed, a missing exit code is a 0, and so a pass. */
+  private boolean isVerdict(FieldDescriptor field) throws IOException {
+    return field.getNumber() == CompleteRequest.EXIT_CODE_FIELD_NUMBER
+        || (field.getNumber() == CompleteRequest.OUTCOME_FIELD_NUMBER
+            && !json.getText().matches("OUTCOME_UNSPECIFIED|-?0[0.]*"));
   }
 
   private static void giveOnce(FieldDescriptor field, BitSet given) {

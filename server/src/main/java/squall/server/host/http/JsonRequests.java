@@ -15,15 +15,12 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import squall.api.CompleteRequest;
-import squall.api.Outcome;
 import squall.server.call.Refusal;
 
 /** Builds a request from a call's body or query, and its path. The Content-Type is ignored. */
 final class JsonRequests {
   private static final int MAX_CAUSE_CHARS = 300;
   private static final Pattern NO_FIELDS = Pattern.compile("\\s*+(\\{\\s*+}\\s*+)?");
-  private static final FieldDescriptor EXIT_CODE =
-      CompleteRequest.getDescriptor().findFieldByNumber(CompleteRequest.EXIT_CODE_FIELD_NUMBER);
 
   /**
    * What a request says outside its body, still escaped.
@@ -71,17 +68,7 @@ final class JsonRequests {
 
   private static Message read(Message prototype, byte[] json) {
     // A job's result is worth more than a stray character in its output.
-    var parsed = JsonReader.read(prototype, json, !(prototype instanceof CompleteRequest));
-    // Protobuf's printers leave out a 0. A null is how a harness says that there was no exit.
-    if (parsed.request() instanceof CompleteRequest result
-        && result.getOutcome() == Outcome.OUTCOME_UNSPECIFIED
-        && parsed.nulls().contains(EXIT_CODE)) {
-      throw invalid(
-          "`exitCode` is not valid",
-          "null does not say whether the job passed, so nothing was recorded. Give its exit code,"
-              + " or an `outcome` such as OUTCOME_TIMEOUT.");
-    }
-    return parsed.request();
+    return JsonReader.read(prototype, json, !(prototype instanceof CompleteRequest));
   }
 
   private static void setFromPath(Message.Builder request, String name, String value) {

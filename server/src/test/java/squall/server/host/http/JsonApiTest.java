@@ -97,7 +97,7 @@ class JsonApiTest {
   @Test
   void aResultKeepsItsWideIntegersAndIsNotRefusedForItsOutput() {
     String data = "{\"seed\": 9007199254740993, \"loss\": 0.1, \"steps\": 7}";
-    String body = "{\"output\": \"\\udc80\", \"data\": " + data + "}";
+    String body = "{\"exitCode\": 0, \"output\": \"\\udc80\", \"data\": " + data + "}";
 
     assertReply(server.post(WORKER, "/v1/jobs/j1/complete", body), 200, "{}");
     assertThat(server.results.getFirst().getData().getFieldsMap())
@@ -109,6 +109,9 @@ class JsonApiTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "{\"epoch\": 1, \"output\": \"killed\"}",
+        "{\"outcome\": \"OUTCOME_UNSPECIFIED\"}",
+        "{\"data\": {\"exitCode\": 0}}",
         "{\"exitCode\": null}",
         "{\"data\": {\"a\": [1]}, \"exit_code\": null, \"outcome\": null}",
         "{\"exitCode\": \"\"}",
@@ -124,9 +127,9 @@ class JsonApiTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "{\"epoch\": 1}",
+        "{\"outcome\": \"OUTCOME_SUCCEEDED\"}",
         "{\"exitCode\": 0, \"output\": null, \"outcome\": null}",
-        "{\"data\": {\"exitCode\": null}}",
+        "{\"exit_code\": 0, \"data\": {\"exitCode\": null}}",
         "{\"exitCode\": null, \"outcome\": \"OUTCOME_TIMEOUT\"}"
       })
   void aResultThatSaysHowItEndedMayHaveNulls(String body) {
