@@ -108,6 +108,24 @@ class WithoutClusterTest(unittest.TestCase):
             with self.subTest(text), self.assertRaisesRegex(ValueError, "look like rows"):
                 self.client.sweep(JOB, rows=rows)
 
+    def test_a_quote_that_takes_short_rows_is_refused(self) -> None:
+        for text, restval in [
+            ('test,note\nboot,"2.5 inch\ncrc\nusb\n', ""),
+            ('test,note\nboot,"2.5 inch\ncrc', None),
+            ('test,note,fw\nboot,"2.5 inch\ncrc\nusb,3.5"\nnet,,1\n', ""),
+        ]:
+            rows = csv.DictReader(io.StringIO(text), restval=restval)
+            with self.subTest(text), self.assertRaisesRegex(ValueError, "look like rows"):
+                self.client.sweep(JOB, rows=rows)
+        rows = csv.DictReader(io.StringIO('test,note\nboot,"slow\nand loud"\n'), strict=True)
+        self.assertEqual(1, len(list(_rows.checked(JOB, rows))))
+
+    def test_the_first_test_of_a_list_is_not_taken_for_its_header(self) -> None:
+        with self.assertRaisesRegex(ValueError, "header or its first job"):
+            self.client.sweep(JOB, rows=csv.DictReader(io.StringIO("crc\nboot\n")))
+        named = csv.DictReader(io.StringIO("crc\nboot\n"), fieldnames=["test"])
+        self.assertEqual(2, len(list(_rows.checked(JOB, named))))
+
     def test_other_values_of_several_lines_are_taken(self) -> None:
         rows = csv.DictReader(io.StringIO('test,note,fw\nboot,"slow,\nand loud",1\n'))
         expected = [{"test": "boot", "note": "slow,\nand loud", "fw": "1"}]

@@ -22,6 +22,16 @@ def check(job: JobSpec, files: Collection[File], columns: Collection[str]) -> No
         raise ValueError(f"{problem} Nothing was submitted.")
 
 
+def check_list(job: JobSpec, files: Collection[File], header: str) -> None:
+    """Lists seldom have a header, and a test that is taken for one never runs."""
+    if not _Uses(job, files).has(header):
+        raise ValueError(
+            f"Nothing shows whether {header!r} is the file's header or its first job. Give the"
+            " reader fieldnames if it is a job. If it is the header, name it in the job, or pass"
+            " list(reader). Nothing was submitted."
+        )
+
+
 def check_axes(job: JobSpec, files: Collection[File], axes: Collection[str]) -> None:
     """An axis that is not used, beside a name that is no axis, is taken for a misspelling."""
     uses = _Uses(job, files)

@@ -21,12 +21,17 @@ _BYTES_IN_CALL = 512 << 10
 
 def checked(job: JobSpec, rows: Iterable[Row], files: Collection[File] = ()) -> Iterator[Row]:
     """A caller's rows, without the lines of separators that a spreadsheet saves for empty ones."""
+    lone_header = None
     if isinstance(rows, csv.DictReader):
+        names = rows.fieldnames or []
+        lone_header = names[0] if len(names) == 1 and rows.line_num else None
         rows = _of_csv(rows)
     for count, row in enumerate(rows):
         if count == 0:
             _header.check(job, files, [str(column) for column in row if column is not None])
         yield row
+    if lone_header is not None:
+        _header.check_list(job, files, lone_header)
 
 
 def _of_csv(reader: "csv.DictReader[str]") -> Iterator[Row]:
@@ -35,21 +40,28 @@ def _of_csv(reader: "csv.DictReader[str]") -> Iterator[Row]:
         raise ValueError(f"The header {names} has a name twice. Nothing was submitted.")
     delimiter = reader.reader.dialect.delimiter
 
-    def check_quotes(cells: Iterable[object]) -> None:
+    # A reader that fills in missing cells takes any line for a row.
+    delimiters_in_row = len(names) - 1 if reader.restval is None else 0
+
+    def check_quotes(cells: Iterable[object], delimiters: int) -> None:
         """A quote that is left open, or two ditto marks, make one value of the rows between."""
         lines = re.split(r"[\r\n]", delimiter.join(map(str, cells)))
-        if sum(line.count(delimiter) >= len(names) - 1 for line in lines) > 1:
+        if sum(line.count(delimiter) >= delimiters for line in lines) > 1:
             raise ValueError(
                 f"A quote makes one row of the lines from {lines[0][:60]!r} to line"
                 f" {reader.reader.line_num}, though they look like rows. Mend the file, or pass"
                 " list(reader) if that is one row. Nothing was submitted."
             )
 
-    check_quotes(names)
+    check_quotes(names, len(names) - 1)
+    row: Row = {}
     for row in reader:
-        check_quotes(row.values())
+        check_quotes(row.values(), delimiters_in_row)
         if len(row) == 1 or "".join(map(str, row.values())).strip():
             yield row
+    if not reader.reader.dialect.strict:
+        # It ends an open quote at the end of the file, and nothing shows that it did.
+        check_quotes([cell for cell in row.values() if cell is not None][-1:], 0)
 
 
 def spool(rows: Iterable[Row], file: IO[bytes], past: PastRuns | None = None) -> Json:

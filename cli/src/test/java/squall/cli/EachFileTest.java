@@ -98,7 +98,7 @@ class EachFileTest {
 
   @Test
   void valuesKeepTheirSpacesQuotesAndLines() {
-    submit("a,b\n x ,\"say \"\"hi\"\"\nbye\"\n".getBytes(UTF_8), List.of());
+    submit("a,b\n x ,\"say \"\"hi\"\"\nbye\"\n".getBytes(UTF_8), List.of("--header"));
     assertThat(staged()).containsExactly(List.of(" x ", "say \"hi\"\nbye"));
   }
 
@@ -116,7 +116,9 @@ class EachFileTest {
   void rowsThatMayBeJobsGetAWarning() {
     String rows = "boot,1.5\nuart,20\n";
     assertThat(submit(("test,t\n" + rows).getBytes(UTF_8), List.of()).err()).isEmpty();
-    assertThat(submit(("test,t\nname,ms\n" + rows + "sum,21.5").getBytes(UTF_8), List.of()).err())
+    assertThat(
+            submit(("test,t\nname,ms\n" + rows + "sum,21.5").getBytes(UTF_8), List.of("--header"))
+                .err())
         .contains("line 2 looks like units", "line 5 looks like a spreadsheet's totals");
   }
 
@@ -224,14 +226,24 @@ class EachFileTest {
   }
 
   @Test
-  void headerThatNothingSpeaksForIsNamed() {
-    assertThat(dryRun("boot/usb", "-- sim").err())
-        .contains("line 1 (boot) is taken for the header");
+  void aValueThatAShellWouldReadAsSyntaxIsRefusedByItsLine() {
+    assertThat(dryRun("test/boot/bug #4711", "-- sh -c run\t{test}").err())
+        .contains("line 3:", "$SQUALL_PARAM_TEST");
+    assertThat(dryRun("test/boot/bug #4711", "-- sh -c {test}").out()).contains("2 jobs");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"crc/boot/usb", "crc,slow/boot,fast/usb,loud", "crc,auto/boot,1/usb,2"})
+  void firstLineThatMayBeAJobIsNotDroppedUnlessItIsCalledTheHeader(String file) {
+    Desk.Run run = dryRun(file, "-- sim");
+    assertThat(run.exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(run.err()).contains("line 1:", "--header", "--columns");
+    assertThat(dryRun(file, "--header -- sim").out()).contains("2 jobs");
   }
 
   @Test
   void straySpacesAndErrorCellsAreNamedOnce() {
-    assertThat(submit("a,b\nx,1\ny ,#N/A\nz ,2\n".getBytes(UTF_8), List.of()).err())
+    assertThat(submit("a,b\nx,1\ny ,#N/A\nz ,2\n".getBytes(UTF_8), List.of("--header")).err())
         .containsOnlyOnce("a space before or after")
         .contains("line 3 has a space", "line 3 has a spreadsheet's error, #N/A");
   }

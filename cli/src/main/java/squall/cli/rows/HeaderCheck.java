@@ -1,10 +1,8 @@
 package squall.cli.rows;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import squall.api.Columns;
 import squall.cli.output.Text;
 
 /** Makes sure that a table's first line names its columns, and is not a title or a first job. */
@@ -15,14 +13,17 @@ record HeaderCheck(Line header, List<Line> below, Mentions mentions) {
           "(?s).*\\s[vV]?[0-9][-0-9.]*(\\s.*)?|\\S*(/\\S+/|::)\\S*|\\S+\\.[a-z]{1,4}|(#"
               + " |//|\\[).*");
 
+  private static final Pattern IN_PLACE_OF_A_NUMBER =
+      Pattern.compile("(?i)\\P{L}.*|v\\d.*|all|any|auto|default|latest|n/?a|none|null|random|tbd");
+
   private static final String REMEDIES =
       "Pass over a title with --skip-lines N, name the columns of a file with no header with"
-          + " --columns, or add --as-is if this is the header.";
+          + " --columns, or add --header if this is the header.";
 
-  /** Refuses a header that is probably none, and gives a warning if nothing speaks for it. */
-  Optional<String> run() {
+  /** Refuses a header unless something speaks for it, since it would be no job. */
+  void run() {
     if (mentions.includeAny(header.cells())) {
-      return Optional.empty();
+      return;
     }
     for (Line line : below) {
       if (mentions.includeAny(line.cells())) {
@@ -50,13 +51,14 @@ record HeaderCheck(Line header, List<Line> below, Mentions mentions) {
           names,
           REMEDIES);
     }
-    return IntStream.range(0, header.cells().size()).anyMatch(this::headsNumbers)
-        ? Optional.empty()
-        : Optional.of(
-            ("line %d (%s) is taken for the header, so it is no job. The command names none of its"
-                    + " columns, which jobs get as variables such as %s. %s")
-                .formatted(
-                    header.number(), names, Columns.variable(header.cells().getFirst()), REMEDIES));
+    if (IntStream.range(0, header.cells().size()).noneMatch(this::headsNumbers)) {
+      throw new BadRow(
+          header.number(),
+          "Nothing shows whether '%s' is a header or a first job, as the command names none of its"
+              + " columns. %s",
+          names,
+          REMEDIES);
+    }
   }
 
   /** A value that is like one below it but for its digits is as much a job's as that one. */
@@ -67,7 +69,8 @@ record HeaderCheck(Line header, List<Line> below, Mentions mentions) {
   }
 
   private boolean headsNumbers(int column) {
-    return below.stream().allMatch(line -> OddRows.isNumber(line.cells().get(column)));
+    return !IN_PLACE_OF_A_NUMBER.matcher(header.cells().get(column)).matches()
+        && below.stream().allMatch(line -> OddRows.isNumber(line.cells().get(column)));
   }
 
   private static String shape(String value) {

@@ -121,8 +121,8 @@ public final class RowFile {
         throw new IllegalArgumentException(
             "There are no rows. The first line names the columns, and each other is a job.");
       }
-      if (doubts && options.columns().isEmpty()) {
-        new HeaderCheck(header, odd.sample(), mentions).run().ifPresent(terminal::warn);
+      if (doubts && options.columns().isEmpty() && !options.hasHeader()) {
+        new HeaderCheck(header, odd.sample(), mentions).run();
       }
       if (doubts) {
         odd.finish().forEach(terminal::warn);

@@ -53,6 +53,12 @@ public final class RowFileOptions {
       description = "The names of its columns, if it has no header.")
   private List<String> columns = new ArrayList<>();
 
+  @Option(
+      names = "--header",
+      order = 24,
+      description = "Its first line is the header, though the command names none of its columns.")
+  private boolean header;
+
   /**
    * Gets a sound file past the checks for stray lines; there is no gain to measure. Off, since a
    * title or a total would run as a test. Use it once you have read the line that was refused. See
@@ -60,7 +66,7 @@ public final class RowFileOptions {
    */
   @Option(
       names = "--as-is",
-      order = 24,
+      order = 25,
       description =
           "Take every line as it is, even one that looks like a title, a comment or a total.")
   private boolean asIs;
@@ -78,7 +84,15 @@ public final class RowFileOptions {
 
   /** Empty if the file has a header. */
   List<String> columns() {
+    if (header && !columns.isEmpty()) {
+      throw CliException.usage("--columns is for a file with no header, so leave out --header.");
+    }
     return columns;
+  }
+
+  /** Whether the user vouches for it. */
+  boolean hasHeader() {
+    return header;
   }
 
   boolean asIs() {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import squall.api.Columns;
 import squall.api.Durations;
+import squall.api.InlineCode;
 import squall.api.RowSetting;
 import squall.api.SettingColumns;
 import squall.api.SubmitSweepRequestOrBuilder;
@@ -21,7 +22,8 @@ final class RowChecks {
     Columns.check(columns);
     return durations("--timeout", sweep.getJob().getTimeoutColumn(), columns)
         .andThen(durations("--estimate", sweep.getOptions().getEstimateColumn(), columns))
-        .andThen(settings(sweep.getOptions(), columns));
+        .andThen(settings(sweep.getOptions(), columns))
+        .andThen(new InlineCode(sweep.getJob().getCommandList(), columns)::checkRow);
   }
 
   private static Consumer<List<String>> settings(SweepOptions options, List<String> columns) {

@@ -12,6 +12,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import squall.api.Axis;
 import squall.api.Files;
+import squall.api.InlineCode;
 import squall.api.JobSpec;
 import squall.api.RowSetting;
 import squall.api.SubmitSweepRequest;
@@ -145,6 +146,8 @@ final class SweepChoice {
     List<Axis> axes = Axes.parse(product, rowFile, terminal);
     request.setJob(withExactColumn(job, axes.stream().map(Axis::getName).toList()));
     Plan.Product all = new Plan.Product(request.clone().addAllProduct(axes).build());
+    InlineCode code = new InlineCode(job.getCommandList(), all.columns());
+    axes.forEach(axis -> axis.getValuesList().forEach(it -> code.checkValue(axis.getName(), it)));
     if (!estimates.areGiven() && !RowSetting.anyIn(byRow)) {
       return all;
     }

@@ -133,11 +133,15 @@ public final class Rows {
     groups.add(id, staged.getGroups(), newPages);
     Set<Integer> notDurations = new TreeSet<>(before.getNotDurationsList());
     notDurations.addAll(staged.getNotDurationsList());
+    Set<Integer> syntaxMarks = new TreeSet<>(before.getSyntaxMarksList());
+    syntaxMarks.addAll(staged.getSyntaxMarksList());
     write(
         id,
         (before.getPages().isEmpty() ? newVersion(before) : before.toBuilder())
             .clearNotDurations()
             .addAllNotDurations(notDurations)
+            .clearSyntaxMarks()
+            .addAllSyntaxMarks(syntaxMarks)
             .setPages(Codecs.encode(pages))
             .setStagedAtMs(now.clockMs)
             .setLargestRowBytes(
@@ -169,6 +173,7 @@ public final class Rows {
         .setPages(Codecs.bitmap(record.getPages()).getCardinality())
         .setLargestRowBytes(record.getLargestRowBytes())
         .addAllNotDurations(record.getNotDurationsList())
+        .addAllSyntaxMarks(record.getSyntaxMarksList())
         .addAllCombinations(groups.combinations(id))
         .build();
   }

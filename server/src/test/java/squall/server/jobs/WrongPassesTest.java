@@ -14,6 +14,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.File;
 import squall.api.Files;
 import squall.api.RerunRequest;
+import squall.api.Row;
+import squall.api.RowSet;
+import squall.api.StageRowsRequest;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Verb;
@@ -34,6 +37,33 @@ class WrongPassesTest {
     assertRefused(400, () -> send(rerun.clone().setSetupScript("fetch {firmware}")))
         .contains("nothing is replaced");
     assertRefused(400, () -> send(rerun.clearSet())).contains("must not clear a failure");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 2_000})
+  void noRowPutsSyntaxIntoAShellsScript(int count) {
+    var rows = RowSet.newBuilder().addColumns("test").setCount(count).setDigest("d");
+    var stage = StageRowsRequest.newBuilder().setKey("k").setRowSet(rows);
+    for (int i = 1; i <= count; i++) {
+      stage.addRows(Row.newBuilder().addValues(i == count ? "bug #4711" : "boot"));
+    }
+    desk.call(JobsService::stageRows, stage.build());
+    var sweep = SubmitSweepRequest.newBuilder().setKey("k").setRows(rows);
+
+    assertRefused(400, () -> desk.submit(sweep.setJob(job("sh", "-c", "run {test} && check"))))
+        .contains("$SQUALL_PARAM_TEST");
+    assertThat(desk.submit(sweep.setJob(job("sh", "-c", "run '{test}' && check")))).isNotEmpty();
+  }
+
+  @Test
+  void norDoesAProductOrARerun() {
+    var sweep = product(1, 1).setJob(job("sh", "-c", "run {firmware} && check"));
+    RerunRequest.Builder rerun = newFirmware(sweep);
+
+    assertRefused(400, () -> send(rerun.clone().putSet("firmware", "x;"))).contains("'x;'");
+    assertThat(send(rerun)).isNotEmpty();
+    sweep.getProductBuilderList().forEach(axis -> axis.addValues("x;"));
+    assertRefused(400, () -> desk.submit(sweep.setKey("other"))).contains("'x;'");
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.Columns;
 import squall.api.Durations;
 import squall.api.Files;
+import squall.api.InlineCode;
 import squall.api.JobScripts;
 import squall.api.JobSpec;
 import squall.api.Placeholders;
@@ -152,6 +153,8 @@ record Reruns(Finder finder, Intake intake) {
     Map<String, String> changes = byExactName(request.getSetMap(), original.getSweep());
     var _ =
         Checks.parsed(() -> Table.checkTimeout(changes.getOrDefault(spec.getTimeoutColumn(), "")));
+    InlineCode code = new InlineCode(spec.getCommandList(), sweep.getColumnsList());
+    Checks.passes(() -> changes.forEach(code::checkValue));
     checkRowSettings(changes, sweep);
     SweepHeaders.checkRowPriorities(sweep, token);
     BatchHeader.Builder header =

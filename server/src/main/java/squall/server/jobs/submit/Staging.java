@@ -20,6 +20,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.InlineCode;
+import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.Row;
 import squall.api.RowSetting;
@@ -125,19 +127,17 @@ final class Staging {
   }
 
   /**
-   * Refuses unless every row is stored and suits the timeout column. An earlier sweep of these rows
-   * may be being deleted. If its home has committed that, the other partitions hear of it before
-   * they are asked; if not, the version will have changed.
+   * Refuses unless every row is stored and suits the job. An earlier sweep of these rows may be
+   * being deleted. If its home has committed that, the other partitions hear of it before they are
+   * asked; if not, the version will have changed.
    */
-  CompletableFuture<Checked> checkStaged(Table table, String timeoutColumn) {
+  CompletableFuture<Checked> checkStaged(Table table, JobSpec job) {
     return share(table, table.home())
         .thenCompose(
             home ->
                 otherShares(table)
                     .thenApply(others -> Stream.concat(Stream.of(home), others.stream()).toList())
-                    .thenApply(
-                        all ->
-                            new Checked(judge(table, timeoutColumn, all), home.getVersion(), all)));
+                    .thenApply(all -> new Checked(judge(table, job, all), home.getVersion(), all)));
   }
 
   private CompletableFuture<List<Staged>> otherShares(Table table) {
@@ -157,7 +157,7 @@ final class Staging {
     return partitions.query(partition, query).thenApply(QueryReply::getStaged);
   }
 
-  private static int judge(Table table, String timeoutColumn, List<Staged> shares) {
+  private static int judge(Table table, JobSpec job, List<Staged> shares) {
     int pages = shares.stream().mapToInt(Staged::getPages).sum();
     if (pages < table.pages()) {
       throw INVALID.because(
@@ -165,6 +165,11 @@ final class Staging {
                   + " `key`, row set and `options`.")
               .formatted(pages, count(table.pages(), "page")));
     }
+    Set<Integer> marks = new HashSet<>();
+    shares.forEach(share -> marks.addAll(share.getSyntaxMarksList()));
+    InlineCode code = new InlineCode(job.getCommandList(), table.rows().getColumnsList());
+    Checks.passes(() -> code.checkColumns((column, place) -> marks.contains(place.mark(column))));
+    String timeoutColumn = job.getTimeoutColumn();
     int timeouts = table.rows().getColumnsList().indexOf(timeoutColumn);
     if (timeouts >= 0
         && shares.stream().anyMatch(s -> s.getNotDurationsList().contains(timeouts))) {
@@ -199,6 +204,7 @@ final class Staging {
   private Map<Integer, StagePages.Builder> deal(Table table, StageRowsRequest request) {
     RowPages pages = new RowPages();
     BitSet notDurations = new BitSet();
+    BitSet syntaxMarks = new BitSet();
     List<Integer> lengths = new ArrayList<>();
     for (Row given : request.getRowsList()) {
       int index = request.getOffset() + pages.rows() + 1;
@@ -206,6 +212,7 @@ final class Staging {
       checkRow(row, index, table.rows().getColumnsCount());
       lengths.add(table.estimates().length(given, index));
       markNotDurations(row, notDurations);
+      markSyntax(row, syntaxMarks);
       pages.add(row.toByteString());
     }
     StagePages common =
@@ -213,6 +220,7 @@ final class Staging {
             .setRowsId(table.id())
             .setLargestRowBytes(pages.largestRowBytes())
             .addAllNotDurations(notDurations.stream().boxed().toList())
+            .addAllSyntaxMarks(syntaxMarks.stream().boxed().toList())
             .build();
     Map<Integer, StagePages.Builder> shares = new TreeMap<>();
     int number = request.getOffset() / Limits.ROWS_IN_PAGE;
@@ -274,6 +282,19 @@ final class Staging {
     for (int column = 0; column < columns; column++) {
       if (row.getValues(column).indexOf('\0') >= 0) {
         Checks.noNul("row " + index, row.getValues(column));
+      }
+    }
+  }
+
+  /** The command is not known yet. What is harmless when bare is so everywhere. */
+  private static void markSyntax(Row row, BitSet marks) {
+    for (int column = 0; column < row.getValuesCount(); column++) {
+      if (InlineCode.Place.BARE.isBrokenBy(row.getValues(column))) {
+        for (InlineCode.Place place : InlineCode.Place.values()) {
+          if (place.isBrokenBy(row.getValues(column))) {
+            marks.set(place.mark(column));
+          }
+        }
       }
     }
   }

@@ -106,7 +106,7 @@ public final class SubmitCalls {
     header.getSweepBuilder().setRowsId(table.id());
     return () ->
         staging
-            .checkStaged(table, request.getJob().getTimeoutColumn())
+            .checkStaged(table, request.getJob())
             .thenApply(
                 rows -> {
                   rows.describeSettings(header.getSweepBuilder());

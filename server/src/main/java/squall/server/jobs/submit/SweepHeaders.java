@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Axis;
 import squall.api.Columns;
+import squall.api.InlineCode;
 import squall.api.JobScripts;
 import squall.api.JobSpec;
 import squall.api.Limits;
@@ -65,6 +66,10 @@ final class SweepHeaders {
     Checks.passes(() -> new JobScripts(request.getFiles(), request.getIndexes()).check(spec));
     Checks.passes(() -> Placeholders.check(spec, sweep.getColumnsList()));
     Checks.passes(() -> Placeholders.refuse("the key", request.getKey(), sweep.getColumnsList()));
+    InlineCode code = new InlineCode(spec.getCommandList(), sweep.getColumnsList());
+    for (Axis axis : sweep.getProductList()) {
+      Checks.passes(() -> axis.getValuesList().forEach(it -> code.checkValue(axis.getName(), it)));
+    }
     BatchHeader.Builder header =
         BatchHeader.newBuilder()
             .setSpec(

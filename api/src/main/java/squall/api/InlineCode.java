@@ -1,0 +1,230 @@
+package squall.api;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The places where a sweep's command puts a column into code, as in {@code sh -c 'run {test}'}. A
+ * value that would be read as syntax there is refused, since it could end the test early and pass.
+ *
+ * <p>Each check throws IllegalArgumentException, with a message for the user.
+ */
+public final class InlineCode {
+  /** A kind of place, by what is syntax in it. Its number is stored. */
+  public enum Place {
+    BARE(0, ";&|<>()$`\\\"'\n"),
+    DOUBLE_QUOTED(1, "\"$`\\"),
+    SINGLE_QUOTED(2, "'"),
+    /** The value is meant as a command, but must not comment out what follows. */
+    COMMAND_BEFORE_MORE(3, "");
+
+    private static final Pattern COMMENT = Pattern.compile("(?:^|[\\s;&|])#");
+
+    @SuppressWarnings("ImmutableEnumChecker") // This matcher is.
+    private final CharMatcher syntax;
+
+    private final int number;
+
+    Place(int number, String syntax) {
+      this.number = number;
+      this.syntax = CharMatcher.anyOf(syntax).precomputed();
+    }
+
+    public boolean isBrokenBy(String value) {
+      boolean takesComments = this == BARE || this == COMMAND_BEFORE_MORE;
+      return syntax.matchesAnyOf(value)
+          || (takesComments && value.indexOf('#') >= 0 && COMMENT.matcher(value).find());
+    }
+
+    /** One number for this kind of place and a column, by which staged rows note such values. */
+    public int mark(int column) {
+      return 8 * column + number;
+    }
+  }
+
+  private record Use(int column, Place place) {}
+
+  /** Programs that take code after an option, and that option. */
+  private static final Map<Pattern, Pattern> INTERPRETERS =
+      Map.of(
+          program(Script.SHELL + "|python[\\d.]*|su|runuser|flock|script"),
+          Pattern.compile("-[abd-zA-Z]*+c[a-z]*+|--command"),
+          program("perl|ruby|node|lua|Rscript"),
+          Pattern.compile("-[a-df-z]*+e|-E|--eval"));
+
+  private static final Pattern SHELL = program(Script.SHELL);
+  private static final Pattern SCRIPT_FILE = Pattern.compile("[^-+].*[./].*");
+  private static final Pattern SSH = program("ssh");
+  private static final Pattern SSH_OPTION_WITH_VALUE =
+      Pattern.compile("-\\w*[BbcDEeFIiJLlmOopQRSWw]");
+
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\{([^{}]+)}");
+
+  /** After any of these, counting quotes no longer tells how the text is read. */
+  private static final Pattern OBSCURE =
+      Pattern.compile(
+          "\\$[('\\[]|`|<<|(?:^|\\s)#|(?<![\\w.-])(?:eval|trap|ssh|su|xargs|awk|"
+              + Script.SHELL
+              + ")\\s|\\s-[a-z]*[ce]\\s++[\"']");
+
+  private static final Pattern BEFORE_COMMAND =
+      Pattern.compile(
+          "(?:^|[;|(\\n]|&&)\\s*+(?:(?:exec|then|else|do|time|timeout [\\d.]++[smh]?)\\s++)*+\\z");
+  private static final Pattern AFTER_COMMAND = Pattern.compile("[ \\t]*+(?:[;&|)\\n<]|\\d?>)");
+
+  /** How far back a command's start is looked for. */
+  private static final int LOOK_BACK = 200;
+
+  private final List<String> columns;
+  private final List<Use> uses = new ArrayList<>();
+
+  public InlineCode(List<String> command, List<String> columns) {
+    this.columns = List.copyOf(columns);
+    if (columns.isEmpty()) {
+      return;
+    }
+    Pattern option = null;
+    boolean isShell = false;
+    for (int i = 0; i < command.size(); i++) {
+      String word = command.get(i);
+      if (option != null && option.matcher(word).matches()) {
+        i = isShell ? pastShellsOptions(command, i) : i + 1;
+        command.stream().skip(i).findFirst().ifPresent(this::read);
+        option = null;
+      } else if (SSH.matcher(word).matches()) {
+        read(remoteCommand(command.subList(i + 1, command.size())));
+        return;
+      } else {
+        if (isShell && SCRIPT_FILE.matcher(word).matches()) {
+          option = null; // What follows is for that script.
+        }
+        for (var interpreter : INTERPRETERS.entrySet()) {
+          if (interpreter.getKey().matcher(word).matches()) {
+            option = interpreter.getValue();
+            isShell = SHELL.matcher(word).matches();
+          }
+        }
+      }
+    }
+  }
+
+  /** Checks a row, whose values are in the order of the columns. */
+  public void checkRow(List<String> row) {
+    uses.forEach(use -> check(use, row.get(use.column())));
+  }
+
+  public void checkValue(String column, String value) {
+    uses.stream()
+        .filter(use -> columns.get(use.column()).equals(column))
+        .forEach(use -> check(use, value));
+  }
+
+  /** For rows of which it is known only whether a column has a value that breaks a place. */
+  public void checkColumns(BiPredicate<Integer, Place> isBroken) {
+    for (Use use : uses) {
+      if (isBroken.test(use.column(), use.place())) {
+        throw refusal(use, "a value of that column");
+      }
+    }
+  }
+
+  private void check(Use use, String value) {
+    if (use.place().isBrokenBy(value)) {
+      throw refusal(use, "the value '" + Ascii.truncate(value, 60, "...") + "'");
+    }
+  }
+
+  private IllegalArgumentException refusal(Use use, String value) {
+    String column = columns.get(use.column());
+    return new IllegalArgumentException(
+        ("{%s} stands in code, where a shell or interpreter would read part of %s as syntax. Write"
+                + " \"$%s\" in its place, or eval \"$%3$s\" if the values are meant as code.")
+            .formatted(column, value, Columns.variable(column)));
+  }
+
+  private static Pattern program(String names) {
+    return Pattern.compile("(?:.*/)?(?:" + names + ")");
+  }
+
+  /** As in "bash -c -e -o pipefail SCRIPT". */
+  private static int pastShellsOptions(List<String> words, int first) {
+    int i = first;
+    while (i < words.size() && words.get(i).matches("[-+][-\\w]*+")) {
+      i += words.get(i).matches("[-+]\\w*[oO]") ? 2 : 1;
+    }
+    return i;
+  }
+
+  /** The words after the host, which ssh joins for a shell there. */
+  private static String remoteCommand(List<String> words) {
+    boolean pastHost = false;
+    int i = 0;
+    for (; i < words.size() && (!pastHost || words.get(i).startsWith("-")); i++) {
+      pastHost |= !words.get(i).startsWith("-");
+      i += SSH_OPTION_WITH_VALUE.matcher(words.get(i)).matches() ? 1 : 0;
+    }
+    return words.stream().skip(i).collect(Collectors.joining(" "));
+  }
+
+  private void read(String code) {
+    Matcher obscure = OBSCURE.matcher(code);
+    int plainUntil = obscure.find() ? obscure.start() : code.length();
+    int end = code.stripTrailing().length();
+    Place quoting = Place.BARE;
+    int at = 0;
+    for (Matcher braces = PLACEHOLDER.matcher(code); braces.find(); ) {
+      for (; at < braces.start(); at++) {
+        char next = code.charAt(at);
+        at += next == '\\' && quoting != Place.SINGLE_QUOTED ? 1 : 0;
+        quoting = after(quoting, next);
+      }
+      int column = column(braces.group(1), code.startsWith("$", braces.start() - 1));
+      if (column < 0) {
+        continue;
+      }
+      boolean startsCommand =
+          quoting == Place.BARE
+              && BEFORE_COMMAND
+                  .matcher(code)
+                  .region(Math.max(0, braces.start() - LOOK_BACK), braces.start())
+                  .find();
+      if (startsCommand && braces.end() == end) {
+        continue;
+      }
+      if (startsCommand && AFTER_COMMAND.matcher(code).region(braces.end(), end).lookingAt()) {
+        add(new Use(column, Place.COMMAND_BEFORE_MORE));
+      } else {
+        add(new Use(column, braces.start() < plainUntil ? quoting : Place.BARE));
+      }
+    }
+  }
+
+  private void add(Use use) {
+    if (!uses.contains(use)) {
+      uses.add(use);
+    }
+  }
+
+  private static Place after(Place quoting, char next) {
+    Place quote = next == '"' ? Place.DOUBLE_QUOTED : next == '\'' ? Place.SINGLE_QUOTED : null;
+    if (quote == null) {
+      return quoting;
+    }
+    return quoting == Place.BARE ? quote : quoting == quote ? Place.BARE : quoting;
+  }
+
+  /** As {@link Columns#fill} finds it, or -1. */
+  private int column(String name, boolean afterDollar) {
+    return name.equals(Columns.INDEX)
+        ? -1
+        : Iterables.indexOf(columns, afterDollar ? name::equals : name::equalsIgnoreCase);
+  }
+}

@@ -1,0 +1,98 @@
+package squall.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InlineCodeTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '%',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          sh,-c,echo {test} && false                    % bug #4711 % bug 4711#2
+          /bin/bash,-eo,pipefail,-c,run {TEST}          % a;true    % t.py::a[1-2]
+          timeout,9,bash,-lc,--,run "{test}"            % $(true)   % it's (a;b) #1
+          bash,wrap.sh,sh,-c,run '{test}'               % it's      % "$a;b"
+          sh,-c,x=$(run "{test}")                       % a;b       % a b
+          sh,-c,ssh rig "run '{test}'"                  % $a        % a b
+          sh,-c,cd a && {test} > log; check             % run # 1   % run 'a' | tee b
+          sh,-c,{test} --seed 1                         % true;     % ./boot
+          python3,-c,run('{test}')                      % it's      % a(1)
+          ssh,-p,22,rig,--,run,{test}                   % a|true    % boot
+          """)
+  void aValueIsRefusedWhereItWouldBeSyntax(String command, String faulty, String sound) {
+    List<String> words = Splitter.on(',').splitToList(command);
+
+    assertThat(accepts(words, faulty)).isFalse();
+    assertThat(accepts(words, sound)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '%',
+      textBlock =
+          """
+          sh,-c,{test}
+          bash,-c,set -e; cd build && exec {test}
+          ssh,rig,{test}
+          sh,-c,run "$1" ${TEST} {index},sh,{test}
+          run,-c,{test}
+          bash,run.sh,-c,{test} x
+          python3,-m,pytest,-c,pytest.ini,-k,{test} x
+          """)
+  void wholeCommandsAndPlainArgumentsMayHoldAnything(String command) {
+    assertThat(accepts(Splitter.on(',').splitToList(command), "a 'b' | \"$c\"; d # e")).isTrue();
+  }
+
+  @Test
+  void aRealShellTakesEveryAcceptedValueForText() throws IOException {
+    List<String> before = List.of("", "\"a'\" ", "'\"' ", "\\\" ", "\"$(echo \"'\")\" ");
+    List<String> places = List.of("{test}", "\"{test}\"", "'{test}'", "\"'{test}'\"", "x{test}");
+    String letters = "ab #;&|<>()$`\\\"'\n=";
+    Random random = new Random(37);
+    int accepted = 0;
+    for (int round = 0; round < 600; round++) {
+      String script =
+          "printf %s "
+              + before.get(random.nextInt(before.size()))
+              + places.get(random.nextInt(places.size()))
+              + " .; exit 3";
+      StringBuilder value = new StringBuilder();
+      random.ints(3, 0, letters.length()).forEach(i -> value.append(letters.charAt(i)));
+      if (accepts(List.of("sh", "-c", script), value.toString())) {
+        accepted++;
+        assertThat(run(script, value.toString()).replace(" ", ""))
+            .as("%s with %s", script, value)
+            .isEqualTo(run(script, "VALUE").replace("VALUE", value).replace(" ", ""));
+      }
+    }
+    assertThat(accepted).isGreaterThan(100);
+  }
+
+  private static String run(String script, String value) throws IOException {
+    String filled = Columns.fill(script, 1, Map.of("test", value));
+    Process shell = new ProcessBuilder("sh", "-c", filled).redirectErrorStream(true).start();
+    String printed = new String(shell.getInputStream().readAllBytes(), UTF_8);
+    return printed + shell.onExit().join().exitValue();
+  }
+
+  private static boolean accepts(List<String> command, String value) {
+    try {
+      new InlineCode(command, List.of("seed", "test")).checkRow(List.of(";", value));
+      return true;
+    } catch (IllegalArgumentException refusal) {
+      assertThat(refusal).hasMessageContaining("$SQUALL_PARAM_TEST");
+      return false;
+    }
+  }
+}
