@@ -1,6 +1,6 @@
 # Futures hung after a callback's `sys.exit`, or when their jobs were deleted
 
-Found by a model that tested the clients and connectors (connectors-11, connectors-15).
+Found by a model that tested the clients and connectors (connectors-11, connectors-15, clients-8).
 
 **How it showed.** A callback read the result of a call that had exited, and no other future ended. A suspended program whose jobs were exported and deleted waited for ever.
 

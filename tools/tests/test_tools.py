@@ -69,7 +69,7 @@ class SbatchTest(unittest.TestCase):
         chatter = "yes '# read and compared' | head -n 5000"
         scripts = {
             f"echo 1..1; echo not ok 1; {chatter}; echo 1..1; echo ok 1": False,
-            f"echo 1..2; echo ok 1; {chatter} >&2 & {chatter}; echo ok 2; wait": True,
+            f"echo 1..2; echo ok 1; {chatter} >&2 & {chatter}; wait; echo ok 2": True,
             "sleep 99 & echo 1..1; echo ok 1; trap '' TERM; kill 0": True,
             "echo 1..1; echo ok 1; . ./all-tasks": False,
             "echo 1..1; . ./one-task": True,

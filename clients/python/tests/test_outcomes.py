@@ -5,12 +5,14 @@ import os
 import threading
 import unittest
 import warnings
+from unittest import mock
 
 import squall
 from scripted import Json, Script, scripted
 from squall import Client, JobSpec
 
 JOB = JobSpec(["true"])
+ENDED = {"id": "s1:1", "index": 1, "state": "JOB_STATE_SUCCEEDED"}
 DELETE = {"verb": "VERB_DELETE", "selector": {"id": "s1"}}
 
 
@@ -44,6 +46,34 @@ class OutcomesTest(unittest.TestCase):
         counts += [{"total": 3, "succeeded": 2, "failed": 1}] * 2
         with scripted(lambda *_: (200, counts.pop(0))) as url, Client(url, "token") as client:
             self.assertEqual(client.wait(squall.Selection(queue="ci")).failed, 1)
+
+    def test_an_error_that_is_not_the_clusters_verdict_is_repeated(self) -> None:
+        for failure in ((500, {"message": "A bug."}), (500, {}), (404, {}), (409, {})):
+            answers = iter([failure, (200, {"ids": ["j1"]})])
+            with scripted(mock.Mock(side_effect=answers)) as url, Client(url, "token") as client:
+                self.assertEqual("j1", client.submit(JOB))
+
+    def test_follow_is_not_idle_while_it_is_behind(self) -> None:
+        def answer(_path: str, request: Json) -> tuple[int, Json]:
+            cursor = request["cursor"] + "x"
+            return 200, {"cursor": cursor, "behind": True, "jobs": [ENDED] * (cursor == "xxx")}
+
+        with scripted(answer) as url, Client(url, "token") as client:
+            self.assertEqual(1, len(next(client.follow("s1")).jobs))
+
+    def test_a_job_that_ends_twice_does_not_stand_in_for_the_last(self) -> None:
+        reply = {"total": 2, "cursor": "x", "jobs": [ENDED]}
+        with scripted(lambda *_: (200, reply)) as url, Client(url, "token") as client:
+            self.assertRaises(squall.ConflictError, list, client.as_ended("s1:1"))
+
+    def test_a_listing_with_reruns_is_refused_where_its_count_is(self) -> None:
+        def answer(path: str, _request: Json) -> tuple[int, Json]:
+            return (409, {"message": "Lost."}) if "count" in path else (200, {"jobs": [ENDED]})
+
+        with scripted(answer) as url, Client(url, "token") as client:
+            folded = squall.Selection("s1", where={"state": "failed"}, with_reruns=True)
+            self.assertRaises(squall.ConflictError, list, client.results(folded))
+            self.assertEqual(1, len(list(client.results("s1"))))
 
     def test_a_refusal_after_a_lost_answer_is_an_unknown_outcome(self) -> None:
         for status in (409, 401):

@@ -49,7 +49,7 @@ class SnakemakeTest(unittest.TestCase):
         def answer(_: str, request: Json) -> tuple[int, Json]:
             returned.wait(120)
             cancelled.put(request["selector"]["id"])
-            return (404 if request["selector"]["id"] == "j7" else 200), {}
+            return (404 if request["selector"]["id"] == "j7" else 200), {"message": "Gone."}
 
         left = {f"j{number}" for number in range(100)}
         with scripted(answer) as url:

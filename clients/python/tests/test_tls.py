@@ -1,8 +1,11 @@
 """Which servers a client trusts."""
 
+import socket
 import unittest
 from contextlib import ExitStack
 from typing import ClassVar
+from unittest import mock
+from urllib.parse import urlsplit
 
 import squall
 from clusters import Cluster, added_server, tls_server
@@ -33,6 +36,19 @@ class TlsTest(unittest.TestCase):
             Client([url], cluster.token) as client,
         ):
             self.assertEqual(client.status(client.submit(JOB)).queued, 1)
+
+    def test_one_url_may_lead_to_servers_that_were_added_under_any_names(self) -> None:
+        with tls_server() as cluster, added_server(cluster, "node2.invalid") as url:
+            ports = [urlsplit(each).port for each in (cluster.urls[0], url)]
+            reached, connect = [ports[0]], socket.create_connection
+
+            def balanced(_address: object, timeout_s: float) -> socket.socket:
+                return connect(("127.0.0.1", reached[0]), timeout_s)
+
+            with mock.patch("socket.create_connection", balanced), cluster.client() as client:
+                for reached[0] in ports * 2:
+                    self.assertTrue(client.submit(JOB))
+                    client.close()
 
     def test_a_token_of_another_cluster_is_never_sent(self) -> None:
         with self.assertRaisesRegex(squall.DeniedError, "another cluster"):

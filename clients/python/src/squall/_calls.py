@@ -163,7 +163,7 @@ class _Call:
         self._free.append(server)
         self._last_failures[server] = failure
         self._failures += 1
-        if isinstance(failure, Refusal) and failure.status < HTTPStatus.BAD_GATEWAY:
+        if isinstance(failure, Refusal) and failure.is_sure():
             self._cluster.favourite = server
             if failure.status == HTTPStatus.TOO_MANY_REQUESTS:
                 self._overload = failure

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import math
+import random
 import selectors
 import socket
 import ssl
@@ -31,7 +32,11 @@ _IN_USE_FOR_S = 1.5
 # An attempt with no thread of its own holds up the next, so it is given up sooner.
 _PATIENCES_INLINE = 5
 
-_LAST_PINNED: dict[str, ssl.SSLContext] = {}
+# Behind a load balancer, the server that shows its CA may not be the one that is reached next.
+_HANDSHAKES = 12
+
+# Statuses that a proxy gives only for a request that it has not passed on.
+_PROXY_REFUSALS = {400, 401, 403, 407, 413, 429, 431}
 
 
 @dataclass(frozen=True)
@@ -56,6 +61,13 @@ class Refusal:
     status: int
     message: str
     retry_after_s: float
+    by_proxy: bool = False
+
+    def is_sure(self) -> bool:
+        """Whether it shows that the attempt took no effect."""
+        if self.by_proxy:
+            return self.status in _PROXY_REFUSALS
+        return self.status < 500 or self.status == http.HTTPStatus.NOT_IMPLEMENTED
 
 
 @dataclass(frozen=True)
@@ -127,12 +139,26 @@ class Server:
             while _was_closed(idle := self._idle.pop()):
                 idle.close()
             return idle
-        if self._pin and not self._tls:
-            # That saves a handshake, unless this server needs a newer certificate of the CA.
-            with contextlib.suppress(KeyError, ssl.SSLCertVerificationError):
-                return self._connect(_LAST_PINNED[self._pin])
-            self._tls = _LAST_PINNED[self._pin] = _tls.pinned(self._pin, self._address, _CONNECT_S)
-        return self._connect(self._tls)
+        return self._connect_pinned(self._pin) if self._pin else self._connect(self._tls)
+
+    def _connect_pinned(self, pin: str) -> http.client.HTTPConnection:
+        """Servers that joined later may each need another certificate of the CA."""
+        tls = self._tls or next(iter(_tls.known(pin)), None)
+        for left in reversed(range(_HANDSHAKES)):
+            tls = tls or _tls.pinned(pin, self._address, _CONNECT_S)
+            try:
+                connection = self._connect(tls)
+            except ssl.SSLCertVerificationError as error:
+                if left == 0 and self._tls:
+                    # This URL has led to the cluster before, so this is no verdict on it.
+                    raise ConnectionError(error) from error
+                if left == 0:
+                    raise
+                tls = random.choice([None, *_tls.known(pin)])
+            else:
+                break
+        self._tls = tls
+        return connection
 
     def _connect(self, tls: ssl.SSLContext | None) -> http.client.HTTPConnection:
         connection = http.client.HTTPConnection(self._host, self._address[1])
@@ -256,9 +282,12 @@ def is_untrusted(outcome: Outcome) -> bool:
 def _refusal(response: http.client.HTTPResponse, body: bytes) -> Refusal:
     try:
         said = json.loads(body)
-        return Refusal(response.status, said["message"], said.get("retryAfterMs", 0) / 1000)
-    except (ValueError, LookupError, TypeError):
-        # A proxy answered, and not Squall.
+        by_proxy = "code" not in said and "Squall-Servers" not in response.headers
+        hint_s = said.get("retryAfterMs", 0) / 1000
+        return Refusal(response.status, said["message"], hint_s, by_proxy)
+    except (ValueError, LookupError, TypeError, AttributeError):
         hint = response.headers.get("Retry-After", "")
         message = f"HTTP {response.status} {response.reason}"
-        return Refusal(response.status, message, int(hint) if hint.isdecimal() else 0)
+        return Refusal(
+            response.status, message, int(hint) if hint.isdecimal() else 0, by_proxy=True
+        )

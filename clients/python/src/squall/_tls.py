@@ -6,10 +6,20 @@ import socket
 import ssl
 import sys
 
+_MOST_KNOWN = 16
+
+# By pin, and then by the CA's certificate. Each value is replaced whole, so threads need no lock.
+_KNOWN: dict[str, dict[bytes, ssl.SSLContext]] = {}
+
 
 def trusting(ca_file: str | None) -> ssl.SSLContext:
     """Trusts the certificates in a file, or else the system's, and checks host names."""
     return ssl.create_default_context(cafile=ca_file)
+
+
+def known(pin: str) -> list[ssl.SSLContext]:
+    """What `pinned` has returned, the newest first."""
+    return list(_KNOWN.get(pin, {}).values())
 
 
 def pinned(pin: str, address: tuple[str, int], timeout_s: float) -> ssl.SSLContext:
@@ -32,6 +42,8 @@ def pinned(pin: str, address: tuple[str, int], timeout_s: float) -> ssl.SSLConte
             newest = next(each for each in chain if _key(each) == _key(certificate))
             context = _without_host_names()
             context.load_verify_locations(cadata=newest)
+            earlier = [it for it in _KNOWN.get(pin, {}).items() if it[0] != newest]
+            _KNOWN[pin] = dict([(newest, context), *earlier[:_MOST_KNOWN]])
             return context
     raise ssl.SSLCertVerificationError(
         ssl.SSL_ERROR_SSL, "it belongs to another cluster than the token does"

@@ -9,6 +9,7 @@ import os
 import re
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from pathlib import Path
@@ -33,7 +34,7 @@ from ._inputs import Inputs, Sources
 from ._json import Json, encode, encode_with, present, spelling
 from ._server import Request
 from ._store import Progress, Store
-from .errors import NotFoundError
+from .errors import ConflictError, NotFoundError
 from .replies import Counts, Job, Page
 from .requests import File, Indexes, JobSpec, Selection, SweepOptions, indexes_text, values_text
 from .suites import Case, Comparison
@@ -226,7 +227,7 @@ class Client:
         """
         named = _selector(target).get("id", "")
         with contextlib.closing(self._store()) as store:
-            return _job_files.fetch(store, named, self.results(target), Path(out))
+            return _job_files.fetch(store, named, self._listed(target), Path(out))
 
     def fetch_log(self, job_id: str, file: str | os.PathLike[str]) -> None:
         """Downloads the whole output of a job that has ended, and had `keep_log`."""
@@ -337,6 +338,12 @@ class Client:
 
         With `brief`, jobs come faster, and without their parameters, settings and attempts.
         """
+        if isinstance(target, Selection) and target.with_reruns:
+            # This is refused if all passed, but a rerun that failed may have been lost.
+            self.status(Selection(target.id, indexes=target.indexes, with_reruns=True))
+        yield from self._listed(target, brief)
+
+    def _listed(self, target: Target, brief: bool = False) -> Iterator[Job]:
         request = {"selector": _selector(target), "pageSize": _PAGE_JOBS, "brief": brief}
 
         def ask(token: str) -> Json:
@@ -358,10 +365,13 @@ class Client:
         return itertools.chain([first], self._pages_after(first, request))
 
     def as_ended(self, job_or_sweep: str, *, brief: bool = False) -> Iterator[Job]:
-        """Yields each of a sweep's jobs when it has ended, and stops after the last."""
+        """Yields each of a sweep's jobs when it has ended, and stops after the last.
+
+        It raises `ConflictError` if a job ends again, since the cluster has then lost history.
+        """
         total = self.status(job_or_sweep).total
         jobs = (job for page in self.follow(job_or_sweep, brief=brief) for job in page.jobs)
-        return itertools.islice(jobs, total)
+        return itertools.islice(_each_once(jobs), total)
 
     def cancel(self, target: Target) -> int:
         """Cancels the jobs that have not ended, and returns how many those were."""
@@ -488,6 +498,9 @@ class Client:
 
     def _ended(self, request: Json) -> Page:
         reply = self._post("/v1/query/follow", request, _BULK_S)
+        while reply.get("behind") and not reply.get("jobs"):
+            onward = request | {"cursor": reply["cursor"], "fromNow": False}
+            reply = self._post("/v1/query/follow", onward, _BULK_S)
         return Page([Job.from_json(job) for job in reply.get("jobs", [])], reply["cursor"])
 
     def _act(self, verb: str, target: Target, **details: int | str) -> int:
@@ -504,6 +517,19 @@ def _request(path: str, body: bytes | None, patience_s: float) -> Request:
 
 def _encoded(job: JobSpec, uploader: _job_files.Uploader) -> bytes:
     return encode(job.to_json() | uploader.fields(Inputs(job.inputs)))
+
+
+def _each_once(jobs: Iterator[Job]) -> Iterator[Job]:
+    seen: defaultdict[int, int] = defaultdict(int)  # A bit for each index.
+    for job in jobs:
+        block, bit = divmod(job.index or 0, 1_024)
+        if seen[block] >> bit & 1:
+            raise ConflictError(
+                f"{job.id} has ended a second time, so the cluster has lost history, and jobs that"
+                " were yielded may have other results now. Read them all again."
+            )
+        seen[block] |= 1 << bit
+        yield job
 
 
 def _jobs_of(sweep: Json) -> Iterator[tuple[int, _rows.Row]]:

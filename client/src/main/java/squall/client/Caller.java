@@ -26,13 +26,14 @@ final class Caller {
   private boolean closed;
 
   Caller(Channels channels, ClientOptions options) {
-    this(channels, channels.nextThread(), options, 0);
+    this(channels, channels.nextThread(), options, 0, new Servers.Lists());
   }
 
-  private Caller(Channels channels, EventLoop thread, ClientOptions options, int shift) {
+  private Caller(
+      Channels channels, EventLoop thread, ClientOptions options, int shift, Servers.Lists lists) {
     this.channels = channels;
     this.thread = thread;
-    this.servers = new Servers(channels, thread, options.firstServer() + shift);
+    this.servers = new Servers(channels, thread, options.firstServer() + shift, lists);
     this.readRetries = new RetryBudget(thread);
     this.otherRetries = new RetryBudget(thread);
     this.options = options;
@@ -64,7 +65,8 @@ final class Caller {
   private Caller shifted(int shift) {
     return shift == 0 || closed
         ? this
-        : neighbours.computeIfAbsent(shift, by -> new Caller(channels, thread, options, by));
+        : neighbours.computeIfAbsent(
+            shift, by -> new Caller(channels, thread, options, by, servers.lists()));
   }
 
   /** Runs a task on the client's thread, or fails {@code answer} if that has stopped. */

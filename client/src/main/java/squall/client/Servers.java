@@ -33,22 +33,41 @@ final class Servers {
   private static final long LONGEST_USUAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int TIMINGS_AVERAGED = 8;
 
+  /** What the cluster has told of its servers. All of a client's connections share it. */
+  static final class Lists {
+    private final Set<ServerUrl> everListed = new LinkedHashSet<>();
+    private List<ServerUrl> listed = List.of();
+
+    private void hear(List<ServerUrl> urls) {
+      listed = urls;
+      urls.forEach(everListed::remove);
+      everListed.addAll(urls);
+      while (everListed.size() > urls.size() + MOST_UNLISTED) {
+        everListed.remove(everListed.iterator().next());
+      }
+    }
+  }
+
   private final Channels channels;
   private final EventLoop thread;
   private final List<Server> order = new ArrayList<>();
   private final Map<ServerUrl, Server> spares = new HashMap<>();
-  private final Set<ServerUrl> everListed = new LinkedHashSet<>();
-  private List<ServerUrl> listed = List.of();
+  private final Lists lists;
   private long usualNanos;
   private long dialledNanos = System.nanoTime() - BETWEEN_DIALS_NANOS;
 
-  Servers(Channels channels, EventLoop thread, int first) {
+  Servers(Channels channels, EventLoop thread, int first, Lists lists) {
+    this.lists = lists;
     this.channels = channels;
     this.thread = thread;
     channels.settings().servers().forEach(url -> order.add(newServer(url)));
     Collections.rotate(order, -first);
     // Or all the clients of a failed server would move to the same one.
     Collections.shuffle(order.subList(1, order.size()));
+  }
+
+  Lists lists() {
+    return lists;
   }
 
   int count() {
@@ -93,7 +112,7 @@ final class Servers {
 
   /** Whether each connection to it may reach another server. */
   private boolean isBalanced(ServerUrl url) {
-    return listed.size() > 1 && !everListed.contains(url);
+    return lists.listed.size() > 1 && !lists.everListed.contains(url);
   }
 
   /**
@@ -115,11 +134,11 @@ final class Servers {
 
   private Set<ServerUrl> wantedSpares() {
     Set<ServerUrl> given = Set.copyOf(channels.settings().servers());
-    if (listed.isEmpty() && given.size() >= ENOUGH_WAYS) {
+    if (lists.listed.isEmpty() && given.size() >= ENOUGH_WAYS) {
       return Set.of();
     }
     return Sets.union(
-        Sets.difference(everListed, given), Sets.difference(given, Set.copyOf(listed)));
+        Sets.difference(lists.everListed, given), Sets.difference(given, Set.copyOf(lists.listed)));
   }
 
   private Server newServer(ServerUrl url) {
@@ -127,12 +146,7 @@ final class Servers {
   }
 
   private void hear(Server from, List<ServerUrl> urls) {
-    listed = urls;
-    urls.forEach(everListed::remove);
-    everListed.addAll(urls);
-    while (everListed.size() > urls.size() + MOST_UNLISTED) {
-      everListed.remove(everListed.iterator().next());
-    }
+    lists.hear(urls);
     if (spares.containsValue(from)
         && !order.contains(from)
         && wantedSpares().contains(from.url())) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -16,7 +17,9 @@ import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import squall.api.ActRequest;
 import squall.api.AddWebhookRequest;
+import squall.api.AdminGrpc;
 import squall.api.Case;
+import squall.api.ClusterStatusRequest;
 import squall.api.CompareReply;
 import squall.api.CompareRequest;
 import squall.api.FleetsGrpc;
@@ -58,6 +61,10 @@ public final class SquallClient implements AutoCloseable {
   private static final int PAGE_JOBS = 2_048;
 
   private final Caller caller;
+
+  /** As the servers last told it. They never go back to an earlier release. */
+  private volatile int apiLevel;
+
   private final SubmitBatcher batcher;
   private final Runnable releaseChannels;
 
@@ -84,7 +91,19 @@ public final class SquallClient implements AutoCloseable {
 
   /** Makes any call of the protocol, such as {@code JobsGrpc.getFailuresMethod()}. */
   public <Q, R> CompletableFuture<R> callAsync(MethodDescriptor<Q, R> method, Q request) {
-    return caller.call(method, Keys.ensure(request));
+    Q keyed = Keys.ensure(request);
+    Optional<OlderServers> older = OlderServers.harmTo(keyed).filter(it -> it.level() > apiLevel);
+    if (older.isEmpty()) {
+      return caller.call(method, keyed);
+    }
+    return caller
+        .call(AdminGrpc.getGetClusterMethod(), ClusterStatusRequest.getDefaultInstance())
+        .thenCompose(
+            cluster -> {
+              apiLevel = cluster.getApiLevel();
+              older.get().refuse(cluster);
+              return caller.call(method, keyed);
+            });
   }
 
   public <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
@@ -235,10 +254,14 @@ public final class SquallClient implements AutoCloseable {
 
   /** The selected jobs as they stand, fetched page by page. A sweep's come in index order. */
   public Iterable<Job> list(Selector selector) {
+    if (selector.getWithReruns()) {
+      // This is refused if all passed, but a rerun that failed may have been lost.
+      call(JobsGrpc.getCountMethod(), selector.toBuilder().clearWhere().clearWhereNot().build());
+    }
     return Iterables.transform(download(selector), ListedJob::parse);
   }
 
-  /** The same, with each job still to be parsed. */
+  /** The same, with each job still to be parsed, and even if reruns may have been lost. */
   public Iterable<ListedJob> download(Selector selector) {
     ListJobsRequest request =
         ListJobsRequest.newBuilder().setSelector(selector).setPageSize(PAGE_JOBS).build();

@@ -20,13 +20,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import squall.api.ActReply;
 import squall.api.ActRequest;
+import squall.api.AdminGrpc;
+import squall.api.ClusterStatus;
 import squall.api.Done;
 import squall.api.FleetsGrpc;
 import squall.api.JobSpec;
 import squall.api.JobsGrpc;
+import squall.api.ListJobsReply;
 import squall.api.Pool;
 import squall.api.Queue;
 import squall.api.RerunRequest;
+import squall.api.Selector;
 import squall.api.SetFleetRequest;
 import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
@@ -197,6 +201,35 @@ class OutcomesTest {
                 first.received(SetPoolRequest.class).get(0).getKey()))
         .doesNotContain("")
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void noDeleteGoesToServersThatWouldIgnoreItsAge() {
+    ActRequest delete = ActRequest.newBuilder().setOlderThanMs(1).build();
+    first.on(JobsGrpc.getActMethod(), _ -> ActReply.getDefaultInstance());
+    first.on(AdminGrpc.getGetClusterMethod(), _ -> ClusterStatus.getDefaultInstance());
+    try (SquallClient client = client(IN_ORDER, first.url())) {
+      assertThat(codeOf(() -> client.call(JobsGrpc.getActMethod(), delete)))
+          .isEqualTo(Status.Code.FAILED_PRECONDITION);
+      assertThat(first.received(ActRequest.class)).isEmpty();
+
+      first.on(
+          AdminGrpc.getGetClusterMethod(), _ -> ClusterStatus.newBuilder().setApiLevel(1).build());
+      client.call(JobsGrpc.getActMethod(), delete);
+      assertThat(first.received(ActRequest.class)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aListingWithRerunsIsRefusedWhereItsCountIs() {
+    first.on(JobsGrpc.getCountMethod(), failing(Status.FAILED_PRECONDITION));
+    first.on(JobsGrpc.getListJobsMethod(), _ -> ListJobsReply.getDefaultInstance());
+    Selector.Builder sweep = Selector.newBuilder().setId("s1");
+    try (SquallClient client = client(IN_ORDER, first.url())) {
+      assertThat(client.list(sweep.build())).isEmpty();
+      assertThat(codeOf(() -> client.list(sweep.setWithReruns(true).build())))
+          .isEqualTo(Status.Code.FAILED_PRECONDITION);
+    }
   }
 
   @Test

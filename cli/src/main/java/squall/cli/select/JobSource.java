@@ -56,7 +56,7 @@ public interface JobSource {
 
     @Override
     public Iterable<Job> list(Selector selector) {
-      return client.list(selector);
+      return Iterables.transform(download(selector), ListedJob::parse);
     }
 
     @Override

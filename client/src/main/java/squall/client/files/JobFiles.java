@@ -1,5 +1,6 @@
 package squall.client.files;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import squall.api.ObjectRef;
 import squall.api.Selector;
 import squall.api.StoredFile;
 import squall.client.JobStates;
+import squall.client.ListedJob;
 import squall.client.SquallClient;
 
 /** A user's way to jobs' files in the store. All that it moves counts towards one transfer. */
@@ -88,7 +90,7 @@ public final class JobFiles {
     long jobs = 0;
     long unfinished = 0;
     long lacking = 0;
-    for (Job job : client.list(selector)) {
+    for (Job job : list(selector)) {
       jobs++;
       unfinished += JobStates.hasEnded(job) ? 0 : 1;
       lacking += job.getResult().getLacksFiles() ? 1 : 0;
@@ -126,13 +128,18 @@ public final class JobFiles {
     }
     List<StoredFile> files = new ArrayList<>();
     int lastIndex = -1;
-    for (Job job : client.list(selector.setWithReruns(!sweep.isEmpty()).build())) {
+    for (Job job : list(selector.setWithReruns(!sweep.isEmpty()).build())) {
       if (job.getIndex() != lastIndex) {
         files.addAll(FileSets.below(isSweep ? "" + job.getIndex() : "", outputs(job)));
       }
       lastIndex = job.getIndex();
     }
     return FileSets.sorted(files);
+  }
+
+  /** Files are worth having even where a loss leaves the verdict in doubt. */
+  private Iterable<Job> list(Selector selector) {
+    return Iterables.transform(client.download(selector), ListedJob::parse);
   }
 
   /** A rerun with other parameters counts beside its original, and so goes by its ID. */
