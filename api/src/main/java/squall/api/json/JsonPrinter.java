@@ -208,6 +208,7 @@ public final class JsonPrinter {
       case UINT32 -> out.add(Integer.toUnsignedLong((int) varint(wire, from, to)));
       case INT64 -> wide(varint(wire, from, to), true);
       case UINT64 -> wide(varint(wire, from, to), false);
+      case FIXED32 -> out.add(Integer.toUnsignedLong(fixed32(wire, from, to)));
       case FIXED64 -> wide(fixed(wire, from, to), false);
       case DOUBLE -> real(Double.longBitsToDouble(fixed(wire, from, to)));
       case ENUM -> constant(field, (int) varint(wire, from, to));
@@ -253,6 +254,10 @@ public final class JsonPrinter {
 
   private static long varint(byte[] wire, int from, int to) {
     return from == to ? 0 : FieldIndex.varint(wire, from);
+  }
+
+  private static int fixed32(byte[] wire, int from, int to) {
+    return from == to ? 0 : ByteBuffer.wrap(wire).order(ByteOrder.LITTLE_ENDIAN).getInt(from);
   }
 
   private static long fixed(byte[] wire, int from, int to) {

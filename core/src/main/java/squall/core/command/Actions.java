@@ -86,7 +86,7 @@ final class Actions {
     }
     List<Batch> members = state.families.members(batch);
     Set<Long> sweeps = new HashSet<>(exported.getSweepsList());
-    return members.stream().allMatch(it -> sweeps.contains(it.id))
+    return members.stream().allMatch(it -> it.id == batch.id || sweeps.contains(it.id))
         && exported.getWaived()
             == members.stream().mapToLong(it -> it.waived().getLongCardinality()).sum();
   }

@@ -8,6 +8,7 @@ import static squall.server.jobs.Desk.id;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.ActRequest;
@@ -42,6 +43,18 @@ class DeleteExportedTest {
 
     assertRefused(409, () -> desk.act(delete(sweep, export.clone().setMayLackRuns(true))));
     assertThat(desk.act(delete(sweep, export))).isEqualTo(size);
+  }
+
+  @Test
+  void jobsThatWereSubmittedTogetherGoByTheirWaivers() {
+    List<String> ids = desk.submit(Desk.jobs(3, "q"));
+    desk.run(_ -> 1);
+    desk.waive(id(ids.getLast()), "known");
+    Exported.Builder export = Exported.newBuilder();
+
+    assertRefused(409, () -> desk.act(delete(ids.getFirst(), export).addAllAlongWith(ids)));
+    assertThat(desk.act(delete(ids.getFirst(), export.setWaived(1)).addAllAlongWith(ids)))
+        .isEqualTo(3);
   }
 
   private static ActRequest.Builder delete(String id, Exported.Builder export) {

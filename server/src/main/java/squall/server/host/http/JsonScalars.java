@@ -23,6 +23,7 @@ final class JsonScalars {
       case UINT32 -> wire.varint(number, integer(text, Integer.SIZE, false));
       case INT64 -> wire.varint(number, integer(text, Long.SIZE, true));
       case UINT64 -> wire.varint(number, integer(text, Long.SIZE, false));
+      case FIXED32 -> wire.fixed32(number, (int) integer(text, Integer.SIZE, false));
       case FIXED64 -> wire.fixed64(number, integer(text, Long.SIZE, false));
       case DOUBLE -> wire.fixed64(number, Double.doubleToRawLongBits(real(text)));
       case ENUM -> wire.varint(number, constant(field.getEnumType(), text));

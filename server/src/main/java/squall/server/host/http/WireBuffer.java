@@ -29,6 +29,13 @@ final class WireBuffer {
     }
   }
 
+  void fixed32(int field, int value) {
+    tag(field, WireFormat.WIRETYPE_FIXED32, 0);
+    for (int i = 0; i < Integer.BYTES; i++) {
+      bytes[size++] = (byte) (value >>> (Byte.SIZE * i));
+    }
+  }
+
   void bytes(int field, byte[] value) {
     tag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED, value.length);
     varint(value.length);
