@@ -47,7 +47,7 @@ The order is rougher meanwhile, but it was never exact, since a longer job may b
 ## Going on after a failure
 
 A rerun used to wait for nothing, so rerunning cancelled post-processing would have run it beside the rerun of its test. Keeping every dependency is simplest, but then
-tests whose build was resubmitted as a new job could never be rerun, which worked before. So a rerun keeps `after_each`, and an `after` only while that has not ended.
+tests whose build was resubmitted as a new job could never be rerun, which worked before. So a rerun kept an `after` only while that had not ended, which [passed falsely](bugs/rerun-drops-a-failed-prerequisite.md). It now keeps all.
 
 ## One dependency, step by step
 

@@ -80,7 +80,7 @@ public record Script(String name, String text, boolean isShell) {
   }
 
   /** Roughly: it takes no account of quotes. */
-  Stream<String> statements() {
+  public Stream<String> statements() {
     return code().flatMap(Splitter.on(';').trimResults()::splitToStream);
   }
 

@@ -69,7 +69,8 @@ final class RerunCommand extends ClientCommand {
   @Option(
       names = "--reuse",
       description =
-          "With --set: the original's setup, files and folder serve for the new value too.")
+          "All that is kept of the original serves, though --set gives a new value or an input's"
+              + " job was rerun since.")
   private boolean reuse;
 
   @Option(names = "--priority", paramLabel = "N", description = "Default: the original's.")

@@ -218,6 +218,7 @@ final class Actions {
           case VERB_UNSPECIFIED, UNRECOGNIZED -> 0;
         };
     if (act.getUnblock()) {
+      state.dependants.takeSources(batch, act);
       ledger.unblock(batch);
       state.watches.change(batch.id, Watch.Builder::clearAfter);
     }

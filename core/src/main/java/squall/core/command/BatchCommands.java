@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.After;
+import squall.api.StoreNeeds;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.IndexRanges;
@@ -21,10 +22,11 @@ import squall.core.proto.Ruling;
 import squall.core.proto.Staged;
 import squall.core.proto.Submit;
 import squall.core.proto.SweepDefinition;
-import squall.core.query.Family;
+import squall.core.query.SourceReads;
 import squall.core.state.ApplyContext;
 import squall.core.state.Batch;
 import squall.core.state.Branches;
+import squall.core.state.Families;
 import squall.core.state.Prerequisites;
 import squall.core.state.SingleJob;
 import squall.core.state.State;
@@ -40,8 +42,10 @@ final class BatchCommands {
   private final State state;
   private final ApplyContext now;
   private final Prerequisites.Gate gate;
+  private final SourceReads sources;
 
-  BatchCommands(State state, Prerequisites.Gate gate) {
+  BatchCommands(State state, Prerequisites.Gate gate, SourceReads sources) {
+    this.sources = sources;
     this.gate = gate;
     this.state = state;
     now = state.now;
@@ -239,7 +243,8 @@ final class BatchCommands {
     }
     state.objects.created(batch);
     Batch original = state.families.original(batch);
-    if (original != null && Family.runSameTests(batch, original)) {
+    if (original != null
+        && (now.format() >= 10 || Families.runSameTests(batch.header(), original.header()))) {
       state.objects.standsFor(batch, original);
     }
     state.ledger.admit(batch, jobs);
@@ -274,6 +279,9 @@ final class BatchCommands {
 
   /** Its jobs must all have ended. */
   void delete(Batch batch) {
+    if (now.format() >= 10 && !batch.reruns().isEmpty() && StoreNeeds.forResult(batch.spec())) {
+      state.objects.keepSuccession(batch, sources.succession(batch, batch.all()));
+    }
     ByteString rowsId = batch.header().getSweep().getRowsId();
     if (!rowsId.isEmpty()) {
       state.rows.release(rowsId);

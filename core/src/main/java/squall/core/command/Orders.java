@@ -14,8 +14,10 @@ import squall.core.proto.Watch;
 import squall.core.query.Family;
 import squall.core.query.RowFilters;
 import squall.core.query.Selection;
+import squall.core.query.SourceReads;
 import squall.core.state.Batch;
 import squall.core.state.Branches;
+import squall.core.state.PartitionView;
 import squall.core.state.Prerequisites;
 import squall.core.state.State;
 
@@ -33,7 +35,8 @@ public final class Orders {
     this.state = state;
     Selection all = rowFilters.selection(Filter.getDefaultInstance());
     gate = (family, ended) -> new Family(family).notPassed(ended, all);
-    submissions = new BatchCommands(state, gate);
+    submissions =
+        new BatchCommands(state, gate, new SourceReads(new PartitionView(state), rowFilters));
     actions = new Actions(state, submissions, rowFilters);
     lostSweeps = new LostSweeps(state, submissions, this::settle);
   }

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpec;
+import squall.core.model.Materials;
 
 /**
  * Folds a sweep and its reruns into one. Jobs with the same index, parameters and inputs are runs
@@ -41,6 +43,26 @@ public final class Fold {
 
   /** What stands at some indexes. The members, and the answer, are oldest first. */
   public static <S extends JobSet> List<Standing<S>> of(List<S> members, RoaringBitmap indexes) {
+    return fold(members, indexes, _ -> {}).stream().map(Runs::standing).toList();
+  }
+
+  /**
+   * For each member: the jobs that stood for the first member's tests while it was the newest. So
+   * of any first few members, the last one that has an index here stands there.
+   */
+  public static List<RoaringBitmap> succession(
+      List<? extends JobSet> members, RoaringBitmap indexes) {
+    List<RoaringBitmap> stood = new ArrayList<>();
+    var _ =
+        fold(
+            members,
+            indexes,
+            newest -> stood.add(sameTests(members.getFirst(), newest.member, newest.jobs).clone()));
+    return stood;
+  }
+
+  private static <S extends JobSet> List<Runs<S>> fold(
+      List<S> members, RoaringBitmap indexes, Consumer<Runs<S>> afterEach) {
     List<Runs<S>> standing = new ArrayList<>();
     for (S member : members) {
       Runs<S> newer = new Runs<>(member, RoaringBitmap.and(indexes, member.all()));
@@ -55,10 +77,11 @@ public final class Fold {
           newer.replace(older, tests);
         }
       }
+      afterEach.accept(newer);
       standing.add(newer);
       standing.removeIf(runs -> runs.jobs.isEmpty());
     }
-    return standing.stream().map(Runs::standing).toList();
+    return standing;
   }
 
   /**
@@ -80,11 +103,8 @@ public final class Fold {
     return parts;
   }
 
-  /** Another setup script or other files may hold another build, whatever the parameters say. */
   public static boolean haveSameInputs(JobSpec one, JobSpec other) {
-    return one.getSetupScript().equals(other.getSetupScript())
-        && one.getFilesDigest().equals(other.getFilesDigest())
-        && one.getInputsList().equals(other.getInputsList());
+    return Materials.of(one).equals(Materials.of(other));
   }
 
   /** Those of some indexes at which two members have the same parameters and inputs. */

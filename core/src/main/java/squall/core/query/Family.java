@@ -9,7 +9,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.filter.Fold;
+import squall.core.model.Codecs;
+import squall.core.proto.Succession;
 import squall.core.state.Batch;
+import squall.core.state.Families;
 import squall.core.state.PartitionView;
 
 /**
@@ -57,16 +60,21 @@ public record Family(List<Batch> members) {
 
   /** Whether an index may have several tests, so that folding looks at each job's parameters. */
   boolean comparesParameters() {
-    return members.stream().anyMatch(it -> !runSameTests(it, original()));
+    return members.stream()
+        .anyMatch(it -> !Families.runSameTests(it.header(), original().header()));
   }
 
-  /** Whether two members do so at every index that they share, whatever its row. */
-  public static boolean runSameTests(Batch one, Batch other) {
-    return Fold.haveSameInputs(one.spec(), other.spec())
-        && one.header()
-            .getSweep()
-            .getOverridesMap()
-            .equals(other.header().getSweep().getOverridesMap());
+  /** Which runs have stood for the original's tests at some indexes, of those that have ended. */
+  public Succession succession(RoaringBitmap indexes, Selection selection) {
+    var ended = members.stream().map(selection::jobsOf).map(StoredJobs::ended).toList();
+    List<RoaringBitmap> stood = Fold.succession(ended, indexes);
+    Succession.Builder all = Succession.newBuilder();
+    for (int place = 0; place < members.size(); place++) {
+      all.addMembersBuilder()
+          .setSweep(members.get(place).id)
+          .setJobs(Codecs.encode(stood.get(place)));
+    }
+    return all.build();
   }
 
   /** The jobs that stand at some of the original's indexes and pass a filter, oldest first. */

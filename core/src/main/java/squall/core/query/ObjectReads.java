@@ -1,9 +1,5 @@
 package squall.core.query;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Result;
@@ -16,7 +12,6 @@ import squall.core.proto.Ended;
 import squall.core.proto.LeaseKey;
 import squall.core.proto.ObjectsQuery;
 import squall.core.proto.ObjectsReply;
-import squall.core.proto.OutputsQuery;
 import squall.core.proto.ResultFiles;
 import squall.core.proto.SourceInQueues;
 import squall.core.proto.WithheldSave;
@@ -28,16 +23,15 @@ import squall.core.state.Started;
 
 /** Answers questions about the objects in the cluster's store. */
 final class ObjectReads {
-  /** Each takes at most some 4 KiB. */
-  private static final int RESULTS_IN_PAGE = 512;
-
   private static final int CHORES_IN_PAGE = 500;
   private static final int USERS_EXAMINED = 1_000;
 
   private final PartitionView state;
   private final ObjectRecords.Reader records;
+  private final SourceReads sources;
 
-  ObjectReads(PartitionView state) {
+  ObjectReads(PartitionView state, RowFilters rowFilters) {
+    sources = new SourceReads(state, rowFilters);
     this.state = state;
     records = state.objects();
   }
@@ -56,7 +50,9 @@ final class ObjectReads {
           records
               .originalsOf(query.getOriginals())
               .forEach(original -> reply.addSources(ObjectName.outputsOf(original)));
-      case OUTPUTS -> outputs(query.getOutputs(), reply);
+      case OUTPUTS -> sources.outputs(query.getOutputs(), reply);
+      case INHERITED -> reply.addAllSourceRuns(sources.inherited(query.getInherited()));
+      case SUCCESSOR -> reply.setSuccessor(sources.successor(query.getSuccessor()));
       case CHORES -> chores(query.getChores(), reply);
       case BRANCHED ->
           reply
@@ -116,6 +112,7 @@ final class ObjectReads {
     reply.addYes(job != null);
     if (job != null) {
       reply.addAllSources(ObjectRecords.sources(job.batch.spec())).setCheckpoint(checkpoint(job));
+      reply.addAllSourceRuns(job.batch.sources(job.index));
     }
   }
 
@@ -165,43 +162,6 @@ final class ObjectReads {
             ObjectName.in(stored.getFiles()).stream())
         .flatMap(name -> ObjectName.parse(name).stream())
         .anyMatch(it -> it instanceof ObjectName.Output own && own.epoch() == object.epoch());
-  }
-
-  /** Of each job's runs that have files, the newest that passed stands, or else the newest. */
-  private void outputs(OutputsQuery query, ObjectsReply.Builder reply) {
-    Batch batch = state.batch(query.getBatch());
-    reply.setMissing(batch == null && !records.isDeleted(query.getBatch()));
-    reply.setUnfinished(batch != null && !hasEnded(batch, query));
-    List<Long> members = new ArrayList<>(List.of(query.getBatch()));
-    members.addAll(records.rerunsOf(query.getBatch()));
-    NavigableMap<Integer, ResultFiles> page = new TreeMap<>();
-    for (long member : members) {
-      records.scanFiles(
-          member,
-          query.getFrom(),
-          query.getTo(),
-          (index, run) -> {
-            if (run.getStored().getFiles().getCount() > 0) {
-              page.merge(index, run, (old, _) -> old.getPassed() && !run.getPassed() ? old : run);
-            }
-            if (page.size() > RESULTS_IN_PAGE + 1) {
-              page.pollLastEntry();
-            }
-            return page.size() <= RESULTS_IN_PAGE || index < page.lastKey();
-          });
-    }
-    if (page.size() > RESULTS_IN_PAGE) {
-      reply.setNext(page.pollLastEntry().getKey());
-    }
-    page.forEach((index, run) -> reply.putFiles(index, run.getStored().getFiles()));
-  }
-
-  private static boolean hasEnded(Batch batch, OutputsQuery query) {
-    int first = (int) query.getFrom();
-    return batch.hasEnded()
-        || (query.getTo() == first + 1L
-            && batch.started(first) == null
-            && batch.bucketOf(first) == null);
   }
 
   private void chores(ChoresQuery query, ObjectsReply.Builder reply) {

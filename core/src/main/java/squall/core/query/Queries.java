@@ -85,7 +85,8 @@ public final class Queries {
       case PLACE -> place(query.getPlace(), reply);
       case LIKE_WORK -> reply.setGetsOn(LikeWork.getsOn(state, query.getLikeWork()));
       case BROKEN_MACHINES -> reply.putAllBrokenAtMs(state.brokenMachines());
-      case OBJECTS -> reply.setObjects(new ObjectReads(state).answer(query.getObjects()));
+      case OBJECTS ->
+          reply.setObjects(new ObjectReads(state, rowFilters).answer(query.getObjects()));
       case SET_ASIDE -> reply.addAllBatches(state.setAside(query.getSetAside()));
       default -> {}
     }

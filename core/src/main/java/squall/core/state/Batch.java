@@ -33,6 +33,7 @@ import squall.core.proto.LaneKey;
 import squall.core.proto.Phase;
 import squall.core.proto.Review;
 import squall.core.proto.Shape;
+import squall.core.proto.SourceRuns;
 import squall.core.proto.StoredPool;
 import squall.core.proto.UsageHistograms;
 
@@ -85,6 +86,7 @@ public final class Batch {
   private RoaringBitmap finallyFailed;
   private RoaringBitmap cancelledAfterFailure;
   @Nullable Waivers waivers;
+  @Nullable Sources sources;
   private Map<String, RoaringBitmap> cancelledByReason = Map.of();
   private Map<String, RoaringBitmap> failedAfter = Map.of();
 
@@ -186,6 +188,7 @@ public final class Batch {
     finallyFailed = indexes(progress.getFinallyFailed());
     cancelledAfterFailure = indexes(progress.getCancelledAfterFailure());
     waivers = progress.getWaivedCount() == 0 ? null : new Waivers(progress.getWaivedList());
+    sources = progress.getSourcesCount() == 0 ? null : new Sources(progress.getSourcesList());
     reruns = header.hasSweep() ? new ArrayList<>(progress.getRerunsList()) : List.of();
     all = total == 1 && !header.hasSweep() && !holdsSingles() ? ONLY_JOB : null;
     usage = header.hasSweep() ? new Usage(progress.getUsage()) : null;
@@ -210,6 +213,7 @@ public final class Batch {
             .setCancelledAfterFailure(Codecs.encode(cancelledAfterFailure))
             .setDeleted(Codecs.encode(deleted))
             .setAsOf(asOf)
+            .addAllSources(sources())
             .addAllReruns(reruns);
     if (waivers != null) {
       progress.addAllWaived(waivers.encode());
@@ -541,6 +545,21 @@ public final class Batch {
     return waivers;
   }
 
+  Sources changeSources() {
+    sources = sources == null ? new Sources(List.of()) : sources;
+    return sources;
+  }
+
+  /** Which runs its {@code job:} inputs mean. */
+  public List<SourceRuns> sources() {
+    return sources == null ? List.of() : sources.encode();
+  }
+
+  /** The same for one job, with its index in place of "each". */
+  public List<SourceRuns> sources(int index) {
+    return sources == null ? List.of() : sources.of(index);
+  }
+
   void addAwaited(int partition, RoaringBitmap events) {
     awaited = awaited.isEmpty() ? new TreeMap<>() : awaited;
     awaited.computeIfAbsent(partition, _ -> new RoaringBitmap()).or(events);
@@ -570,6 +589,7 @@ public final class Batch {
     long sets = footprint(succeeded) + footprint(failed) + footprint(flaky) + footprint(skipped);
     sets += footprint(finallyFailed) + footprint(cancelledAfterFailure) + footprint(deleted);
     sets += waivers == null ? 0 : waivers.footprint();
+    sets += sources == null ? 0 : sources.footprint();
     for (Bucket bucket : buckets) {
       sets += footprint(bucket.jobs());
     }

@@ -1,5 +1,6 @@
 package squall.core.state;
 
+import static squall.core.model.InputRuns.EACH;
 import static squall.core.state.Prerequisites.ALL;
 
 import com.google.common.collect.Iterables;
@@ -23,11 +24,13 @@ import squall.api.Verb;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
+import squall.core.model.ObjectName;
 import squall.core.model.Store;
 import squall.core.proto.Act;
 import squall.core.proto.DueEvents;
 import squall.core.proto.Endings;
 import squall.core.proto.LaneRoom;
+import squall.core.proto.SourceRuns;
 import squall.core.proto.Waiting;
 import squall.core.proto.WebhookEvent;
 
@@ -45,9 +48,6 @@ public final class Dependants {
 
   private static final int SETTLED_IN_ENTRY = 16;
 
-  /** In place of an event: each job of the dependant waits for the one with its index. */
-  private static final int EACH = -2;
-
   /** In place of a prerequisite: its events are the numbers of {@link LaneRoom}. */
   private static final long ROOM = 0;
 
@@ -56,6 +56,7 @@ public final class Dependants {
   private final Store store;
   private final ApplyContext now;
   private final Batches batches;
+  private final Families families;
   private final Queues queues;
   private final JobTransitions ledger;
   private final Questions questions;
@@ -66,6 +67,7 @@ public final class Dependants {
       Store store,
       ApplyContext now,
       Batches batches,
+      Families families,
       Queues queues,
       JobTransitions ledger,
       Questions questions,
@@ -74,6 +76,7 @@ public final class Dependants {
     this.store = store;
     this.now = now;
     this.batches = batches;
+    this.families = families;
     this.queues = queues;
     this.ledger = ledger;
     this.questions = questions;
@@ -317,13 +320,51 @@ public final class Dependants {
     if (dependant == null || !dependant.blocked) {
       return;
     }
-    Act.Builder verdict = Act.newBuilder().setUnblock(true);
     if (!events.getProblem().isEmpty() && !how.getAnyEnd()) {
-      String what = idOf(events.getBatch(), event);
+      String why = reason(idOf(events.getBatch(), event), events);
       act.accept(
-          dependant, verdict.setVerb(Verb.VERB_CANCEL).setReason(reason(what, events)).build());
-    } else if (last && !waitForRoom(dependant)) {
-      act.accept(dependant, verdict.build());
+          dependant,
+          Act.newBuilder().setUnblock(true).setVerb(Verb.VERB_CANCEL).setReason(why).build());
+      return;
+    }
+    settleSource(dependant, events, event, new RoaringBitmap());
+    if (last && !waitForRoom(dependant)) {
+      act.accept(dependant, unblock(dependant));
+    }
+  }
+
+  /** A prerequisite that is also a source: notes which of its runs were judged. */
+  private void settleSource(
+      Batch dependant, DueEvents.Builder events, int event, RoaringBitmap jobs) {
+    long sweep = events.getBatch();
+    if (now.format < 10
+        || !BatchIds.isSweep(sweep)
+        || !ObjectRecords.sources(dependant.spec()).contains(ObjectName.outputsOf(sweep))) {
+      return;
+    }
+    batches.changed(dependant);
+    Sources own = dependant.changeSources();
+    for (Batch relative : families.runningTheSameTests(dependant, dependant.header())) {
+      if (relative.id != dependant.id && relative.sources != null) {
+        own.inherit(relative.sources, sweep, event, jobs);
+      }
+    }
+    SourceRuns.Builder judged = SourceRuns.newBuilder().setSweep(sweep).setEvent(event);
+    own.add(judged.setThrough(events.getThrough()).setJobs(Codecs.encode(jobs.clone())).build());
+  }
+
+  private static Act unblock(Batch dependant) {
+    Act.Builder act = Act.newBuilder().setUnblock(true);
+    dependant.sources().stream().filter(it -> it.getEvent() != EACH).forEach(act::addSources);
+    return act.build();
+  }
+
+  /** Before a part of a batch is unblocked. One that is cancelled instead has used no source. */
+  public void takeSources(Batch part, Act unblock) {
+    if (part.blocked && unblock.getVerb() == Verb.VERB_CANCEL) {
+      part.sources = null;
+    } else if (part.blocked) {
+      unblock.getSourcesList().forEach(runs -> part.changeSources().add(runs));
     }
   }
 
@@ -333,6 +374,7 @@ public final class Dependants {
       return;
     }
     if (events.getProblem().isEmpty()) {
+      settleSource(part, events, EACH, jobs);
       beforeRelease(part);
       ledger.reclassify(part, jobs, kind -> kind.withAwaiting(false));
     } else {
@@ -367,7 +409,7 @@ public final class Dependants {
     if (waitForRoom(dependant)) {
       return queues.roomNeeded(dependant).getNumber() != event;
     }
-    act.accept(dependant, Act.newBuilder().setUnblock(true).build());
+    act.accept(dependant, unblock(dependant));
     return true;
   }
 

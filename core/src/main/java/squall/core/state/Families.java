@@ -11,7 +11,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.BatchIds;
+import squall.core.model.Materials;
 import squall.core.model.Store;
+import squall.core.proto.BatchHeader;
 
 /** Which sweeps are reruns of which. Every partition that holds a part of them knows it. */
 public final class Families {
@@ -52,6 +54,17 @@ public final class Families {
     }
     members.sort(Comparator.comparingLong(member -> member.id));
     return members;
+  }
+
+  /** The members of a sweep's family that run the same tests as a sweep with this header. */
+  List<Batch> runningTheSameTests(Batch sweep, BatchHeader header) {
+    return members(eldest(sweep)).stream().filter(it -> runSameTests(it.header(), header)).toList();
+  }
+
+  /** Whether two members do so at every index that they share, whatever its row. */
+  public static boolean runSameTests(BatchHeader one, BatchHeader other) {
+    return Materials.of(one.getSpec()).equals(Materials.of(other.getSpec()))
+        && one.getSweep().getOverridesMap().equals(other.getSweep().getOverridesMap());
   }
 
   List<Batch> failedAt(Batch sweep, int index) {

@@ -31,6 +31,7 @@ import squall.core.proto.OpenUpload;
 import squall.core.proto.ResultFiles;
 import squall.core.proto.Ruling;
 import squall.core.proto.Shape;
+import squall.core.proto.Succession;
 import squall.core.proto.Verdict;
 
 /**
@@ -52,6 +53,7 @@ public final class ObjectRecords {
   private static final byte[] RESULTS = table('o');
   private static final byte[] ORIGINALS = table('p');
   private static final byte[] RERUNS = table('r');
+  private static final byte[] SUCCESSIONS = table('s');
   private static final byte[] USES = table('u');
 
   /** More keys than this are deleted as a range. */
@@ -69,16 +71,22 @@ public final class ObjectRecords {
     sources(batch.spec()).forEach(source -> store.put(use(source, batch.id), NOTHING));
   }
 
-  /** Notes that a new rerun runs the same tests as its original, so that its outputs may stand. */
+  /** Notes that a new rerun's outputs may stand for its original's. */
   public void standsFor(Batch rerun, Batch original) {
     if (StoreNeeds.forResult(rerun.spec())) {
       List<Long> originals = new ArrayList<>(originals(original.id));
+      originals.removeIf(each -> now.format >= 10 && store.get(key(DELETED, each)) != null);
       originals.add(original.id);
       for (long each : originals) {
         store.put(key(key(ORIGINALS, rerun.id), each), NOTHING);
         store.put(key(key(RERUNS, each), rerun.id), NOTHING);
       }
     }
+  }
+
+  /** For a sweep that is to be deleted, since its outputs outlast all else that is known of it. */
+  public void keepSuccession(Batch sweep, Succession succession) {
+    store.put(key(SUCCESSIONS, sweep.id), succession.toByteArray());
   }
 
   public void deleted(Batch batch) {
@@ -177,6 +185,7 @@ public final class ObjectRecords {
   private void forget(DeletedSource deleted) {
     long batch = deleted.getBatch();
     store.delete(key(DELETED, batch));
+    store.delete(key(SUCCESSIONS, batch));
     for (long original : deleted.getOriginalsList()) {
       store.delete(key(key(ORIGINALS, batch), original));
       store.delete(key(key(RERUNS, original), batch));
@@ -228,6 +237,11 @@ public final class ObjectRecords {
           (key, value) ->
               visitor.test(
                   (int) TableKeys.lastNumber(key), Codecs.parse(ResultFiles.parser(), value)));
+    }
+
+    /** Of a deleted sweep. Null if it had no reruns, or was deleted in a format up to 9. */
+    public @Nullable Succession succession(long sweep) {
+      return read(key(SUCCESSIONS, sweep), Succession.parser());
     }
 
     public boolean isOpen(String upload) {

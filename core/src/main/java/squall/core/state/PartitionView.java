@@ -60,6 +60,11 @@ public final class PartitionView {
     return state.families.failedAt(sweep, index);
   }
 
+  /** The members of a sweep's family that run the same tests as a sweep with this header. */
+  public List<Batch> runningTheSameTests(Batch sweep, BatchHeader header) {
+    return state.families.runningTheSameTests(sweep, header);
+  }
+
   public boolean awaitsWaiver(Batch sweep) {
     return state.prerequisites.awaitsWaiver(sweep);
   }

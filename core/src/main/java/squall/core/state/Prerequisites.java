@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.StoreNeeds;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
+import squall.core.model.InputRuns;
 import squall.core.model.Store;
 import squall.core.proto.Endings;
 import squall.core.proto.Notice;
@@ -20,7 +22,7 @@ import squall.core.proto.Notice;
  */
 public final class Prerequisites {
   /** The end of all of a batch's jobs in one partition, and of those of its reruns. */
-  static final int ALL = -1;
+  static final int ALL = InputRuns.ALL;
 
   /** Judges a batch and its reruns as a gate does. */
   public interface Gate {
@@ -198,6 +200,9 @@ public final class Prerequisites {
     if (!over.isEmpty() || !endings.getUnjudged().isEmpty()) {
       RoaringBitmap bad = unsuccessful(family, over, gate);
       int members = now.format >= 5 && BatchIds.isSpread(batch.id) ? family.size() : 0;
+      if (now.format >= 10 && BatchIds.isSweep(batch.id) && StoreNeeds.forResult(batch.spec())) {
+        endings.setThrough(family.getLast().id);
+      }
       tell(partition, batch.id, over, bad, endings.setMembers(members));
     }
     return over;

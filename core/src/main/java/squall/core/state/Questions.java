@@ -141,6 +141,8 @@ final class Questions {
     decide(batch, good, true, "", endings.getHeard(), decided);
     decide(batch, bad, true, problem, endings.getHeard(), decided);
     decide(batch, unjudged, false, "", endings.getHeard(), decided);
+    // In a round that decides, each part has the same reruns.
+    decided.replaceAll(events -> events.toBuilder().setThrough(endings.getThrough()).build());
     return decided;
   }
 

@@ -132,7 +132,15 @@ public final class State {
     webhookEvents = new WebhookEvents(store, now, queues);
     dependants =
         new Dependants(
-            store, now, batches, queues, ledger, questions, webhookEvents, image.getDueList());
+            store,
+            now,
+            batches,
+            families,
+            queues,
+            ledger,
+            questions,
+            webhookEvents,
+            image.getDueList());
     failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
     wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
     rows = new Rows(store, now, singles, lengths, rowGroups);

@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import squall.api.ResolveInputReply;
 import squall.api.ResolveInputRequest;
+import squall.core.model.InputRuns;
 import squall.core.model.JobId;
 import squall.core.model.ObjectName;
 import squall.core.proto.ObjectsQuery;
@@ -53,6 +54,9 @@ record JobInputs(PartitionRecords records) {
                     throw FORBIDDEN.because(
                         "No input of this job comes from " + quote(source.id()) + ".");
                   }
+                  int event = job == null ? InputRuns.ALL : job.index();
+                  outputs.setThrough(
+                      InputRuns.through(allowed.getSourceRunsList(), source.batch(), event));
                   return records.ask(
                       partitions.get(place), ObjectsQuery.newBuilder().setOutputs(outputs));
                 })

@@ -183,18 +183,23 @@ class PipelinesTest {
   }
 
   @Test
-  void aRerunDoesNotWaitForWhatIsOverOrGone() {
+  void aRerunStartsOnlyIfWhatItsOriginalAwaitedHasPassedThoughThatIsGone() {
     String build = desk.submit(job("build"));
-    String tests = desk.submit(array("1").setJob(job("test").setAfter(build)));
-    String post = afterEach(tests, "1");
+    String tests = desk.submit(array("1-2").setJob(job("test").setAfter(build)));
+    String post = afterEach(tests, "1-2");
     desk.run(_ -> 1);
     desk.cluster.advance(500);
 
-    String retest = desk.rerun(id(tests).putWhere("state", ENDED));
+    String tooSoon = desk.rerun(id(tests).putWhere("state", ENDED));
+    assertThat(state(tooSoon + ":1")).isEqualTo(JobState.JOB_STATE_CANCELLED);
+    desk.waive(id(build), "built by hand");
+    desk.act(Verb.VERB_DELETE, id(build));
+    String retest = desk.rerun(id(tests).setIndexes("1").putWhere("state", ENDED));
     assertThat(passAll()).containsExactly(retest + ":1");
     desk.act(Verb.VERB_DELETE, id(tests));
     String again = desk.rerun(id(post).putWhere("state", ENDED));
     assertThat(passAll()).containsExactly(again + ":1");
+    assertThat(state(again + ":2")).isEqualTo(JobState.JOB_STATE_CANCELLED);
   }
 
   @Test

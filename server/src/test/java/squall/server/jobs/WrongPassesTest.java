@@ -8,11 +8,14 @@ import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.product;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.File;
 import squall.api.Files;
+import squall.api.JobSpec;
 import squall.api.RerunRequest;
 import squall.api.Row;
 import squall.api.RowSet;
@@ -121,6 +124,55 @@ class WrongPassesTest {
     assertRefused(400, () -> send(fixed)).contains("SQUALL_PARAM_FIRMWARE");
     assertRefused(400, () -> send(inFolder)).contains("/builds/old");
     assertThat(desk.sweep(send(byRow)).getTotal()).isEqualTo(2);
+  }
+
+  @Test
+  void aNewValueNeedsEachDataFileReplaced() {
+    Files vectors = file("vectors.dat", "same");
+    Files old = vectors.toBuilder().mergeFrom(file("fw.bin", "old")).build();
+    var rerun = newFirmware(product(2, 1).setFiles(old));
+    rerun.setFiles(vectors.toBuilder().mergeFrom(file("fw.bin", "new")));
+
+    assertRefused(400, () -> send(rerun)).contains("vectors.dat");
+    assertThat(send(rerun.setReuse(true))).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'flash /builds/fw-4.2.bin', 4.2, true",
+    "'flash v4.2', 4.2, true",
+    "'checkout 9f3c2ab', 9f3c2ab, true",
+    "'flash 14.2 4.2.1 4.20', 4.2, false",
+    "'case $1 in 4.2) a;; new) b;; esac', 4.2, false",
+    "'sleep 100', 100, false",
+    "'test $1 = debug', debug, false"
+  })
+  void anOldVersionMayNotBeWrittenOut(String text, String old, boolean refused) {
+    var sweep = array("");
+    sweep.addProductBuilder().setName("firmware").addValues(old);
+    JobSpec.Builder plain = job("test", "{firmware}");
+    for (var form :
+        List.of(
+            sweep.clone().setJob(plain.clone().addCommand(text)),
+            sweep.clone().setJob(plain.clone().putEnv("BUILD", text)),
+            sweep.clone().setJob(plain).setFiles(file("run.sh", text)))) {
+      RerunRequest.Builder rerun = newFirmware(form);
+      if (refused) {
+        assertRefused(400, () -> send(rerun)).contains(old + "' is written in");
+      }
+      assertThat(send(rerun.setReuse(refused))).isNotEmpty();
+    }
+    assertThat(send(newFirmware(sweep.setJob(plain).setFiles(file("run.sh", "# " + text)))))
+        .isNotEmpty();
+  }
+
+  @Test
+  void aNewValueNeedsARegistrysImageVouchedFor() {
+    String image = "localhost/fw@sha256:" + "0".repeat(64);
+    var rerun = newFirmware(product(2, 1).setJob(job("test", "{firmware}").setImage(image)));
+
+    assertRefused(400, () -> send(rerun)).contains("image");
+    assertThat(send(rerun.setReuse(true))).isNotEmpty();
   }
 
   @Test

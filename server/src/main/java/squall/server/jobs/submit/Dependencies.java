@@ -1,25 +1,23 @@
 package squall.server.jobs.submit;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.jobs.input.Checks.quote;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.After;
-import squall.api.Counts;
 import squall.api.Input;
-import squall.api.JobCounts;
 import squall.api.JobSpec;
 import squall.api.Limits;
-import squall.api.Selector;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.IndexRanges;
-import squall.core.model.JobId;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.NewBatch;
 import squall.core.proto.Submit;
@@ -30,10 +28,14 @@ import squall.server.jobs.find.Indexes;
 import squall.server.jobs.find.Outcomes;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.Checks;
+import squall.server.objects.FileSettings;
 
 /** Checks what a submission is to wait for. It runs on the front's loop. */
 record Dependencies(Finder finder) {
-  /** Refuses what does not exist. All that it accepts has been seen in all its partitions. */
+  /**
+   * Refuses what does not exist. All that it accepts has been seen in all its partitions. What a
+   * rerun inherits was seen before, and may have been deleted since, which leaves its verdict.
+   */
   CompletableFuture<Submit> check(Submit submit) {
     List<String> ids = new ArrayList<>();
     for (NewBatch batch : submit.getBatchesList()) {
@@ -44,8 +46,17 @@ record Dependencies(Finder finder) {
       return completedFuture(submit);
     }
     Checks.atMost("Dependencies in a submission", ids.size(), Limits.DEPENDENCIES);
+    BatchHeader first = submit.getBatches(0).getHeader();
+    CompletableFuture<?> found =
+        first.getSweep().getRerunOf() != 0
+            ? completedFuture(true)
+            : checkExist(ids).thenCompose(_ -> checkIndexes(first));
+    return found.thenCompose(_ -> checkSources(submit)).thenApply(_ -> submit);
+  }
+
+  private CompletableFuture<?> checkExist(List<String> ids) {
     return Outcomes.read(finder, ids.stream().distinct().toList())
-        .thenCompose(
+        .thenAccept(
             outcomes -> {
               for (String id : ids) {
                 if (!outcomes.containsKey(id)) {
@@ -54,10 +65,7 @@ record Dependencies(Finder finder) {
                           .formatted(quote(id)));
                 }
               }
-              return checkIndexes(submit.getBatches(0).getHeader());
-            })
-        .thenCompose(_ -> checkSources(submit))
-        .thenApply(_ -> submit);
+            });
   }
 
   /** It only spares the wait for an input that would be found missing, so a few are enough. */
@@ -136,48 +144,31 @@ record Dependencies(Finder finder) {
   }
 
   /**
-   * A rerun's settings, from its original's. It waits again for what has not ended, reruns
-   * included, and for the jobs of an {@code after_each} that still exists.
+   * A rerun's settings. It waits for all that its original did, so that it starts only if that has
+   * passed by now, but for the sources of inputs that it has replaced.
    */
-  CompletableFuture<JobSpec> forRerun(JobSpec original) {
-    List<String> ids = ids(original).stream().distinct().toList();
-    if (ids.isEmpty()) {
-      return completedFuture(original);
-    }
-    return Outcomes.read(finder, ids).thenCompose(kept -> forRerun(original, kept));
-  }
-
-  private CompletableFuture<JobSpec> forRerun(JobSpec original, Map<String, Counts> kept) {
+  CompletableFuture<JobSpec> forRerun(JobSpec original, JobSpec rerun) {
+    Set<String> replaced = Sets.difference(sources(original), sources(rerun));
     JobSpec.Builder job =
-        original.toBuilder().clearAfter().clearAfterAny().clearAfterAll().clearAfterEnded();
-    if (!kept.containsKey(original.getAfterEach())) {
-      job.clearAfterEach();
+        rerun.toBuilder().clearAfter().clearAfterAny().clearAfterAll().clearAfterEnded();
+    for (After after : After.of(original)) {
+      if (replaced.contains(after.id())) {
+        continue;
+      }
+      if (after.anyEnd()) {
+        job.addAfterEnded(after.id());
+      } else {
+        job.addAfterAll(after.id());
+      }
     }
-    List<After> afters = After.of(original).stream().filter(a -> kept.containsKey(a.id())).toList();
-    return Calls.all(afters.stream().map(after -> countWithReruns(after.id())).toList())
-        .thenApply(
-            counts -> {
-              for (int i = 0; i < afters.size(); i++) {
-                if (JobCounts.allEnded(counts.get(i))) {
-                  continue;
-                }
-                if (afters.get(i).anyEnd()) {
-                  job.addAfterEnded(afters.get(i).id());
-                } else {
-                  job.addAfterAll(afters.get(i).id());
-                }
-              }
-              return job.build();
-            });
+    return checkExist(List.copyOf(Sets.difference(sources(rerun), sources(original))))
+        .thenApply(_ -> FileSettings.awaitSources(job, rerun.getInputsList()).build());
   }
 
-  private CompletableFuture<Counts> countWithReruns(String id) {
-    Selector.Builder selector = Selector.newBuilder().setId(id);
-    JobId job = JobId.parse(id, finder.partitionCount());
-    if (job != null && BatchIds.isSweep(job.batch())) {
-      selector.setId(BatchIds.sweepText(job.batch())).setIndexes(Integer.toString(job.index()));
-    }
-    selector.setWithReruns(job == null || BatchIds.isSweep(job.batch()));
-    return finder.count(Target.foldable(selector.build(), finder.partitionCount()));
+  private static Set<String> sources(JobSpec job) {
+    return job.getInputsList().stream()
+        .map(Input::getJob)
+        .filter(source -> !source.isEmpty())
+        .collect(toImmutableSet());
   }
 }

@@ -1,5 +1,7 @@
 package squall.server.jobs.submit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 import static squall.server.call.Refusal.Kind.INVALID;
 
 import java.util.List;
@@ -7,11 +9,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Columns;
 import squall.api.Durations;
 import squall.api.Files;
 import squall.api.InlineCode;
+import squall.api.Job;
 import squall.api.JobScripts;
 import squall.api.JobSpec;
 import squall.api.Placeholders;
@@ -25,6 +29,8 @@ import squall.core.proto.BatchHeader;
 import squall.core.proto.NewBatch;
 import squall.core.proto.Order;
 import squall.core.proto.Query;
+import squall.core.proto.ScanQuery;
+import squall.core.proto.Scope;
 import squall.core.proto.Submit;
 import squall.core.proto.SweepDefinition;
 import squall.server.jobs.find.Finder;
@@ -44,6 +50,8 @@ import squall.server.objects.FileSettings;
  * that each job finds its row where it already is.
  */
 record Reruns(Finder finder, Intake intake) {
+  /** For the old values of a column that is set. */
+  private static final int ROWS_EXAMINED = 200;
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
   Supplier<CompletableFuture<SubmitSweepReply>> rerun(RerunRequest request, Token token) {
@@ -74,72 +82,113 @@ record Reruns(Finder finder, Intake intake) {
             () ->
                 finder
                     .header(target)
-                    .thenCombine(
-                        filesToCheck(request, target),
-                        (original, shipped) ->
-                            checked(
-                                derive(original, request, files, token),
-                                original,
-                                request,
-                                shipped))
-                    .thenCompose(header -> checkInputs(header, request, token))
-                    .thenCompose(header -> withDependencies(header, request))
+                    .thenCompose(original -> make(original, request, files, target, token)));
+  }
+
+  private CompletableFuture<Submit> make(
+      BatchHeader original,
+      RerunRequest request,
+      SubmittedFiles files,
+      Target target,
+      Token token) {
+    BatchHeader rerun = derive(original, request, files, target, token);
+    return checkInputs(rerun, request, token)
+        .thenCompose(_ -> Indexes.select(finder, target))
+        .thenCompose(
+            indexes ->
+                checkKept(rerun, original, request, target, indexes)
                     .thenCompose(
-                        header ->
-                            Indexes.select(finder, target)
-                                .thenApply(indexes -> submit(header, files, target, indexes))));
+                        _ ->
+                            request.getReuse()
+                                ? completedFuture(true)
+                                : new KeptSources(finder, rerun, indexes).check())
+                    .thenCompose(
+                        _ -> new Dependencies(finder).forRerun(original.getSpec(), rerun.getSpec()))
+                    .thenApply(spec -> rerun.toBuilder().setSpec(spec).build())
+                    .thenApply(header -> submit(header, files, target, indexes)));
   }
 
   /**
    * A token may repeat a job that was given another team's outputs. With a new value or input it
    * could take other files of those, or print them.
    */
-  private CompletableFuture<BatchHeader> checkInputs(
-      BatchHeader rerun, RerunRequest request, Token token) {
+  private CompletableFuture<?> checkInputs(BatchHeader rerun, RerunRequest request, Token token) {
     boolean repeats = request.getSetCount() + request.getInputsCount() == 0;
     return new Privacy(finder)
-        .checkInputs(token, repeats ? List.of() : rerun.getSpec().getInputsList())
-        .thenApply(_ -> rerun);
+        .checkInputs(token, repeats ? List.of() : rerun.getSpec().getInputsList());
   }
 
-  private CompletableFuture<Files> filesToCheck(RerunRequest request, Target target) {
-    if (request.hasFiles() || request.getSetCount() == 0) {
-      return CompletableFuture.completedFuture(request.getFiles());
+  /** Only with a new value may it have another setup script, or other files. */
+  private CompletableFuture<?> checkKept(
+      BatchHeader rerun,
+      BatchHeader original,
+      RerunRequest request,
+      Target target,
+      RoaringBitmap indexes) {
+    if (request.getSetCount() == 0 || indexes.isEmpty()) {
+      return completedFuture(true);
     }
+    return filesOf(target)
+        .thenAcceptBoth(
+            request.getReuse() ? completedFuture(List.of()) : someRows(target, indexes),
+            (Files old, List<Map<String, String>> rows) -> {
+              Files files = request.hasFiles() ? request.getFiles() : old;
+              if (!request.getReuse()) {
+                new KeptInputs(original, old, rerun.getSpec(), files, rows)
+                    .check(byExactName(request.getSetMap(), rerun.getSweep()));
+              }
+              if (request.hasSetupScript() || request.hasFiles()) {
+                checkScripts(rerun, files);
+              }
+            });
+  }
+
+  private CompletableFuture<Files> filesOf(Target target) {
     Query query = Query.newBuilder().setFiles(target.batch()).build();
     return finder
         .ask(target, BatchIds.home(target.batch()), query)
         .thenApply(reply -> Codecs.parse(Files.parser(), reply.getFiles()));
   }
 
-  private static BatchHeader checked(
-      BatchHeader rerun, BatchHeader original, RerunRequest request, Files files) {
-    JobSpec spec = rerun.getSpec();
-    if (!request.getReuse()) {
-      new KeptInputs(original, spec, files)
-          .check(byExactName(request.getSetMap(), rerun.getSweep()).keySet());
-    }
-    if (request.hasSetupScript() || request.hasFiles()) {
-      Checks.noNul("the setup script", spec.getSetupScript());
-      Specs.checkCommand(spec);
-      Checks.passes(() -> Placeholders.check(spec, rerun.getSweep().getColumnsList()));
-      Checks.passes(() -> new JobScripts(files, rerun.getSweep().getIndexes()).check(spec));
-    }
-    return rerun;
+  /** The parameters of some of the selected jobs, from the first to the last. */
+  private CompletableFuture<List<Map<String, String>>> someRows(
+      Target target, RoaringBitmap indexes) {
+    long jobs = indexes.getLongCardinality();
+    String some =
+        IntStream.range(0, ROWS_EXAMINED)
+            .map(i -> indexes.select((int) (i * jobs / ROWS_EXAMINED)))
+            .distinct()
+            .mapToObj(Integer::toString)
+            .collect(joining(","));
+    Scope.Builder scope = Scope.newBuilder().setBatch(target.batch());
+    scope.getFilterBuilder().setIndexes(some);
+    Query query = Query.newBuilder().setList(ScanQuery.newBuilder().setScope(scope)).build();
+    return finder
+        .askAll(target, query)
+        .thenApply(
+            replies ->
+                replies.stream()
+                    .flatMap(reply -> reply.getJobsList().stream())
+                    .map(Job::getParamsMap)
+                    .toList());
   }
 
-  private CompletableFuture<BatchHeader> withDependencies(
-      BatchHeader header, RerunRequest request) {
-    return new Dependencies(finder)
-        .forRerun(header.getSpec())
-        .thenApply(spec -> FileSettings.awaitSources(spec.toBuilder(), request.getInputsList()))
-        .thenApply(spec -> header.toBuilder().setSpec(spec).build());
+  private static void checkScripts(BatchHeader rerun, Files files) {
+    JobSpec spec = rerun.getSpec();
+    Checks.noNul("the setup script", spec.getSetupScript());
+    Specs.checkCommand(spec);
+    Checks.passes(() -> Placeholders.check(spec, rerun.getSweep().getColumnsList()));
+    Checks.passes(() -> new JobScripts(files, rerun.getSweep().getIndexes()).check(spec));
   }
 
   private static BatchHeader derive(
-      BatchHeader original, RerunRequest request, SubmittedFiles files, Token token) {
+      BatchHeader original,
+      RerunRequest request,
+      SubmittedFiles files,
+      Target target,
+      Token token) {
     JobSpec.Builder spec = original.getSpec().toBuilder();
-    SweepDefinition.Builder sweep = original.getSweep().toBuilder();
+    SweepDefinition.Builder sweep = original.getSweep().toBuilder().setRerunOf(target.batch());
     replaceSettings(request, spec, sweep);
     if (request.hasSetupScript()) {
       spec.setSetupScript(request.getSetupScript());
@@ -228,8 +277,7 @@ record Reruns(Finder finder, Intake intake) {
             .clearIndexes()
             .setIndexBitmap(Codecs.encode(indexes))
             .setTotal(indexes.getCardinality())
-            .setRowLanes(Math.min(indexes.getCardinality(), header.getSweep().getRowLanes()))
-            .setRerunOf(target.batch());
+            .setRowLanes(Math.min(indexes.getCardinality(), header.getSweep().getRowLanes()));
     return Submit.newBuilder()
         .addBatches(NewBatch.newBuilder().setHeader(header.toBuilder().setSweep(sweep)))
         .setFiles(files.bytes())

@@ -1,0 +1,185 @@
+package squall.server.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.server.jobs.Desk.array;
+import static squall.server.jobs.Desk.assertRefused;
+import static squall.server.jobs.Desk.id;
+import static squall.server.jobs.Desk.job;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Input;
+import squall.api.JobSpec;
+import squall.api.JobState;
+import squall.api.Lease;
+import squall.api.RerunRequest;
+import squall.api.Stored;
+import squall.api.Verb;
+import squall.server.jobs.Desk;
+import squall.server.jobs.JobsService;
+
+/** A `job:` input has the runs that counted when its job was freed, in every run of that job. */
+class SourceRunsTest {
+  private static final String ENDED = "succeeded,failed,cancelled";
+
+  private final Depot depot = new Depot();
+  private final Desk desk = depot.desk;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void eachReportKeepsTheFilesOfTheVerdictThatFreedIt(int seed) {
+    Random random = new Random(seed * 7_919L);
+    JobSpec.Builder test = job("test").addOutputsOnFailure("out").addSkipOn(77);
+    String tests = desk.submit(array("1-3").setJob(test));
+    List<String> family = new ArrayList<>(List.of(tests));
+    Map<String, String> counting = new TreeMap<>();
+    Map<Lease, Map<String, String>> reports = new LinkedHashMap<>();
+    for (int round = 0; round < 6; round++) {
+      for (Lease lease : depot.leaseAll()) {
+        String index = "" + lease.getIndex();
+        switch (random.nextInt(round == 0 ? 3 : 5)) {
+          case 0, 1 -> counting.put(index, depot.finish(lease, random.nextInt(2)));
+          case 2 -> {
+            depot.complete(lease, random.nextInt(2), Stored.newBuilder());
+            counting.remove(index);
+          }
+          case 3 -> depot.finish(lease, 77);
+          default -> desk.act(Verb.VERB_CANCEL, id(lease.getJobId()));
+        }
+      }
+      desk.submit(job("report").addAfterEnded(tests).addInputs(Depot.from(tests)));
+      reports.put(depot.lease(), Map.copyOf(counting));
+      if (round == 5) {
+        family.forEach(sweep -> desk.act(Verb.VERB_DELETE, id(sweep)));
+      } else {
+        family.add(rerun(again(family.get(random.nextInt(family.size())))));
+      }
+      reports.forEach((lease, files) -> assertThat(depot.resolve(lease, tests)).isEqualTo(files));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1_100})
+  void aRerunTestsTheBuildThatFailedOrSaysWhichItMeans(int size) {
+    String build = build("1");
+    String first = depot.finish(depot.lease(), 0);
+    String tests = desk.submit(array("1-" + size).setJob(testOf(build, "1/out")));
+    depot.leaseAll().forEach(lease -> depot.complete(lease, 1, Stored.newBuilder()));
+    String rebuild = rerun(again(build));
+    assertRefused(400, () -> rerun(again(tests))).contains(rebuild, "--input", "--reuse");
+    String second = depot.finish(depot.lease(), 0);
+    assertRefused(400, () -> rerun(again(tests))).contains(rebuild);
+
+    rerun(again(tests).setReuse(true));
+    assertThat(depot.leaseAll())
+        .hasSize(size)
+        .allSatisfy(lease -> assertThat(depot.resolve(lease, build)).containsValue(first));
+    rerun(again(tests).addInputs(Depot.from(rebuild)));
+    assertThat(depot.resolve(depot.leaseAll().getFirst(), rebuild)).containsValue(second);
+  }
+
+  @Test
+  void aRerunWithANewValueGetsTheNewBuild() {
+    String build = build("1");
+    depot.finish(depot.lease(), 0);
+    var sweep = array("").setJob(testOf(build, "1/out"));
+    sweep.addProductBuilder().setName("firmware").addValues("old");
+    String tests = desk.submit(sweep);
+    depot.complete(depot.lease(), 1, Stored.newBuilder());
+    rerun(again(build));
+    String second = depot.finish(depot.lease(), 0);
+
+    rerun(again(tests).putSet("firmware", "new").setReuse(true));
+
+    assertThat(depot.resolve(depot.lease(), build)).containsValue(second);
+  }
+
+  @Test
+  void testsThatNeverRanWaitForABuildThatPasses() {
+    String build = build("1");
+    String tests = desk.submit(array("1").setJob(testOf(build, "1/out")));
+    depot.finish(depot.lease(), 1);
+    depot.pass(1_000);
+    String tooSoon = rerun(again(tests));
+    depot.pass(1_000);
+    assertThat(desk.get(tooSoon + ":1").getState()).isEqualTo(JobState.JOB_STATE_CANCELLED);
+
+    rerun(again(build));
+    rerun(again(tests));
+    String mended = depot.finish(depot.lease(), 0);
+
+    assertThat(depot.resolve(depot.lease(), build)).containsValue(mended);
+  }
+
+  @Test
+  void testsWhoseBuildWasSubmittedAnewNoLongerWaitForTheOldOne() {
+    String failed = build("1");
+    String tests = desk.submit(array("1").setJob(testOf(failed, "1/out")));
+    depot.finish(depot.lease(), 1);
+    String anew = build("1");
+    String files = depot.finish(depot.lease(), 0);
+
+    assertRefused(400, () -> rerun(again(tests).addInputs(Depot.from(anew + ":2"))));
+    rerun(again(tests).addInputs(Depot.from(anew)));
+
+    assertThat(depot.resolve(depot.lease(), anew)).containsValue(files);
+  }
+
+  @Test
+  void aStepForEachTestIsSettledTestByTest() {
+    String tests = build("1-2");
+    String post = desk.submit(array("1-2").setJob(testOf(tests, "{index}").setAfterEach(tests)));
+    List<Lease> leases = depot.leaseAll();
+    String one = depot.finish(leases.get(0), 0);
+    depot.finish(leases.get(1), 1);
+    depot.complete(depot.lease(), 1, Stored.newBuilder());
+    desk.rerun(id(tests));
+    String two = depot.finish(depot.lease(), 0);
+
+    rerun(again(post));
+
+    assertThat(depot.leaseAll())
+        .flatMap(lease -> depot.resolve(lease, tests + ":" + lease.getIndex()).values())
+        .containsExactlyInAnyOrder(one, two);
+    rerun(again(tests));
+    assertRefused(400, () -> rerun(again(post))).contains("--reuse");
+  }
+
+  @Test
+  void aNewValueNeedsEachInputReplacedOrChosenByIt() {
+    Input firmware = depot.input("4.2").toBuilder().setName("fw").build();
+    Input byRow = depot.input("all").toBuilder().setName("notes").setPath("{firmware}").build();
+    var sweep = array("").setJob(job("test").addInputs(firmware).addInputs(byRow));
+    sweep.getJobBuilder().addInputs(depot.input("vectors"));
+    sweep.addProductBuilder().setName("firmware").addValues("4.2");
+    String tests = desk.submit(sweep);
+    desk.act(Verb.VERB_CANCEL, id(tests));
+    var rerun = again(tests).putSet("firmware", "4.3").addInputs(depot.input("new vectors"));
+
+    assertRefused(400, () -> rerun(rerun)).contains("original: 'fw'.");
+    assertThat(rerun(rerun.addInputs(depot.input("4.3").toBuilder().setName("fw")))).isNotEmpty();
+  }
+
+  private String build(String indexes) {
+    return desk.submit(array(indexes).setJob(job("build").addOutputs("out")));
+  }
+
+  private static JobSpec.Builder testOf(String source, String path) {
+    return job("test").addInputs(Depot.from(source).toBuilder().setPath(path));
+  }
+
+  private static RerunRequest.Builder again(String sweep) {
+    return RerunRequest.newBuilder().setSelector(id(sweep).putWhere("state", ENDED));
+  }
+
+  private String rerun(RerunRequest.Builder request) {
+    return desk.call(JobsService::rerun, request.build()).getId();
+  }
+}
