@@ -43,6 +43,7 @@ class OutcomesTest(unittest.TestCase):
 
     def test_wait_ends_only_when_two_counts_in_a_row_have_the_same_jobs(self) -> None:
         counts = [{"total": total, "succeeded": total} for total in (1, 2)]
+        counts += [{"total": 2, "succeeded": 2, "deleteMark": 1}]
         counts += [{"total": 3, "succeeded": 2, "failed": 1}] * 2
         with scripted(lambda *_: (200, counts.pop(0))) as url, Client(url, "token") as client:
             self.assertEqual(client.wait(squall.Selection(queue="ci")).failed, 1)

@@ -259,14 +259,16 @@ class Client:
             )
         started = time.monotonic()
         before = None
+        confirming = False
         while True:
             counts = self.status(target)
             # One count can see that a job has ended, and miss the one that it submitted.
-            if counts.ended and (counts == before or not isinstance(target, Selection)):
+            seen = (counts, counts.delete_mark)
+            if counts.ended and (seen == before or not isinstance(target, Selection)):
                 return counts
-            to_confirm = counts.ended and not (before and before.ended)
-            before = counts
-            if to_confirm:
+            before = seen
+            confirming = counts.ended and not confirming
+            if confirming:
                 continue
             waited_s = time.monotonic() - started
             if timeout_s is not None and waited_s >= timeout_s:

@@ -137,6 +137,7 @@ class Counts:
         waived: Part of `failed`.
         filtered_by_state: The selection named states, so jobs that did not pass may be left out.
         cases: For a whole sweep with `reports`: the cases in the results of its own jobs.
+        delete_mark: For a queue whose jobs have ended: changes if any of them is deleted.
     """
 
     total: int
@@ -150,6 +151,7 @@ class Counts:
     skipped: int = 0
     waived: int = 0
     cases: CaseCounts | None = None
+    delete_mark: int = field(default=0, repr=False, compare=False)
 
     @property
     def ended(self) -> bool:
@@ -169,7 +171,10 @@ class Counts:
         numbers = {name: int(counts.get(name, 0)) for name in names}
         cases = CaseCounts.from_json(counts["cases"]) if "cases" in counts else None
         return Counts(
-            **numbers, filtered_by_state=counts.get("filteredByState", False), cases=cases
+            **numbers,
+            filtered_by_state=counts.get("filteredByState", False),
+            cases=cases,
+            delete_mark=int(counts.get("deleteMark", 0)),
         )
 
 

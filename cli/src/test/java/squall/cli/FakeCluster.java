@@ -66,6 +66,7 @@ import squall.server.host.http.LoopbackServer;
 public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoCloseable {
   private static final int PAGE = 2;
 
+  private long deletes;
   private final Map<String, Sweep> sweeps = new ConcurrentHashMap<>();
   private final List<Job> jobs = new CopyOnWriteArrayList<>();
   private final List<Message> requests = new CopyOnWriteArrayList<>();
@@ -137,6 +138,7 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
   }
 
   public void deleteSweep(String id) {
+    deletes++;
     sweeps.remove(id);
     jobs.removeIf(job -> job.getId().startsWith(id + ":"));
   }
@@ -256,7 +258,7 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
 
   @Override
   public void count(Selector request, StreamObserver<Counts> to) {
-    answer(request, to, () -> tally(select(request)));
+    answer(request, to, () -> tally(select(request)).toBuilder().setDeleteMark(deletes).build());
   }
 
   @Override

@@ -77,6 +77,22 @@ class VerdictTest {
   }
 
   @Test
+  void aDeleteAndASubmissionDoNotMakeTwoCountsAgree() {
+    cluster.deleteSweep("s1");
+    cluster.addSweep("s2", "", job(1, JOB_STATE_SUCCEEDED));
+    Runnable lastFails = () -> cluster.addSweep("s4", "", job(1, JOB_STATE_FAILED));
+    Runnable nextTakesItsPlace =
+        () -> {
+          cluster.deleteSweep("s2");
+          cluster.addSweep("s3", "", job(1, JOB_STATE_SUCCEEDED));
+          cluster.before(Selector.class, lastFails);
+        };
+    cluster.before(Selector.class, () -> cluster.before(Selector.class, nextTakesItsPlace));
+
+    assertThat(desk.run("wait", "--queue", "ci").exitCode()).isEqualTo(ExitCode.FAILED);
+  }
+
+  @Test
   void filterThatMatchesNothingDoesNotPassAGate() {
     assertThat(desk.run("wait", "s1", "--where", "fw=typo").exitCode()).isEqualTo(ExitCode.USAGE);
   }

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Job;
 import squall.api.JobSpec;
+import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.Row;
 import squall.api.SetQueueRequest;
@@ -66,6 +67,26 @@ class LostNoticesTest {
     settle();
 
     assertThat(second.lease().getEpoch()).isGreaterThan(1_000);
+  }
+
+  @Test
+  void aDependantWaitsForARerunOnItsWayHoweverLateItComes() {
+    shards.forEach(shard -> shard.fidgets = false);
+    long sweep = passed(SweepOptions.newBuilder());
+    var again = SweepDefinition.newBuilder().setIndexes("129").setSpread(true).setRerunOf(sweep);
+    first.submit(TestPartition.sweep(spec(), again));
+    JobId dependant = dependant("sweep", sweep);
+    TestPartition third = shards.get(2);
+
+    for (int round = 0; round < 1_010; round++) {
+      shards.forEach(second::deliverParcel);
+      List.of(first, third).forEach(from -> from.deliverParcel(second));
+    }
+    settle();
+    runAll();
+    runAll();
+
+    assertThat(second.job(dependant).getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
   }
 
   @Test

@@ -47,7 +47,9 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
    * one that it submitted. Two that agree show how things stood between them.
    */
   private static boolean areOfTheSameJobs(Counts before, Counts after) {
-    return before.getTotal() == after.getTotal() && before.getReruns() == after.getReruns();
+    return before.getTotal() == after.getTotal()
+        && before.getDeleteMark() == after.getDeleteMark()
+        && before.getReruns() == after.getReruns();
   }
 
   private static Verdict read(SquallClient client, Selector selector) {

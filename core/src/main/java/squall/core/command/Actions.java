@@ -1,5 +1,6 @@
 package squall.core.command;
 
+import com.google.common.collect.Iterables;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -12,6 +13,7 @@ import squall.core.model.BatchIds;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnBatch;
 import squall.core.proto.ActOnQueue;
+import squall.core.proto.DeleteSweeps;
 import squall.core.proto.ExportedPart;
 import squall.core.proto.Notice;
 import squall.core.proto.OrderReply;
@@ -64,7 +66,10 @@ final class Actions {
       int deleted = submissions.deleteSingles(batch, RoaringBitmap.bitmapOf(order.getIndex()), 0);
       return deleted == 0 ? reply.setRuling(Ruling.RULING_UNFINISHED) : reply.setChanged(deleted);
     }
-    if (act.getVerb() == Verb.VERB_DELETE && (!batch.hasEnded() || awaitsVerdict(batch))) {
+    if (act.getVerb() == Verb.VERB_DELETE
+        && (!batch.hasEnded()
+            || awaitsVerdict(batch)
+            || hasRerunAfter(batch, order.getSettledThrough()))) {
       return reply.setRuling(Ruling.RULING_UNFINISHED);
     }
     boolean leftNothing = order.getAllCancelled() && batch.reruns().isEmpty();
@@ -101,6 +106,11 @@ final class Actions {
     return (state.now.format() >= 4
             && !state.families.members(sweep).stream().allMatch(Batch::hasEnded))
         || (state.now.format() >= 7 && state.prerequisites.awaitsWaiver(sweep));
+  }
+
+  /** A spread rerun that came since the sender looked may run in other partitions alone. */
+  private boolean hasRerunAfter(Batch sweep, long seen) {
+    return seen != 0 && state.families.members(sweep).getLast().id > seen;
   }
 
   /** Acts on a batch whose home this is, here and in its other partitions. */
@@ -178,11 +188,12 @@ final class Actions {
   }
 
   /** Counts their jobs in all partitions. One that somebody else has deleted counts as none. */
-  OrderReply.Builder deleteSweeps(List<Long> sweeps) {
+  OrderReply.Builder deleteSweeps(DeleteSweeps order) {
     OrderReply.Builder reply = OrderReply.newBuilder();
-    for (long id : sweeps) {
-      Batch sweep = state.batches.find(id);
-      if (sweep != null && !countsForOriginal(sweep)) {
+    for (int i = 0; i < order.getSweepsCount(); i++) {
+      Batch sweep = state.batches.find(order.getSweeps(i));
+      long seen = Iterables.get(order.getSettledThroughList(), i, 0L);
+      if (sweep != null && !countsForOriginal(sweep) && !hasRerunAfter(sweep, seen)) {
         reply.setChanged(reply.getChanged() + sweep.header().getSweep().getTotal());
         reply.setNotice(onWhole(sweep, DELETE).getNotice());
       }

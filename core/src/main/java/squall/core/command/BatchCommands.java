@@ -260,6 +260,7 @@ final class BatchCommands {
     }
     RoaringBitmap jobs = new RoaringBitmap();
     records.forEach(job -> jobs.add(job.index));
+    state.noteDelete(batch);
     state.deletedKeys.add(batch, records);
     state.wholeQueues.list(batch);
     state.prerequisites.deleted(batch, jobs, gate);
@@ -291,6 +292,7 @@ final class BatchCommands {
       state.files.release(batch);
       state.watches.change(batch.id, watch -> watch.clearAfter().clearMaxFailures());
     }
+    state.noteDelete(batch);
     state.prerequisites.deleted(batch, gate);
     state.failureLimits.deleted(batch);
     state.rows.products.delete(batch);

@@ -5,6 +5,7 @@ import squall.core.model.Codecs;
 import squall.core.proto.Act;
 import squall.core.proto.Delivered;
 import squall.core.proto.Filter;
+import squall.core.proto.KeyRecord;
 import squall.core.proto.Notice;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
@@ -42,14 +43,15 @@ public final class Orders {
   }
 
   public OrderReply obey(Order order) {
-    OrderReply earlier = state.keys.earlierReply(order);
+    KeyRecord known = state.keys.find(order.getKey());
+    OrderReply earlier = state.keys.earlierReply(order, known);
     if (earlier != null) {
       state.keys.noteRepeat(order);
       return earlier;
     }
     OrderReply reply = carryOut(order).build();
     if (reply.getRuling() == Ruling.RULING_ACCEPTED) {
-      reply = state.keys.remember(order, reply);
+      reply = state.keys.remember(order, reply, known);
       if (order.hasAudit()) {
         state.record(
             order.getAudit().toBuilder().setAtMs(state.now.wallMs()).setBy(order.getBy()).build());
@@ -127,7 +129,7 @@ public final class Orders {
         state.queues.changeTotals().setBraked(order.getSetBraked());
         reply.setNotice(state.outbox.post(Notice.newBuilder().setBraked(order.getSetBraked())));
       }
-      case DELETE_SWEEPS -> reply = actions.deleteSweeps(order.getDeleteSweeps().getSweepsList());
+      case DELETE_SWEEPS -> reply = actions.deleteSweeps(order.getDeleteSweeps());
       case DELIVER ->
           reply.setChanged(hear(Parcel.newBuilder().addNotices(order.getDeliver()).build()));
       case PARCEL -> reply.setChanged(hear(order.getParcel()));
@@ -137,6 +139,7 @@ public final class Orders {
       case LANE_ROOM -> state.dependants.setRoom(order.getLaneRoom());
       case OBJECTS -> reply.setRuling(state.objects.obey(order.getObjects(), order.getBy()));
       case LEND -> state.policies.lend(order.getLend());
+      case REPEAT -> reply.setRuling(Ruling.RULING_NO_SUCH_JOB);
       case KIND_NOT_SET -> reply.setActions(order.hasAudit() ? state.actionsWithNext() : 0);
     }
     return reply;

@@ -14,6 +14,33 @@ final class CountScan extends Scan {
 
   CountScan(PartitionView state, RowFilters rowFilters, ScanQuery query) {
     super(state, rowFilters, query);
+    if (from.getBatch() == 0) {
+      addDeleteMark();
+    }
+  }
+
+  @Override
+  boolean advance() {
+    boolean more = super.advance();
+    if (!more) {
+      addDeleteMark();
+    }
+    return more;
+  }
+
+  @Override
+  boolean stop() {
+    boolean stopped = super.stop();
+    if (!reply.hasNext()) {
+      addDeleteMark();
+    }
+    return stopped;
+  }
+
+  private void addDeleteMark() {
+    if (scope.getBatch() == 0) {
+      reply.setDeleteMark(reply.getDeleteMark() + state.deleteMark(scope.getQueue()));
+    }
   }
 
   @Override

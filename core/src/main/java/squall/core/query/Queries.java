@@ -67,7 +67,7 @@ public final class Queries {
       case KEY -> {
         OrderReply earlier = state.earlierReply(query.getKey());
         if (earlier != null) {
-          reply.setOrder(earlier);
+          reply.setOrder(earlier).setNewCall(state.isNewCall(query.getKey()));
         }
       }
       case STAGED -> reply.setStaged(state.staged(query.getStaged()));
@@ -99,7 +99,11 @@ public final class Queries {
         && scope.getBatch() == 0
         && query.getFrom().getBatch() == 0
         && scope.getFilter().equals(Filter.getDefaultInstance())) {
-      return inOneStep(reply -> reply.setCounts(state.tally(scope.getQueue())));
+      return inOneStep(
+          reply ->
+              reply
+                  .setCounts(state.tally(scope.getQueue()))
+                  .setDeleteMark(state.deleteMark(scope.getQueue())));
     }
     return new CountScan(state, rowFilters, query);
   }

@@ -129,6 +129,12 @@ public final class NoticeOutbox {
     return heard[from];
   }
 
+  /** Whether a notice waits for any partition but this one and another. */
+  boolean owesAnyBut(int other) {
+    return IntStream.range(0, now.partitions)
+        .anyMatch(to -> to != other && to != now.partition && !waiting.get(to).isEmpty());
+  }
+
   long nextSequence() {
     return last + 1;
   }

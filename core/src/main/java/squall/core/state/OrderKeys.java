@@ -37,8 +37,7 @@ public final class OrderKeys {
   }
 
   /** What a repeat gets, or null if the order is new. */
-  public @Nullable OrderReply earlierReply(Order order) {
-    KeyRecord record = find(order.getKey());
+  public @Nullable OrderReply earlierReply(Order order, @Nullable KeyRecord record) {
     if (record == null) {
       return null;
     }
@@ -58,20 +57,28 @@ public final class OrderKeys {
   /** For an order that got an earlier reply. Its call may have late copies of its own. */
   public void noteRepeat(Order order) {
     KeyRecord record = order.getCall() == 0 ? null : find(order.getKey());
-    if (record != null
-        && record.getDigest().equals(order.getDigest())
-        && !knows(record, order.getCall())) {
-      List<Long> earlier = new ArrayList<>(record.getEarlierCallsList());
-      if (record.getCall() != 0) {
-        earlier.add(record.getCall());
-      }
+    if (record != null && isNewCall(order, record)) {
       KeyRecord.Builder next = record.toBuilder().setCall(order.getCall()).clearEarlierCalls();
-      next.addAllEarlierCalls(
-          Iterables.skip(earlier, Math.max(0, earlier.size() - EARLIER_CALLS_KEPT)));
-      store.put(
-          TableKeys.orderKey(order.getKey()),
-          next.setRepeatedMs(now.wallMs()).build().toByteArray());
+      next.addAllEarlierCalls(lastCalls(record)).setRepeatedMs(now.wallMs());
+      store.put(TableKeys.orderKey(order.getKey()), next.build().toByteArray());
     }
+  }
+
+  boolean isNewCall(Order order) {
+    KeyRecord record = order.getCall() == 0 ? null : find(order.getKey());
+    return record != null && isNewCall(order, record);
+  }
+
+  private static boolean isNewCall(Order order, KeyRecord record) {
+    return record.getDigest().equals(order.getDigest()) && !knows(record, order.getCall());
+  }
+
+  private static Iterable<Long> lastCalls(KeyRecord record) {
+    List<Long> calls = new ArrayList<>(record.getEarlierCallsList());
+    if (record.getCall() != 0) {
+      calls.add(record.getCall());
+    }
+    return Iterables.skip(calls, Math.max(0, calls.size() - EARLIER_CALLS_KEPT));
   }
 
   private static boolean knows(KeyRecord record, long call) {
@@ -79,12 +86,12 @@ public final class OrderKeys {
   }
 
   /** Returns the reply, with the jobs added that provisional orders changed under its key. */
-  public OrderReply remember(Order order, OrderReply reply) {
+  public OrderReply remember(Order order, OrderReply reply, @Nullable KeyRecord known) {
     if (order.getKey().isEmpty()) {
       return reply;
     }
-    // Only actions on queues are ever provisional, so submissions are spared this read.
-    KeyRecord earlier = order.hasActOnQueue() ? find(order.getKey()) : null;
+    // Only actions on queues are ever provisional.
+    KeyRecord earlier = order.hasActOnQueue() ? known : null;
     OrderReply total =
         earlier == null
             ? reply
@@ -93,6 +100,10 @@ public final class OrderKeys {
                 .build();
     KeyRecord.Builder record =
         KeyRecord.newBuilder().setDigest(order.getDigest()).setCall(order.getCall());
+    if (now.format >= 10 && known != null && known.getDigest().equals(order.getDigest())) {
+      // The key has made new jobs, but the calls that made the deleted ones may still have copies.
+      record.addAllEarlierCalls(lastCalls(known));
+    }
     if (!order.getProvisional()) {
       record.setReply(total);
     } else if (reply.getChanged() > 0) {
@@ -174,7 +185,7 @@ public final class OrderKeys {
         .toList();
   }
 
-  private @Nullable KeyRecord find(ByteString key) {
+  public @Nullable KeyRecord find(ByteString key) {
     byte[] stored = key.isEmpty() ? null : store.get(TableKeys.orderKey(key));
     return stored == null ? null : Codecs.parse(KeyRecord.parser(), stored);
   }

@@ -65,6 +65,16 @@ public final class PartitionView {
     return state.families.runningTheSameTests(sweep, header);
   }
 
+  /** Rises with each delete in a queue, or with an empty name in any. */
+  public long deleteMark(String queue) {
+    return state.deleteMarks.of(queue);
+  }
+
+  /** Whether an order has a call that its key's record lacks. */
+  public boolean isNewCall(Order order) {
+    return state.keys.isNewCall(order);
+  }
+
   public boolean awaitsWaiver(Batch sweep) {
     return state.prerequisites.awaitsWaiver(sweep);
   }
@@ -277,7 +287,7 @@ public final class PartitionView {
   }
 
   public @Nullable OrderReply earlierReply(Order order) {
-    return state.keys.earlierReply(order);
+    return state.keys.earlierReply(order, state.keys.find(order.getKey()));
   }
 
   public OutboxState outbox(OutboxQuery query) {

@@ -24,6 +24,9 @@ public final class Prerequisites {
   /** The end of all of a batch's jobs in one partition, and of those of its reruns. */
   static final int ALL = InputRuns.ALL;
 
+  /** In a deleted sweep's record: some of its events had no verdict, as after a loss. */
+  private static final int NO_VERDICT = -2;
+
   /** Judges a batch and its reruns as a gate does. */
   public interface Gate {
     /** A new set of the indexes that do not pass, going by the runs that have ended. */
@@ -73,7 +76,12 @@ public final class Prerequisites {
     if (batch == null) {
       byte[] record = store.get(TableKeys.deleted(id));
       RoaringBitmap bad = record == null ? events : Codecs.bitmap(ByteString.copyFrom(record));
-      tell(partition, id, events, bad, Endings.newBuilder().setForgotten(record == null));
+      tell(
+          partition,
+          id,
+          events,
+          bad,
+          Endings.newBuilder().setForgotten(record == null || bad.contains(NO_VERDICT)));
       return;
     }
     batches.changed(batch);
@@ -128,8 +136,8 @@ public final class Prerequisites {
   }
 
   /**
-   * Keeps which of its events were unsuccessful, which is usually an empty value. So is one that
-   * still waits for a rerun, which only a rerun that races the delete can bring about.
+   * Keeps which of its events were unsuccessful, which is usually an empty value. One that has no
+   * verdict, since a loss was not waived, will never pass either.
    */
   public void deleted(Batch batch, Gate gate) {
     if (now.format < 3) {
@@ -142,6 +150,9 @@ public final class Prerequisites {
     bad.add(ALL);
     RoaringBitmap over = decided(family, bad, gate);
     bad.andNot(over);
+    if (now.format >= 10 && !bad.isEmpty()) {
+      bad.add(NO_VERDICT);
+    }
     bad.or(unsuccessful(family, over, gate));
     store.put(TableKeys.deleted(batch.id), Codecs.encode(bad).toByteArray());
     batch.awaited.forEach(
@@ -203,6 +214,11 @@ public final class Prerequisites {
       if (now.format >= 10 && BatchIds.isSweep(batch.id) && StoreNeeds.forResult(batch.spec())) {
         endings.setThrough(family.getLast().id);
       }
+      endings.setSending(
+          now.format >= 10
+              && members > 1
+              && now.isHomeOf(batch.id)
+              && outbox.owesAnyBut(partition));
       tell(partition, batch.id, over, bad, endings.setMembers(members));
     }
     return over;

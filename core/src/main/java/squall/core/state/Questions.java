@@ -29,7 +29,7 @@ import squall.core.proto.RoundOrBuilder;
  * need no verdict, and the question stays open.
  */
 final class Questions {
-  /** So many rounds outlast any notice. Nothing will bring the missing rerun back. */
+  /** After so many rounds with no notice on its way, nothing will bring a missing rerun back. */
   private static final int MOST_UNEVEN_ROUNDS = 1_000;
 
   private final Store store;
@@ -177,6 +177,7 @@ final class Questions {
     }
     boolean waited = endings.getWaited();
     round.setAnswers(round.getAnswers() + 1).setWaited(round.getWaited() || waited);
+    round.setSending(round.getSending() || endings.getSending());
     if (!problem.isEmpty()) {
       round.setProblem(problem);
     }
@@ -191,7 +192,7 @@ final class Questions {
     store.delete(TableKeys.round(sweep));
     if (round.getUneven() && !round.getWaited()) {
       if (round.getUnevenBefore() < MOST_UNEVEN_ROUNDS) {
-        beginRound(sweep, round.getUnevenBefore() + 1);
+        beginRound(sweep, round.getUnevenBefore() + (round.getSending() ? 0 : 1));
         return;
       }
       round.setProblem("has a rerun that was partly lost with a server");

@@ -26,6 +26,7 @@ public final class State {
   public final Store store;
   public final ApplyContext now;
   final Tallies tallies;
+  final DeleteMarks deleteMarks;
   public final PendingQueueActions decrees;
   public final Batches batches;
   public final OpenBatches openBatches;
@@ -88,6 +89,7 @@ public final class State {
     actionsReached = image.getActionsReached();
     now.branch = image.getBranch();
     tallies = new Tallies(store, Tallies.areCompleteIn(image));
+    deleteMarks = new DeleteMarks(image.getDeleteMarksMap());
     decrees = new PendingQueueActions(now, image.getDecreesList());
     batches = new Batches(store, tallies, decrees, Footprints.cacheBytes(partitions));
     openBatches = new OpenBatches(store, batches);
@@ -178,6 +180,13 @@ public final class State {
     return BatchIds.ofSingles(++lastBatch, now.partition);
   }
 
+  /** Some or all of a batch's jobs are being deleted. */
+  public void noteDelete(Batch batch) {
+    if (now.format >= 10) {
+      deleteMarks.note(batch.queue());
+    }
+  }
+
   public void record(Action action) {
     store.put(TableKeys.action(actions++), action.toByteArray());
     oldActions = now.format < 4 ? actions : oldActions;
@@ -259,6 +268,7 @@ public final class State {
             .setActionsReached(actionsReached)
             .addAllStartedParts(started.partCounts())
             .setBranch(now.branch)
+            .putAllDeleteMarks(deleteMarks.encode())
             .setTallied(tallies.areComplete())
             .setOutbox(outbox.encode());
     queues.save(image);

@@ -21,11 +21,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
+import squall.api.Counts;
 import squall.api.FollowReply;
 import squall.api.FollowRequest;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Lease;
+import squall.api.RerunRequest;
 import squall.api.Row;
 import squall.api.RowSet;
 import squall.api.Selector;
@@ -173,6 +175,85 @@ class DecideOnceTest {
 
     assertThat(desk.submit(stage("key", size).toBuilder().setCallId("2"))).isNotEqualTo(first);
     assertThat(desk.lease(1)).hasSize(1);
+  }
+
+  @Test
+  void norDoesOneOfARepeatThatWasAnsweredWhileSubmissionsWereRefused() {
+    var call = SubmitRequest.newBuilder().setKey("key").addJobs(job("flash"));
+    String first = desk.submit(call.setCallId("1")).getFirst();
+    desk.run(_ -> 0);
+    IntStream.range(0, PARTITIONS).forEach(each -> desk.cluster.setCramped(each, true));
+    desk.cluster.advance(2_000);
+    assertRefused(429, () -> desk.submit(job("another")));
+    assertThat(desk.submit(call.setCallId("2"))).containsExactly(first);
+    IntStream.range(0, PARTITIONS).forEach(each -> desk.cluster.setCramped(each, false));
+    desk.cluster.advance(2_000);
+    desk.act(VERB_DELETE, id(first));
+
+    assertThat(desk.submit(call)).containsExactly(first);
+    assertThat(desk.lease(1)).isEmpty();
+  }
+
+  @Test
+  void norDoesOneWhoseKeyHasMadeNewJobsSince() {
+    var call = SubmitRequest.newBuilder().setKey("key").addJobs(job("flash"));
+    for (String callId : List.of("1", "2")) {
+      String job = desk.submit(call.setCallId(callId)).getFirst();
+      desk.run(_ -> 0);
+      desk.act(VERB_DELETE, id(job));
+    }
+
+    desk.submit(call.setCallId("1"));
+
+    assertThat(desk.lease(1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoCountsDifferAfterADeleteAndASubmission(boolean filtered) {
+    var all = filtered ? queue("default").putWhere("name", "step") : queue("default");
+    List<Counts> counts = new ArrayList<>();
+    for (int round = 0; round < 2; round++) {
+      String step = desk.submit(job("step").setName("step"));
+      desk.submit(job("other").setQueue("other"));
+      desk.run(_ -> 0);
+      counts.add(desk.call(JobsService::count, all.build()));
+      desk.deleteQueue("other");
+      assertThat(desk.call(JobsService::count, all.build())).isEqualTo(counts.getLast());
+      desk.act(VERB_DELETE, id(step));
+    }
+
+    assertThat(counts).allMatch(one -> one.getTotal() == 1).doesNotHaveDuplicates();
+  }
+
+  /** The rerun's one job is away from its sweep's home, which alone decides on the delete. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRerunThatRacesADeleteIsRefusedOrKeepsItsOriginal(boolean ofQueue) {
+    for (int lead = -12; lead <= 12; lead++) {
+      String tests = desk.submit(array("1-1100").setJob(job("test").setQueue("tests")));
+      desk.act(VERB_CANCEL, id(tests));
+      var delete =
+          ofQueue
+              ? act(VERB_DELETE, queue("tests")).setOlderThanMs(0)
+              : act(VERB_DELETE, id(tests));
+      var again = id(tests).setIndexes("100").putWhere("state", "cancelled");
+      JobsService jobs = desk.cluster.front(0).jobs();
+      CompletableFuture<?> deleted =
+          lead < 0 ? desk.cluster.start(jobs::act, delete.build()) : null;
+      desk.cluster.advance(Math.max(0, -lead));
+      CompletableFuture<SubmitSweepReply> rerun =
+          desk.cluster.start(jobs::rerun, RerunRequest.newBuilder().setSelector(again).build());
+      desk.cluster.advance(Math.max(0, lead));
+      deleted = deleted == null ? desk.cluster.start(jobs::act, delete.build()) : deleted;
+      desk.cluster.advance(1_000);
+
+      assertThat(List.of(deleted, rerun)).allMatch(CompletableFuture::isDone);
+      if (!rerun.isCompletedExceptionally()) {
+        assertThat(desk.sweep(tests).getRerunsList()).containsExactly(rerun.join().getId());
+      }
+      desk.act(VERB_CANCEL, queue("tests"));
+    }
   }
 
   private SubmitSweepRequest stage(String key, int size) {

@@ -391,6 +391,22 @@ final class LostRerunTest {
   }
 
   @Test
+  void whatFollowsASweepThatWasDeletedWithNoVerdictIsToldSo() {
+    String tests = desk.submit(array("1"));
+    String ship = desk.submit(array("1").setJob(job("ship").setAfter(tests)));
+    desk.run(_ -> 0);
+    desk.run(_ -> 0);
+    loseAll();
+    repair();
+    desk.act(Verb.VERB_DELETE, id(tests));
+
+    String again = desk.rerun(id(ship).putWhere("state", "succeeded"));
+    repair();
+
+    assertThat(desk.get(again + ":1").getCancelReason()).endsWith("which was deleted");
+  }
+
+  @Test
   void aWaiverOfALossIsForWholeSweepsAndHidesNoFailure() {
     desk.run(index -> index == 7 ? 1 : 0);
     loseAll();

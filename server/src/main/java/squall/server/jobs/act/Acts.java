@@ -98,7 +98,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
                   return checkNamed(deed)
                       .thenCompose(_ -> tellHomeOfLosses(deed))
                       .thenCompose(_ -> checkEnded(deed))
-                      .thenCompose(allCancelled -> withExport(deed, allCancelled))
+                      .thenCompose(act -> withExport(deed, act))
                       .thenCompose(act -> send(keyed(deed), spec, act));
                 });
     return Repeats.orFirstReply(attempt, finder, partition(target), deed.stamp())
@@ -114,26 +114,28 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
   }
 
   /**
-   * A spread sweep's home sees only its own part. Ended jobs stay so, which makes a read enough.
-   * Gives whether a sweep that is to be deleted has left no result.
+   * A spread sweep's home sees only its own part. Ended jobs stay so, and the home refuses a delete
+   * if there is a rerun that this read has not seen.
    */
-  private CompletableFuture<Boolean> checkEnded(ValidatedAction deed) {
+  private CompletableFuture<ActOnBatch.Builder> checkEnded(ValidatedAction deed) {
     Target target = deed.target();
     if (deed.act().getVerb() != Verb.VERB_DELETE || !target.isSweep()) {
-      return completedFuture(false);
+      return completedFuture(ActOnBatch.newBuilder());
     }
     return Standings.COUNTS
         .read(finder, target.batch())
         .thenCompose(
             sweep ->
                 sweep
-                    .isSettled(finder)
+                    .settledThrough(finder)
                     .thenApply(
                         settled -> {
-                          if (!settled) {
+                          if (settled.isEmpty()) {
                             throw sweep.awaitsWaiver() ? unwaived(target) : unfinished(target);
                           }
-                          return sweep.leftNoResult();
+                          return ActOnBatch.newBuilder()
+                              .setAllCancelled(sweep.leftNoResult())
+                              .setSettledThrough(settled.getAsLong());
                         }));
   }
 
@@ -161,8 +163,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
 
   /** A sweep's home holds it to its export in the entry that deletes it, but sees only its part. */
   private CompletableFuture<ActOnBatch.Builder> withExport(
-      ValidatedAction deed, boolean allCancelled) {
-    ActOnBatch.Builder act = ActOnBatch.newBuilder().setAllCancelled(allCancelled);
+      ValidatedAction deed, ActOnBatch.Builder act) {
     ValidatedAction.Export export = deed.export();
     if (export == null) {
       return completedFuture(act);

@@ -146,13 +146,17 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedA
         .read(finder, sweeps)
         .thenCompose(
             standings ->
-                Calls.all(standings.stream().map(sweep -> sweep.isSettled(finder)).toList()))
+                Calls.all(standings.stream().map(sweep -> sweep.settledThrough(finder)).toList()))
         .thenCompose(
             verdicts -> {
               DeleteSweeps.Builder ended = DeleteSweeps.newBuilder();
               IntStream.range(0, sweeps.size())
-                  .filter(verdicts::get)
-                  .forEach(i -> ended.addSweeps(sweeps.get(i)));
+                  .filter(i -> verdicts.get(i).isPresent())
+                  .forEach(
+                      i ->
+                          ended
+                              .addSweeps(sweeps.get(i))
+                              .addSettledThrough(verdicts.get(i).getAsLong()));
               return send(home, deed.step("sweeps", fromBatch).setDeleteSweeps(ended));
             })
         .thenCompose(

@@ -171,8 +171,15 @@ public final class Finder {
     JobWalk scan =
         new JobWalk(
             page -> Query.newBuilder().setCount(page),
-            reply -> JobCounts.add(sum, reply.getCounts()));
-    return scan(target, scan).thenApply(_ -> sum.build());
+            reply ->
+                JobCounts.add(sum, reply.getCounts())
+                    .setDeleteMark(sum.getDeleteMark() + reply.getDeleteMark()));
+    return scan(target, scan)
+        .thenApply(
+            _ ->
+                sum.getTotal() > 0 && JobCounts.allEnded(sum.build())
+                    ? sum.build()
+                    : sum.clearDeleteMark().build());
   }
 
   /**

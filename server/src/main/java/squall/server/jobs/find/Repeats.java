@@ -1,11 +1,13 @@
 package squall.server.jobs.find;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.concurrent.CompletableFuture;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Query;
+import squall.core.proto.Ruling;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 
@@ -37,13 +39,30 @@ public final class Repeats {
           return finder
               .partitions()
               .query(partition, Query.newBuilder().setKey(key).build())
-              .thenApply(
+              .thenCompose(
                   reply -> {
                     if (!reply.hasOrder()) {
                       throw refusal;
                     }
-                    return reply.getOrder();
+                    return reply.getNewCall()
+                        ? note(finder, partition, key, refusal)
+                        : completedFuture(reply.getOrder());
                   });
         });
+  }
+
+  /** A late copy of a call that only a read had answered would make deleted jobs again. */
+  private static CompletableFuture<OrderReply> note(
+      Finder finder, int partition, Order.Builder key, Refusal refusal) {
+    return finder
+        .partitions()
+        .order(partition, key.setRepeat(true).build())
+        .thenApply(
+            reply -> {
+              if (reply.getRuling() == Ruling.RULING_NO_SUCH_JOB) {
+                throw refusal;
+              }
+              return reply;
+            });
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
@@ -62,13 +63,15 @@ public record Standing(long batch, List<Part> parts) {
   }
 
   /**
-   * Whether it and all its reruns have ended, and nobody awaits a waiver. Until then its verdict is
-   * open.
+   * The newest of it and its reruns, if all have ended and nobody awaits a waiver. Until then its
+   * verdict is open.
    */
-  public CompletableFuture<Boolean> isSettled(Finder finder) {
-    boolean ended = exists() && unfinished() == 0 && !awaitsWaiver();
-    if (!ended || home().getRerunsCount() == 0) {
-      return completedFuture(ended);
+  public CompletableFuture<OptionalLong> settledThrough(Finder finder) {
+    if (!exists() || unfinished() > 0 || awaitsWaiver()) {
+      return completedFuture(OptionalLong.empty());
+    }
+    if (home().getRerunsCount() == 0) {
+      return completedFuture(OptionalLong.of(batch));
     }
     return Standings.COUNTS
         .read(finder, home().getRerunsList())
@@ -76,10 +79,17 @@ public record Standing(long batch, List<Part> parts) {
             reruns ->
                 Calls.all(
                     reruns.stream()
-                        .filter(Standing::exists)
-                        .map(rerun -> rerun.isSettled(finder))
+                        .map(
+                            rerun ->
+                                rerun.exists()
+                                    ? rerun.settledThrough(finder)
+                                    : completedFuture(OptionalLong.of(rerun.batch)))
                         .toList()))
-        .thenApply(verdicts -> !verdicts.contains(false));
+        .thenApply(
+            newest ->
+                newest.contains(OptionalLong.empty())
+                    ? OptionalLong.empty()
+                    : newest.stream().mapToLong(OptionalLong::getAsLong).max());
   }
 
   /** One of the parts' histograms, added up. */
