@@ -14,9 +14,12 @@ def shell(script: str) -> list[str]:
     return ["sh", "-c", script]
 
 
-def tree(root: Path) -> dict[str, tuple[bytes, bool]]:
+def tree(root: Path) -> dict[str, tuple[bytes, bool, int]]:
     files = (path for path in root.rglob("*") if path.is_file())
-    return {str(it.relative_to(root)): (it.read_bytes(), os.access(it, os.X_OK)) for it in files}
+    return {
+        str(it.relative_to(root)): (it.read_bytes(), os.access(it, os.X_OK), it.stat().st_mtime_ns)
+        for it in files
+    }
 
 
 class FilesTest(unittest.TestCase):
@@ -47,7 +50,11 @@ class FilesTest(unittest.TestCase):
         self.write("in/run.sh", b"true").chmod(0o755)
         for number in range(200):
             self.write(f"in/many/{number}", os.urandom(number))
-        spec = JobSpec(shell("cp -R in out"), inputs={"in": self.dir / "in"}, outputs=["out"])
+        spec = JobSpec(
+            shell("cp -R --preserve=timestamps in out"),
+            inputs={"in": self.dir / "in"},
+            outputs=["out"],
+        )
         job_id = self.client.submit_async(spec).result()
         self.assertTrue(self.client.wait(job_id).all_succeeded)
 

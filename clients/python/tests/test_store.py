@@ -10,6 +10,7 @@ import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
+from squall import errors
 from squall._inputs import LocalFile
 from squall._json import Json
 from squall._store import Store, StoreDownError
@@ -72,6 +73,27 @@ class StoreTest(unittest.TestCase):
             for stored in upload.files(files)["files"]:
                 data = bucket.objects.get(stored["object"], b"")
                 self.assertEqual(hashlib.sha256(data).hexdigest(), stored["sha256"], seed)
+
+    def test_an_upload_that_is_never_joined_gives_up(self) -> None:
+        (path := self.dir / "a").write_bytes(b"1")
+        (self.dir / "README").touch()
+        rounds = iter(range(1_000))
+
+        def call(route: str, _request: Json) -> Json:
+            next(rounds)
+            if route.endswith("finish"):
+                raise errors.NotFoundError("The parts are gone.")
+            urls = [(self.dir / "f1").as_uri()]
+            destination = {"name": "f1", "partBytes": 1, "multipartId": "1", "urls": urls}
+            return {"upload": "u", "destinations": [destination], "folder": f"{self.dir}/README"}
+
+        moved: list[int] = []
+        upload = Upload(Store(call, 0.3, moved.append))
+        self.addCleanup(upload.close)
+
+        with self.assertRaises(errors.UnavailableError):
+            upload.files([LocalFile("a", path, 1, written_ns=path.stat().st_mtime_ns)])
+        self.assertEqual(moved, [1])
 
     def test_what_is_written_to_a_shared_folder_has_its_access_and_needs_its_marker(self) -> None:
         self.dir.chmod(0o770)

@@ -1,5 +1,6 @@
 """Takes files from the store, and checks each against its digest."""
 
+import contextlib
 import functools
 import hashlib
 import os
@@ -73,7 +74,9 @@ class _Incoming:
         self._mismatches = 0
 
     def resume(self) -> None:
-        self.done = self.done or self._matches(self.target)
+        if not self.done and self._matches(self.target):
+            self._set_mode_and_time(self.target)
+            self.done = True
         if not self.done and self.parts != 1:
             with self._open() as draft:
                 draft.seek(self.stored.bytes)
@@ -100,8 +103,7 @@ class _Incoming:
             return
         os.truncate(self.draft, self.stored.bytes)
         if self._matches(self.draft):
-            if self.stored.executable:
-                self.draft.chmod(self.draft.stat().st_mode | 0o111)
+            self._set_mode_and_time(self.draft)
             self.draft.replace(self.target)
             self.done = True
         else:
@@ -109,6 +111,14 @@ class _Incoming:
             self.missing = set(range(self.parts))
             self._mismatches += 1
             self.damage = "does not match its digest" if self._mismatches == _TRIES else ""
+
+    def _set_mode_and_time(self, path: Path) -> None:
+        """On a share that belongs to another user, a user may write but set neither."""
+        with contextlib.suppress(PermissionError):
+            if self.stored.executable:
+                path.chmod(path.stat().st_mode | 0o111)
+            if self.stored.written_ns:
+                os.utime(path, ns=(self.stored.written_ns, self.stored.written_ns))
 
     def _open(self) -> BinaryIO:
         return open(os.open(self.draft, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666), "r+b")

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Iterable, Iterator
-from dataclasses import astuple, dataclass
+from dataclasses import asdict, astuple, dataclass
 
 from ._json import Json
 
@@ -18,6 +18,7 @@ class StoredFile:
     executable: bool = False
     object: str = ""
     offset: int = 0
+    written_ns: int = 0
 
     @staticmethod
     def from_json(file: Json) -> "StoredFile":
@@ -28,7 +29,12 @@ class StoredFile:
             file.get("executable", False),
             file.get("object", ""),
             int(file.get("offset", 0)),
+            int(file.get("writtenNs", 0)),
         )
+
+    def to_json(self) -> Json:
+        fields = asdict(self)
+        return {"writtenNs": str(fields.pop("written_ns"))} | fields
 
 
 def whole(path: str, ref: Json) -> StoredFile:
@@ -70,7 +76,11 @@ def parse(data: bytes) -> list[StoredFile]:
             }
             names = enumerate(StoredFile.__dataclass_fields__, start=1)
             found = {name: values[number] for number, name in names if number in values}
-            files.append(StoredFile.from_json(found | {"executable": bool(values.get(4))}))
+            files.append(
+                StoredFile.from_json(
+                    found | {"executable": bool(values.get(4)), "writtenNs": values.get(7, 0)}
+                )
+            )
     return files
 
 

@@ -6,7 +6,7 @@ import hashlib
 import itertools
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import asdict, dataclass, field
+from dataclasses import dataclass, field
 
 from . import _file_sets, errors
 from ._file_sets import StoredFile
@@ -30,6 +30,7 @@ class _Object:
     read: Content
     destination: Json = field(default_factory=dict)
     etags: dict[int, str] = field(default_factory=dict)
+    ever_sent: set[int] = field(default_factory=set)
     lost_parts: bool = False
     stored: bool = False
 
@@ -73,7 +74,7 @@ class Upload:
     def _listed(self, files: list[StoredFile]) -> Json:
         data = _file_sets.serialize(files)
         if len(data) <= _LISTED_BYTES:
-            return {"files": [asdict(file) for file in files]}
+            return {"files": [file.to_json() for file in files]}
         listing = _Object(next(self._labels), len(data), lambda at, count: [data[at : at + count]])
         self._send([listing])
         name, sha256 = listing.destination["name"], hashlib.sha256(data).hexdigest()
@@ -115,7 +116,10 @@ class Upload:
             outgoing.lost_parts = True
             raise StoreDownError("it has lost the parts of an upload") from None
         outgoing.etags[part] = etag
-        self._store.on_moved(count)
+        # Or a store that always loses the parts would seem to make progress for ever.
+        if part not in outgoing.ever_sent:
+            outgoing.ever_sent.add(part)
+            self._store.on_moved(count)
 
     def _finish(self, outgoing: _Object) -> None:
         if multipart := outgoing.destination.get("multipartId"):
@@ -167,4 +171,7 @@ def _describe(file: LocalFile, name: str, offset: int) -> StoredFile:
     sha256 = hashlib.sha256()
     for chunk in file.read(0, file.size):
         sha256.update(chunk)
-    return StoredFile(file.path, file.size, sha256.hexdigest(), file.executable, name, offset)
+    written_ns = 0 if file.path.endswith("/") else max(1, file.written_ns)
+    return StoredFile(
+        file.path, file.size, sha256.hexdigest(), file.executable, name, offset, written_ns
+    )

@@ -4,7 +4,7 @@ import base64
 import math
 import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import KW_ONLY, dataclass
+from dataclasses import KW_ONLY, dataclass, field
 from datetime import datetime
 from pathlib import Path
 from typing import Literal
@@ -175,6 +175,7 @@ class File:
     executable: bool = False
     folder: bool = False
     as_is: bool = False
+    written_ns: int = field(default=0, compare=False)
 
     def __post_init__(self) -> None:
         if self.folder and self.data:
@@ -184,11 +185,18 @@ class File:
     def read(source: str | os.PathLike[str]) -> "File":
         """A local file, under its own name."""
         path = Path(source)
-        return File(path.name, path.read_bytes(), os.access(path, os.X_OK))
+        written_ns = max(1, path.stat().st_mtime_ns)
+        return File(path.name, path.read_bytes(), os.access(path, os.X_OK), written_ns=written_ns)
 
     def to_json(self) -> Json:
         data = base64.b64encode(self.data).decode()
-        return present(path=self.path, data=data, executable=self.executable, asIs=self.as_is)
+        return present(
+            path=self.path,
+            data=data,
+            executable=self.executable,
+            asIs=self.as_is,
+            writtenNs=str(self.written_ns) if self.written_ns else None,
+        )
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

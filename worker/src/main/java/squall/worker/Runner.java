@@ -23,6 +23,9 @@ public interface Runner {
     return List.of();
   }
 
+  /** Keeps the jobs that start from now on out of a folder of the store. */
+  default void hideStore(String folder) {}
+
   /** One attempt at a job. */
   interface Run {
     /** Asks for a checkpoint now. Returns false if this job cannot be asked. */

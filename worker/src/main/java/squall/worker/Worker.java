@@ -45,6 +45,7 @@ public final class Worker {
   private final Observer observer;
   private final Connection connection;
   private final Renewals renewals;
+  private final Runner runner;
   private final List<Ability> abilities;
   private final HeldLeases claims;
   private final Departure departure;
@@ -78,6 +79,7 @@ public final class Worker {
     this.observer = observer;
     connection = new Connection(scheduler, link, new Ear(), observer);
     renewals = new Renewals(scheduler, connection, this::flushSoon);
+    this.runner = runner;
     abilities = runner.abilities();
     claims = new HeldLeases(settings, scheduler, runner, observer, renewals, this::flushSoon);
     departure = new Departure(scheduler, claims, () -> exit(new Exit.Left()));
@@ -336,6 +338,7 @@ public final class Worker {
       message.getRejectedList().forEach(claims.outbox::onRejected);
       message.getCreditsList().forEach(claims.outbox::onCredit);
       message.getFindingsList().forEach(claims::onFinding);
+      message.getStoreFoldersList().forEach(runner::hideStore);
       // Before the answers to renewals, which say nothing of the age of what came with them.
       message.getLeasesList().forEach(Worker.this::admit);
       for (RenewalAnswer answer : message.getRenewalsList()) {

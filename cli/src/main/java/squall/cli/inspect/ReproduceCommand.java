@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import squall.api.Checkpoint;
 import squall.api.File;
+import squall.api.FileTimes;
 import squall.api.Input;
 import squall.api.Job;
 import squall.api.JobSpec;
@@ -128,7 +129,7 @@ final class ReproduceCommand extends ClientCommand {
     for (File file : shipped.getFilesList()) {
       Path path = inside(folder, file.getPath());
       Files.createDirectories(path.resolveSibling(""));
-      Files.write(path, file.getData().toByteArray());
+      FileTimes.restore(Files.write(path, file.getData().toByteArray()), file.getWrittenNs());
       if (file.getExecutable()) {
         makeExecutable(path);
       }

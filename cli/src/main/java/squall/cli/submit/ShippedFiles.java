@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 import squall.api.File;
+import squall.api.FileTimes;
 import squall.api.Limits;
 import squall.cli.CliException;
 import squall.cli.output.Text;
@@ -115,12 +116,14 @@ public final class ShippedFiles {
             .setPath(path)
             .setData(ByteString.copyFrom(Files.readAllBytes(source)))
             .setExecutable(Files.isExecutable(source))
+            .setWrittenNs(FileTimes.toNs(Files.getLastModifiedTime(source)))
             .build());
   }
 
   private void put(File file) {
     File earlier = byPath.put(file.getPath(), file);
-    if (earlier != null && !earlier.equals(file)) {
+    if (earlier != null
+        && !earlier.toBuilder().setWrittenNs(file.getWrittenNs()).build().equals(file)) {
       throw clash(file.getPath());
     }
   }

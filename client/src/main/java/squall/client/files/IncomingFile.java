@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,6 +19,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import squall.api.FileTimes;
 import squall.api.StoredFile;
 
 /**
@@ -89,6 +91,7 @@ final class IncomingFile {
       done = Sha256.hex(present).equals(stored.getSha256());
     }
     if (done) {
+      setModeAndTime(target);
       transfer.advance(stored.getBytes());
     } else if (isLarge() && Files.isRegularFile(draft, NOFOLLOW_LINKS)) {
       ByteBuffer marks = ByteBuffer.allocate(parts);
@@ -185,9 +188,7 @@ final class IncomingFile {
 
   private synchronized void conclude() throws IOException {
     if (Sha256.hex(digest).equals(stored.getSha256())) {
-      if (stored.getExecutable()) {
-        draft.toFile().setExecutable(true, false);
-      }
+      setModeAndTime(draft);
       Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
       done = true;
     } else if (++mismatches == TRIES) {
@@ -197,6 +198,17 @@ final class IncomingFile {
       transfer.advance(-stored.getBytes());
       arrived.clear();
       hashedParts = 0;
+    }
+  }
+
+  private void setModeAndTime(Path file) throws IOException {
+    if (stored.getExecutable()) {
+      file.toFile().setExecutable(true, false);
+    }
+    try {
+      FileTimes.restore(file, stored.getWrittenNs());
+    } catch (FileSystemException e) {
+      // On a share that belongs to another user, a user may write but set neither.
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import squall.api.FileSet;
+import squall.api.FileTimes;
 import squall.api.Limits;
 import squall.api.NewObject;
 import squall.api.ObjectRef;
@@ -184,7 +185,8 @@ public final class Uploads {
         .setPath(file.path())
         .setBytes(file.bytes())
         .setSha256(sha256)
-        .setExecutable(file.executable());
+        .setExecutable(file.executable())
+        .setWrittenNs(file.path().endsWith("/") ? 0 : FileTimes.toNs(file.written()));
   }
 
   private static ObjectRef ref(String name, long bytes, String sha256) {

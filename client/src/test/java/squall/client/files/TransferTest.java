@@ -270,7 +270,10 @@ class TransferTest {
     Map<String, String> tree = new TreeMap<>();
     try (Stream<Path> paths = Files.walk(root)) {
       for (Path path : paths.toList()) {
-        String content = Files.isDirectory(path) ? "folder" : Sha256.of(Files.readAllBytes(path));
+        String content =
+            Files.isDirectory(path)
+                ? "folder"
+                : Sha256.of(Files.readAllBytes(path)) + Files.getLastModifiedTime(path);
         tree.put(root.relativize(path).toString(), content + Files.isExecutable(path));
       }
     }

@@ -3,6 +3,7 @@ package squall.core.state;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import squall.api.FileTimes;
 import squall.api.JobSpec;
 import squall.core.model.Store;
 
@@ -15,7 +16,7 @@ public final class StoredFiles {
   }
 
   public void claim(Batch batch, ByteString files) {
-    ByteString digest = batch.spec().getFilesDigestBytes();
+    ByteString digest = key(batch.spec());
     if (!digest.isEmpty() && addUsers(digest, 1) == 1) {
       store.put(TableKeys.files(digest), files.toByteArray());
     }
@@ -23,7 +24,7 @@ public final class StoredFiles {
 
   /** Whether these settings name files that are not here. */
   public boolean lacks(JobSpec spec) {
-    ByteString digest = spec.getFilesDigestBytes();
+    ByteString digest = key(spec);
     return !digest.isEmpty() && store.get(TableKeys.filesUsers(digest)) == null;
   }
 
@@ -35,7 +36,7 @@ public final class StoredFiles {
   }
 
   public void release(Batch batch) {
-    ByteString digest = batch.spec().getFilesDigestBytes();
+    ByteString digest = key(batch.spec());
     if (!digest.isEmpty() && !batch.header().getFilesLost() && addUsers(digest, -1) == 0) {
       store.delete(TableKeys.files(digest));
       store.delete(TableKeys.filesUsers(digest));
@@ -43,8 +44,12 @@ public final class StoredFiles {
   }
 
   ByteString of(Batch batch) {
-    byte[] files = store.get(TableKeys.files(batch.spec().getFilesDigestBytes()));
+    byte[] files = store.get(TableKeys.files(key(batch.spec())));
     return files == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(files);
+  }
+
+  private static ByteString key(JobSpec spec) {
+    return ByteString.copyFromUtf8(FileTimes.keyOf(spec));
   }
 
   private long addUsers(ByteString digest, int more) {

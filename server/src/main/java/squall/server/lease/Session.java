@@ -47,6 +47,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   private int renewEveryMs;
   private int gatherMs;
   private int inquiries;
+  private List<String> storeFolders = List.of();
   private WorkerStatus status = WorkerStatus.getDefaultInstance();
 
   /** The last offer that was not closed. */
@@ -231,6 +232,10 @@ public final class Session implements Pull.Taker, Credits.Asker {
     if (busySlots < slots) {
       // A machine that leases ahead keeps its slots busy however long a grant takes.
       sessions.partitions.beat().noteFilled(leases.size());
+    }
+    if (!storeFolders.equals(sessions.store.localFolders())) {
+      storeFolders = sessions.store.localFolders();
+      answers.next().addAllStoreFolders(storeFolders);
     }
     answers.add(hello.getProtocol() == 1 ? FirstProtocol.adapt(leases) : leases);
   }

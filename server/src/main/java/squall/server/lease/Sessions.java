@@ -29,6 +29,7 @@ import squall.server.board.Board;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Dispatcher;
 import squall.server.dispatch.Pull;
+import squall.server.objects.ObjectStore;
 import squall.server.route.Partitions;
 
 /**
@@ -56,6 +57,7 @@ public final class Sessions {
   final Mailbox mailbox;
   final Dispatcher dispatcher;
   final Reports reports;
+  final ObjectStore store;
   final Renewer renewer;
   final Tails tails;
   final SliceEnds sliceEnds;
@@ -110,6 +112,7 @@ public final class Sessions {
     thresholds = parts.config().thresholds();
     inboxLimitBytes = parts.config().bufferBytes() / 8;
     dispatcher = new Dispatcher(parts, open::size, this::pullOf);
+    store = parts.store();
     reports = new Reports(parts.partitions(), parts.store());
     renewer = new Renewer(parts.partitions(), loop, Math.min(2_500, leaseMs / 5));
     tails = new Tails(loop);

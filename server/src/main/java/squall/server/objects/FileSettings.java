@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import squall.api.After;
 import squall.api.FileSet;
+import squall.api.FileTimes;
 import squall.api.ImageName;
 import squall.api.Input;
 import squall.api.JobSpec;
@@ -116,7 +117,11 @@ public final class FileSettings {
   }
 
   public static RerunRequest asRepeated(RerunRequest request) {
-    return request.toBuilder()
+    RerunRequest.Builder plain = request.toBuilder();
+    if (request.hasFiles()) {
+      plain.setFiles(FileTimes.without(request.getFiles()));
+    }
+    return plain
         .clearCallId()
         .clearInputs()
         .addAllInputs(byContent(request.getInputsList()))

@@ -26,6 +26,7 @@ import squall.replication.Cluster;
 import squall.replication.Receipt;
 import squall.server.call.Calls;
 import squall.server.host.transport.Positions;
+import squall.server.objects.buckets.Buckets;
 import squall.server.proto.Location;
 import squall.server.proto.Place;
 import squall.server.proto.StoreSetting;
@@ -50,6 +51,7 @@ public final class ObjectStore {
   private final Claims claims;
 
   private @Nullable ByteString encoded;
+  private List<String> localFolders = List.of();
   private StoreSetting setting = StoreSetting.getDefaultInstance();
 
   public ObjectStore(Loop loop, Cluster cluster, StoreAccess access) {
@@ -86,8 +88,21 @@ public final class ObjectStore {
     if (latest != encoded) {
       encoded = latest;
       setting = Codecs.parse(StoreSetting.parser(), latest == null ? ByteString.EMPTY : latest);
+      localFolders = setting.getPlacesList().stream().flatMap(ObjectStore::localFolders).toList();
     }
     return setting;
+  }
+
+  /** Where machines find the places that are in shared folders. */
+  public List<String> localFolders() {
+    var _ = setting();
+    return localFolders;
+  }
+
+  private static Stream<String> localFolders(Place place) {
+    return Stream.concat(place.getEarlierList().stream(), Stream.of(place.getLocation()))
+        .flatMap(location -> Buckets.localFolder(location).stream())
+        .map(root -> root.resolve(place.getFolder()).toString());
   }
 
   /** With every change that was answered before this call. */

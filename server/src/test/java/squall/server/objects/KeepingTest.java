@@ -19,24 +19,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Destination;
 import squall.api.DownloadRequest;
+import squall.api.File;
 import squall.api.FileSet;
+import squall.api.Files;
 import squall.api.FinishUploadRequest;
 import squall.api.Lease;
 import squall.api.NewObject;
 import squall.api.Pin;
 import squall.api.SetStoreRequest;
 import squall.api.Stored;
+import squall.api.SubmitRequest;
 import squall.api.Uploader;
 import squall.api.Verb;
 import squall.platform.sim.SimBucket;
 import squall.server.FakePartition;
 import squall.server.TestCluster;
 import squall.server.jobs.Desk;
+import squall.server.jobs.JobsService;
 
 /** The store keeps what was confirmed, while it is copied, moved, away and shared. */
 class KeepingTest {
@@ -234,6 +239,27 @@ class KeepingTest {
     depot.complete(lease, 0, Stored.newBuilder().setFiles(files));
 
     assertThat(desk.get(id).getResult().getFilesList()).isEqualTo(files.getFilesList());
+  }
+
+  @Test
+  void shippedFilesKeepTheirTimesWhichMakeNoOtherSubmissionOfThem() {
+    List<SubmitRequest> requests =
+        Stream.of(1, 2)
+            .map(
+                time ->
+                    Files.newBuilder().addFiles(File.newBuilder().setPath("a").setWrittenNs(time)))
+            .map(files -> SubmitRequest.newBuilder().addJobs(job("make")).setFiles(files).build())
+            .toList();
+    String first = desk.submit(requests.get(0).toBuilder().setKey("key")).getFirst();
+    assertThat(desk.submit(requests.get(1).toBuilder().setKey("key"))).containsExactly(first);
+
+    for (int i = 0; i < 8; i++) {
+      String id = desk.submit(requests.get(i % 2).toBuilder()).getFirst();
+      assertThat(desk.call(JobsService::getFiles, Desk.request(id)))
+          .isEqualTo(requests.get(i % 2).getFiles());
+      assertThat(desk.get(id).getSpec().getFilesDigest())
+          .isEqualTo(desk.get(first).getSpec().getFilesDigest());
+    }
   }
 
   /** The model: an object can be read while its job exists, or a backup of that time is pinned. */

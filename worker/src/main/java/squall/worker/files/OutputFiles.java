@@ -1,6 +1,7 @@
 package squall.worker.files;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -10,14 +11,18 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import squall.api.Columns;
 import squall.api.Lease;
 import squall.api.Limits;
@@ -36,7 +41,13 @@ public final class OutputFiles {
   private final Path root;
   private final Set<Path> inputs;
   private final UnaryOperator<String> filler;
-  private final Map<String, LocalFile> byPath = new HashMap<>();
+  private final NavigableMap<String, LocalFile> byPath = new TreeMap<>();
+
+  /** By a file's real path: that one if it was matched, or else the first of its others. */
+  private final Map<Path, String> mainPaths = new HashMap<>();
+
+  private final NavigableMap<String, Path> folders = new TreeMap<>();
+  private final Map<String, OutputGlob.WayOut> waysOut = new TreeMap<>();
   private final SortedSet<String> linksOut = new TreeSet<>();
   private long bytes;
 
@@ -88,13 +99,25 @@ public final class OutputFiles {
 
           @Override
           public boolean admits(Path path) {
-            return !inputs.contains(path);
+            return inputs.stream().noneMatch(path::startsWith);
           }
 
           @Override
           public void onFile(Path path, Path real) throws IOException {
             any = true;
             keep(root.relativize(path), real);
+          }
+
+          @Override
+          public void onFolder(Path path, Path real) {
+            if (!path.equals(root)) {
+              folders.put(root.relativize(path) + "/", real);
+            }
+          }
+
+          @Override
+          public void onWayOut(Path path, OutputGlob.WayOut way) {
+            waysOut.put(root.relativize(path).toString(), way);
           }
 
           @Override
@@ -110,8 +133,38 @@ public final class OutputFiles {
     return finds.any;
   }
 
+  /** Each file once, however many links lead to it. */
   public List<LocalFile> all() {
-    return List.copyOf(byPath.values());
+    return mainPaths.values().stream().map(path -> requireNonNull(byPath.get(path))).toList();
+  }
+
+  /** Each file at each of its paths, and the folders that none lies in. */
+  public List<LocalFile> tree() throws IOException {
+    List<LocalFile> tree = new ArrayList<>(byPath.values());
+    for (var folder : folders.entrySet()) {
+      String path = folder.getKey();
+      if (Stream.of(byPath.higherKey(path), folders.higherKey(path))
+          .noneMatch(next -> next != null && next.startsWith(path))) {
+        tree.add(LocalFile.of(path.substring(0, path.length() - 1), folder.getValue()));
+      }
+    }
+    requireFew(tree.size());
+    return tree;
+  }
+
+  /**
+   * The links that lead out of the folder, and that matched or have a match behind them.
+   *
+   * @param sinceMs an older file behind such a link is none of the job's, such as a tool's
+   */
+  public SortedSet<String> linksOut(long sinceMs) throws IOException {
+    SortedSet<String> all = new TreeSet<>(linksOut);
+    for (var way : waysOut.entrySet()) {
+      if (way.getValue().mayHoldMatch(sinceMs)) {
+        all.add(way.getKey());
+      }
+    }
+    return all;
   }
 
   /** The links that matched, and were left out since they lead out of the folder. */
@@ -132,11 +185,20 @@ public final class OutputFiles {
     }
     LocalFile file = inside(root, real, path);
     bytes += file.bytes();
-    if (byPath.size() == Limits.STORED_FILES || bytes > Limits.STORED_BYTES) {
+    byPath.put(path, file);
+    requireFew(byPath.size());
+    String own = root.relativize(real).toString();
+    mainPaths.merge(
+        real,
+        path,
+        (old, _) -> path.equals(own) || (!old.equals(own) && path.compareTo(old) < 0) ? path : old);
+  }
+
+  private void requireFew(int files) throws Unfit {
+    if (files > Limits.STORED_FILES || bytes > Limits.STORED_BYTES) {
       throw new Unfit(
           "they pass the limit of %,d files or %d TiB. Pack them, or name fewer"
               .formatted(Limits.STORED_FILES, Limits.STORED_BYTES >> 40));
     }
-    byPath.put(path, file);
   }
 }

@@ -8,11 +8,16 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.FileSystems;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.PatternSyntaxException;
 
 /**
@@ -22,6 +27,9 @@ import java.util.regex.PatternSyntaxException;
 public final class OutputGlob {
   private static final String ANY_FOLDERS = "**";
 
+  /** Links that lead to links can give a few files any number of paths. */
+  private static final int MOST_BEHIND_LINKS = 1_000_000;
+
   /** Hears what a search finds. Each path is below the folder, as the pattern reaches it. */
   interface Finds {
     /** Whether to look at it at all. */
@@ -29,7 +37,17 @@ public final class OutputGlob {
 
     void onFile(Path path, Path real) throws IOException;
 
+    void onFolder(Path path, Path real);
+
     void onLinkOut(Path path);
+
+    /** A link to a folder outside, in which the rest of the pattern might match. */
+    void onWayOut(Path path, WayOut way);
+  }
+
+  /** Looks behind a link out of the folder, at names and times only. */
+  interface WayOut {
+    boolean mayHoldMatch(long writtenSinceMs) throws IOException;
   }
 
   private record Part(String text, PathMatcher matcher) {
@@ -49,13 +67,20 @@ public final class OutputGlob {
     }
     try {
       for (String name : names) {
-        if (!name.equals(".") && !(name.equals(ANY_FOLDERS) && endsWithAnyFolders())) {
-          parts.add(new Part(name, FileSystems.getDefault().getPathMatcher("glob:" + name)));
+        if (name.startsWith(ANY_FOLDERS) && !name.equals(ANY_FOLDERS)) {
+          add(ANY_FOLDERS);
         }
+        add(name);
       }
     } catch (PatternSyntaxException e) {
       throw new IllegalArgumentException(
           "The output '%s' is no glob: %s.".formatted(text, e.getDescription()), e);
+    }
+  }
+
+  private void add(String name) {
+    if (!name.equals(".") && !(name.equals(ANY_FOLDERS) && endsWithAnyFolders())) {
+      parts.add(new Part(name, FileSystems.getDefault().getPathMatcher("glob:" + name)));
     }
   }
 
@@ -73,34 +98,100 @@ public final class OutputGlob {
     new Search(root, finds).visit(root, 0, true);
   }
 
+  private boolean isAny(int place) {
+    return parts.get(place).text().equals(ANY_FOLDERS);
+  }
+
+  private boolean isMatch(int matched) {
+    return matched == parts.size() || (matched == parts.size() - 1 && isAny(matched));
+  }
+
+  /** Whether the parts from {@code matched} on match a path, or a folder above it. */
+  private boolean matches(Path path, int depth, int matched) {
+    if (isMatch(matched) || depth == path.getNameCount()) {
+      return isMatch(matched);
+    }
+    return isAny(matched)
+        ? matches(path, depth, matched + 1) || matches(path, depth + 1, matched)
+        : parts.get(matched).matcher().matches(path.getName(depth))
+            && matches(path, depth + 1, matched + 1);
+  }
+
+  /** It follows no further link. A folder that is too large to search may hold one. */
+  private boolean mayHoldMatch(Path folder, int matched, long sinceMs) throws IOException {
+    var search =
+        new SimpleFileVisitor<Path>() {
+          int seen;
+          boolean found;
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes facts) {
+            found =
+                ++seen > MOST_BEHIND_LINKS
+                    || (facts.lastModifiedTime().toMillis() >= sinceMs
+                        && matches(folder.relativize(file), 0, matched));
+            return found ? FileVisitResult.TERMINATE : FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException gone) {
+            return FileVisitResult.CONTINUE;
+          }
+        };
+    Files.walkFileTree(folder, search);
+    return search.found;
+  }
+
   private final class Search {
     private final Path root;
     private final Finds finds;
+
+    /** The real paths of the folders that it is inside, and is taking whole. */
+    private final Set<Path> open = new HashSet<>();
+
+    private int behindLinks;
 
     Search(Path root, Finds finds) {
       this.root = root;
       this.finds = finds;
     }
 
-    /** A link to a folder is entered only if a part has {@code named} it, so none can loop. */
+    /** Unless a part has {@code named} it, a link that leads back up is left out. */
     void visit(Path path, int matched, boolean named) throws IOException {
       if (!finds.admits(path) || !Files.exists(path, NOFOLLOW_LINKS)) {
         return;
       }
-      boolean isLink = Files.isSymbolicLink(path);
       Path real = realPath(path);
-      boolean isMatch = matched == parts.size() || (matched == parts.size() - 1 && isAny(matched));
-      if (!real.startsWith(root)) {
+      if (!real.equals(path) && ++behindLinks > MOST_BEHIND_LINKS) {
+        throw new OutputFiles.Unfit(
+            "links to folders lead to over %,d paths. Name fewer".formatted(MOST_BEHIND_LINKS));
+      }
+      boolean isMatch = isMatch(matched);
+      if (!real.startsWith(root) || !finds.admits(real)) {
         if (isMatch || named) {
           finds.onLinkOut(path);
+        } else if (Files.isDirectory(real) && !root.startsWith(real)) {
+          finds.onWayOut(path, sinceMs -> mayHoldMatch(real, matched, sinceMs));
         }
       } else if (Files.isDirectory(real, NOFOLLOW_LINKS)) {
-        if (named || !isLink) {
+        if (named || !leadsBack(path, real)) {
+          boolean opens = (matched == parts.size() || isAny(matched)) && open.add(real);
+          if (isMatch) {
+            finds.onFolder(path, real);
+          }
           enter(path, matched);
+          if (opens) {
+            open.remove(real);
+          }
         }
       } else if (isMatch && Files.isRegularFile(real, NOFOLLOW_LINKS)) {
         finds.onFile(path, real);
       }
+    }
+
+    private boolean leadsBack(Path path, Path real) throws IOException {
+      return !real.equals(path)
+          && (open.contains(real) || path.resolveSibling("").toRealPath().startsWith(real));
     }
 
     private void enter(Path folder, int matched) throws IOException {
@@ -120,10 +211,6 @@ public final class OutputGlob {
           }
         }
       }
-    }
-
-    private boolean isAny(int place) {
-      return parts.get(place).text().equals(ANY_FOLDERS);
     }
 
     /** A link that leads nowhere is its own. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static squall.worker.linux.Namespaces.Extra.OWN_PROCESS_LIST;
 import static squall.worker.linux.Namespaces.Extra.USER_NAMESPACE;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.worker.linux.Child;
 import squall.worker.linux.Descriptor;
@@ -38,6 +38,8 @@ final class Confinement {
       List.of(Set.of(USER_NAMESPACE, OWN_PROCESS_LIST), Set.of(USER_NAMESPACE), Set.of());
 
   private static final List<Set<Extra>> FOR_OTHERS = List.of(Set.of(USER_NAMESPACE));
+
+  final StoreFolders store = new StoreFolders();
 
   private final JobUser user;
   private final Supplier<List<Path>> tokens;
@@ -113,7 +115,9 @@ final class Confinement {
       }
     }
     return user.impersonate(
-        command.with(new Namespaces(extras, this::hiddenNow, own, inputs, user.isRoot(), null)));
+        command.with(
+            new Namespaces(
+                extras, () -> hiddenNow(store.present()), own, inputs, user.isRoot(), null)));
   }
 
   /** Fails if jobs were to be confined, and for want of that can read this file. */
@@ -210,8 +214,12 @@ final class Confinement {
 
   /** Looked up for each process, since a token's file may be replaced, or a cluster made, later. */
   private List<Path> hiddenNow() {
+    return hiddenNow(List.of());
+  }
+
+  private List<Path> hiddenNow(List<Path> more) {
     List<Path> paths = new ArrayList<>();
-    for (Path path : Stream.concat(tokens.get().stream(), hidden.stream()).toList()) {
+    for (Path path : Iterables.concat(tokens.get(), hidden, more)) {
       try {
         if (path.toFile().exists()) {
           Path real = path.toRealPath();

@@ -1,10 +1,12 @@
 package squall.worker.process;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +20,9 @@ import squall.worker.files.Turns;
 import squall.worker.linux.Spawner;
 
 /**
- * Fetches each input once, and keeps it by its content. Those that no job uses are removed, the
- * least recently used first, to make room. For any thread but the event loop, since all of it waits
- * for the disk.
+ * Fetches each input once, for each queue, and keeps it by its content. Those that no job uses are
+ * removed, the least recently used first, to make room. For any thread but the event loop, since
+ * all of it waits for the disk.
  */
 final class InputCache {
   private static final String CONTENT = "input";
@@ -28,7 +30,11 @@ final class InputCache {
   /** What a file is counted as at least, and so a bound on their number. */
   private static final long LEAST_BYTES = 16 << 10;
 
-  private record Key(String digest, boolean isFolder, BitSet executables) {}
+  /**
+   * A digest is only its submitter's claim, and proves no right to the files. Whoever may submit to
+   * a queue may read all that its jobs were given.
+   */
+  private record Key(String queue, String digest, boolean isFolder, HashCode modesAndTimes) {}
 
   private final Workspace workspace;
   private final CacheSpace space;
@@ -41,12 +47,11 @@ final class InputCache {
   }
 
   /** Returns the input, whole, and keeps it until it is released. */
-  Entry acquire(InputFiles input, Downloads downloads, Transfer transfer) throws IOException {
-    BitSet executables = new BitSet(0);
-    for (int i = 0; i < input.files().size(); i++) {
-      executables.set(i, input.files().get(i).getExecutable());
-    }
-    Key key = new Key(input.digest(), input.isFolder(), executables);
+  Entry acquire(String queue, InputFiles input, Downloads downloads, Transfer transfer)
+      throws IOException {
+    Hasher facts = Hashing.sha256().newHasher();
+    input.files().forEach(it -> facts.putBoolean(it.getExecutable()).putLong(it.getWrittenNs()));
+    Key key = new Key(queue, input.digest(), input.isFolder(), facts.hash());
     Entry entry = use(key, input);
     try (Turns.Turn _ = turns.take(key, transfer)) {
       if (entry.manifest != null && !entry.isWhole()) {
@@ -189,7 +194,7 @@ final class InputCache {
         if (Files.isDirectory(path)) {
           Files.createDirectory(copy);
         } else {
-          Files.copy(path, copy);
+          Files.setLastModifiedTime(Files.copy(path, copy), Files.getLastModifiedTime(path));
         }
       }
       // A folder must be writable to be moved, so the top one's mode is left to its mover.

@@ -50,8 +50,8 @@ record JobFolder(Path root) {
     return Files.getLastModifiedTime(tmp()).toMillis();
   }
 
-  /** The time of the files that are shipped to a job with reports. No write can leave it. */
-  static FileTime shippedAt(long madeMs) {
+  /** For the shipped files of a job with reports, if they have no time. No write can leave it. */
+  private static FileTime shippedAt(long madeMs) {
     return FileTime.fromMillis(madeMs - 1_000);
   }
 

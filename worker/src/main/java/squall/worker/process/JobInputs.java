@@ -170,7 +170,8 @@ final class JobInputs {
     for (Input input : lease.getSpec().getInputsList()) {
       fetching = "its input " + input.getName();
       InputFiles files = machine.listings().find(lease, input, running);
-      InputCache.Entry entry = machine.inputs().acquire(files, downloads, running);
+      InputCache.Entry entry =
+          machine.inputs().acquire(lease.getSpec().getQueue(), files, downloads, running);
       entries.put(input.getName(), entry);
       if (!mounts) {
         entry.copyTo(folder.resolve(String.valueOf(entries.size() - 1)));

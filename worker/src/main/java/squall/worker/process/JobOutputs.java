@@ -31,7 +31,8 @@ final class JobOutputs {
    *
    * @param problems why a pass cannot stand, for the job's output
    */
-  private record Outcome(Stored stored, List<String> problems, List<String> remarks) {}
+  private record Outcome(
+      Stored stored, List<String> problems, List<String> remarks, @Nullable Trouble trouble) {}
 
   private final JobSite site;
   private final JobSpec spec;
@@ -136,15 +137,19 @@ final class JobOutputs {
           found.add(glob);
         }
       }
-      if (!found.all().isEmpty()) {
-        result.setFiles(uploads.files(found.all(), running));
+      List<LocalFile> tree = found.tree();
+      if (!tree.isEmpty()) {
+        result.setFiles(uploads.files(tree, running));
       }
     } catch (OutputFiles.Unfit | LocalFile.Changed | AccessDeniedException e) {
       problems.add("its outputs were not stored: " + StoreNotes.reason(e) + ".");
       result.setLacksFiles(true);
     }
+    String cutLog = null;
     if (keepsLog(passed && problems.isEmpty())) {
       LocalFile log = OutputFiles.inside(site.folder.root(), site.folder.output(), "its log");
+      cutLog = site.output.copyFailure();
+      result.setLacksFiles(result.getLacksFiles() || cutLog != null);
       if (log.bytes() > 0) {
         result.setLog(uploads.object(log, running));
       }
@@ -154,7 +159,12 @@ final class JobOutputs {
     for (String link : Iterables.limit(found.linksOut(), 3)) {
       remarks.add(link + " was not stored, as it is a link out of the job's folder.");
     }
-    return new Outcome(result.build(), problems, remarks);
+    Trouble blamed = null;
+    if (cutLog != null) {
+      blamed = new Trouble("its log could not be kept whole: " + cutLog, true);
+      problems.add(blamed.what() + ".");
+    }
+    return new Outcome(result.build(), problems, remarks, blamed);
   }
 
   /** The verdict does not need the list, so a cluster with no store does without. */
@@ -176,6 +186,7 @@ final class JobOutputs {
   private void onDone(Outcome outcome) {
     if (!abandoned) {
       stored = outcome.stored();
+      trouble = outcome.trouble();
       unmet = !outcome.problems().isEmpty();
       Iterables.concat(outcome.remarks(), outcome.problems()).forEach(site.output::note);
       moveOn();

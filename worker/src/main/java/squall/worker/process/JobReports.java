@@ -6,12 +6,13 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
@@ -43,7 +44,7 @@ final class JobReports {
 
   private final JobSite site;
   private @Nullable ReportWatch watch;
-  private Set<Path> shipped = Set.of();
+  private Map<Path, FileTime> shipped = Map.of();
   private long madeMs;
   private @Nullable CaseReport report;
   private @Nullable ByteString longList;
@@ -60,10 +61,12 @@ final class JobReports {
     if (areUnread()) {
       watch = new ReportWatch(site.lease, site.output.secrets()::mask);
       madeMs = site.folder.madeMs();
-      shipped =
-          files.getFilesList().stream()
-              .map(file -> Path.of(file.getPath()).normalize())
-              .collect(Collectors.toSet());
+      Map<Path, FileTime> times = new HashMap<>();
+      for (squall.api.File file : files.getFilesList()) {
+        Path path = Path.of(file.getPath()).normalize();
+        times.put(path, Files.getLastModifiedTime(site.folder.work().resolve(path)));
+      }
+      shipped = times;
     }
   }
 
@@ -186,8 +189,7 @@ final class JobReports {
   }
 
   private boolean isAsShipped(LocalFile file) {
-    return shipped.contains(Path.of(file.path()))
-        && file.written().equals(JobFolder.shippedAt(madeMs));
+    return file.written().equals(shipped.get(Path.of(file.path())));
   }
 
   /** A checkpoint may hold reports of the job's own earlier attempts. */

@@ -30,6 +30,7 @@ final class Output {
   private long totalBytes;
   private @Nullable OutputStream file;
   private long fileBytes;
+  private @Nullable String copyFailure;
 
   Output(Secrets secrets) {
     this.secrets = secrets;
@@ -49,7 +50,12 @@ final class Output {
 
   /** Whether the file has all of it. */
   synchronized boolean isCopiedWhole() {
-    return fileBytes < FILE_BYTES;
+    return fileBytes < FILE_BYTES && copyFailure == null;
+  }
+
+  /** Why the file lacks more than what is past its limit, if it does. */
+  synchronized @Nullable String copyFailure() {
+    return copyFailure;
   }
 
   synchronized long totalBytes() {
@@ -84,12 +90,12 @@ final class Output {
     flush();
     try (OutputStream closing = file) {
       file = null;
-      if (closing != null && fileBytes > FILE_BYTES) {
+      if (closing != null && copyFailure == null && fileBytes > FILE_BYTES) {
         closing.write("\nsquall: output beyond 1 GiB was cut. Its end follows.\n".getBytes(UTF_8));
         closing.write(tail().getBytes(UTF_8));
       }
     } catch (IOException e) {
-      note("the output file is incomplete: " + e.getMessage());
+      onCopyFailed(e);
     }
   }
 
@@ -156,13 +162,17 @@ final class Output {
 
   private void copy(byte[] bytes, int count) {
     try {
-      if (file != null && fileBytes < FILE_BYTES) {
+      if (file != null && copyFailure == null && fileBytes < FILE_BYTES) {
         file.write(bytes, 0, (int) Math.min(count, FILE_BYTES - fileBytes));
       }
       fileBytes += count;
     } catch (IOException e) {
-      fileBytes = FILE_BYTES;
-      note("the output file is incomplete: " + e.getMessage());
+      onCopyFailed(e);
     }
+  }
+
+  private void onCopyFailed(IOException e) {
+    copyFailure = String.valueOf(e.getMessage());
+    note("the output file is incomplete: " + copyFailure);
   }
 }

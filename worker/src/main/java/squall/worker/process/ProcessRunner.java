@@ -88,6 +88,11 @@ public final class ProcessRunner implements Runner {
         : List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS);
   }
 
+  @Override
+  public void hideStore(String folder) {
+    machine.confinement().store.add(Path.of(folder));
+  }
+
   private Optional<String> imageObstacle() {
     return ImageFetch.obstacle(machine.confinement(), machine.workspace().sharedFolder());
   }

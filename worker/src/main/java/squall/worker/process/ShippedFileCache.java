@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.File;
+import squall.api.FileTimes;
 import squall.api.Files;
 import squall.api.Lease;
 import squall.api.ShippedPaths;
@@ -56,7 +57,7 @@ public final class ShippedFileCache {
 
   /** Hands over a job's files, now or later. Running the result withdraws the request. */
   Runnable get(Lease lease, Consumer<Files> onReady) {
-    String digest = lease.getSpec().getFilesDigest();
+    String digest = FileTimes.keyOf(lease.getSpec());
     Files known = digest.isEmpty() ? Files.getDefaultInstance() : cache.get(digest);
     if (known != null) {
       onReady.accept(known);
@@ -77,7 +78,7 @@ public final class ShippedFileCache {
     layOut(files, folder, user, null);
   }
 
-  /** The same, and gives each file a time of writing. */
+  /** The same, and gives this time of writing to each file that came with none. */
   static void layOut(Files files, Path folder, JobUser user, @Nullable FileTime written)
       throws IOException {
     java.nio.file.Files.createDirectory(folder);
@@ -87,10 +88,10 @@ public final class ShippedFileCache {
     }
     for (File file : files.getFilesList()) {
       write(file, folder);
-      if (written != null) {
-        java.nio.file.Files.setLastModifiedTime(
-            folder.resolve(file.getPath()).normalize(), written);
-      }
+      long otherwiseNs = written == null ? 0 : FileTimes.toNs(written);
+      FileTimes.restore(
+          folder.resolve(file.getPath()).normalize(),
+          file.getWrittenNs() > 0 ? file.getWrittenNs() : otherwiseNs);
     }
     if (user instanceof JobUser.Other) {
       try (Stream<Path> paths = java.nio.file.Files.walk(folder)) {

@@ -110,7 +110,9 @@ public record ReportFiles(
     } catch (OutputFiles.Unfit | AccessDeniedException e) {
       cases.fail("its reports could not be read: " + e.getMessage());
     }
-    found.linksOut().forEach(link -> cases.fail(link + " is a link out of the job's folder"));
+    found
+        .linksOut(beganMs - ROUNDING_MS)
+        .forEach(link -> cases.fail(link + " is a link out of the job's folder"));
     List<LocalFile> files = ownFiles(found);
     if (files.isEmpty() && !optional) {
       cases.fail("it wrote no report '%s' in $SQUALL_JOB_DIR".formatted(source.place()));

@@ -49,6 +49,47 @@ class InputsTest extends Bench {
         .containsEntry("a/fw", spec.getInputs(0).getFiles().getSha256());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void filesKeepTheirTimesThoughAnotherInputHasTheSameBytes(boolean confined) throws Exception {
+    confine(confined);
+    assertThat(outside("mkdir s; echo old > s/sim; echo new > s/main.c")).isTrue();
+    for (String older : List.of("sim", "main.c")) {
+      assertThat(outside("touch s/*; touch -d @1000.5 s/" + older)).isTrue();
+      JobSpec.Builder spec = JobSpec.newBuilder().addInputs(input("fw", "", "main.c", "sim"));
+
+      AttemptResult end =
+          run(script("find fw -type f ! -newermt @1001 -printf '%f %T@'").setSpec(spec));
+
+      assertThat(end.output()).startsWith(older + " 1000.500");
+    }
+  }
+
+  @Test
+  void aJobThatOnlyClaimsTheDigestOfAnotherQueuesInputGetsNothingFromTheCache() throws Exception {
+    assertThat(outside("mkdir s; echo secret > s/1")).isTrue();
+    Input.Builder input = input("v", "1", "1").toBuilder();
+    JobSpec.Builder spec = JobSpec.newBuilder().setQueue("fw").addInputs(input);
+    assertThat(run(script("cat v").setSpec(spec)).output()).isEqualTo("secret\n");
+
+    input.getFilesBuilder().getFilesBuilder(0).setObject("never-uploaded");
+    AttemptResult end = run(script("cat v").setSpec(spec.setQueue("web").setInputs(0, input)));
+
+    assertThat(end.output()).contains("is missing").doesNotContain("secret");
+  }
+
+  @Test
+  void aConfinedJobGetsItsInputsButCannotSeeTheStore() throws Exception {
+    assertThat(outside("mkdir s; echo one > s/1")).isTrue();
+    JobSpec.Builder spec = JobSpec.newBuilder().addInputs(input("v", "1", "1"));
+    runner.hideStore(store.object("").toString());
+
+    AttemptResult end = run(script("cat v; ls $DIR/store; rm -f $DIR/store/*").setSpec(spec));
+
+    assertThat(end.output()).isEqualTo("one\n");
+    assertThat(store.object("u1f1")).exists();
+  }
+
   @Test
   void aRowPicksItsFileWhichIsNoOutput() throws Exception {
     assertThat(outside("mkdir s; echo one > s/1; echo two > s/2")).isTrue();

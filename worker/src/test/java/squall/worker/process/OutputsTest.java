@@ -5,11 +5,14 @@ import static squall.api.Outcome.OUTCOME_CANCELLED;
 import static squall.api.Outcome.OUTCOME_FAILED;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.JobSpec;
 import squall.api.KeepLog;
 import squall.api.StoredFile;
@@ -32,9 +35,10 @@ class OutputsTest extends Bench {
           """
           *.log         | a.log
           ./d/          | d/c.log d/e/f.log
-          **/*.log      | a.log d/c.log d/e/f.log
+          **/*.log      | a.log d/c.log d/e/f.log latest/f.log
+          **.log        | a.log d/c.log d/e/f.log latest/f.log
           d/**          | d/c.log d/e/f.log
-          .             | a.log alias b.txt d/c.log d/e/f.log x[1]
+          .             | a.log alias b.txt d/c.log d/e/f.log empty/ latest/f.log x[1]
           latest/*      | latest/f.log
           *.{log,txt}   | a.log b.txt
           {name}        | x[1]
@@ -57,7 +61,7 @@ class OutputsTest extends Bench {
 
     assertThat(end.outcome()).isEqualTo(OUTCOME_FAILED);
     assertThat(end.output()).contains("--output 'empty' matches no file");
-    assertThat(paths(end)).containsExactly("a.log", "b.txt");
+    assertThat(paths(end)).containsExactly("a.log", "b.txt", "empty/");
     assertThat(store.object(end.stored().getLog().getName())).hasContent("said");
     assertThat(read("outcome")).isEqualTo("failed\n");
   }
@@ -89,6 +93,77 @@ class OutputsTest extends Bench {
     AttemptResult end = run(script(links).setSpec(spec().addOutputs(glob)));
     assertThat(end.outcome()).isEqualTo(OUTCOME_FAILED);
     assertThat(store.object("")).isEmptyDirectory();
+  }
+
+  /** The model is `find -L`, on links that lead anywhere in the folder but back up. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aFolderIsStoredAsTheJobSeesIt(int seed) throws Exception {
+    Random random = new Random(seed);
+    StringBuilder tree = new StringBuilder("mkdir 0 1 2 3 4 5 6 7; ");
+    for (int i = 0; i < 14; i++) {
+      int in = random.nextInt(7);
+      tree.append(
+          switch (random.nextInt(4)) {
+            case 0 -> "echo %d > %d/f%1$d; ".formatted(i, in);
+            case 1 -> "mkdir %d/e%d; ".formatted(in, i);
+            default -> "ln -s ../%d %d/l%d; ".formatted(random.nextInt(in + 1, 8), in, i);
+          });
+    }
+    tree.append("touch 0/f; ln -s ../1 0/l; find -L 0 -type f -print -o -empty -printf '%p/\\n'");
+
+    AttemptResult end = run(script(tree.toString()).setSpec(spec().addOutputs("0")));
+
+    assertThat(paths(end)).containsExactlyInAnyOrderElementsOf(end.output().lines().toList());
+  }
+
+  @Test
+  void linksThatLeadInACircleEnd() throws Exception {
+    String tree = "mkdir a b; touch a/1 b/2; ln -s ../b a/to; ln -s ../a b/back; ln -s .. a/up";
+
+    assertThat(paths(run(script(tree).setSpec(spec().addOutputs("a")))))
+        .containsExactly("a/1", "a/to/2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          mkdir b; ln -s b link; echo 'ok 1' > b/r.tap                        | true  | 2
+          mkdir b; ln -s b link; echo 'not ok 1' > b/r.tap                    | false | 2
+          ln -s $TMPDIR link; echo 'not ok 1' > link/r.tap                    | false | 1
+          ln -s $TMPDIR link; touch link/tool; touch -d 2020-01-01 link/o.tap | true  | 1
+          """)
+  void aReportBehindALinkCountsOnceOrFailsTheJob(String links, boolean passes, int cases)
+      throws Exception {
+    String reports =
+        links
+            + "; echo 'ok 1 - top' > top.tap; for f in top.tap b/r.tap; do [ ! -e $f ] || echo 1..1"
+            + " >> $f; done";
+
+    AttemptResult end = run(script(reports).setSpec(spec().addReports("tap:**/*.tap")));
+
+    assertThat(end.succeeded()).as(end.output()).isEqualTo(passes);
+    assertThat(end.stored().getReport().getCounts().getTotal()).isEqualTo(cases);
+  }
+
+  @Test
+  void aLogThatTheDiskCutIsNotTakenForWhole() {
+    Output output = Output.withoutSecrets();
+    output.copyTo(
+        new OutputStream() {
+          @Override
+          public void write(int ignored) throws IOException {
+            throw new IOException("No space left on device");
+          }
+        });
+
+    output.write(new byte[1], 1);
+    output.finish();
+
+    assertThat(output.copyFailure()).contains("No space");
+    assertThat(output.isCopiedWhole()).isFalse();
   }
 
   @Test

@@ -70,6 +70,7 @@ public final class Specs {
             .setQueue(job.getQueue().isEmpty() ? DEFAULT_QUEUE : job.getQueue())
             .setSlots(Math.max(1, job.getSlots()))
             .clearPerJobEnv()
+            .clearTimedFilesDigest()
             .setFilesDigest(filesDigest);
     if (job.getSecretsCount() > 1) {
       complete.clearSecrets().addAllSecrets(new TreeSet<>(job.getSecretsList()));

@@ -11,15 +11,19 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.TreeSet;
 import squall.api.File;
+import squall.api.FileTimes;
 import squall.api.Files;
+import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.ShippedPaths;
+import squall.core.proto.NewBatch;
+import squall.core.proto.Submit;
 
 /**
  * The files of a submission, checked and sorted by path.
  *
  * @param bytes a serialized {@link Files}
- * @param digest its SHA-256 in hex; empty with no files
+ * @param digest its SHA-256 in hex, without their times; empty with no files
  */
 public record SubmittedFiles(ByteString bytes, String digest) {
   private static final SubmittedFiles NONE = new SubmittedFiles(ByteString.EMPTY, "");
@@ -38,10 +42,27 @@ public record SubmittedFiles(ByteString bytes, String digest) {
     Checks.atMost("Bytes of files (give larger ones as inputs)", size, Limits.FILES_BYTES);
     checkPaths(paths);
     List<String> folders = files.getFoldersList().stream().sorted().toList();
-    byte[] bytes =
-        Files.newBuilder().addAllFiles(sorted).addAllFolders(folders).build().toByteArray();
+    Files standard = Files.newBuilder().addAllFiles(sorted).addAllFolders(folders).build();
     return new SubmittedFiles(
-        ByteString.copyFrom(bytes), Hashing.sha256().hashBytes(bytes).toString());
+        standard.toByteString(), sha256(FileTimes.without(standard).toByteString()));
+  }
+
+  /** Comes after a call's own digest, since a repeat may find the same files with other times. */
+  public static Submit withTimedDigest(Submit submit) {
+    if (submit.getFiles().isEmpty()) {
+      return submit;
+    }
+    String digest = sha256(submit.getFiles());
+    Submit.Builder timed = submit.toBuilder();
+    for (NewBatch.Builder batch : timed.getBatchesBuilderList()) {
+      JobSpec.Builder spec = batch.getHeaderBuilder().getSpecBuilder();
+      spec.setTimedFilesDigest(digest.equals(spec.getFilesDigest()) ? "" : digest);
+    }
+    return timed.build();
+  }
+
+  private static String sha256(ByteString bytes) {
+    return Hashing.sha256().hashBytes(bytes.asReadOnlyByteBuffer()).toString();
   }
 
   public static void checkPaths(List<String> given) {

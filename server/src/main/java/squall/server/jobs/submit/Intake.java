@@ -18,6 +18,7 @@ import squall.server.chores.OutboxRelay;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Repeats;
 import squall.server.jobs.input.IdempotencyKeys;
+import squall.server.jobs.input.SubmittedFiles;
 import squall.server.objects.OpenUploads;
 import squall.server.webhooks.WebhookTable;
 
@@ -90,6 +91,7 @@ final class Intake {
         .get()
         .thenCompose(new Dependencies(finder)::check)
         .thenCompose(new WebhookTable(parts)::check)
+        .thenApply(SubmittedFiles::withTimedDigest)
         .thenCompose(
             submit -> {
               ByteString key = IdempotencyKeys.orDraw(order.getKey(), parts.loop());

@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import squall.platform.Bucket;
@@ -54,6 +55,11 @@ public final class Buckets {
     }
     String prefix = s3.group(2).isEmpty() ? "" : s3.group(2).substring(1) + "/";
     return S3Bucket.open(s3.group(1), prefix, location.getEndpoint(), location.getRegion());
+  }
+
+  /** Empty unless it is a folder. */
+  public static Optional<Path> localFolder(Location location) {
+    return Optional.of(location.getUrl()).filter(it -> it.startsWith(FOLDER)).map(Buckets::folder);
   }
 
   /** A shell's user writes a space as it is, and a program escapes it. */
