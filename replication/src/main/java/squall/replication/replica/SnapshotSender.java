@@ -126,16 +126,25 @@ final class SnapshotSender {
 
   private void readNext() {
     KeyValueStore.Snapshot from = view;
-    if (from != null && mayRead && !closed && unacknowledged.size() < WINDOW_CHUNKS) {
+    if (from != null && mayRead && !closed && unacknowledged.size() < windowChunks()) {
       mayRead = false;
       site.snapshotReader.execute(() -> read(from));
     }
   }
 
+  /** The follower's rate holds back only what follows a window, so that is a quarter second's. */
+  private int windowChunks() {
+    return Math.clamp(site.tuning.snapshotBytesPerSecond() / 4 / chunkBytes(), 1, WINDOW_CHUNKS);
+  }
+
+  private int chunkBytes() {
+    return Math.min(CHUNK_BYTES, site.tuning.saveBytes());
+  }
+
   /** On the reader's loop, where the view is also closed. */
   private void read(KeyValueStore.Snapshot from) {
     if (pieces.isEmpty()) {
-      Chunk.Builder whole = snapshot.read(from, Math.min(CHUNK_BYTES, site.tuning.saveBytes()));
+      Chunk.Builder whole = snapshot.read(from, chunkBytes());
       if (whole != null) {
         pieces.addAll(Pieces.split(whole));
       }
