@@ -63,6 +63,19 @@ class RestartsTest(FaultTest):
         cluster.await_health()
         self.assertEqual(3, len(cluster.ok("/v1/cluster", via="a")["servers"]))
 
+    def test_a_cut_off_server_gets_no_running_one_declared_lost(self) -> None:
+        cluster = self.cluster("abc")
+        cluster.cut("a", "bc")
+        await_problem(cluster, "a", "remove b --lost")
+
+        refused = cluster.squall(
+            "cluster", "remove", "b", "--lost", env=cluster.env(via="a"), check=False
+        )
+
+        self.assertIn("Server b is running", refused.stderr)
+        for _ in range(6):
+            self.assertNotIn("remove b --lost", cluster.squall("cluster", "status").stdout)
+
     def test_a_cut_off_server_does_not_vouch_that_a_lost_one_is_listed(self) -> None:
         cluster = self.cluster("abcde", "--replicas", 5)
         cluster.stop("e")

@@ -1,6 +1,7 @@
 package squall.cli.host;
 
 import java.io.IOException;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -13,6 +14,7 @@ import squall.cli.ClientCommand;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.watch.Outages;
+import squall.client.ClientOptions;
 import squall.client.SquallClient;
 
 @Command(
@@ -47,13 +49,25 @@ final class ClusterRemoveCommand extends ClientCommand {
 
   @Override
   protected int run(SquallClient client) throws IOException, InterruptedException {
-    client.call(
-        AdminGrpc.getRemoveServerMethod(),
+    RemoveServerRequest removal =
         RemoveServerRequest.newBuilder()
             .setName(name)
             .setLost(lost)
             .setConfigProof(config.proof(terminal, connection()))
-            .build());
+            .build();
+    Optional<Views.View> judge =
+        lost
+            ? Views.hearing(name, connection().settings(), ClusterStatusCommand.read(client))
+            : Optional.empty();
+    if (judge.isEmpty()) {
+      client.call(AdminGrpc.getRemoveServerMethod(), removal);
+    } else {
+      // Only a server that hears it can tell whether it runs with its data.
+      try (SquallClient near =
+          SquallClient.connect(judge.get().server(), ClientOptions.defaults())) {
+        near.call(AdminGrpc.getRemoveServerMethod(), removal);
+      }
+    }
     terminal.note(
         lost
             ? "Server " + name + " is declared lost. Never start it on its old disk again."

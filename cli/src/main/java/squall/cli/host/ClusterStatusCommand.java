@@ -40,7 +40,7 @@ final class ClusterStatusCommand extends ClientCommand {
 
   @Override
   protected int run(SquallClient client) {
-    ClusterStatus status = read(client);
+    ClusterStatus status = Views.widest(connection().settings(), read(client));
     if (json.wanted()) {
       terminal.printJson(status);
       return ExitCode.OK;
