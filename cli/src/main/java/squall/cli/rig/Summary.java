@@ -49,7 +49,12 @@ final class Summary {
     if (!report.rig().keptUp()) {
       lines.add("The rig itself fell behind, so these figures may be worse than the cluster's.");
     }
-    lines.add(verdict(report));
+    boolean sound = report.violations().isEmpty() && report.troubles().isEmpty();
+    lines.add(
+        sound && report.healthyLeasesLost() > 0
+            ? "No job was lost or doubled, but healthy machines lost %s."
+                .formatted(Text.count(report.healthyLeasesLost(), "lease"))
+            : verdict(report));
     return String.join("\n", lines);
   }
 
