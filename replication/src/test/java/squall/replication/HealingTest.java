@@ -1,8 +1,10 @@
 package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +67,27 @@ class HealingTest {
     }
 
     assertThat(names(a)).contains(oneWaits ? own.name : other.name).hasSize(4);
+  }
+
+  /** A known issue: journal/bugs/vacancy-goes-to-another-zone.md. */
+  @Test
+  @Tag("known-issue")
+  void aZoneThatReturnsGetsItsCopiesBack() {
+    SimCluster cluster = new SimCluster(1, List.of("x", "y", "z"), 2, 3, Tuning.TINY);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+    Box a = cluster.box("a");
+    Box other = cluster.newBox("x");
+    cluster.box("c").losePower();
+    cluster.world.runFor(SILENCE_MS + 6_000);
+    assertThat(admitted(cluster, a, other, 3)).isTrue();
+    other.start();
+    cluster.within(20_000, () -> names(a).equals(List.of("a", "b", other.name)));
+
+    Answer answer = cluster.admit(a, cluster.newBox("z"), 3);
+
+    assertThatThrownBy(() -> assertThat(answer).isInstanceOf(Answer.Value.class))
+        .hasMessageContaining("no vacancy");
   }
 
   @Test
