@@ -173,7 +173,7 @@ class ImagesTest(WorkerTest):
         self.output(job, "failed")
 
     def test_a_fetch_that_stalls_is_given_up(self) -> None:
-        layer = max(self.host.folder.glob("registry*/**/blobs/**/data"), key=os.path.getsize)
+        layer = max(self.host.folder.glob("*registry*/**/blobs/**/data"), key=os.path.getsize)
         job = self.submit("--", "tool")
         whole = layer.rename(layer.with_name("whole"))
         os.mkfifo(layer)

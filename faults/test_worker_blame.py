@@ -68,13 +68,16 @@ class BlameTest(WorkerTest):
             self.assertEqual(self.one.job(job)["result"]["output"], "data miscompare\n")
             self.assertEqual(doubts(job), [(3, "data miscompare\n")])
 
-    def test_a_failing_sweep_ends_while_the_other_machine_is_full(self) -> None:
+    def test_a_failing_sweep_waits_for_the_full_machine_and_then_ends(self) -> None:
         self.worker("--slots", 64)
-        self.one.await_state(self.script("await never", "--slots", 64), "running")
+        self.one.await_state(self.script("await room", "--slots", 64), "running")
         self.worker("--slots", 8)
         self.output(self.script("true"))
-        sweep = self.one.submitted("--array", "1-200", "--", "false")
+        sweep = self.script('echo >> "$T/runs"; exit 1', "--array", "1-200")
+        until(lambda: "no new work" in self.one.squall("fleet").stdout, 60, "it takes no more")
         counts = f"/v1/sweeps/{sweep}"
+        self.assertLess(len((self.host.folder / "runs").read_text()), 40)
+        (self.host.folder / "room").touch()
         until(lambda: self.one.ok(counts).get("failed") == 200, 60, "all 200 have failed")
 
     def test_a_failing_sweep_with_a_seed_ends_while_its_setup_fails_elsewhere(self) -> None:
@@ -103,21 +106,11 @@ class BlameTest(WorkerTest):
         sweep = self.script(suite, "--array", "1-1000", *options)
         fleet = "/v1/query/fleet"
         until(lambda: self.one.ok(fleet, {})["total"].get("quarantined"), 120, "a quarantine")
-        named = "failed on broken, which was later found broken"
-        until(
-            lambda: named in self.one.squall("failures", sweep).stdout, 60, "its victims are named"
+        self.assertLess(self.one.ok(f"/v1/sweeps/{sweep}").get("failed", 0), 80)
+        [machine] = (
+            line for line in self.one.squall("fleet").stdout.splitlines() if "quarantined:" in line
         )
-
-    def test_a_second_run_resumes_even_from_a_false_finding(self) -> None:
-        """Promise 3 forbids a run from before an accepted checkpoint."""
-        self.worker("--name", "broken")
-        job = self.script(SAVES_ITS_FINDING.replace("sleep 6", "await saved"))
-        until(lambda: self.one.job(job).get("checkpoint"), 60, "it has saved")
-        self.worker("--label", "sound=yes")
-        self.output(self.script("true", "--require", "sound=yes"))
-        (self.host.folder / "saved").touch()
-        until(lambda: self.one.job(job).get("result"), 120, "it ends")
-        self.assertEqual(self.one.state(job), "failed")
+        self.assertIn("broken", machine)
 
     def test_a_job_that_reboots_every_machine_fails(self) -> None:
         """The test stands in for the init system, which sends TERM when the job asks."""

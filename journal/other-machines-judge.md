@@ -82,7 +82,7 @@ A rule sees only runs and their ends. In each row both worlds give the same reco
 | A like job that outlasts a failure by 10 s and ten times over vouches for it | A pass may be 40 minutes away, and the failure holds a place under a cap. After several failures it takes a minute |
 | Sixteen failures, plus its busy slots, stop a machine's intake | A wide sound machine has many open at its start. Each failure that stands raises the limit, so a failing sweep speeds up |
 | 20 s for room | Beside a full machine, a failing sweep and a machine that has just broken look the same |
-| An hour, for a machine that has never passed a job | It is most likely broken. The price is that a failing sweep can idle a new, sound machine for that long |
+| An hour, after five failures in a row | Any less [lets a broken machine fail a whole sweep](bugs/broken-machine-drains-a-sweep.md). The price is that a failing sweep can idle a sound machine for that long |
 
 ## The bounds
 
@@ -161,7 +161,7 @@ If a machine leaves, is drained or vanishes first, its provisional failures stan
 | | A second run is awaited for |
 |---|---|
 | Like work is getting on well elsewhere | As long as that lasts |
-| The machine has failed five jobs and never passed one, or one of its failures has passed elsewhere | An hour |
+| The machine has failed five jobs in a row and fewer than three have failed this one, or one of its failures has passed elsewhere | An hour |
 | The job has a retry left, and its machine is not yet suspect | No time: the retry follows |
 | A lone job outside a sweep | A second |
 | Otherwise | About 20 s, and after one such wait a second |

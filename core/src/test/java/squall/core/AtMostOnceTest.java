@@ -12,6 +12,8 @@ import static squall.api.Outcome.OUTCOME_SUCCEEDED;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Lease;
@@ -74,6 +76,17 @@ class AtMostOnceTest {
     send(shard.finish(shard.lease(), verdict(OUTCOME_RELEASED).setUnstarted(true)));
 
     assertThat(shard.lease().getCommandList()).containsExactly("run", "0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWithASetupDoesOnlyIfNoRunnerHasIt(boolean neverRun) {
+    shard.submitOne(once.setSetupScript("fetch"));
+    send(
+        shard.finish(
+            shard.lease(), verdict(OUTCOME_RELEASED).setUnstarted(true).setNeverRun(neverRun)));
+
+    assertThat(shard.lease().getCommandList().contains("run")).isEqualTo(neverRun);
   }
 
   @Test

@@ -7,9 +7,13 @@ import static squall.api.JobState.JOB_STATE_SUCCEEDED;
 import static squall.core.TestPartition.spec;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Finding.Stage;
 import squall.api.Inquiry.Step;
 import squall.api.Job;
@@ -222,7 +226,8 @@ class ReviewsTest {
   }
 
   @Test
-  void repeatsOfATryUseOneRetryWhichHasTheSaveOfTheFailureThatStood() {
+  void inFormat9RepeatsOfATryUseOneRetryWhichHasTheSaveOfTheFailureThatStood() {
+    shard.format = 9;
     shard.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");
     Lease second = saveAndFail("b");
@@ -234,7 +239,8 @@ class ReviewsTest {
   }
 
   @Test
-  void aRepeatThatStandsWithNoSaveTakesNoneFromAnUnjudgedMachine() {
+  void inFormat9ARepeatThatStandsWithNoSaveTakesNoneFromAnUnjudgedMachine() {
+    shard.format = 9;
     shard.submitOne(spec().setRetries(1));
     saveAndFail("a");
     inquire(run("b", 2), Step.STEP_STAND);
@@ -253,7 +259,8 @@ class ReviewsTest {
   }
 
   @Test
-  void aRepeatsPassIsNoRetry() {
+  void inFormat9ARepeatsPassIsNoRetry() {
+    shard.format = 9;
     shard.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");
     run("b", 0);
@@ -264,7 +271,8 @@ class ReviewsTest {
   }
 
   @Test
-  void aRelapseWithNoSaveKeepsTheFirst() {
+  void inFormat9ARelapseWithNoSaveKeepsTheFirst() {
+    shard.format = 9;
     shard.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");
     run("b", 0);
@@ -287,7 +295,8 @@ class ReviewsTest {
   }
 
   @Test
-  void aRepeatThatFailsAfterTheFirstFailureStoodUsesNoSecondRetry() {
+  void inFormat9ARepeatThatFailsAfterTheFirstFailureStoodUsesNoSecondRetry() {
+    shard.format = 9;
     shard.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");
     shard.worker = "b";
@@ -300,7 +309,8 @@ class ReviewsTest {
   }
 
   @Test
-  void aRepeatWhoseCheckpointWasAcceptedRunsToItsEndBeforeTheRetry() {
+  void inFormat9ARepeatWhoseCheckpointWasAcceptedRunsToItsEndBeforeTheRetry() {
+    shard.format = 9;
     shard.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");
     shard.worker = "b";
@@ -315,7 +325,8 @@ class ReviewsTest {
   }
 
   @Test
-  void aWithheldSaveNeverReplacesALaterCheckpoint() {
+  void inFormat9AWithheldSaveNeverReplacesALaterCheckpoint() {
+    shard.format = 9;
     shard.submitOne(spec().setRetries(1));
     Lease first = shard.lease();
     end(first, verdict(1).setWithheldSave(save(first).setSequence(5)));
@@ -329,7 +340,8 @@ class ReviewsTest {
   }
 
   @Test
-  void aFailureFromBeforeARepeatedTryCanStillBeErased() {
+  void inFormat9AFailureFromBeforeARepeatedTryCanStillBeErased() {
+    shard.format = 9;
     shard.submitOne(spec().setRetries(1));
     Lease broken = run("a", 127);
     Lease second = saveAndFail("b");
@@ -355,7 +367,8 @@ class ReviewsTest {
 
   @ParameterizedTest
   @EnumSource(names = {"STEP_STAND", "STEP_ERASE"})
-  void aWithheldSaveStaysInTheStoreUnlessItIsErased(Step step) {
+  void inFormat9AWithheldSaveStaysInTheStoreUnlessItIsErased(Step step) {
+    shard.format = 9;
     JobId job = shard.submitOne(spec().setRetries(1));
     Lease first = shard.lease();
     String name = new ObjectName.Saved("0123456789ab", job, first.getEpoch(), 1).toString();
@@ -369,6 +382,88 @@ class ReviewsTest {
     boolean stands = step == Step.STEP_STAND;
     assertThat(shard.query(needed).getObjects().getYes(0)).isEqualTo(stands);
     assertThat(shard.lease().getCheckpoint().getObject().getName()).isEqualTo(stands ? name : "");
+  }
+
+  @Test
+  void aTryWhoseFailureStandsIsRepeatedUntilItsHolderSavesAndCompletes() {
+    JobId job = shard.submitOne(spec().setRetries(1));
+    saveAndFail("a");
+    inquire(saveAndFail("b"), Step.STEP_STAND);
+    shard.advance(130_000);
+    assertThat(shard.job(job).hasCheckpoint()).isFalse();
+
+    shard.worker = "c";
+    Lease last = shard.lease();
+    assertThat(inquire(last, Step.STEP_UNSPECIFIED)).isEqualTo(Stage.STAGE_CLOSED);
+    shard.checkpoint(last, 1, "c");
+    shard.complete(last, 1, "on c");
+
+    assertLastRetryResumes("c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatThatPassesIsTheRetry(boolean stoodBefore) {
+    shard.submitOne(spec().setRetries(1));
+    Lease first = saveAndFail("a");
+    inquire(first, stoodBefore ? Step.STEP_STAND : Step.STEP_UNSPECIFIED);
+    run("b", 0);
+    inquire(first, Step.STEP_STAND);
+
+    assertThat(record()).returns(JOB_STATE_SUCCEEDED, Job::getState).returns(true, Job::getFlaky);
+  }
+
+  /** Machines fail, pass, vanish and judge in any order, and always withhold their last saves. */
+  @Test
+  void noSaveTakesEffectOnceALaterRunHasBegunAndEveryJobEnds() {
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      int retries = random.nextInt(3);
+      JobId job = shard.submitOne(spec().setRetries(retries));
+      List<Lease> referred = new ArrayList<>();
+      String resumable = "";
+      String ofLastRun = "";
+      boolean failed = false;
+      for (int step = 0; !shard.job(job).hasResult(); step++) {
+        assertThat(step).as("seed " + seed).isLessThan(200);
+        shard.worker = seed + "-" + step;
+        if (!referred.isEmpty() && random.nextBoolean()) {
+          inquire(referred.remove(random.nextInt(referred.size())), Step.STEP_STAND);
+        }
+        for (Lease lease : shard.lease(1)) {
+          if (lease.hasProvisional()) {
+            shard.complete(lease, lease.getProvisional().getExitCode(), "");
+            continue;
+          }
+          String given = lease.getCheckpoint().getData().toStringUtf8();
+          assertThat(given).as("seed " + seed).isIn(resumable, ofLastRun);
+          resumable = given;
+          ofLastRun = shard.worker;
+          int fate = random.nextInt(6);
+          failed |= fate != 0;
+          if (fate == 0 && lease.getSecondRun()) {
+            end(lease, 0);
+          } else if (fate == 0) {
+            shard.complete(lease, 0, "");
+          } else if (fate == 1) {
+            send(shard.finish(lease, verdict(1).setWithheldSave(save(lease))).setProvisional(true));
+            shard.letLeasesLapse();
+          } else if (fate == 2 || inquire(lease, Step.STEP_UNSPECIFIED) == Stage.STAGE_CLOSED) {
+            shard.checkpoint(lease, lease.getCheckpoint().getSequence() + 1, shard.worker);
+            shard.complete(lease, 1, "");
+            resumable = shard.worker;
+          } else {
+            end(lease, verdict(1).setWithheldSave(save(lease)));
+            referred.add(lease);
+            ofLastRun = resumable;
+          }
+        }
+        shard.advance(5_000);
+      }
+      if (shard.job(job).getState() == JOB_STATE_SUCCEEDED && failed) {
+        assertThat(retries > 0 && shard.job(job).getFlaky()).as("seed " + seed).isTrue();
+      }
+    }
   }
 
   private void assertLastRetryResumes(String save) {

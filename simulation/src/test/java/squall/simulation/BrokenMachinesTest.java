@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +23,7 @@ import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.Verb;
 import squall.simulation.client.Fate;
+import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
 
 /** No sound job fails because of the machine that it was given. */
@@ -62,17 +66,27 @@ final class BrokenMachinesTest {
         .hasSize(10);
   }
 
-  /** A known issue: journal/bugs/lone-victim-runs-sixteen-times.md. */
   @Test
-  @Tag("known-issue")
-  void aLoneLongJobStillRunsManyTimes() {
+  void aLoneLongJobEndsAfterAFewRounds() {
     fleet.passMs = 45_000;
     fleet.broken(1);
     fleet.submit(1);
     fleet.lab.sim.await("a start", () -> fleet.jobs().getFirst().getEpoch() > 0);
     fleet.sound(1);
 
-    assertThatThrownBy(fleet.lab.sim::awaitEnd).hasMessageContaining("1 jobs unfinished");
+    fleet.lab.sim.awaitEnd();
+    assertThat(fleet.runs).isLessThan(8);
+  }
+
+  @Test
+  void fourLongJobsAreEnoughToShowAMachineBroken() {
+    fleet.passMs = 70_000;
+    SimWorker machine = fleet.broken(4);
+    fleet.submit(4);
+    fleet.lab.sim.await("their starts", () -> machine.started().size() == 4);
+    fleet.sound(4);
+
+    awaitRightVerdicts();
   }
 
   @Test
@@ -100,13 +114,141 @@ final class BrokenMachinesTest {
     awaitRightVerdicts();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0, false", "1, 2, true", "2, 0, true"})
+  void theyTakeFewJobsAndFailNoneWhileOtherWorkFillsTheFleet(
+      int machines, int retries, boolean havePassed) {
+    fleet.full(120_000);
+    List<SimWorker> broken = Stream.generate(() -> fleet.broken(4)).limit(machines).toList();
+    fleet.runOtherWork(havePassed ? 2 : 0);
+    fleet.lab.sim.runFor(3_000);
+    fleet.submit(80, sweep -> sweep.getJobBuilder().setRetries(retries));
+
+    fleet.lab.sim.runFor(100_000);
+    assertThat(fleet.jobs())
+        .filteredOn(job -> job.getEpoch() > 0)
+        .hasSizeLessThan(30 * broken.size());
+    awaitRightVerdicts();
+  }
+
   @Test
-  void oneThatHasPassedNothingWaitsForAMachineThatOtherWorkFills() {
-    fleet.full(60_000);
+  void oneOnWhichEveryTestHangsIsFound() {
+    fleet.failMs = 600_000;
     fleet.broken(4);
-    fleet.submit(12);
+    fleet.sound(8);
+    fleet.submit(200, sweep -> sweep.getJobBuilder().setTimeoutMs(7_000));
 
     awaitRightVerdicts();
+    assertThat(fleet.quarantined()).isOne();
+  }
+
+  @Test
+  void oneWhoseFalseFindingsAreAcceptedStopsGettingThatWork() {
+    fleet.fails = Lease::hasCheckpoint;
+    fleet.broken(4).decideFates(_ -> new Fate(2_000, 127, false, true));
+    fleet.sound(8);
+    fleet.submit(400);
+
+    var _ = fleet.awaitVerdicts(600_000);
+    assertThat(fleet.jobs()).allMatch(Job::hasResult);
+    assertThat(fleet.jobs())
+        .filteredOn(job -> job.getState() == JobState.JOB_STATE_FAILED)
+        .hasSizeLessThan(60);
+  }
+
+  /** Promise 3 forbids a run from before an accepted checkpoint. */
+  @Test
+  @Tag("known-issue")
+  void aRetryEscapesAFalseFindingThatWasAccepted() {
+    fleet.fails = Lease::hasCheckpoint;
+    SimWorker machine = fleet.broken(1);
+    machine.decideFates(_ -> new Fate(4_000, 127, false, true));
+    fleet.submit(1, sweep -> sweep.getJobBuilder().setRetries(3));
+    fleet.lab.sim.runFor(3_500);
+    machine.warn();
+    fleet.sound(1);
+
+    var _ = fleet.awaitVerdicts(120_000);
+    Job job = fleet.jobs().getFirst();
+    assertThat(job.hasResult()).isTrue();
+    assertThatThrownBy(() -> assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED))
+        .hasMessageContaining("JOB_STATE_FAILED");
+  }
+
+  @Test
+  void oneThatLeavesUnjudgedGivesNoRetryItsLastSave() {
+    fleet.fails = Lease::hasCheckpoint;
+    fleet.full(30_000);
+    SimWorker machine = fleet.broken(8);
+    machine.decideFates(_ -> new Fate(10, 127, true));
+    fleet.submit(24, sweep -> sweep.getJobBuilder().setRetries(1));
+    fleet.lab.sim.runFor(10_000);
+    machine.warn();
+
+    var _ = fleet.awaitVerdicts(300_000);
+    assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  /** The other test's one failure comes before the conviction, or as a trial after it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConvictionErasesNoFailureOfOtherWork(boolean asTrial) {
+    SimWorker machine = fleet.sound(20);
+    Predicate<Lease> isOther = lease -> lease.getSpec().getPriority() == 1;
+    Runnable submitOther = () -> fleet.submit(1, sweep -> sweep.getJobBuilder().setPriority(1));
+    machine.breakFor(isOther.negate(), 10);
+    fleet.passMs = asTrial ? 4_000 : 40_000;
+    if (!asTrial) {
+      fleet.fails = isOther.and(lease -> lease.getAttempt() == 1);
+      submitOther.run();
+      fleet.lab.sim.await("a start", () -> !machine.started().isEmpty());
+    }
+    SimWorker second = fleet.sound(20);
+    fleet.lab.sim.await("a second run", () -> asTrial || second.running() == 1);
+    fleet.passMs = 2_000;
+    fleet.submit(200);
+    fleet.lab.sim.await("a quarantine", () -> fleet.quarantined() == 1);
+    if (asTrial) {
+      var _ = fleet.awaitVerdicts(60_000);
+      second.decideFates(lease -> isOther.test(lease) ? new Fate(100, 0) : null);
+      var _ = fleet.lab.submit(20, Script.lasting(45_000));
+      fleet.lab.sim.await("a full machine", () -> second.running() >= 19);
+      fleet.fails = isOther.and(lease -> lease.getAttempt() == 1);
+      submitOther.run();
+    }
+
+    awaitRightVerdicts();
+    assertThat(fleet.jobs())
+        .filteredOn(job -> job.getState() == JobState.JOB_STATE_FAILED)
+        .hasSize(1);
+  }
+
+  @Test
+  void aTrialOfOtherWorkIsErasedOnceThatRelapsesToo() {
+    fleet.broken(4);
+    fleet.sound(4);
+    fleet.submit(20);
+    awaitRightVerdicts();
+    fleet.submit(120);
+
+    awaitRightVerdicts();
+    assertThat(fleet.jobs().subList(20, 140))
+        .anyMatch(job -> job.getAttemptsList().stream().anyMatch(Attempt::getErased));
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aSecondRunsSavesAreAccepted() {
+    fleet.broken(1);
+    fleet.submit(1);
+    fleet.lab.sim.await("a start", () -> fleet.jobs().getFirst().getEpoch() > 0);
+    SimWorker sound = fleet.sound(1);
+    sound.decideFates(_ -> new Fate(30_000, 0, false, true));
+    fleet.lab.sim.runFor(25_000);
+
+    assertThat(sound.running()).isOne();
+    assertThatThrownBy(() -> assertThat(fleet.jobs().getFirst().hasCheckpoint()).isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -246,19 +388,31 @@ final class BrokenMachinesTest {
     assertThat(fleet.quarantined()).isZero();
   }
 
-  /** The two machines leave the same record, so they must get the same verdicts. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theFailuresOfAMachineThatLeavesUnjudgedStand(boolean broken) {
+  @Test
+  void theFailuresOfASoundMachineThatLeavesUnjudgedStand() {
+    fleet.fails = lease -> lease.getAttempt() == 1;
+    leaveUnjudged(() -> fleet.sound(4));
+
+    assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_FAILED);
+  }
+
+  /** It leaves the same record as that one. */
+  @Test
+  @Tag("known-issue")
+  void aBrokenMachineThatLeavesUnjudgedFailsNoJob() {
+    leaveUnjudged(() -> fleet.broken(4));
+
+    assertThatThrownBy(() -> assertThat(fleet.misjudged()).isEmpty())
+        .hasMessageContaining("JOB_STATE_FAILED");
+  }
+
+  private void leaveUnjudged(Supplier<SimWorker> newMachine) {
     fleet.full(30_000);
-    fleet.fails = lease -> !broken && lease.getAttempt() == 1;
-    SimWorker machine = broken ? fleet.broken(4) : fleet.sound(4);
+    SimWorker machine = newMachine.get();
     fleet.submit(12);
     fleet.lab.sim.runFor(10_000);
     machine.warn();
     var _ = fleet.awaitVerdicts(600_000);
-
-    assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_FAILED);
   }
 
   private void awaitRightVerdicts() {

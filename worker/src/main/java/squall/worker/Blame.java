@@ -2,11 +2,13 @@ package squall.worker;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,8 @@ import squall.api.Outcome;
 /**
  * Keeps this machine's doubtful failures provisional until there is evidence. One stands once the
  * machine passes like work that began no earlier, or once {@link SecondRuns} sees no point in more
- * runs elsewhere. All are erased if there is first enough {@link Evidence} against the machine.
+ * runs elsewhere. It is erased only if there is first enough {@link Evidence} from its own kind of
+ * work. Anything less at most stops new work.
  */
 final class Blame {
   /** A failure that took longer is doubtful only as one of several in a row. */
@@ -31,11 +34,18 @@ final class Blame {
   /** How long a failure waits for others that would change what is done with it. */
   private static final long COMPANY_MS = 10_000;
 
+  /**
+   * A job that has relapsed so often, over so long, is not kept for a conviction that is far off.
+   */
+  private static final int MOST_ROUNDS = 4;
+
+  private static final long ROUNDS_MS = 180_000;
   private static final int MOST_OPEN = 512;
   private static final int KINDS_REMEMBERED = 256;
   private static final long REVIEW_MS = 250;
   private static final long ASK_AGAIN_MS = 3_000;
   private static final long LONGEST_SILENCE_MS = 15_000;
+  private static final String TRIAL_PASSED = "A trial job got on well";
 
   private final Scheduler scheduler;
   private final Collection<HeldLease> leases;
@@ -50,20 +60,29 @@ final class Blame {
   /** The kinds of work of which the last job to end here passed. */
   private final SequencedSet<WorkKind> passing = new LinkedHashSet<>();
 
+  /** The kinds of work that this machine was found to be broken for, until a trial passes. */
+  private final Set<WorkKind> broken = new HashSet<>();
+
+  private final PassesElsewhere passesElsewhere = new PassesElsewhere();
   private int failedInARow;
 
-  /** The slowest of those since the last of another kind. */
+  /** How many of those were no second runs, which may fail by what another machine saved. */
+  private int firstRunsFailed;
+
+  /** The slowest failure in that row since the last of another kind. */
   private @Nullable ProvisionalFailure slowest;
 
   /** Failures that have stood since a job last passed, here or after failing here. */
   private int stoodInARow;
 
-  private boolean everPassed;
-  private boolean waitedInVain;
+  /** The longest wait for another machine that has run out since then. */
+  private long waitedInVainMs;
+
+  private @Nullable WorkKind suspectedFor;
   private boolean draining;
   private boolean leaving;
 
-  // What a trial must match: the widest and the longest of the failures that were erased.
+  // What a trial must match: the widest and the longest of the failures that led to it.
   private int trialSlots;
   private long trialMs;
 
@@ -103,7 +122,16 @@ final class Blame {
 
   /** Whether it has failed enough to be judged by. Failures that stand earn it more. */
   boolean takesOnlySecondRuns() {
-    return pending() >= Evidence.ENOUGH + room.busySlots() + Math.min(stoodInARow, MOST_OPEN);
+    return pending() >= Evidence.ENOUGH + room.busySlots() + Math.min(stoodInARow, MOST_OPEN)
+        || (quarantine.isOn() && returningSlots() > 0);
+  }
+
+  private int returningSlots() {
+    return open()
+        .filter(it -> it.step == Step.STEP_RETURN && !it.isPaused())
+        .mapToInt(it -> it.lease.slots)
+        .max()
+        .orElse(0);
   }
 
   String quarantine() {
@@ -112,7 +140,9 @@ final class Blame {
 
   /** How many of so many slots the machine may use. */
   int allowed(int slots) {
-    return quarantine.allowed(slots, room.busySlots(), trialSlots);
+    return quarantine.isOn() && returningSlots() > 0
+        ? Math.min(slots, room.busySlots() + returningSlots())
+        : quarantine.allowed(slots, room.busySlots(), trialSlots);
   }
 
   /** A machine that drains can run no job again, and one that leaves can await nothing. */
@@ -130,55 +160,47 @@ final class Blame {
     return inquiries;
   }
 
-  void onStart() {
-    quarantine.onStart();
+  void onStart(HeldLease lease) {
+    if (!lease.isSecondRun) {
+      quarantine.onStart();
+    }
     if (quarantine.isOn()) {
       alarm.setUnlessSet(REVIEW_MS);
     }
   }
 
   /**
-   * Whether a job's saves should stay on this machine for now. A second run that resumed from them
-   * would only repeat what a broken machine had found. And a job that went back with its second
-   * run's saves would skip the work that it is to fail again.
+   * Whether a job's saves should stay on this machine for now. Those of a first run do only once
+   * its command has ended: a second run that resumed from the last would only repeat what a broken
+   * machine had found. And a job that went back with its second run's saves would skip the work
+   * that it is to fail again.
    */
   boolean withholdsSaves(HeldLease lease) {
-    boolean mayFailAlike =
-        failedInARow >= SEVERAL
-            && slowest != null
-            && slowest.lease.kind.equals(lease.kind)
-            && !hasRun(lease, slowest.outlastMs());
-    boolean mayGoBack = lease.isSecondRun && !hasRun(lease, SecondRuns.LONGEST_MS);
     if (lease.verdict != null) {
-      boolean mayBeRepeat = lease.isSecondRun && lease.hasRetryLeft;
-      return lease.verdict.succeeded()
-          ? mayGoBack
-          : mayComeOfMachine(lease, lease.verdict)
-              && (mayFailAlike || mayBeRepeat || !hasRun(lease, QUICK_MS));
+      return mayComeOfMachine(lease, lease.verdict);
     }
-    boolean wary = quarantine.isOn() || !byJob.isEmpty();
-    return lease.isInterruptible()
+    return lease.isSecondRun
+        && lease.isInterruptible()
         && !lease.askedToSave
-        && (mayFailAlike || mayGoBack || !hasRun(lease, wary ? 5_000 : 1_000));
+        && !hasRun(lease, SecondRuns.LONGEST_MS);
   }
 
   void onPass(HeldLease lease) {
     if (mayHaveSkippedTheFault(lease)) {
       return;
     }
-    everPassed = true;
     failedInARow = 0;
     stoodInARow = 0;
+    waitedInVainMs = 0;
+    passesElsewhere.forget();
     passing.addLast(lease.kind);
     if (passing.size() > KINDS_REMEMBERED) {
       passing.removeFirst();
     }
     if (quarantine.isTrial(lease)) {
-      quarantine.end();
+      endQuarantine(TRIAL_PASSED);
     }
-    if (byJob.isEmpty()) {
-      waitedInVain = false;
-    } else {
+    if (!byJob.isEmpty()) {
       open().forEach(it -> it.notePass(lease));
       open().filter(it -> it.isVouchedForBy(lease)).toList().forEach(this::stand);
     }
@@ -199,6 +221,7 @@ final class Blame {
       return;
     }
     failedInARow++;
+    firstRunsFailed = (failedInARow == 1 ? 0 : firstRunsFailed) + (lease.isSecondRun ? 0 : 1);
     ProvisionalFailure failure = new ProvisionalFailure(lease, ending, scheduler.nowMs());
     if (slowest == null
         || failedInARow == 1
@@ -206,9 +229,14 @@ final class Blame {
         || failure.ranMs > slowest.ranMs) {
       slowest = failure;
     }
-    if (isDoubtful(failure) || runs(it -> it.kind.equals(lease.kind))) {
+    boolean mayGetCompany =
+        hasOthersLike(failure)
+            || leases.stream().anyMatch(it -> it.run != null && it.kind.equals(lease.kind));
+    if (isDoubtful(failure) || mayGetCompany) {
       ProvisionalFailure before = byJob.put(lease.jobId(), failure);
       failure.rounds = before == null || !lease.isSecondRun ? 0 : before.refutations();
+      failure.firstEndedAtMs =
+          failure.rounds > 0 && before != null ? before.firstEndedAtMs : failure.endedAtMs;
       failure.otherWorkPassed = before != null && lease.isSecondRun && before.otherWorkPassed;
       alarm.setBy(scheduler.nowMs());
     } else {
@@ -220,7 +248,7 @@ final class Blame {
   /** Any other failure is open only for the moment in which several more may join it. */
   private boolean isDoubtful(ProvisionalFailure failure) {
     failure.doubtful |=
-        failure.ranMs < QUICK_MS
+        (failure.ranMs < QUICK_MS && failure.ending.outcome() != Outcome.OUTCOME_TIMEOUT)
             || quarantine.isOn()
             || failedInARow >= SEVERAL
             || failure.lease.isSecondRun;
@@ -239,17 +267,67 @@ final class Blame {
     if (finding.getRefuted()) {
       stoodInARow = 0;
     }
-    waitedInVain &= !finding.getRefuted() && !finding.getLikeWorkGetsOn();
+    if (finding.getRefuted() || finding.getLikeWorkGetsOn()) {
+      waitedInVainMs = 0;
+    }
+    if (failure.isWaiting()) {
+      compareWithOthers(failure, nowMs);
+    }
     Stage waiting = failure.referred ? Stage.STAGE_WAITING : Stage.STAGE_HELD;
     if (finding.getStage() == Stage.STAGE_CLOSED) {
       stand(failure);
       byJob.remove(finding.getJobId());
-    } else if (quarantine.isOn() && failure.isOpen() && hasAnotherMachine(finding)) {
+    } else if (isExcused(failure) && failure.isOpen() && hasAnotherMachine(finding)) {
       erase(failure);
     } else if (finding.getStage() == waiting && failure.isOpen()) {
       awaitAnotherOrStand(failure, nowMs);
     }
     alarm.setBy(nowMs);
+  }
+
+  /**
+   * A machine whose jobs save its false findings fails their second runs too, so none relapses. It
+   * shows only by failing all of some work that other machines pass.
+   */
+  private void compareWithOthers(ProvisionalFailure failure, long nowMs) {
+    WorkKind kind = failure.lease.kind;
+    Finding found = failure.finding;
+    boolean passes = passesElsewhere.hear(kind, found, nowMs, QUICK_MS + 2 * failure.ranMs);
+    if (quarantine.isOn()) {
+      if (broken.isEmpty() && kind.equals(suspectedFor) && !passes) {
+        stoodInARow = 0;
+        endQuarantine("That work no longer passes elsewhere");
+      }
+    } else if (passes
+        && Math.min(failedInARow, firstRunsFailed) >= 2 * Evidence.ENOUGH
+        && stoodInARow >= Evidence.ENOUGH
+        && 2L * found.getOthersInDoubt() < found.getOthers()
+        && !runs(it -> it.kind.equals(kind) && hasRun(it, failure.outlastMs()))) {
+      suspectedFor = kind;
+      beginQuarantine(
+          "%d jobs in a row failed here, while like work passed elsewhere".formatted(failedInARow),
+          failure);
+    }
+  }
+
+  private void beginQuarantine(String why, ProvisionalFailure last) {
+    AttemptResult example = last.ending;
+    String said = Texts.lastLine(example.output());
+    quarantine.begin(
+        "%s. The last exited with %d%s"
+            .formatted(why, example.exitCode(), said.isEmpty() ? "." : ": " + said));
+    trialSlots = open().mapToInt(it -> it.lease.slots).max().orElse(last.lease.slots);
+    trialMs =
+        open().mapToLong(it -> asGoodAsAPassMs(it, true)).max().orElse(asGoodAsAPassMs(last, true));
+  }
+
+  private void endQuarantine(String why) {
+    quarantine.end(why);
+    broken.clear();
+  }
+
+  private boolean isExcused(ProvisionalFailure failure) {
+    return broken.contains(failure.lease.kind);
   }
 
   private static boolean hasAnotherMachine(Finding job) {
@@ -258,6 +336,7 @@ final class Blame {
 
   private static boolean mayComeOfMachine(HeldLease lease, AttemptResult ending) {
     return ending.outcome() == Outcome.OUTCOME_LAUNCH_FAILED
+        || ending.outcome() == Outcome.OUTCOME_TIMEOUT
         || (ending.outcome() == Outcome.OUTCOME_FAILED
             && CaseReports.fails(ending.stored().getReport())
             && !ending.stored().getReport().getEarlierFailureStands())
@@ -273,12 +352,13 @@ final class Blame {
             isRefuted(),
             failedInARow >= SEVERAL,
             hasOthersLike(failure),
-            everPassed,
-            waitedInVain,
-            quarantine.isOn());
+            waitedInVainMs,
+            !broken.isEmpty());
     long patienceMs = SecondRuns.patienceMs(failure, machine, nowMs);
     if (nowMs - failure.waitsSinceMs >= patienceMs) {
-      waitedInVain |= patienceMs > 0 && failure.referred && machine.failsAll();
+      if (failure.referred && machine.failsAll()) {
+        waitedInVainMs = Math.max(waitedInVainMs, patienceMs);
+      }
       passing.remove(failure.lease.kind);
       stand(failure);
     } else if (!failure.referred && (failure.finding.getOthers() > 0 || quarantine.isOn())) {
@@ -304,7 +384,7 @@ final class Blame {
     long nowMs = scheduler.nowMs();
     byJob.values().removeIf(it -> !it.referred && (it.lease.closed || it.lease.last != null));
     if (runs(it -> quarantine.isTrial(it) && hasRun(it, trialMs))) {
-      quarantine.end();
+      endQuarantine(TRIAL_PASSED);
       failedInARow = 0;
     }
     boolean wary = failedInARow >= SEVERAL || isRefuted();
@@ -313,8 +393,13 @@ final class Blame {
       if (runs(it -> failure.isVouchedForBy(it) && hasRun(it, enoughMs))) {
         failedInARow = 0;
         stand(failure);
-      } else if (leaving && quarantine.isOn()) {
+      } else if (leaving && isExcused(failure)) {
         erase(failure);
+      } else if (leaving && wary && failure.holdsSaveForRetry()) {
+        // To complete it would hand the retry a save that may be a false finding.
+        if (nowMs >= failure.lease.verdictStandsAtMs()) {
+          reports.refer(failure);
+        }
       } else if (leaving || cannotRunAgain(failure, nowMs)) {
         stand(failure);
       } else if (!isDoubtful(failure) && nowMs - failure.endedAtMs >= COMPANY_MS) {
@@ -344,16 +429,27 @@ final class Blame {
   /** Once there are enough, or too few to come, the jobs that passed elsewhere run here again. */
   private void weighRefutations() {
     List<ProvisionalFailure> refuted =
-        open().filter(it -> it.refutations() > 0 && !runs(it::isVouchedForBy)).toList();
-    int relapses = Evidence.weigh(refuted, it -> it.rounds);
-    if (relapses >= Evidence.ENOUGH) {
-      convict(relapses, refuted.getLast().ending);
-    } else if (Evidence.weigh(refuted, ProvisionalFailure::refutations) >= Evidence.ENOUGH
-        || Evidence.weigh(open().toList(), Blame::refutationsInSight) < Evidence.ENOUGH) {
-      for (ProvisionalFailure failure : refuted) {
-        if (failure.finding.getStage() == Stage.STAGE_PASSED) {
-          take(failure, Step.STEP_RETURN);
-        }
+        open()
+            .filter(it -> it.refutations() > 0 && !isExcused(it) && !runs(it::isVouchedForBy))
+            .toList();
+    int enough = broken.isEmpty() ? Evidence.ENOUGH : Evidence.ENOUGH_ONCE_BROKEN;
+    List<ProvisionalFailure> relapsed = Evidence.strongest(refuted, it -> it.rounds);
+    int relapses = relapsed.stream().mapToInt(it -> it.rounds).sum();
+    if (relapses >= enough) {
+      convict(relapses, relapsed);
+      return;
+    }
+    boolean areTooFew = Evidence.weigh(open().toList(), Blame::refutationsInSight) < enough;
+    int jobs = Evidence.weigh(refuted, _ -> 1);
+    boolean allReturn =
+        areTooFew || Evidence.weigh(refuted, ProvisionalFailure::refutations) >= enough;
+    for (ProvisionalFailure failure : refuted) {
+      if (jobs * MOST_ROUNDS < enough
+          && failure.rounds >= MOST_ROUNDS
+          && failure.endedAtMs - failure.firstEndedAtMs > ROUNDS_MS) {
+        stand(failure);
+      } else if (allReturn && failure.finding.getStage() == Stage.STAGE_PASSED) {
+        take(failure, Step.STEP_RETURN);
       }
     }
   }
@@ -366,14 +462,14 @@ final class Blame {
     return failure.refutations() + (mayYetBeRefuted ? 1 : 0);
   }
 
-  private void convict(int relapses, AttemptResult example) {
-    String said = Texts.lastLine(example.output());
-    quarantine.begin(
-        "%d times a job failed here, passed elsewhere and failed here again. The last exited with %d%s"
-            .formatted(relapses, example.exitCode(), said.isEmpty() ? "." : ": " + said));
-    trialSlots = open().mapToInt(it -> it.lease.slots).max().orElseThrow();
-    trialMs = open().mapToLong(it -> asGoodAsAPassMs(it, true)).max().orElseThrow();
-    open().toList().forEach(this::erase);
+  private void convict(int relapses, List<ProvisionalFailure> relapsed) {
+    if (broken.isEmpty()) {
+      beginQuarantine(
+          relapses + " times a job failed here, passed elsewhere and failed here again",
+          relapsed.getLast());
+    }
+    relapsed.forEach(it -> broken.add(it.lease.kind));
+    open().filter(this::isExcused).toList().forEach(this::erase);
   }
 
   private void erase(ProvisionalFailure failure) {

@@ -20,6 +20,9 @@ final class CrashLimit {
   /** A job that only ever stalls the same few machines must still end. */
   private static final int MOST = 5 * Limits.LOSSES_TO_FAIL;
 
+  /** As many as a job's history is sure to list. */
+  private static final int MOST_SHUTDOWNS = 16;
+
   private static final int REMEMBERED = 10_000;
 
   private final String worker;
@@ -67,7 +70,12 @@ final class CrashLimit {
       return "Its lease ran out %d times in a row before it made progress."
           .formatted(lease.getLosses());
     }
-    if (lease.getLosses() < Limits.LOSSES_TO_FAIL || vanished(lease) < Limits.LOSSES_TO_FAIL) {
+    // It may be innocent, so each of its retries covers one more.
+    long enough = Limits.LOSSES_TO_FAIL + Integer.toUnsignedLong(lease.getSpec().getRetries());
+    boolean onlyShutDown = lostAttempts(lease).stream().allMatch(Attempt::getShutDown);
+    if (lease.getLosses() < Limits.LOSSES_TO_FAIL
+        || vanished(lease)
+            < (onlyShutDown ? Math.min(enough, MOST_SHUTDOWNS) : Limits.LOSSES_TO_FAIL)) {
       return "";
     }
     boolean shutDown = lostAttempts(lease).stream().anyMatch(Attempt::getShutDown);

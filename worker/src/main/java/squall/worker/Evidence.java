@@ -1,6 +1,11 @@
 package squall.worker;
 
-import java.util.HashMap;
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
@@ -15,18 +20,30 @@ final class Evidence {
   /** So many relapses show that a machine is broken. */
   static final int ENOUGH = 16;
 
+  /** And then so many that it is broken for more kinds of work. */
+  static final int ENOUGH_ONCE_BROKEN = 3;
+
   private Evidence() {}
 
   /** The greatest sum of {@code weight} over failures that add up. */
   static int weigh(List<ProvisionalFailure> failures, ToIntFunction<ProvisionalFailure> weight) {
-    int sincePass = 0;
-    int mostAlike = 0;
-    Map<WorkKind, Integer> byKind = new HashMap<>();
-    for (ProvisionalFailure failure : failures) {
-      int own = weight.applyAsInt(failure);
-      sincePass += failure.otherWorkPassed ? 0 : own;
-      mostAlike = Math.max(mostAlike, byKind.merge(failure.lease.kind, own, Integer::sum));
-    }
-    return Math.max(sincePass, mostAlike);
+    return strongest(failures, weight).stream().mapToInt(weight).sum();
+  }
+
+  /** The failures that make up that sum. */
+  static List<ProvisionalFailure> strongest(
+      List<ProvisionalFailure> failures, ToIntFunction<ProvisionalFailure> weight) {
+    List<ProvisionalFailure> weighty =
+        failures.stream().filter(it -> weight.applyAsInt(it) > 0).toList();
+    Map<WorkKind, List<ProvisionalFailure>> byKind =
+        weighty.stream().collect(groupingBy(it -> it.lease.kind, LinkedHashMap::new, toList()));
+    List<ProvisionalFailure> sincePass =
+        weighty.stream().filter(it -> !it.otherWorkPassed).toList();
+    // Like work comes first, so that other kinds count only if they are needed.
+    Comparator<List<ProvisionalFailure>> byWeight =
+        comparingInt(group -> group.stream().mapToInt(weight).sum());
+    List<ProvisionalFailure> alike = byKind.values().stream().max(byWeight).orElse(List.of());
+    boolean suffice = alike.stream().mapToInt(weight).sum() >= ENOUGH;
+    return suffice || byWeight.compare(alike, sincePass) >= 0 ? alike : sincePass;
   }
 }

@@ -332,6 +332,7 @@ final class HeldLease {
             .setCause(usage.cause())
             .setDetail(Texts.detail(detail))
             .setUnstarted(commandAtMs == Long.MAX_VALUE)
+            .setNeverRun(atMostOnce && commandAtMs == Long.MAX_VALUE && run == null)
             .setShutDown(metShutdown && outcome == Outcome.OUTCOME_RELEASED)
             .setSpentMs(spentMs)
             .setCpuMs(usage.cpuMs())

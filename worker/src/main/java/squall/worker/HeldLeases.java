@@ -262,7 +262,7 @@ final class HeldLeases {
     if (lease != null) {
       claim.unstarted = null;
       running++;
-      blame.onStart();
+      blame.onStart(claim);
       slices.onStart(claim, lease);
       claim.run = runner.start(lease, new RunningAttempt(this, scheduler, claim, lease));
     }

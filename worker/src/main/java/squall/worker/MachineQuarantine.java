@@ -1,6 +1,9 @@
 package squall.worker;
 
-/** Keeps a machine that was found broken to one trial job at a time, ever more seldom. */
+/**
+ * Keeps a machine that was found broken, or seems to be, to one trial job at a time, ever more
+ * seldom.
+ */
 final class MachineQuarantine {
   private static final long FIRST_WAIT_MS = 10_000;
   private static final long LONGEST_WAIT_MS = 600_000;
@@ -53,9 +56,9 @@ final class MachineQuarantine {
     return isOn() && lease.commandAtMs > sinceMs;
   }
 
-  void end() {
+  void end(String why) {
     reason = "";
     nextTrial.clear();
-    observer.onNote("A trial job got on well, so the quarantine is over.");
+    observer.onNote(why + ", so the quarantine is over.");
   }
 }

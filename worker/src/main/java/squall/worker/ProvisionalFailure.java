@@ -28,6 +28,9 @@ final class ProvisionalFailure {
   /** How often the job has failed here and passed elsewhere, and then come back. */
   int rounds;
 
+  /** When the first of those failures ended. */
+  long firstEndedAtMs;
+
   /** In this round or an earlier one, the machine has passed a job that began no earlier. */
   boolean otherWorkPassed;
 
@@ -49,13 +52,22 @@ final class ProvisionalFailure {
   }
 
   void hear(Finding news, long nowMs) {
-    boolean waits = news.getStage() == Stage.STAGE_HELD || news.getStage() == Stage.STAGE_WAITING;
+
     boolean same =
         news.getStage() == finding.getStage() && news.getFailedOn() == finding.getFailedOn();
     waitsSinceMs = same ? Math.min(waitsSinceMs, nowMs) : nowMs;
-    sawOthersAtMs = waits && news.getOthers() > 0 ? nowMs : sawOthersAtMs;
-    sawLikeWorkAtMs = news.getLikeWorkGetsOn() ? nowMs : sawLikeWorkAtMs;
     finding = news;
+    sawOthersAtMs = isWaiting() && news.getOthers() > 0 ? nowMs : sawOthersAtMs;
+    sawLikeWorkAtMs = news.getLikeWorkGetsOn() ? nowMs : sawLikeWorkAtMs;
+  }
+
+  /** Only then does a finding tell of other machines and like work. */
+  boolean isWaiting() {
+    return finding.getStage() == Stage.STAGE_HELD || finding.getStage() == Stage.STAGE_WAITING;
+  }
+
+  boolean holdsSaveForRetry() {
+    return !referred && lease.hasRetryLeft && lease.withheldSave != null;
   }
 
   void notePass(HeldLease other) {

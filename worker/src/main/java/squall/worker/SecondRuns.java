@@ -33,16 +33,16 @@ final class SecondRuns {
    * @param refuted a job that it failed has passed elsewhere
    * @param failsAll it has failed several jobs in a row
    * @param othersOpen it has other provisional failures of like work
-   * @param waitedInVain its last wait for another machine ran out
+   * @param waitedInVainMs the longest of its waits for another machine that have lately run out
+   * @param broken it has been found broken, for this work or other
    */
   record TrackRecord(
       boolean sound,
       boolean refuted,
       boolean failsAll,
       boolean othersOpen,
-      boolean everPassed,
-      boolean waitedInVain,
-      boolean quarantined) {}
+      long waitedInVainMs,
+      boolean broken) {}
 
   private SecondRuns() {}
 
@@ -52,13 +52,15 @@ final class SecondRuns {
     if (found.getFailedOn() >= MOST_MACHINES || (quorum && machine.sound())) {
       return 0;
     }
-    if (machine.quarantined()) {
+    if (machine.broken() && found.getOthers() == 0 && found.getFailedOn() == 1) {
       return UNRELIEVED_MS;
     }
     long patientMs = PATIENT_MS + 2 * failure.ranMs;
     boolean sawLikeWork = nowMs - failure.sawLikeWorkAtMs < 2 * patientMs;
     boolean suspect =
-        machine.refuted() || (machine.failsAll() && (machine.othersOpen() || sawLikeWork));
+        machine.refuted()
+            || machine.broken()
+            || (machine.failsAll() && (machine.othersOpen() || sawLikeWork));
     if (failure.lease.hasRetryLeft && !failure.lease.isSecondRun && !failure.referred && !suspect) {
       return 0;
     }
@@ -77,7 +79,7 @@ final class SecondRuns {
     if (getsOnElsewhere) {
       return Long.MAX_VALUE;
     }
-    if (machine.refuted()) {
+    if (machine.refuted() || (machine.broken() && !quorum)) {
       return LONGEST_MS;
     }
     if (quorum
@@ -89,12 +91,12 @@ final class SecondRuns {
     if (lone) {
       return BRIEF_MS;
     }
-    if (machine.waitedInVain()) {
+    // Beside a full fleet, nothing else keeps a machine that fails all from failing a whole sweep.
+    boolean awaitsRoom = machine.failsAll() && !quorum;
+    if (machine.waitedInVainMs() >= (awaitsRoom ? LONGEST_MS : PATIENT_MS)) {
       // Just long enough to see whether like work has begun to get on.
       return failure.outlastMs() + 2 * BRIEF_MS;
     }
-    // To wait for a machine that has passed nothing costs no more than not to have had it.
-    boolean untried = found.getFailedOn() == 1 && machine.failsAll() && !machine.everPassed();
-    return untried ? LONGEST_MS : patientMs;
+    return awaitsRoom ? LONGEST_MS : patientMs;
   }
 }

@@ -204,6 +204,20 @@ class LeavingTest {
     assertThat(machine.exit).isNotNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "1000, false"})
+  void aJobWithASetupIsSaidNeverToHaveRunOnlyIfNoRunnerHasIt(long leavesAfterMs, boolean neverRun) {
+    time.advance(100);
+    machine.session().replyDelayMs = 500;
+    machine.stopMs = HOUR;
+    cluster.submit(HOUR).spec.setSetupScript("fetch").setAtMostOnce(true);
+    time.advance(100 + leavesAfterMs);
+    machine.worker.leave(Duration.ZERO);
+    time.advance(20_000);
+
+    assertThat(machine.reports().getFirst().getRelease().getNeverRun()).isEqualTo(neverRun);
+  }
+
   @Test
   void aDrainedMachineSaysThatItIsEmptyOnlyWhenItHoldsNothingAndCanGetNothing() {
     time.advance(100);

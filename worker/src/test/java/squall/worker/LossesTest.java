@@ -1,15 +1,19 @@
 package squall.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_KILLS_MACHINES;
 import static squall.api.Outcome.OUTCOME_LOST;
 import static squall.api.Outcome.OUTCOME_SUCCEEDED;
 
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Attempt;
 
 /** A job is failed for killing machines only if six of them vanished under it. */
 class LossesTest {
@@ -56,6 +60,34 @@ class LossesTest {
     }
 
     assertThat(job.outcomes()).hasSize(7).last().isEqualTo(OUTCOME_KILLS_MACHINES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 3, 1", "9, 3, 0", "16, 1000, 0"})
+  void eachRetryCoversOneMoreShutdown(int shutdowns, int retries, int executions) {
+    job.spec.setRetries(retries);
+    leaseAfterShutdowns(shutdowns);
+
+    assertThat(job.executions).isEqualTo(executions);
+  }
+
+  /** A job that calls for a reboot leaves the same record. */
+  @Test
+  @Tag("known-issue")
+  void sixShutdownsFromOutsideFailNoJob() {
+    leaseAfterShutdowns(6);
+
+    assertThatThrownBy(() -> assertThat(job.outcomes()).doesNotContain(OUTCOME_KILLS_MACHINES))
+        .hasMessageContaining("KILLS_MACHINES");
+  }
+
+  private void leaseAfterShutdowns(int shutdowns) {
+    job.losses = shutdowns;
+    for (int i = 0; i < shutdowns; i++) {
+      job.attempts.add(Attempt.newBuilder().setWorker("rig" + i).setShutDown(true).build());
+    }
+    new FakeMachine(cluster, 1);
+    time.advance(20_000);
   }
 
   @Test

@@ -7,6 +7,7 @@ import squall.core.proto.Branch;
 import squall.core.proto.Finish;
 import squall.core.proto.Review;
 import squall.core.proto.Verdict;
+import squall.core.state.ApplyContext;
 import squall.core.state.JobTransitions;
 import squall.core.state.Started;
 
@@ -17,8 +18,10 @@ import squall.core.state.Started;
  */
 final class AtMostOnce {
   private final JobTransitions ledger;
+  private final ApplyContext now;
 
-  AtMostOnce(JobTransitions ledger) {
+  AtMostOnce(JobTransitions ledger, ApplyContext now) {
+    this.now = now;
     this.ledger = ledger;
   }
 
@@ -68,9 +71,10 @@ final class AtMostOnce {
   }
 
   /** A command follows its setup at once, and its worker may hear of that only later. */
-  private static boolean cannotHaveStarted(Started job, Verdict release) {
+  private boolean cannotHaveStarted(Started job, Verdict release) {
+    boolean neverRun = now.format() >= 10 && release.getNeverRun();
     return release.getOutcome() == Outcome.OUTCOME_SETUP_FAILED
-        || (release.getUnstarted() && !Shapes.hasSetup(job.batch.spec()));
+        || (release.getUnstarted() && (neverRun || !Shapes.hasSetup(job.batch.spec())));
   }
 
   private void seal(Started job, Verdict verdict) {

@@ -48,7 +48,7 @@ public final class Grants {
     this.queues = queues;
     this.ledger = ledger;
     this.views = views;
-    atMostOnce = new AtMostOnce(ledger);
+    atMostOnce = new AtMostOnce(ledger, now);
   }
 
   public void onFailure(Consumer<RuntimeException> listener) {

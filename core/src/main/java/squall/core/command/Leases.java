@@ -67,7 +67,7 @@ public final class Leases {
     records = state.records;
     failureLimits = state.failureLimits;
     reviews = new Reviews(state);
-    atMostOnce = new AtMostOnce(ledger);
+    atMostOnce = new AtMostOnce(ledger, now);
   }
 
   /** The fence. Returns the job if that is its lease, and otherwise null. */

@@ -7,9 +7,9 @@ import squall.core.proto.OpenFailure;
 import squall.core.proto.Review;
 
 /**
- * A run that lacks an open failure's last save cannot serve as the job's retry. It <i>repeats</i>
- * the try that failed, and its pass counts only if that failure is erased. A try uses one retry,
- * however many machines fail it.
+ * A run that lacks an open failure's last save <i>repeats</i> the try that failed. A try uses one
+ * retry, however many machines fail it, and ends when a repeat completes with a save of its own. A
+ * repeat that passes needed no save, and serves as the retry.
  */
 final class Repeats {
   private Repeats() {}
@@ -26,7 +26,7 @@ final class Repeats {
     return failure.getWorker().isEmpty();
   }
 
-  /** All the try's failures stand with this one. It comes first, so the retry gets its save. */
+  /** All the try's failures stand with this one. It comes first, as the one that counts. */
   static Review standing(Review review, OpenFailure failure, long deadlineMs) {
     Review.Builder result = without(review);
     review.getFailuresList().stream()

@@ -81,7 +81,7 @@ final class Reviews {
       if (Repeats.include(of(job), firstEpoch(job, of(job).getNextOn()))) {
         endRepeats(job);
       } else if (of(job).getNextOn().isEmpty()) {
-        saves.accept(job, _ -> true);
+        saves.accept(job, _ -> now.format() < 10);
       }
     }
     ledger.dropProvisionalResult(job);
@@ -99,6 +99,10 @@ final class Reviews {
     ledger.dropProvisionalResult(job);
     Verdict own = withSaveForRetry(job, verdict);
     Verdict kept = failureOn(job, machine).map(first -> relapse(job, first, own)).orElse(own);
+    if (now.format() >= 10 && kept.hasWithheldSave()) {
+      // Another run is to begin without it, so all that counts is that there was one.
+      kept = kept.toBuilder().setWithheldSave(WithheldSave.getDefaultInstance()).build();
+    }
     table.keepVerdict(job, kept);
     Review.Builder review = without(of(job), machine).setEndedSequence(job.checkpointSequence());
     if (of(job).getNextOn().equals(machine)) {
@@ -142,6 +146,9 @@ final class Reviews {
   /** A second run has passed. On a machine that had failed the job, that shows it to be flaky. */
   void onPass(Started job, String machine, Verdict verdict) {
     failureOn(job, machine).ifPresent(own -> stand(job, own, machine));
+    if (now.format() >= 10) {
+      find(job, Repeats::stands).ifPresent(stood -> endTry(job, stood));
+    }
     if (of(job).getDecided()) {
       return;
     }
@@ -156,17 +163,22 @@ final class Reviews {
   }
 
   /**
-   * Lets the retry follow a repeated try whose failure stands. The job does not run, or its lease
-   * is ending. A repeat that has had a checkpoint accepted must first reach its own end, since no
-   * run may resume from an older save.
+   * Before format 10, lets the retry follow a repeated try whose failure stands, with that
+   * failure's save. The job does not run, or its lease is ending. Now one more repeat must reach
+   * its end, so that the retry has a save which was accepted under its own lease.
    */
   void settle(Started job) {
     OpenFailure failure = job.review() == null ? null : find(job, Repeats::stands).orElse(null);
     if (failure == null
+        || now.format() >= 10
         || job.hasProvisionalResult()
         || job.checkpointSequence() != of(job).getEndedSequence()) {
       return;
     }
+    endTry(job, failure);
+  }
+
+  private void endTry(Started job, OpenFailure failure) {
     Verdict verdict = table.verdict(job, failure.getEpoch());
     if (usesRetry(job, verdict)) {
       countRetry(job, failure, verdict);
@@ -176,15 +188,18 @@ final class Reviews {
     }
   }
 
-  /** A machine that was still unjudged when another's failure stood gives the retry no save. */
+  /**
+   * The retry gets only the save of the run that has just ended. Before format 10 it could get an
+   * earlier one, unless that machine was still unjudged when another's failure stood.
+   */
   private void endRepeats(Started job) {
     OpenFailure stood = find(job, Repeats::stands).orElse(null);
     String returnedTo = of(job).getNextOn();
-    saves.accept(
-        job,
+    Predicate<OpenFailure> givesSave =
         stood == null
             ? it -> it.getWorker().equals(returnedTo)
-            : it -> it.equals(stood) || !Repeats.stands(it));
+            : it -> it.equals(stood) || !Repeats.stands(it);
+    saves.accept(job, now.format() >= 10 ? _ -> false : givesSave);
     Review rest = Repeats.without(of(job)).build();
     ledger.setReview(job, rest.getFailuresCount() > 0 ? rest : null);
   }
@@ -214,7 +229,7 @@ final class Reviews {
     if (open.isPresent()) {
       status.setStage(stage(job)).setRefuted(open.get().getRefuted());
       of(job).getFailuresList().forEach(failure -> status.addFailedOn(failure.getWorker()));
-    } else if (job.isRunning() && job.epoch() == inquiry.getEpoch()) {
+    } else if (job.isRunning() && job.epoch() == inquiry.getEpoch() && !isLastRepeat(job)) {
       String machine = MachineIds.of(job.worker(), inquiry.getInstance());
       status.setStage(Stage.STAGE_HELD).addFailedOn(machine);
       without(of(job), machine)
@@ -227,6 +242,11 @@ final class Reviews {
         .setLikeWorkPassed(sweepPasses || of(job).getPassedEpoch() != 0)
         .setShape(ledger.shape(job))
         .setQueue(job.batch.queue());
+  }
+
+  /** Its try has failed, so its holder is to complete it and pass on its save. */
+  private boolean isLastRepeat(Started job) {
+    return now.format() >= 10 && find(job, Repeats::stands).isPresent();
   }
 
   /** The machine was found broken, so its failure of this job, if it has one, does not count. */
@@ -244,7 +264,7 @@ final class Reviews {
     Verdict verdict = table.verdict(job, failure.getEpoch());
     if (!usesRetry(job, verdict)) {
       decide(job, verdict, recorder);
-    } else if (Repeats.include(of(job), failure.getFirstEpoch())) {
+    } else if (Repeats.include(of(job), failure.getFirstEpoch()) && !hasPassedWithoutSave(job)) {
       Review standing = Repeats.standing(of(job), failure, now.clockMs() + SILENCE_MS);
       ledger.reroute(job, () -> ledger.setReview(job, standing));
       if (!job.isRunning()) {
@@ -254,6 +274,11 @@ final class Reviews {
       countRetry(job, failure, verdict);
       drop(job, failure.getWorker());
     }
+  }
+
+  /** Then it needed none, and that run was as good as a retry. */
+  private boolean hasPassedWithoutSave(Started job) {
+    return now.format() >= 10 && of(job).getPassedEpoch() != 0;
   }
 
   private void countRetry(Started job, OpenFailure failure, Verdict verdict) {

@@ -31,6 +31,12 @@ final class LikeWork {
     return new LikeWork(state, query).search();
   }
 
+  /** Only a sweep keeps such a count. */
+  static long passes(PartitionView state, LikeWorkQuery query) {
+    Batch sweep = query.getSweep() == 0 ? null : state.batch(query.getSweep());
+    return sweep == null ? 0 : sweep.counts(true).getSucceeded();
+  }
+
   private boolean search() {
     var batches = state.activeBatches().iterator();
     for (int i = 0; i < MOST_BATCHES && !isDone() && batches.hasNext(); i++) {

@@ -63,6 +63,7 @@ final class Eligibility implements Predicate<Line> {
     }
     Placement placement = shape.getPlacement();
     return placement.getRecords()
+        || placement.getNotOnCount() == 0
         || !(quarantined || (inDoubt && placement.getNotOnCount() >= ENOUGH_IN_DOUBT));
   }
 
@@ -70,8 +71,14 @@ final class Eligibility implements Predicate<Line> {
   public boolean test(Line line) {
     Shape shape = line.key().getShape();
     return mayNowTake(shape)
-        && (!shape.hasPlacement() || isAmong(shape.getPlacement()))
+        && (!shape.hasPlacement()
+            || (isAmong(shape.getPlacement()) && !isKeptFrom(shape.getPlacement())))
         && !(inDoubt && defers(line));
+  }
+
+  /** The only second runs of a quarantined machine are those that return to it. */
+  private boolean isKeptFrom(Placement placement) {
+    return quarantined && !placement.getRecords() && placement.getOnlyOn().isEmpty();
   }
 
   private boolean defers(Line line) {

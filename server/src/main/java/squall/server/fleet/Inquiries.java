@@ -3,6 +3,7 @@ package squall.server.fleet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -43,7 +44,7 @@ public final class Inquiries {
   private final Sessions sessions;
   private final SurveyedMachines machines;
   private final Map<Shape, CompletableFuture<FitCount>> counts = new HashMap<>();
-  private final Map<LikeWorkQuery, CompletableFuture<Boolean>> likeWork = new HashMap<>();
+  private final Map<LikeWorkQuery, CompletableFuture<List<QueryReply>>> likeWork = new HashMap<>();
 
   public Inquiries(FrontParts parts, Sessions sessions, SurveyedMachines machines) {
     this.parts = parts;
@@ -95,28 +96,28 @@ public final class Inquiries {
     }
     return shared(counts, shape.build(), machines::count)
         .thenCombine(
-            shared(likeWork, like.build(), this::getsOn),
-            (others, getsOn) ->
+            shared(likeWork, like.build(), this::askAfter),
+            (others, replies) ->
                 finding
                     .setOthers(others.getFitting())
                     .setOthersInDoubt(others.getInDoubt())
                     .setMayMissOthers(others.getIncomplete())
-                    .setLikeWorkGetsOn(getsOn)
+                    .setLikeWorkGetsOn(replies.stream().anyMatch(QueryReply::getGetsOn))
+                    .setLikePasses(replies.stream().mapToLong(QueryReply::getLikePasses).sum())
                     .build());
   }
 
-  private CompletableFuture<Boolean> getsOn(LikeWorkQuery like) {
+  private CompletableFuture<List<QueryReply>> askAfter(LikeWorkQuery like) {
     Query query = Query.newBuilder().setLikeWork(like).build();
     IntStream asked =
         like.getSweep() == 0 || BatchIds.isSpread(like.getSweep())
             ? IntStream.range(0, parts.partitions().count())
             : IntStream.of(BatchIds.home(like.getSweep()));
     return Calls.all(
-            asked
-                .filter(partition -> !parts.board().isStalled(partition))
-                .mapToObj(partition -> parts.partitions().query(partition, query))
-                .toList())
-        .thenApply(replies -> replies.stream().anyMatch(QueryReply::getGetsOn));
+        asked
+            .filter(partition -> !parts.board().isStalled(partition))
+            .mapToObj(partition -> parts.partitions().query(partition, query))
+            .toList());
   }
 
   private <Q, A> CompletableFuture<A> shared(

@@ -205,6 +205,7 @@ final class Reports {
             .setOutput(request.getDetailBytes())
             .setExitCode(request.getExitCode())
             .setUnstarted(request.getUnstarted())
+            .setNeverRun(request.getNeverRun())
             .setCauseValue(request.getCauseValue())
             .setSliced(request.getSliced())
             .setRanMs(request.getRanMs())
@@ -241,6 +242,7 @@ final class Reports {
             .setEpoch(lease.getEpoch())
             .setDetail("The worker left before the lease reached it.")
             .setUnstarted(lease.getSpec().getAtMostOnce())
+            .setNeverRun(lease.getSpec().getAtMostOnce())
             .build();
     send(release(request, 0), Reply.ignored());
   }

@@ -1,7 +1,11 @@
 package squall.simulation.client;
 
 /** How and when one attempt ends, whatever its script says. */
-public record Fate(int afterMs, int exitCode, boolean savesFirst) {
+public record Fate(int afterMs, int exitCode, boolean savesFirst, boolean savesMidway) {
+  public Fate(int afterMs, int exitCode, boolean savesFirst) {
+    this(afterMs, exitCode, savesFirst, false);
+  }
+
   public Fate(int afterMs, int exitCode) {
     this(afterMs, exitCode, false);
   }

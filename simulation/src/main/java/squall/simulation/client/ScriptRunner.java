@@ -65,6 +65,9 @@ final class ScriptRunner implements Runner {
       copy.work();
     } else {
       String output = Evidence.output(lease.getJobId(), lease.getEpoch(), fate.exitCode());
+      if (fate.savesMidway()) {
+        scheduler.schedule(fate.afterMs() / 2, copy::save);
+      }
       scheduler.schedule(
           fate.afterMs(),
           () ->
@@ -134,12 +137,19 @@ final class ScriptRunner implements Runner {
     /** The worker then holds the verdict for a moment, in case a shutdown caused it. */
     void exitAsAProcess(AttemptResult ending, boolean savesFirst) {
       if (!ended) {
-        if (savesFirst) {
-          events.savedUnasked(Checkpoint.newBuilder().setData(progress.checkpoint()).build());
-        }
         events.decided(ending);
+        // A real runner holds each save for a second, so the last comes after the exit.
+        if (savesFirst) {
+          save();
+        }
       }
       exit(ending);
+    }
+
+    void save() {
+      if (!ended) {
+        events.savedUnasked(Checkpoint.newBuilder().setData(progress.checkpoint()).build());
+      }
     }
 
     private void exit(AttemptResult ending) {

@@ -45,7 +45,7 @@ final class ProvisionalFailures {
           .formatted(failedOn(job));
     }
     if (place.getLane().getShape().hasPlacement() && placement.getOnlyOn().isEmpty()) {
-      return "It failed on %s, and that stands. Its second run was interrupted, and waits for a free slot. A retry follows that."
+      return "It failed on %s, and that stands. It waits for a free slot to repeat that try, since a retry needs its last save."
           .formatted(failedOn(job));
     }
     return "It failed on %s and then passed elsewhere. The failure stands if that machine passes like work, and is erased if it is found broken."
