@@ -74,6 +74,78 @@ test("an action on a list takes all that its filter selects, and nothing else", 
   assert.equal(status(sweep).queued, 41);
 });
 
+for (const by of ["id", "queue"]) {
+  test(`a cancel by ${by} and state takes no job that came into that state after it asked`, async () => {
+    const sweep = cluster.submit("true", "--array=1-40", `--queue=late-${by}`, UNFIT);
+    cluster.squall("hold", sweep, "--indexes=1,2");
+    await onDuty(`list/jobs?${by}=${by === "id" ? sweep : "late-queue"}&state=held`);
+    await begin("Cancel", "2 jobs");
+
+    cluster.squall("hold", sweep);
+    await finish("Cancel", "Cancelled 2 jobs.");
+
+    assert.equal(status(sweep).held, 38);
+  });
+}
+
+test("a rerun takes no job that failed after it asked", async () => {
+  const script = `until [ {index} = 1 -o -e ${cluster.work}/more ]; do sleep 0.1; done; exit 1`;
+  const sweep = cluster.submit(script, "--array=1-3");
+  assert.throws(() => cluster.squall("wait", `${sweep}:1`, "--timeout=1m"), { status: 1 });
+  await onDuty(sweep);
+  await begin("Rerun", "1 job");
+
+  writeFileSync(`${cluster.work}/more`, "");
+  assert.throws(() => cluster.squall("wait", sweep, "--timeout=1m"), { status: 1 });
+
+  await finish("Rerun", "Rerunning 1 job as");
+});
+
+test("a waiver shows the rerun's failure that it covers too", async () => {
+  const sweep = cluster.run("echo broken in $SQUALL_JOB_ID; exit 1", "--array=1");
+  const rerun = cluster.squall("rerun", sweep);
+  assert.throws(() => cluster.squall("wait", rerun, "--timeout=1m"), { status: 1 });
+  await onDuty(`${sweep}:1`);
+  await sees(page.locator("main"), `its rerun ${rerun}:1`);
+
+  await begin("Waive", "1 job");
+
+  await sees(dialog(), "also waives 1 other failed run");
+  await sees(dialog(), `broken in ${rerun}:1`);
+});
+
+test("holds are counted as lists show them", async () => {
+  const script = `until [ -e ${cluster.work}/go-on ]; do sleep 0.1; done`;
+  const sweep = cluster.submit(script, "--array=1-8", "--slots=4", "--queue=holds");
+  await onDuty(`list/jobs?id=${sweep}&state=running`);
+  await sees(page.locator("main"), "1 job: 1 running");
+  await page.goto(`/#/${sweep}`);
+  await sees(page.locator("main"), "queue holds");
+
+  await begin("Hold", "7 jobs");
+  await button("Hold").dblclick();
+  await sees(dialog(), "Held 7 jobs. 7 of 8 jobs are held now.");
+  await button("Close").click();
+  await begin("Hold", "0 jobs");
+  await button("Close").click();
+  cluster.squall("hold", "--queue=holds");
+  await begin("Release", "0 jobs");
+  await sees(dialog(), "The whole queue holds is held");
+
+  cluster.squall("cancel", sweep);
+});
+
+test("a sweep's buttons say which jobs of its reruns they leave out", async () => {
+  const sweep = cluster.run("false", "--array=1-2", "--queue=apart");
+  cluster.squall("hold", "--queue=apart");
+  const rerun = cluster.squall("rerun", sweep);
+  await onDuty(sweep);
+
+  await begin("Cancel", "0 jobs");
+
+  await sees(dialog(), `leaves out the 2 unfinished jobs of its rerun ${rerun}`);
+});
+
 test("a list that no selector describes offers no action", async () => {
   const job = cluster.submit("true", "--queue=mixed", UNFIT);
 

@@ -35,7 +35,11 @@ export function comparisonPage(choices) {
     "Old sweep": textField("old", "ID"),
     "New sweep": textField("new", "ID"),
     "Match on": textField("match", "all columns"),
-    By: choiceField("by", { "": "cases if both have reports", cases: "cases", name: "cases, by name alone" }),
+    By: choiceField("by", {
+      "": "cases if both have reports",
+      cases: "cases",
+      name: "cases, by name alone",
+    }),
   });
   async function update() {
     try {

@@ -5,13 +5,16 @@ import { textField } from "./controls.js";
 import { alerts, element, fill, muted } from "./dom.js";
 import { commandLine, counted } from "./format.js";
 
-/** @import { Action, Counts, Selector } from "./types.js" */
+/** @import { Action, Reach, Selector } from "./types.js" */
 
 const UNANSWERED = "The server did not answer. Try again: nothing will be done twice.";
 const CHANGED = "The failures have changed meanwhile. Look at them first.";
 
-/** @param {Action} action @param {Selector} selector @param {HTMLElement} beside It goes with that element's page. */
-export function confirmation(action, selector, beside) {
+/**
+ * @param {Action} action @param {Selector} selector @param {string} queue
+ * @param {HTMLElement} beside It goes with that element's page.
+ */
+export function confirmation(action, selector, queue, beside) {
   const [question, effect] = [element("h2", "Counting…"), element("p")];
   const outcome = element("output.stack");
   const reason = Object.assign(textField("reason", "Known bug 4711"), { required: true });
@@ -24,18 +27,18 @@ export function confirmation(action, selector, beside) {
 
   /**
    * What the viewer was last asked about. Each try sends the same, and so gets the first answer.
-   * @type {{ jobs: number, failures: string, key: string, beforeCursor?: string } | undefined}
+   * @type {Reach & { key: string, beforeCursor?: string } | undefined}
    */
   let shown;
 
-  const failuresNow = async () => (action.changesVerdict ? failuresMark(selector) : "");
+  const failuresNow = async () =>
+    action.changesVerdict ? (await action.look(selector, queue)).failures : undefined;
 
   async function ask() {
-    const failures = await failuresNow();
-    const jobs = action.touches(await call("query/count", selector));
-    fill(effect, ...(await action.effect(selector)));
-    fill(question, `${action.name} ${counted(jobs, "job")}?`);
-    shown = { jobs, failures, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+    const reach = await action.look(selector, queue);
+    fill(effect, ...reach.effect);
+    fill(question, `${action.name} ${counted(reach.jobs, "job")}?`);
+    shown = { ...reach, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
   }
 
   async function take() {
@@ -47,10 +50,10 @@ export function confirmation(action, selector, beside) {
       fill(outcome, ...alerts(shown ? [CHANGED] : []));
       return ask();
     }
-    const { key, beforeCursor } = shown;
+    const { key, beforeCursor, jobs, parts = [selector] } = shown;
     const waiver = action.changesVerdict && { reason: reason.value, beforeCursor };
-    const request = { key, selector, ...waiver };
-    fill(outcome, element("p", ...(await action.send(request))));
+    const requests = parts.map((part, i) => ({ key: `${key}-${i}`, selector: part, ...waiver }));
+    fill(outcome, element("p", ...(await action.send(requests, selector, jobs))));
     for (const spent of [question, effect, fields, agree]) {
       spent.remove();
     }
@@ -71,23 +74,13 @@ export function confirmation(action, selector, beside) {
     event.preventDefault();
     void attempt(take);
   };
-  back.onclick = () => dialog.close();
+  // After a confirmation this button moves under the pointer, where a double click would hit it.
+  back.onclick = (event) => event.detail > 1 || dialog.close();
   dialog.onclose = () => dialog.remove();
   dialog.append(form);
   beside.closest("#page")?.append(dialog);
   dialog.showModal();
   void attempt(ask);
-}
-
-/**
- * It changes with each new failure, even one that takes the place of a waived or rerun job.
- * @param {Selector} selector
- */
-async function failuresMark({ whereNot = [], ...rest }) {
-  const withWaived = { ...rest, whereNot: whereNot.filter(({ key }) => !/^state$/i.test(key)) };
-  /** @type {Counts & { reruns?: number }} */
-  const { failed, reruns } = await call("query/count", withWaived);
-  return `${failed} ${reruns}`;
 }
 
 /** In the words of the command line. @param {Selector} selector */

@@ -81,7 +81,7 @@ export class History {
     const peak = Math.max(...this.recent().map((sample) => number(sample.machines)));
     const text =
       `${counted(lost, "machine")} ${lost === 1 ? "was" : "were"} lost in the last minute, and ${count(this.lastMinute("joins"))} joined. ` +
-      `${counted(this.lastMinute("requeues"), "job")} went back in the queue. A lost machine fails no job.`;
+      "Their jobs go back in the queue. A lost machine fails no job.";
     fill(this.warnings, ...alerts(lost > MASS_LOSS * peak ? [text] : []));
   }
 

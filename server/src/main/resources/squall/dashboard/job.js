@@ -1,5 +1,5 @@
 import { actionBar } from "./actions.js";
-import { call } from "./api.js";
+import { call, Refused } from "./api.js";
 import { casesCard } from "./cases.js";
 import { badge, card, element, fill, link, muted, table } from "./dom.js";
 import { filesCard } from "./files.js";
@@ -55,20 +55,25 @@ export function jobPage(id) {
   const [summary, output] = [element("div.stack"), element("pre")];
   const [files, actions] = [filesCard(), actionBar()];
   const cases = casesCard();
+  let wasLive = false;
   async function update() {
     /** @type {Job} */
     const job = await call(path);
     /** @type {{ text?: string }} */
     const why = word(job.state) === "queued" ? await call(`${path}/explain`) : {};
-    fill(summary, ...describe(job, why.text ?? job.cancelReason ?? ""));
+    fill(summary, ...describe(job, why.text ?? job.cancelReason ?? "", await runThatCounts(job)));
     files.show(job);
     actions.offer(job.spec?.queue, { id });
     /** @type {{ output?: string, live?: boolean }} */
     const logs = (await Promise.all([call(`${path}/logs`), cases.show(job)]))[0];
-    if (isSelected(output)) {
+    const isSilent = word(job.state) === "running" && !logs.live;
+    // A worker also falls silent as its job ends.
+    const mayBeEnding = isSilent && wasLive;
+    wasLive = Boolean(logs.live);
+    if (isSelected(output) || mayBeEnding) {
       return;
     }
-    if (word(job.state) === "running" && !logs.live) {
+    if (isSilent) {
       fill(output, muted("Its worker does not answer, or has yet to start it."));
     } else {
       fill(output, logs.output ? plain(logs.output) : muted("None."));
@@ -86,6 +91,27 @@ export function jobPage(id) {
   };
 }
 
+/** If that is a rerun's, and not this job. @param {Job} job */
+async function runThatCounts({ id, params = {} }) {
+  const [sweep, indexes] = id.split(":");
+  if (!indexes) {
+    return undefined;
+  }
+  /** @type {{ jobs?: Job[] }} */
+  const { jobs = [] } = await call("query/list", {
+    selector: { id: sweep, indexes, withReruns: true },
+  }).catch((failure) => {
+    if (failure instanceof Refused && failure.status === 409) {
+      return {};
+    }
+    throw failure;
+  });
+  /** @param {Job} other */
+  const isSameTest = (other) =>
+    Object.entries(params).every(([key, value]) => other.params?.[key] === value);
+  return jobs.some((other) => other.id === id) ? undefined : jobs.find(isSameTest);
+}
+
 /** Output stands still while the reader has some of it selected. @param {HTMLElement} output */
 function isSelected(output) {
   const selection = getSelection();
@@ -95,8 +121,8 @@ function isSelected(output) {
 /** It scrolls, so the keyboard must reach it. @param {HTMLElement} output */
 const tail = (output) => Object.assign(element("div.tail", output), { tabIndex: 0 });
 
-/** @param {Job} job @param {string} why */
-function describe(job, why) {
+/** @param {Job} job @param {string} why @param {Job | undefined} rerun */
+function describe(job, why, rerun) {
   const [sweep = "", index] = job.id.split(":");
   const { checkpoint, waiver } = job;
   const facts = Object.entries({
@@ -124,6 +150,16 @@ function describe(job, why) {
       index ? link(sweep, `sweep ${sweep}`) : "",
       muted(why),
     ),
+    ...(rerun
+      ? [
+          element(
+            "div.card.row",
+            "What counts is ",
+            link(rerun.id, `its rerun ${rerun.id}`),
+            ...stateBadges(rerun),
+          ),
+        ]
+      : []),
     element(
       "div.columns",
       card("Job", pairs(facts)),

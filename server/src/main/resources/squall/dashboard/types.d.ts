@@ -95,6 +95,7 @@ export interface Job extends Numbers<"index" | "submittedMs"> {
   result?: {
     data?: object;
     exitCode?: number;
+    output?: string;
     skipped?: boolean;
     finallyFailed?: boolean;
     killedProcesses?: string[];
@@ -210,18 +211,27 @@ export interface Selector {
   withReruns?: boolean;
 }
 
+/** What an action would do now. */
+export interface Reach {
+  jobs: number;
+  effect: (Node | string)[];
+  /** Selectors of just those jobs, if the page's could come to select others. */
+  parts?: Selector[];
+  /** It differs once they do. */
+  failures?: string;
+}
+
 export interface Action {
   name: string;
   /** What it takes of a page's jobs, if it applies to them. */
   select: (selector: Selector) => Selector | undefined;
-  /** How many of those it would change. */
-  touches: (counts: Counts) => number;
+  look: (selector: Selector, queue: string) => Promise<Reach>;
   /** It may be taken even if it changes no job that is there now. */
   reversible?: boolean;
   /** It needs a reason, and is asked anew if the failures have changed. */
   changesVerdict?: boolean;
-  effect: (selector: Selector) => Promise<(Node | string)[]>;
-  send: (request: { key: string; selector: Selector }) => Promise<(Node | string)[]>;
+  /** Takes a request for each of the parts, and the number of jobs that was shown. */
+  send: (requests: object[], selector: Selector, asked: number) => Promise<(Node | string)[]>;
 }
 
 /** After costly work it gives the number of periods to wait. */
