@@ -10,6 +10,8 @@ suites-14. Found by a model that tested real test suites.
 
 **What was set aside.** A check in the command alone would race with a rerun. Waivers in a spread sweep's other partitions are still read just before the entry: one that is given by job or by queue while the delete is under way can be missed. The record then shows that failure without its waiver, and never a pass.
 
+**What went wrong.** The first check refused every submission of several jobs, as it looked for the batch among the export's sweeps. A model that worked on the connectors found that.
+
 **Test.** `DeleteExportedTest` and `CampaignTest.anExportFromBeforeAWaiverOrARerunDeletesNothing`.
 
 **Cost.** `delete --from` refuses servers of 0.4.0, which would ignore the new field. It stops at the first outdated sweep, and those before it are deleted by then.

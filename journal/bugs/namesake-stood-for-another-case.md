@@ -10,6 +10,8 @@ suites-6. Found by a model that tested real test suites.
 
 **What was set aside.** The path in the name, which would fail every job that names its report by the time. The path only for namesakes, which renames a case when its namesake goes.
 
+**What went wrong.** The places were the API's first `fixed32`, which the JSON printer did not know, so such a job's page got 500. `SuitesTest` now exports one.
+
 **Test.** `EarlierFailuresTest` and `ComparisonTest`, each with drawn cases against a model.
 
 **Cost.** Up to 18 bytes for each case, and none for a job with one named report and no suites of its own. Several TAP reports under random names need a waiver where a rerun did before. Two runs that each have a single report, under different names, are taken to be of the same tests: nothing tells a time or a board in that name from another suite.

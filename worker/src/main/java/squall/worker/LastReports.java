@@ -2,6 +2,7 @@ package squall.worker;
 
 import squall.api.Cause;
 import squall.api.CompleteRequest;
+import squall.api.FailedCases;
 import squall.api.Outcome;
 import squall.api.ReleaseRequest;
 import squall.api.Report;
@@ -34,6 +35,10 @@ final class LastReports {
   void release(HeldLease claim, AttemptResult usage) {
     Report.Builder report = claim.release(Outcome.OUTCOME_RELEASED, "", usage).toBuilder();
     ReleaseRequest.Builder release = report.getReleaseBuilder();
+    FailedCases failed = usage.stored().getReport().getFailedCases();
+    if (failed.hasShown()) {
+      release.setFailedCases(failed);
+    }
     claim.releaseMark.accept(release);
     claim.signals.mark(release);
     String why = warning(release.getCause()) + release.getDetail();

@@ -280,6 +280,41 @@ class SuitesTest extends OnACluster {
         .isEqualTo("1\n");
   }
 
+  @Test
+  void aCaseThatFailedBeforeAReclaimIsNotClearedByASkip() throws Exception {
+    Process first = yard.worker("first");
+    String script =
+        """
+        [ -e $DIR/failed ] && printf '1..2\\nok - crc # SKIP\\nok - adc\\n' && exit
+        echo not ok - crc; echo >> $DIR/failed; sleep 600
+        """;
+    String job = yard.submit(script, "--report=tap:-");
+    eventually(() -> !yard.lines("failed").isEmpty());
+    first.destroy();
+    first.waitFor();
+    yard.worker("second");
+
+    assertThat(yard.ended(job).getState()).isEqualTo(JobState.JOB_STATE_FAILED);
+  }
+
+  @Test
+  void namesakesInTwoReportsAreToldApartFromTheClusterAndFromExports() throws Exception {
+    yard.worker("w", "--slots", "2");
+    String script =
+        "for b in $BOARDS; do { echo 1..1; [ $b = good ] || printf 'not '; echo ok - r; } > $b.tap;"
+            + " done";
+    String old = yard.submit(script, "--array=1", "--report=tap:*.tap", "--env=BOARDS=a good");
+    String now = yard.submit(script, "--array=1", "--report=tap:*.tap", "--env=BOARDS=b good");
+    yard.endedSweep(old);
+    yard.endedSweep(now);
+    String export = yard.dir + "/old.jsonl";
+    cluster.squall("export", old, "--out", export).ok();
+
+    assertThat(cluster.squall("compare", export, now))
+        .isEqualTo(cluster.squall("compare", old, now))
+        .matches(it -> it.out().contains("1 new failure, 0 waived, 1 missing, 1 unchanged"));
+  }
+
   private String failsOnce(int others, String... options) {
     String script =
         """

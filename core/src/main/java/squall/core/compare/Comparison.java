@@ -72,8 +72,11 @@ public final class Comparison {
     Sweep newer = now.sweep(request.getNew());
     Sweep older = old.sweep(request.getOld());
     match = Match.of(request, older, newer);
-    if (newer.getMayLackRuns()) {
-      throw new Unsettled(Fold.whyNoPass(newer.getId()));
+    // A lost rerun of the old sweep may have passed what now seems to have failed before.
+    for (Sweep sweep : List.of(newer, older)) {
+      if (sweep.getMayLackRuns()) {
+        throw new Unsettled(Fold.whyNoPass(sweep.getId()));
+      }
     }
     Tests.requireEnded(old, request.getOld());
     Tests.requireEnded(now, request.getNew());

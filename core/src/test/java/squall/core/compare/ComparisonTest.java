@@ -136,6 +136,14 @@ class ComparisonTest {
     assertThat(changes(10)).containsExactly("new_failures b passed>failed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"s1", "s2"})
+  void aSweepThatMayLackRunsIsNotCompared(String lacking) {
+    side = new Listed(jobs, false, lacking);
+
+    assertThatThrownBy(() -> compare(50)).hasMessageContaining("waive " + lacking + " --loss");
+  }
+
   @Test
   void sweepsWithReportsGoByCaseUnasked() {
     side = new Listed(jobs, true);
@@ -326,12 +334,17 @@ class ComparisonTest {
   }
 
   /** In which s3 is a rerun of s2. */
-  private record Listed(List<Job> jobs, boolean hasReports) implements Side {
+  private record Listed(List<Job> jobs, boolean hasReports, String lacking) implements Side {
+    Listed(List<Job> jobs, boolean hasReports) {
+      this(jobs, hasReports, "");
+    }
+
     @Override
     public Sweep sweep(String id) {
       return Sweep.newBuilder()
           .setId(id)
           .addColumns("test")
+          .setMayLackRuns(id.equals(lacking))
           .setJob(JobSpec.newBuilder().addAllReports(hasReports ? List.of("tap:-") : List.of()))
           .addAllReruns(id.equals("s2") ? List.of("s3") : List.of())
           .build();

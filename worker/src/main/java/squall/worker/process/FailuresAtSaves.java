@@ -30,6 +30,9 @@ final class FailuresAtSaves {
   /** The reading for {@link #latest} has yet to begin. */
   private boolean isOwed;
 
+  private CompletableFuture<Optional<SavedFailures>> undisturbed =
+      completedFuture(Optional.empty());
+
   private String obstacle = "";
   private long outputBytes;
   private boolean reading;
@@ -56,6 +59,19 @@ final class FailuresAtSaves {
       }
     }
     return latest;
+  }
+
+  /** We are about to signal the job, and no failure that this causes may count. */
+  void beforeSignal(@Nullable ProcessTree tree) {
+    if (tree != null && reports.areUnread()) {
+      resting = false;
+      undisturbed = forSave(tree);
+    }
+  }
+
+  /** What the reports showed then, if that has been read. */
+  Optional<SavedFailures> undisturbed() {
+    return undisturbed.getNow(Optional.empty());
   }
 
   /** A command may have saved before the loop had it and its output. */

@@ -94,6 +94,14 @@ final class JobReports {
     return longList;
   }
 
+  /** Adds what a hand-back is to say, given what a save would have carried. */
+  Stored addShown(Stored files, SavedFailures shown) {
+    return requireNonNull(watch)
+        .forRelease(shown)
+        .map(it -> files.toBuilder().setReport(CaseReport.newBuilder().setFailedCases(it)).build())
+        .orElse(files);
+  }
+
   /** Adds what a result is to say now. Until they are read, it cannot be a pass. */
   Stored addTo(Stored files, boolean passed) {
     if (report != null) {
@@ -152,7 +160,7 @@ final class JobReports {
   private Findings readAll(boolean optional) throws IOException {
     CaseList cases = new CaseList(site.output.secrets()::mask);
     files(optional).readInto(cases, site.folder.root(), site.folder.output());
-    if (site.lease.getCheckpoint().hasFailures()) {
+    if (!requireNonNull(watch).inherited().equals(SavedFailures.getDefaultInstance())) {
       cases.addUnrepeated(unrepeated());
     }
     return new Findings(
@@ -164,7 +172,7 @@ final class JobReports {
       return requireNonNull(watch).atEnd(list(Long.MAX_VALUE));
     } catch (OutputFiles.Unfit | AccessDeniedException _) {
       // That has failed the job already, and is no trouble of the machine's.
-      return site.lease.getCheckpoint().getFailures();
+      return requireNonNull(watch).inherited();
     }
   }
 

@@ -294,7 +294,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       conditions.checkFilesForExit(
           isPass(), loss -> afterSaves(isPass() && !isIncomplete(), () -> storeOutputs(loss)));
     } else {
-      conclude(decide(saves.loss()));
+      saves.whenReportsAreRead(() -> conclude(decide(saves.loss())));
     }
   }
 
@@ -439,7 +439,11 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   private Stored stored(Decision decision) {
-    Stored files = reports.addTo(outputs.soFar(isPass(decision)), isPass(decision));
+    Stored own = reports.addTo(outputs.soFar(isPass(decision)), isPass(decision));
+    Stored files =
+        decided
+            ? own
+            : saves.failuresBeforeSignal().map(it -> reports.addShown(own, it)).orElse(own);
     Map<String, String> digests = site.inputs.digests();
     return digests.isEmpty() ? files : files.toBuilder().putAllInputDigests(digests).build();
   }

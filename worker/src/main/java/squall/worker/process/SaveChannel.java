@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
 import squall.api.Limits;
 import squall.api.Outcome;
+import squall.api.SavedFailures;
 import squall.worker.Runner;
 import squall.worker.TermLimits;
 import squall.worker.Trouble;
@@ -103,6 +104,7 @@ final class SaveChannel
           if (request != null && mayHaveSeenSaverEnd(request)) {
             owner.handBack();
           } else if (request == null || request.isOverdue()) {
+            failures.beforeSignal(tree);
             // The worker stops the job when its save time is over.
             findAndSend(signal, Integer.MAX_VALUE, SEARCHES, owner::handBack);
           }
@@ -114,6 +116,7 @@ final class SaveChannel
         && withSignal(
             signal -> {
               if (conditions.shortage() == null) {
+                failures.beforeSignal(tree);
                 findAndSend(signal, waitMs, SEARCHES, this::noteUnanswered);
               }
             });
@@ -148,6 +151,12 @@ final class SaveChannel
   void whenStored(Runnable task) {
     uploads.closeAllBut(held::holds);
     uploads.whenIdle(task);
+  }
+
+  /** The failures that its reports showed before we signalled it, unless a TERM to all came too. */
+  Optional<SavedFailures> failuresBeforeSignal() {
+    boolean swept = site.machine.supervisor().sentinel.deaths() != sentinelsBefore;
+    return swept ? Optional.empty() : failures.undisturbed();
   }
 
   Decision.Breach breach() {
@@ -209,6 +218,9 @@ final class SaveChannel
    * a test that runs inside it.
    */
   void sealThen(boolean willResume, Runnable kill) {
+    if (willResume && !sealed && (request == null || isIgnored(request))) {
+      failures.beforeSignal(tree);
+    }
     mustGo |= willResume && site.spec.getCheckpointSignal().isEmpty();
     seal();
     if (request != null && answered && request.saver.mayOnlyTidyUp()) {

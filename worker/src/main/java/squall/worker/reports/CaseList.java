@@ -7,6 +7,7 @@ import com.google.protobuf.CodedOutputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +43,7 @@ public final class CaseList implements CaseSink {
   // Until all reports are read.
   private final List<CasePlaces.Found> found = new ArrayList<>();
   private final List<CasePlaces.Found> brokenOff = new ArrayList<>();
+  private final Set<CasePlaces.Found> unstarted = new LinkedHashSet<>();
   private CasePlaces.Report report = new CasePlaces.Report(0, "");
 
   private long bytes;
@@ -88,9 +90,21 @@ public final class CaseList implements CaseSink {
     }
   }
 
+  @Override
+  public void onUnstarted(String suite) {
+    if (unstarted.size() < Limits.SAVED_FAILURES) {
+      Case one = StandIns.failed(texts.name(suite), texts.name(suite), "").build();
+      unstarted.add(
+          new CasePlaces.Found(one, one.getName(), report, Origin.of(Origin.Kind.QUALIFIED)));
+    }
+  }
+
   /** Once all reports are read. */
-  void settle() {
+  void settle(boolean commandFailed) {
     int count = found.size();
+    if (commandFailed && counts.getFailed() == 0) {
+      found.addAll(unstarted);
+    }
     found.addAll(brokenOff);
     List<Case> placed = new CasePlaces(found).placed();
     replaceAll(placed.subList(0, count));
@@ -153,7 +167,7 @@ public final class CaseList implements CaseSink {
     return name;
   }
 
-  /** Adds the cases that failed before the save that it resumed from, and have not run again. */
+  /** Adds the cases that failed before a save or a hand-back, and have not run again. */
   public void addUnrepeated(SavedFailures saved) {
     if (saved.getKeysCount() == 0 && !saved.getTooMany()) {
       return;
@@ -172,16 +186,14 @@ public final class CaseList implements CaseSink {
           one.toBuilder()
               .setName(freeName(one.getName(), taken))
               .setState(CaseState.CASE_STATE_FAILED)
-              .setDetail("It failed before the job's checkpoint, and has not run since.")
+              .setDetail("It failed before the job was interrupted, and has not run since.")
               .build());
     }
     if (saved.getTooMany()) {
-      fail(
-          "over %,d cases had failed before its checkpoint. Rerun it"
-              .formatted(Limits.SAVED_FAILURES));
+      fail("more cases had failed before it was interrupted than could be kept. Rerun it");
     } else if (saved.getKeysCount() > saved.getCasesCount()) {
       fail(
-          "%d unlisted cases failed before its checkpoint, and have not run since"
+          "%d unlisted cases failed before it was interrupted, and have not run since"
               .formatted(saved.getKeysCount() - saved.getCasesCount()));
     }
   }

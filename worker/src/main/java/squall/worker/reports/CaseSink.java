@@ -11,4 +11,7 @@ public interface CaseSink {
 
   /** Tells at once of a TAP program that will fail its report. Only those of prove have names. */
   void onBrokenOff(String program, String message);
+
+  /** A suite's cases were skipped before they began, as they are if its set-up fails. */
+  default void onUnstarted(String suite) {}
 }

@@ -20,7 +20,6 @@ import squall.api.CaseState;
 import squall.api.FailedCases;
 import squall.api.Lease;
 import squall.api.Limits;
-import squall.api.Outcome;
 import squall.api.Retries;
 import squall.api.SameCases;
 
@@ -52,10 +51,7 @@ final class EarlierFailures {
     this.cases = cases;
     Map<String, FailedCases> earlier = new LinkedHashMap<>(lease.getFailedRunsMap());
     for (Attempt attempt : lease.getAttemptsList()) {
-      if (Retries.isFailure(attempt, lease.getSpec())
-          || (attempt.getOutcome() == Outcome.OUTCOME_RELEASED
-              && attempt.hasFailedCases()
-              && !attempt.getErased())) {
+      if (Retries.isFailure(attempt, lease.getSpec())) {
         earlier.put("its attempt of epoch " + attempt.getEpoch(), attempt.getFailedCases());
       }
     }

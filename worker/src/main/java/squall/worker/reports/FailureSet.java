@@ -29,6 +29,9 @@ final class FailureSet {
   /** Past this, the names matter more. */
   private static final int BYTES_WITH_MESSAGES = 2 << 10;
 
+  /** Leaves room for a save's epoch. */
+  private static final int LISTED_BYTES = Limits.LISTED_CASES_BYTES - Long.BYTES;
+
   private static final long NAME_BITS = -1L << Integer.SIZE;
 
   /** Stands for one whose name does not fit in a save. */
@@ -110,6 +113,20 @@ final class FailureSet {
     byKey.keySet().retainAll(other.byKey.keySet());
   }
 
+  /** Without another's, and without reports that had only not ended. */
+  FailureSet besides(FailureSet other) {
+    FailureSet set = new FailureSet();
+    set.tooMany = tooMany && !other.tooMany;
+    byKey.forEach(
+        (key, failed) -> {
+          if (!other.byKey.containsKey(key)
+              && (key & NAME_BITS) != (key(UNFINISHED, "") & NAME_BITS)) {
+            set.put(key, failed);
+          }
+        });
+    return set;
+  }
+
   SavedFailures encode() {
     SavedFailures.Builder named = SavedFailures.newBuilder().setTooMany(tooMany);
     SavedFailures.Builder others = SavedFailures.newBuilder();
@@ -133,7 +150,7 @@ final class FailureSet {
       return;
     }
     Case brief = bytes < BYTES_WITH_MESSAGES ? failed : failed.toBuilder().clearMessage().build();
-    Case kept = bytes + bytes(brief) > Limits.LISTED_CASES_BYTES ? UNLISTED : brief;
+    Case kept = bytes + bytes(brief) > LISTED_BYTES ? UNLISTED : brief;
     bytes += bytes(kept);
     byKey.put(key, kept);
   }

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLInputFactory;
@@ -22,6 +23,8 @@ import squall.api.CaseState;
 public final class JunitReader {
   /** The parser holds a whole tag or comment in memory. */
   private static final int TAG_BYTES = 8 << 20;
+
+  private static final Pattern NEVER = Pattern.compile("(?:1970-01-01|1969-12-31)T.*");
 
   private static final int SUITE_CHARS = 500;
   private static final int MOST_FAILURES_OUTSIDE = 100;
@@ -139,6 +142,10 @@ public final class JunitReader {
             .setRunMs((int) (number("time") * 1_000 + 0.5));
     boolean fromPython = attribute("file").endsWith(".py");
     String status = Ascii.toLowerCase(attribute("status"));
+    // GoogleTest before 1.13 has no other sign of a suite's failed set-up.
+    if (attribute("result").equals("skipped") && NEVER.matcher(attribute("timestamp")).matches()) {
+      cases.onUnstarted(className);
+    }
     String output = "";
     while (nextChild()) {
       switch (xml.getLocalName()) {

@@ -58,7 +58,7 @@ public record ReportFiles(
         }
       }
     }
-    cases.settle();
+    cases.settle(optional);
     if (cases.isEmpty() && !optional) {
       cases.fail("its reports hold no case");
     } else if (!optional) {

@@ -7,11 +7,13 @@ import java.io.InputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import squall.api.Case;
 import squall.api.CaseState;
+import squall.api.FailedCases;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.ReportSource;
@@ -35,8 +37,13 @@ public final class ReportWatch {
   private final Predicate<ReportSource> mayBeLeftOut;
 
   private final FailureSet inherited;
+  private final int fromEpoch;
+  private final boolean resumes;
 
-  /** From its checkpoint, and from reports that it has since replaced. None has run again. */
+  /**
+   * From its checkpoint and hand-backs, and from reports that it has since replaced. None has run
+   * again.
+   */
   private final FailureSet earlier = new FailureSet();
 
   private final Map<ReportSource, Report> reports = new LinkedHashMap<>();
@@ -51,7 +58,21 @@ public final class ReportWatch {
         Lists.transform(lease.getSpec().getReportsList(), ReportSource::parse);
     mayBeLeftOut = it -> !sources.contains(it) && sources.stream().anyMatch(ReportFiles::isPattern);
     inherited = FailureSet.of(lease.getCheckpoint().getFailures());
+    inherited.addAll(ReleasedFailures.of(lease));
     earlier.addAll(inherited);
+    fromEpoch = ReleasedFailures.anyIn(lease) ? lease.getEpoch() : 0;
+    resumes = lease.hasCheckpoint();
+  }
+
+  /** Those that it began with. */
+  public SavedFailures inherited() {
+    return inherited.encode();
+  }
+
+  /** For a hand-back: this attempt's own, among those of a save. For any thread. */
+  public Optional<FailedCases> forRelease(SavedFailures atSave) {
+    SavedFailures own = FailureSet.of(atSave).besides(inherited).encode();
+    return own.getKeysCount() == 0 ? Optional.empty() : Optional.of(ReleasedFailures.encode(own));
   }
 
   /** Reads what is new in these, which are all that it has now, up to their given sizes. */
@@ -67,7 +88,7 @@ public final class ReportWatch {
         all.addUnfinished(StandIns.failed(name, "", CUT_SHORT).build(), path);
       }
     }
-    SavedFailures found = all.encode();
+    SavedFailures found = all.encode().toBuilder().setFromEpoch(fromEpoch).build();
     return isFull() ? found.toBuilder().setTooMany(true).build() : found;
   }
 
@@ -200,7 +221,7 @@ public final class ReportWatch {
       if (found.getState() != CaseState.CASE_STATE_SKIPPED && !found.hasScope()) {
         earlier.removeScopesOf(name, report);
         // A resumed program may count from 1 again. Only the same plan shows that it began anew.
-        if (!origin.plans().contains(Origin.NO_PLAN)) {
+        if (!resumes || !origin.plans().contains(Origin.NO_PLAN)) {
           earlier.remove(id, report);
         }
       }

@@ -58,6 +58,21 @@ class ResumedReportsTest extends Bench {
         .hasMessageContaining("the verdict");
   }
 
+  @ParameterizedTest
+  @CsvSource({"ok 1 - crc # SKIP, false", "ok 1 - adc, false", "ok 1 - crc, true"})
+  void aCaseThatFailedBeforeAHandBackStandsToo(String line, boolean passes) throws Exception {
+    String text =
+        "trap 'echo not ok - killed; exit' TERM; echo not ok - crc; echo up; sleep 60 & wait";
+    Job job = start(job("tap:-", text));
+    job.saying("up").run.stop(Outcome.OUTCOME_RELEASED);
+    Lease.Builder next = job("tap:-", "echo 1..2; echo '" + line + "'; echo ok 2 - soak");
+    next.addAttemptsBuilder()
+        .setOutcome(Outcome.OUTCOME_RELEASED)
+        .setFailedCases(job.end().stored().getReport().getFailedCases());
+
+    assertThat(run(next).succeeded()).isEqualTo(passes);
+  }
+
   @Test
   void aSaveInTheStoreCarriesThemToo() throws Exception {
     store.set(dir.resolve("store"));

@@ -142,6 +142,22 @@ class ReadersTest {
     assertReport(read("xml", form.formatted(much, "")), "", "over 8 MiB");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1970-01-01, true, 1", "1970-01-01, false, 0", "2027-01-01, true, 0"})
+  void aSuiteThatNeverBeganIsOwedIfNothingElseFailedTheCommand(String day, boolean failed, int owed)
+      throws IOException {
+    String xml =
+        "<testsuite name='B'><testcase classname='B' name='b' result='skipped'"
+            + " timestamp='%sT00:00:00.000'><skipped/></testcase></testsuite>".formatted(day);
+    CaseList cases = new CaseList(UnaryOperator.identity());
+    JunitReader.read(ByteSource.wrap(xml.getBytes(UTF_8)).openStream(), "a.xml", cases);
+    cases.settle(failed);
+
+    assertThat(cases.report().getFailedCases().getCasesList())
+        .hasSize(owed)
+        .allMatch(it -> it.getScope().equals("B"));
+  }
+
   @Test
   void casesPastTheLimitFailTheJob() throws IOException {
     CaseReport report = read("tap", "1..40000\n" + ("ok " + "x".repeat(450) + "\n").repeat(40_000));
@@ -161,7 +177,7 @@ class ReadersTest {
     } else if (!TapReader.read(bytes, name, cases)) {
       cases.fail("no TAP");
     }
-    cases.settle();
+    cases.settle(false);
     return cases.report();
   }
 

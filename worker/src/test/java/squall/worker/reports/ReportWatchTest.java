@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Case;
 import squall.api.CaseReports;
 import squall.api.Lease;
+import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.ReportSource;
 import squall.api.SavedFailures;
@@ -184,6 +185,37 @@ class ReportWatchTest {
 
     assertThat(save("a.xml", one.formatted("usb", ""))).containsExactly("test.resets");
     assertThat(save("a.xml", one.formatted("spi", " "))).isEmpty();
+  }
+
+  @Test
+  void aFailureOfAHandBackIsCarriedBySavesUntilItRunsAgain() throws IOException {
+    handBack("not ok - adc\nnot ok - bus\n");
+    assertThat(save("a.tap", "ok - adc\n")).containsExactly("bus");
+    resume();
+
+    assertThat(end("a.tap", "ok - bus\n").getKeysCount()).isZero();
+  }
+
+  @Test
+  void aJobThatBeginsAnewAfterAHandBackClearsNamelessCasesToo() throws IOException {
+    handBack("not ok 1\n");
+
+    assertThat(end("a.tap", "ok 1\n1..1\n").getKeysCount()).isZero();
+  }
+
+  @Test
+  void aHandBackKeepsToItsLimitAndSaysThatItLacksSome() throws IOException {
+    handBack("not ok - crc\n".repeat(1_000));
+
+    assertThat(lease.getAttempts(0).getFailedCases().getSerializedSize())
+        .isLessThanOrEqualTo(Limits.FAILED_CASES_BYTES);
+    assertThat(end("a.tap", "ok - crc\n".repeat(500)).getTooMany()).isTrue();
+  }
+
+  private void handBack(String text) throws IOException {
+    var shown = watch.forRelease(watch.atSave(write("a.tap", text))).orElseThrow();
+    lease.setEpoch(2).addAttemptsBuilder().setEpoch(1).setFailedCases(shown);
+    resume();
   }
 
   @Test
