@@ -17,6 +17,8 @@ class Host:
         self.env = {k: v for k, v in os.environ.items() if not k.startswith("SQUALL_")} | {
             "RUNTIME_DIRECTORY": str(self.new_folder("boot")),
             "TMPDIR": scratch,
+            # Each command is a new user's, with no note, unless a test gives it a folder.
+            "XDG_STATE_HOME": os.devnull,
             "SQUALL_JAVA_OPTS": f"-Xmx768m -Djava.io.tmpdir={scratch}",
         }
 

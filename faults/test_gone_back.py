@@ -203,6 +203,53 @@ class GoneBackTest(FaultTest):
         cluster.squall("fetch", job, "--out", fetched)
         self.assertEqual((fetched / "image").read_text(), "firmware\n")
 
+    def test_a_later_command_passes_no_gate_on_old_disks(self) -> None:
+        self.host.env["XDG_STATE_HOME"] = str(self.host.new_folder("state"))
+        cluster = self.cluster("a")
+        worker = cluster.worker("--slots", 1)
+        regressed = self.host.new_path("regressed")
+        sweep = cluster.submitted("--array", 1, "--", "test", "!", "-e", regressed)
+        cluster.squall("wait", sweep)
+        cluster.stop("a", signal.SIGTERM)
+        put_back = snapshot(cluster, cluster.data("a"))
+        cluster.start("a")
+        cluster.await_health()
+        regressed.touch()
+        cluster.squall("rerun", sweep, "--state", "succeeded")
+        gate = ("wait", sweep, "--with-reruns")
+        self.assertEqual(cluster.squall(*gate, check=False).returncode, 1)
+
+        worker.stop(signal.SIGKILL)
+        cluster.stop("a")
+        put_back()
+        cluster.start("a", {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
+        cluster.await_health()
+
+        self.assertNotEqual(cluster.squall(*gate, "--timeout", "5s", check=False).returncode, 0)
+        until(lambda: is_found_out(cluster, "a"), 60, "the status names the loss")
+        cluster.squall("cluster", "trust", "a", "--accept-loss")
+        cluster.await_health()
+        cluster.squall("waive", sweep, "--loss", "--reason", "Checked by hand")
+        cluster.squall(*gate)
+
+    def test_a_later_command_gives_nothing_to_lost_servers_that_run_again(self) -> None:
+        self.host.env["XDG_STATE_HOME"] = str(self.host.new_folder("state"))
+        cluster = self.cluster("abc")
+        cluster.stop("bc")
+        for lost in "bc":
+            config = cluster.home / "cluster.toml"
+            cluster.squall("cluster", "remove", lost, "--lost", "--config", config)
+        until(lambda: cluster.call("a", "/healthz").status == 200, 60, "a serves alone")
+        sweep = cluster.submitted("--array", "1-5000", "--", "true")
+
+        cluster.stop("a")
+        cluster.start("bc")
+        until(lambda: cluster.call("b", "/healthz").status == 200, 60, "b and c serve")
+
+        refused = cluster.squall("submit", "--array", "1-5000", "--", "true", check=False)
+        self.assertIn("gone back in time", refused.stderr)
+        self.assertIn("gone back in time", cluster.squall("status", sweep, check=False).stderr)
+
     def test_a_single_server_on_an_old_disk_is_found_out_by_a_command_that_waits(self) -> None:
         cluster = self.cluster("a")
         cluster.stop("a", signal.SIGTERM)

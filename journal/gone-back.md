@@ -73,9 +73,9 @@ Each search was 20 s of random walks, with `terms=9 entries=4 restarts=4 reboots
 
 ## What is left
 
-- Until someone with proof arrives, other callers are answered from the old data. Each run of the command starts with no position.
+- Until someone with proof arrives, other callers are answered from the old data. The command [keeps its positions in a file](bugs/command-kept-no-note.md).
 - A leader that is resumed from a live snapshot may carry on in its term, if a voter that has heard nothing since still follows it. A position of that term shows the loss only until the new history is as long.
-- A position names about 30 groups, those that answered last. A log remembers 256 terms, and none from before this design.
+- A position names about 30 groups, those that answered last. The command gets and keeps as many as name them all. A log remembers 256 terms, and none from before this design.
 
 ## Two losses that went unmarked
 

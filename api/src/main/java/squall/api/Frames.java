@@ -53,6 +53,12 @@ public final class Frames {
   public static final byte POSITION = 9;
 
   /**
+   * One position tells of about 30 partitions. A client that shows this text as one gets the rest
+   * too, ahead of each.
+   */
+  public static final String ALL_POSITIONS = "*";
+
+  /**
    * From the server, outside any call: one byte, which is 1 while callers should prefer another
    * server, as this one is slow or stopping. It is sent as {@link #SERVERS} is, after a change.
    */

@@ -12,6 +12,7 @@ import squall.api.Durations;
 import squall.client.ClientOptions;
 import squall.client.ClusterFinder;
 import squall.client.ConnectionSettings;
+import squall.client.PositionKeeper;
 import squall.client.SquallClient;
 
 /** How a command finds its cluster: by options, then variables, then the local cluster's file. */
@@ -67,9 +68,21 @@ public final class ConnectionOptions {
   public SquallClient connect() {
     Duration retryFor =
         terminal.variable("SQUALL_RETRY_FOR").map(Durations::parse).orElse(RETRY_FOR);
+    ConnectionSettings settings = settings();
     return SquallClient.connect(
-        settings(),
-        ClientOptions.defaults().withGiveUpAfter(retryFor).withCallbacks(Runnable::run));
+        settings,
+        ClientOptions.defaults().withGiveUpAfter(retryFor).withCallbacks(Runnable::run),
+        notes(settings));
+  }
+
+  private PositionKeeper notes(ConnectionSettings settings) {
+    return terminal
+        .variable("XDG_STATE_HOME")
+        .or(() -> terminal.variable("HOME").map(home -> home + "/.local/state"))
+        .<PositionKeeper>map(
+            state ->
+                new PositionFiles(Path.of(state, "squall-positions"), settings.token().secret()))
+        .orElse(PositionKeeper.NONE);
   }
 
   public ConnectionSettings settings() {

@@ -31,6 +31,7 @@ public final class Channels implements AutoCloseable {
   private final SslProvider provider;
   private final Map<String, SslContext> tlsByProtocol = new ConcurrentHashMap<>();
   private final AtomicReference<String> position = new AtomicReference<>("");
+  private volatile PositionKeeper keeper = PositionKeeper.NONE;
   private final HostNames hostNames;
   private final EventLoopGroup loops;
 
@@ -60,6 +61,11 @@ public final class Channels implements AutoCloseable {
 
   public ConnectionSettings settings() {
     return settings;
+  }
+
+  /** For the channels that are opened from now on. */
+  public void keepPositionsIn(PositionKeeper next) {
+    keeper = next;
   }
 
   /** The shared threads, for timers that do not block. */
@@ -96,7 +102,11 @@ public final class Channels implements AutoCloseable {
       ServerUrl server, String protocol, EventLoop loop, ChannelFactory<NioSocketChannel> sockets) {
     var greeting =
         new FrameChannel.Greeting(
-            protocol, settings.token().secret(), position, server.tls() ? tls(protocol) : null);
+            protocol,
+            settings.token().secret(),
+            position,
+            keeper,
+            server.tls() ? tls(protocol) : null);
     return new FrameChannel(
         new Bootstrap().channelFactory(sockets), hostNames, loop, server, greeting);
   }

@@ -74,7 +74,11 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
    * @param position the latest {@link Frames#POSITION} from any of the cluster's servers
    */
   record Greeting(
-      String protocol, String token, AtomicReference<String> position, @Nullable SslContext tls) {}
+      String protocol,
+      String token,
+      AtomicReference<String> position,
+      PositionKeeper keeper,
+      @Nullable SslContext tls) {}
 
   private final Bootstrap bootstrap;
   private final HostNames hostNames;
@@ -264,6 +268,10 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
         socket.pipeline().addFirst(handler);
       }
       write(frame(0, Frames.TOKEN, greeting.token()));
+      if (!greeting.keeper().equals(PositionKeeper.NONE)) {
+        write(frame(0, Frames.POSITION, Frames.ALL_POSITIONS));
+      }
+      greeting.keeper().earlier().forEach(kept -> write(frame(0, Frames.POSITION, kept)));
       showPosition();
     }
 
@@ -393,6 +401,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
           } else if (kind == Frames.POSITION) {
             sharedPosition = frame.toString(UTF_8);
             greeting.position().set(sharedPosition);
+            greeting.keeper().heard(sharedPosition);
           } else if (kind == Frames.SERVERS) {
             hearServers(frame.toString(UTF_8));
           } else if (kind == Frames.AVOID) {

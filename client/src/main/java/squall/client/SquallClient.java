@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
@@ -67,6 +68,7 @@ public final class SquallClient implements AutoCloseable {
 
   private final SubmitBatcher batcher;
   private final Runnable releaseChannels;
+  private volatile Runnable beforeClose = () -> {};
 
   private SquallClient(Channels channels, ClientOptions options, Runnable releaseChannels) {
     this.caller = new Caller(channels, options);
@@ -82,6 +84,24 @@ public final class SquallClient implements AutoCloseable {
   public static SquallClient connect(ConnectionSettings settings, ClientOptions options) {
     Channels channels = new Channels(settings, 1);
     return new SquallClient(channels, options, channels::close);
+  }
+
+  /** A client that shows the positions of earlier processes, and passes its own on. */
+  public static SquallClient connect(
+      ConnectionSettings settings, ClientOptions options, PositionKeeper keeper) {
+    Channels channels = new Channels(settings, 1);
+    channels.keepPositionsIn(keeper);
+    SquallClient client = new SquallClient(channels, options, channels::close);
+    client.beforeClose =
+        () -> {
+          // A position comes just behind its answer, so the network thread must finish that read.
+          CompletableFuture<Boolean> read = new CompletableFuture<>();
+          client.caller.run(read, () -> read.complete(true));
+          var unused =
+              read.completeOnTimeout(false, 1, TimeUnit.SECONDS).exceptionally(e -> false).join();
+          keeper.flush();
+        };
+    return client;
   }
 
   /** A client on shared threads. Closing it leaves {@code channels} open. */
@@ -348,6 +368,7 @@ public final class SquallClient implements AutoCloseable {
   /** Fails the calls that are still unanswered. Whether they took effect is then unknown. */
   @Override
   public void close() {
+    beforeClose.run();
     caller.run(
         new CompletableFuture<>(),
         () -> {

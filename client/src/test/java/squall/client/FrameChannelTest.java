@@ -25,7 +25,8 @@ final class FrameChannelTest {
           throw new ChannelException("Too many open files");
         };
     var greeting =
-        new FrameChannel.Greeting(Frames.WORKER_PROTOCOL, "token", new AtomicReference<>(""), null);
+        new FrameChannel.Greeting(
+            Frames.WORKER_PROTOCOL, "token", new AtomicReference<>(""), PositionKeeper.NONE, null);
     try (DefaultEventLoop loop = new DefaultEventLoop();
         FrameChannel channel =
             new FrameChannel(

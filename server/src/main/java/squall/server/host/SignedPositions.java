@@ -2,11 +2,14 @@ package squall.server.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -23,7 +26,7 @@ import squall.server.host.transport.Positions;
  * Signs positions with the cluster's secret. One that comes back is thus proof of what was
  * committed, while a forged or garbled one, or another cluster's, is nothing.
  */
-final class SignedPositions implements Positions {
+public final class SignedPositions implements Positions {
   private static final int SIGNATURE_BYTES = 16;
 
   /** As text it stays under 1 KiB, past which servers of any release drop a connection. */
@@ -35,6 +38,7 @@ final class SignedPositions implements Positions {
   private static final long BURST_MS = 1_000;
 
   private final HashFunction signer;
+  private final long signerId;
   private final int maxBodyBytes;
   private final LongSupplier clockMs;
   private final Supplier<List<CommitPosition>> seen;
@@ -48,6 +52,8 @@ final class SignedPositions implements Positions {
       Supplier<List<CommitPosition>> seen,
       Consumer<CommitPosition> required) {
     this.signer = Hashing.hmacSha256(("positions " + secret).getBytes(UTF_8));
+    // A position is never this text, so its signature is not given away.
+    this.signerId = signer.hashString("\0signer", UTF_8).asLong();
     this.maxBodyBytes = maxBodyBytes;
     this.clockMs = clockMs;
     this.seen = seen;
@@ -56,22 +62,42 @@ final class SignedPositions implements Positions {
 
   @Override
   public Optional<String> issue() {
+    return isDue()
+        ? Optional.of(take(Iterators.peekingIterator(seen.get().iterator())))
+        : Optional.empty();
+  }
+
+  @Override
+  public List<String> issueAll() {
+    if (!isDue()) {
+      return List.of();
+    }
+    PeekingIterator<CommitPosition> rest = Iterators.peekingIterator(seen.get().iterator());
+    List<String> all = new ArrayList<>(List.of(take(rest)));
+    while (rest.hasNext()) {
+      all.add(take(rest));
+      nextMs.addAndGet(GAP_MS);
+    }
+    return all.reversed();
+  }
+
+  private boolean isDue() {
     long nowMs = clockMs.getAsLong();
     long dueMs = nextMs.get();
-    if (nowMs < dueMs || !nextMs.compareAndSet(dueMs, Math.max(dueMs, nowMs - BURST_MS) + GAP_MS)) {
-      return Optional.empty();
-    }
-    CommitPositions.Builder some = CommitPositions.newBuilder();
-    int bytes = 0;
-    for (CommitPosition position : seen.get()) {
-      bytes += 2 + position.getSerializedSize();
-      if (bytes > maxBodyBytes) {
-        break;
-      }
-      some.addPositions(position);
+    return nowMs >= dueMs
+        && nextMs.compareAndSet(dueMs, Math.max(dueMs, nowMs - BURST_MS) + GAP_MS);
+  }
+
+  /** Signs as many as fit. */
+  private String take(PeekingIterator<CommitPosition> positions) {
+    CommitPositions.Builder some = CommitPositions.newBuilder().setSigner(signerId);
+    int bytes = 1 + Long.BYTES;
+    while (positions.hasNext()
+        && (bytes += 2 + positions.peek().getSerializedSize()) <= maxBodyBytes) {
+      some.addPositions(positions.next());
     }
     byte[] body = some.build().toByteArray();
-    return Optional.of(Base64.getEncoder().encodeToString(Bytes.concat(sign(body), body)));
+    return Base64.getEncoder().encodeToString(Bytes.concat(sign(body), body));
   }
 
   @Override
@@ -79,11 +105,24 @@ final class SignedPositions implements Positions {
     read(position).forEach(required);
   }
 
+  /** What a position says, for a caller that cannot check it. Empty if it is none. */
+  public static Optional<CommitPositions> unchecked(String text) {
+    try {
+      byte[] bytes = Base64.getDecoder().decode(text);
+      return Optional.of(CommitPositions.parseFrom(body(bytes)));
+    } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static byte[] body(byte[] signed) {
+    return Arrays.copyOfRange(signed, Math.min(SIGNATURE_BYTES, signed.length), signed.length);
+  }
+
   private List<CommitPosition> read(String text) {
     try {
       byte[] bytes = Base64.getDecoder().decode(text);
-      byte[] body =
-          Arrays.copyOfRange(bytes, Math.min(SIGNATURE_BYTES, bytes.length), bytes.length);
+      byte[] body = body(bytes);
       return MessageDigest.isEqual(sign(body), Arrays.copyOf(bytes, SIGNATURE_BYTES))
           ? CommitPositions.parseFrom(body).getPositionsList()
           : List.of();

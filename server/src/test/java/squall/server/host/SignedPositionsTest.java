@@ -1,10 +1,12 @@
 package squall.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.replication.wire.CommitPosition;
 
@@ -39,6 +41,29 @@ class SignedPositionsTest {
 
     assertThat(position).hasSizeLessThan(1024);
     assertThat(required).hasSizeGreaterThan(30).isEqualTo(positions(required.size()));
+  }
+
+  @Test
+  void aCallerThatKeepsThemAllIsToldOfEveryPartition() {
+    SignedPositions server = server("secret", 1025);
+
+    List<String> all = server.issueAll();
+    all.reversed().forEach(server::require);
+
+    assertThat(all).allMatch(position -> position.length() < 1024);
+    assertThat(required).isEqualTo(positions(1025));
+  }
+
+  /** Workers and the clients keep one. */
+  @Test
+  @Tag("known-issue")
+  void onePositionStillMissesSomeOfManyPartitions() {
+    SignedPositions server = server("secret", 65);
+
+    server.require(server.issue().orElseThrow());
+
+    assertThatThrownBy(() -> assertThat(required).as("those it shows").hasSize(65))
+        .hasMessageContaining("those it shows");
   }
 
   @Test

@@ -194,7 +194,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void flush() {
-    connection.nextPosition().ifPresent(this::tellPosition);
+    connection.nextPositions().forEach(this::tellPosition);
     tellServers();
     flushDue = false;
     channel.flush();

@@ -1,5 +1,6 @@
 package squall.server.host.transport;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -21,6 +22,11 @@ public interface Positions {
 
   /** One that covers the answers given so far, unless too many were asked for just now. */
   Optional<String> issue();
+
+  /** The same, and before it as many more as tell of the partitions that it has no room for. */
+  default List<String> issueAll() {
+    return issue().stream().toList();
+  }
 
   /** No later call is answered from a history that lacks it. Any other text is ignored. */
   void require(String position);
