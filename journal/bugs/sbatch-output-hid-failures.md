@@ -10,6 +10,6 @@ Found by a model that tested the clients and connectors (connectors-1, connector
 
 **Not taken.** Having the worker write the files needs a second pipe, blocks its event loop on a shared disk, and would open files as the worker's user.
 
-**Test.** `test_no_directive_for_files_changes_a_verdict_or_hides_output`, and `SbatchTest.aReportOnTheOutputIsRefusedIfTheScriptReadsItsOwnFile`.
+**Test.** `test_no_directive_for_files_changes_a_verdict_or_hides_output`, `test_a_secret_is_masked_wherever_the_output_is_cut`, and `SbatchTest.aReportOnTheOutputIsRefusedIfTheScriptReadsItsOwnFile`.
 
 **Cost.** One or three more processes a job, and a copy of its errors in `$TMPDIR`. A program that reads the job's file under a name that no visible script shows may miss its last lines for a moment.

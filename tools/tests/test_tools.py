@@ -100,6 +100,26 @@ class SbatchTest(unittest.TestCase):
             (own,) = run("-o own.log", "echo FAIL; read -r line < own.log; [ $line = FAIL ]")
             self.assertIs(State.SUCCEEDED, own.state)
 
+    def test_a_secret_is_masked_wherever_the_output_is_cut(self) -> None:
+        script = "#!/bin/sh\n#SBATCH -o out\nyes $KEY | head -n 1999\n"
+        with (
+            tempfile.TemporaryDirectory() as name,
+            local_cluster("--server-count=1", "--workers=0") as cluster,
+            cluster.client() as client,
+            contextlib.ExitStack() as running,
+        ):
+            command = [str(SQUALL), "worker", "--secret=KEY", f"--work-dir={name}/work"]
+            command += [f"--servers={cluster.urls[0]}"]
+            env = {"KEY": "a-made-up-licence-key", "SQUALL_TOKEN": cluster.worker_token}
+            worker = running.enter_context(subprocess.Popen(command, env=os.environ | env))
+            running.callback(worker.terminate)
+            Path(name, "job").write_text(script)
+            command = [str(SQUALL), "submit", f"--cluster={cluster.folder}", "--wait"]
+            command += [f"--sbatch={name}/job", f"--cwd={name}", "--secret=KEY"]
+            job = subprocess.check_output(command, text=True).strip()
+
+            self.assertTrue(client.logs(job).startswith("***\n" * 1999))
+
 
 class Receiver(http.server.BaseHTTPRequestHandler):
     status = 503

@@ -77,7 +77,12 @@ public final class InlineCode {
 
   private static final Pattern BEFORE_COMMAND =
       Pattern.compile(
-          "(?:^|[;|(\\n]|&&)\\s*+(?:(?:exec|then|else|do|time|timeout [\\d.]++[smh]?)\\s++)*+\\z");
+          "(?:^|(?<![\\\\=>])[;|(\\n]|&&)\\s*+"
+              + "(?:(?:exec|then|else|do|time|timeout [\\d.]++[smh]?)\\s++)*+\\z");
+
+  /** After these, a new line need not start a command. */
+  private static final Pattern LINES_OF_DATA = Pattern.compile("<<|=\\(|\\(\\(");
+
   private static final Pattern AFTER_COMMAND = Pattern.compile("[ \\t]*+(?:[;&|)\\n<]|\\d?>)");
 
   /** How far back a command's start is looked for. */
@@ -177,6 +182,8 @@ public final class InlineCode {
   private void read(String code) {
     Matcher obscure = OBSCURE.matcher(code);
     int plainUntil = obscure.find() ? obscure.start() : code.length();
+    Matcher data = LINES_OF_DATA.matcher(code);
+    int commandsUntil = data.find() ? data.start() : code.length();
     int end = code.stripTrailing().length();
     Place quoting = Place.BARE;
     int at = 0;
@@ -192,6 +199,7 @@ public final class InlineCode {
       }
       boolean startsCommand =
           quoting == Place.BARE
+              && braces.start() < commandsUntil
               && BEFORE_COMMAND
                   .matcher(code)
                   .region(Math.max(0, braces.start() - LOOK_BACK), braces.start())

@@ -11,6 +11,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InlineCodeTest {
   @ParameterizedTest
@@ -52,6 +53,12 @@ class InlineCodeTest {
           """)
   void wholeCommandsAndPlainArgumentsMayHoldAnything(String command) {
     assertThat(accepts(Splitter.on(',').splitToList(command), "a 'b' | \"$c\"; d # e")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"run \\\n  {test}", "run <<END\n{test}\nEND", "all=(\n{test}\n)"})
+  void aLineOfItsOwnNeedNotBeACommand(String script) {
+    assertThat(accepts(List.of("bash", "-c", script), "$(true); true")).isFalse();
   }
 
   @Test

@@ -163,11 +163,15 @@ class SbatchTest {
         "((FW > 4)) || exit 0",
         "python3 -c 'import os; run(os.environ.get(\"FW\"))'",
         ". \"$SLURM_SUBMIT_DIR\"/common",
+        "FW=old ./compare\nrun $FW",
+        "for FW in ${FW:-stable}; do run; done",
+        "f() { local FW=${FW:-stable}; }",
         "make test"
       })
   void aVariableThatIsSetHereAndReadThereIsNotDropped(String lines) throws IOException {
     Files.writeString(script.resolveSibling("common"), "./inner.py");
-    Files.writeString(script.resolveSibling("inner.py"), "os.getenv('FW', 'stable')");
+    Files.writeString(
+        script.resolveSibling("inner.py"), "FW = None\nFW = os.getenv('FW', 'stable')");
     Files.writeString(script.resolveSibling("Makefile"), "FW ?= stable");
     String cwd = "--cwd=" + script.getParent();
 
@@ -177,6 +181,7 @@ class SbatchTest {
     assertThat(submit("#SBATCH --export=ALL,A=1\n" + lines, cwd).err()).contains("--env FW");
     assertThat(submit(lines, cwd, "--env=FW").exitCode()).isZero();
     assertThat(submit("#SBATCH --export=NONE\n" + lines, cwd).exitCode()).isZero();
+    assertThat(submit("FW=\"a b\"; run $FW", cwd).exitCode()).isZero();
     assertThat(submit("export FW=own # not $FW\n" + lines, cwd).exitCode()).isZero();
   }
 

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import squall.api.Script;
@@ -29,12 +30,16 @@ final class ReadVariables {
   private static final Pattern ARITHMETIC = Pattern.compile("\\(\\((?:[^()]|\\([^()]*+\\))*+");
   private static final Pattern WORD = Pattern.compile("\\b" + NAME);
 
-  /** An assignment that is indented may be in a branch. */
-  private static final Pattern SET =
+  /** One that is indented may be in a branch, and one before a command is only for that. */
+  private static final Pattern ASSIGNMENT =
       Pattern.compile(
-          "(?:^(?:export |readonly |declare (?:-\\w++ )?)?(?=\\w++ *+:?=)"
-              + "|\\b(?:for (?:\\(\\( ?)?|local |read (?:-r )?))"
-              + NAME);
+          "(?:export |readonly |declare (?:-\\w++ )?)?"
+              + NAME
+              + "(=(?:[^\\s\"'(;]++|\"[^\"]*+\"|'[^']*+'|\\([^()]*+\\))*+(?=\\s*+(?:;|&&|$))| ++:?="
+              + " .*)");
+
+  private static final Pattern OWN =
+      Pattern.compile("\\b(?:for (?:\\(\\( ?)?|local |read (?:-r )?)" + NAME);
 
   private ReadVariables() {}
 
@@ -45,18 +50,34 @@ final class ReadVariables {
     for (Script script : scripts) {
       Set<String> known = new HashSet<>(setByFirst);
       for (String line : script.code().toList()) {
-        boolean isLoop = line.stripLeading().startsWith("for ");
-        List<String> set = names(SET, line).toList();
+        if (script.isShell() || script.name().endsWith("akefile")) {
+          known.addAll(setIn(line));
+        }
         readIn(line)
-            .filter(name -> !(isLoop && set.contains(name)) && known.add(name))
+            .filter(known::add)
             .forEach(name -> reads.add(new Read(script.name(), name, hasDefault(script, name))));
-        known.addAll(set);
       }
       if (script.equals(scripts.getFirst())) {
         setByFirst.addAll(known);
       }
     }
     return reads;
+  }
+
+  /** Those whose earlier values this line makes irrelevant. */
+  private static List<String> setIn(String line) {
+    Matcher assignment = ASSIGNMENT.matcher(line);
+    if (assignment.lookingAt()
+        && readIn(assignment.group(2)).noneMatch(assignment.group(1)::equals)) {
+      return List.of(assignment.group(1));
+    }
+    return names(OWN, line)
+        .filter(
+            name ->
+                !Pattern.compile("\\b" + name + "(=| in )[^;]*\\b" + name + "\\b")
+                    .matcher(line)
+                    .find())
+        .toList();
   }
 
   private static Stream<String> readIn(String line) {
