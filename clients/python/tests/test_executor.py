@@ -82,7 +82,7 @@ def store(path, data):
     path.write_bytes(data)
 
 if __name__ == "__main__":
-    pool = squall.Executor()
+    pool = squall.Executor(python=sys.executable)
     for size in (10, 100_000, 11, 100_001):
         pool.submit(store, pathlib.Path(sys.argv[1], str(size)), os.urandom(size))
     pool.submit(int, "unread")
