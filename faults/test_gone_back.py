@@ -247,8 +247,9 @@ class GoneBackTest(FaultTest):
         until(lambda: cluster.call("b", "/healthz").status == 200, 60, "b and c serve")
 
         refused = cluster.squall("submit", "--array", "1-5000", "--", "true", check=False)
-        self.assertIn("gone back in time", refused.stderr)
-        self.assertIn("gone back in time", cluster.squall("status", sweep, check=False).stderr)
+        self.assertEqual(refused.returncode, 3, refused.stderr)
+        self.assertEqual(cluster.squall("status", sweep, check=False).returncode, 3)
+        self.assertIn("which was acknowledged", cluster.servers["b"].log + cluster.servers["c"].log)
 
     def test_a_single_server_on_an_old_disk_is_found_out_by_a_command_that_waits(self) -> None:
         cluster = self.cluster("a")

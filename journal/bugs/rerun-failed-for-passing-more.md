@@ -6,7 +6,7 @@ suites-9. Found by a model that tested real test suites.
 
 **Cause.** Past 2 KiB of names, a digest stood for the first cases that ran, and the new one shifted them.
 
-**Fix.** Failures past the names' room are kept as hashes, up to about 500. Past that, a second digest covers the skipped cases too, and the rerun may skip only those that were skipped.
+**Fix.** Failures past the names' room are kept as hashes, for 125 to 500 of them. Past that, a second digest covers the skipped cases too, and the rerun may skip only those that were skipped.
 
 **Test.** `EarlierFailuresTest.afterManyFailuresARerunMayPassMoreButNotLess`.
 

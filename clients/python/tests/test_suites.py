@@ -31,4 +31,5 @@ class SuitesTest(unittest.TestCase):
             self.assertFalse(comparison.passed)
             self.assertEqual([it.name for it in comparison.new_failures], ["crc"])
             self.assertEqual(len(comparison.added), 2498)
-            self.assertTrue(client.compare(new, old).passed)
+            self.assertTrue(client.compare(new, old, by_job=True).passed)
+            self.assertEqual(len(client.compare(new, old).missing), 2498)

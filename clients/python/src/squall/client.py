@@ -321,14 +321,18 @@ class Client:
         match: Sequence[str] = (),
         cases: bool = False,
         by_name: bool = False,
+        by_job: bool = False,
     ) -> Comparison:
         """What differs between two sweeps that have ended, each with its reruns and waivers.
 
         A test is named by the columns of `match`, or by all that both have. With `cases`, each
-        case of such a job is a test. With `by_name`, cases go by their names alone.
+        case of such a job is a test, as it is if both sweeps have reports, unless `by_job`. With
+        `by_name`, cases go by their names alone.
         """
         columns = match.split(",") if isinstance(match, str) else list(match)
         request = {"old": old, "new": new, "match": columns, "cases": cases, "byName": by_name}
+        if by_job:
+            request["byJob"] = True
 
         def ask(token: str) -> Json:
             return self._post("/v1/query/compare", request | {"pageToken": token}, 4 * _SCAN_S)

@@ -37,6 +37,7 @@ export function comparisonPage(choices) {
     "Match on": textField("match", "all columns"),
     By: choiceField("by", {
       "": "cases if both have reports",
+      jobs: "jobs",
       cases: "cases",
       name: "cases, by name alone",
     }),
@@ -91,6 +92,7 @@ async function compare(choices) {
     match: match.split(/\s*,\s*/).filter(Boolean),
     cases: by === "cases",
     byName: by === "name",
+    byJob: by === "jobs",
     pageSize: PAGE,
     pageToken: page,
   });

@@ -66,6 +66,13 @@ final class CompareCommand extends ClientCommand {
   private boolean byName;
 
   @Option(
+      names = "--by-job",
+      description =
+          "Compare jobs though they have reports, as when cases change their names with each run."
+              + " An old failure then hides its job's new ones.")
+  private boolean byJob;
+
+  @Option(
       names = "--limit",
       paramLabel = "N",
       description = "Tests to show of each list (default: 20). JSON has all.")
@@ -132,6 +139,7 @@ final class CompareCommand extends ClientCommand {
         .addAllMatch(match)
         .setCases(cases)
         .setByName(byName)
+        .setByJob(byJob)
         .setPageSize(json.wanted() ? PAGE : limit)
         .build();
   }

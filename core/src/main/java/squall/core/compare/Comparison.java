@@ -81,7 +81,8 @@ public final class Comparison {
     Tests.requireEnded(old, request.getOld());
     Tests.requireEnded(now, request.getNew());
     boolean asked = request.getCases() || request.getByName();
-    byCase = asked || (hasReports(older) && hasReports(newer));
+    checkArgument(!asked || !request.getByJob(), "Compare by job or by case, not both.");
+    byCase = asked || (!request.getByJob() && hasReports(older) && hasReports(newer));
     Sorter sorter;
     try {
       sorter = sort(old, now, mostTests, beside);

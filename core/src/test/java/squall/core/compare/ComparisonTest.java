@@ -152,6 +152,9 @@ class ComparisonTest {
 
     assertThat(changes(50))
         .containsExactly("new_failures tb passed>failed", "still_failing ta failed>failed");
+
+    request.setByJob(true);
+    assertThat(changes(50)).containsExactly("still_failing t failed>failed");
   }
 
   @Test

@@ -2,6 +2,7 @@ package squall.worker.process;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -59,7 +61,7 @@ final class JobReports {
   /** Before the command starts. */
   void onFolder(squall.api.Files files) throws IOException {
     if (areUnread()) {
-      watch = new ReportWatch(site.lease, site.output.secrets()::mask);
+      watch = new ReportWatch(site.lease, this::forAnyAttempt);
       madeMs = site.folder.madeMs();
       Map<Path, FileTime> times = new HashMap<>();
       for (squall.api.File file : files.getFilesList()) {
@@ -158,7 +160,7 @@ final class JobReports {
   }
 
   private Findings readAll(boolean optional) throws IOException {
-    CaseList cases = new CaseList(site.output.secrets()::mask);
+    CaseList cases = new CaseList(this::forAnyAttempt);
     files(optional).readInto(cases, site.folder.root(), site.folder.output());
     if (!requireNonNull(watch).inherited().equals(SavedFailures.getDefaultInstance())) {
       cases.addUnrepeated(unrepeated());
@@ -194,6 +196,15 @@ final class JobReports {
 
   private ReportFiles files(boolean optional) {
     return new ReportFiles(site.lease, site.folder.work(), this::isAsShipped, beganMs(), optional);
+  }
+
+  /** Without secrets, and without the folders that are this attempt's or this machine's. */
+  private String forAnyAttempt(String text) {
+    String plain = site.output.secrets().mask(text);
+    for (Path folder : Iterables.concat(List.of(site.folder.work()), site.visible)) {
+      plain = plain.replace(folder + "/", "");
+    }
+    return plain;
   }
 
   private boolean isAsShipped(LocalFile file) {

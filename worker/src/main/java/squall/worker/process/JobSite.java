@@ -21,7 +21,7 @@ final class JobSite {
   final Output output;
   final JobInputs inputs;
 
-  private final List<Path> visible;
+  final List<Path> visible;
   private final Map<String, String> variables;
   private final @Nullable Image image;
   private volatile boolean pastWorkersFiles;

@@ -28,9 +28,11 @@ import squall.api.SameCases;
  * this attempt could be meant.
  */
 final class CasePlaces {
-  /** Words that hold digits, with what joins them in a date, a version or a UUID. */
+  /** A UUID, a long number, or numbers that are no part of a word such as stm32f103. */
   private static final Pattern NUMBERS =
-      Pattern.compile("\\p{Alnum}*\\d\\p{Alnum}*+(?:[-_.:]\\p{Alnum}*\\d\\p{Alnum}*+){0,20}");
+      Pattern.compile(
+          "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|\\d{8,}+(?:[-_.:T]\\d++){0,9}"
+              + "|(?<!\\p{Alnum})\\d++(?:[-_.:T]\\d++){0,9}Z?(?!\\p{Alnum})");
 
   /** Fewer are a board's or a shard's number, and more a time or a process's ID. */
   private static final int DIGITS_THAT_CHANGE = 4;
@@ -58,6 +60,8 @@ final class CasePlaces {
   // For the scopes of stand-ins.
   private final SetMultimap<String, Report> reportsInScope = HashMultimap.create();
   private final Multiset<String> ranInScope = HashMultiset.create();
+  private final Multiset<String> skipsInScope = HashMultiset.create();
+  private final Multiset<String> unrunInScope = HashMultiset.create();
 
   CasePlaces(List<Found> all) {
     this.all = all;
@@ -67,13 +71,19 @@ final class CasePlaces {
     for (Found found : all) {
       reports.add(found.report);
       Optional<String> own = CaseNames.scope(found.one);
+      boolean skipped = found.one.getState() == CaseState.CASE_STATE_SKIPPED;
       own.ifPresent(scope -> reportsInScope.put(scope, found.report));
       if (own.isEmpty()) {
         names.add(found.name);
-        for (String scope : scopes.isEmpty() ? List.<String>of() : CaseNames.scopesOf(found.name)) {
-          if (scopes.contains(scope)) {
+      } else if (!skipped && found.origin.kind() == Origin.Kind.BEFORE_OTHERS) {
+        unrunInScope.add(own.get());
+      }
+      for (String scope : scopes.isEmpty() ? List.<String>of() : CaseNames.scopesOf(found.name)) {
+        if (scopes.contains(scope)) {
+          skipsInScope.add(scope, skipped ? 1 : 0);
+          if (own.isEmpty()) {
             reportsInScope.put(scope, found.report);
-            ranInScope.add(scope, found.one.getState() == CaseState.CASE_STATE_SKIPPED ? 0 : 1);
+            ranInScope.add(scope, skipped ? 0 : 1);
           }
         }
       }
@@ -91,7 +101,7 @@ final class CasePlaces {
   }
 
   /** Without what may change from run to run. */
-  static String steady(String text) {
+  private static String steady(String text) {
     return steady(text, DIGITS_THAT_CHANGE);
   }
 
@@ -110,9 +120,9 @@ final class CasePlaces {
       Optional<String> scope = CaseNames.scope(found.one);
       Case.Builder one = found.one.toBuilder();
       if (!found.origin.isPlaced()) {
-        int more = found.origin.kind() == Origin.Kind.BEFORE_OTHERS ? 1 : 0;
-        boolean failed = one.getState() == CaseState.CASE_STATE_FAILED;
-        one.setLeastInScope(failed ? ranInScope.count(scope.orElseThrow()) + more : 0);
+        if (one.getState() == CaseState.CASE_STATE_FAILED) {
+          count(one, scope.orElseThrow());
+        }
       } else if (scope.isPresent()) {
         // It shares the places of the cases that it stands for.
         one.addAllPlaces(places(found, "", 0, reportsInScope.get(scope.get()).size() == 1));
@@ -124,6 +134,14 @@ final class CasePlaces {
       cases.add(one.build());
     }
     return cases;
+  }
+
+  /** Each stand-in that ran nothing hides at least one case, but one may hide many. */
+  private void count(Case.Builder standIn, String scope) {
+    standIn.setLeastInScope(ranInScope.count(scope) + unrunInScope.count(scope));
+    if (scope.isEmpty() || unrunInScope.count(scope) > 1) {
+      standIn.setMostSkipped(skipsInScope.count(scope));
+    }
   }
 
   private List<Integer> places(Found found, String number, int namesakesBefore, boolean alone) {

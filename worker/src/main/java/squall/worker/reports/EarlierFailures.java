@@ -1,6 +1,9 @@
 package squall.worker.reports;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.CodedOutputStream;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import squall.api.Attempt;
 import squall.api.Case;
 import squall.api.CaseId;
@@ -46,6 +50,7 @@ final class EarlierFailures {
   private final List<Case> cases;
   private final SameCases<Integer> byId = new SameCases<>((first, _) -> first);
   private final SameCases<Integer> passesInScope = new SameCases<>(Integer::sum);
+  private final Multiset<String> skipsInScope = HashMultiset.create();
 
   EarlierFailures(Lease lease, List<Case> cases) {
     this.cases = cases;
@@ -72,34 +77,41 @@ final class EarlierFailures {
         owed.stream()
             .map(EarlierFailures::brief)
             .distinct()
-            .sorted(Comparator.comparing(it -> it.getLeastInScope() <= 1))
+            .sorted(Comparator.comparing(it -> it.getLeastInScope() <= 1 && !it.hasMostSkipped()))
             .toList();
-    FailedCases.Builder failed = FailedCases.newBuilder();
-    if (brief.size() > MOST_KEYS) {
-      return byDigests(brief, cases);
+    int each = Math.max(1, brief.stream().mapToInt(Case::getPlacesCount).max().orElse(0));
+    if (brief.size() * each > MOST_KEYS) {
+      return byDigests(brief, each, cases);
     }
-    int room = ROOM_BYTES - Integer.BYTES * brief.size();
+    FailedCases.Builder failed = FailedCases.newBuilder();
+    int room = ROOM_BYTES - Integer.BYTES * each * brief.size();
     for (Case one : brief) {
       boolean isName = !one.hasScope() && one.getPlacesCount() == 0;
       int bytes =
           isName
               ? CodedOutputStream.computeStringSize(FailedCases.NAMES_FIELD_NUMBER, one.getName())
               : CodedOutputStream.computeMessageSize(FailedCases.CASES_FIELD_NUMBER, one);
-      room -= bytes - Integer.BYTES;
-      var _ =
-          room < 0
-              ? failed.addKeys(key(one))
-              : isName ? failed.addNames(one.getName()) : failed.addCases(one);
-      room = Math.max(-ROOM_BYTES, room);
+      int more = bytes - Integer.BYTES * each;
+      if (more > room) {
+        failed.setKeysEach(each).addAllKeys(keys(one, each));
+      } else {
+        room -= more;
+        var _ = isName ? failed.addNames(one.getName()) : failed.addCases(one);
+      }
     }
     return failed.getNamesCount() == brief.size()
         ? failed.build()
         : withRan(failed, ran(cases)).setWhole(true).build();
   }
 
-  private static FailedCases byDigests(List<Case> owed, List<Case> cases) {
+  private static FailedCases byDigests(List<Case> owed, int each, List<Case> cases) {
     List<Integer> scopes =
-        owed.stream().filter(Case::hasScope).map(EarlierFailures::key).distinct().toList();
+        owed.stream()
+            .filter(Case::hasScope)
+            .map(it -> keys(it, each))
+            .distinct()
+            .flatMap(List::stream)
+            .toList();
     List<String> listed = listed(cases);
     FailedCases.Builder failed =
         FailedCases.newBuilder()
@@ -108,7 +120,7 @@ final class EarlierFailures {
     if (scopes.size() > MOST_KEYS) {
       withRan(failed, listed);
     } else {
-      withRan(failed, ran(cases)).addAllKeys(scopes);
+      withRan(failed, ran(cases)).setKeysEach(each).addAllKeys(scopes);
     }
     cases.stream()
         .filter(EarlierFailures::isSkipped)
@@ -132,10 +144,12 @@ final class EarlierFailures {
       if (stems.contains(CaseNames.stem(one.getName()))) {
         byId.add(CaseId.of(one), i);
       }
-      if (!isSkipped(one)) {
-        CaseNames.scopesOf(one.getName()).stream()
-            .filter(scopes::contains)
-            .forEach(scope -> passesInScope.add(CaseId.of(scope, one.getPlacesList()), 1));
+      for (String scope : Iterables.filter(CaseNames.scopesOf(one.getName()), scopes::contains)) {
+        if (isSkipped(one)) {
+          skipsInScope.add(scope);
+        } else {
+          passesInScope.add(CaseId.of(scope, one.getPlacesList()), 1);
+        }
       }
     }
   }
@@ -145,10 +159,7 @@ final class EarlierFailures {
       Optional<Integer> same = byId.find(CaseId.of(owed));
       boolean cleared =
           CaseNames.scope(owed)
-              .map(
-                  scope ->
-                      passesInScope.find(CaseId.of(scope, owed.getPlacesList())).orElse(0)
-                          >= Math.max(1, owed.getLeastInScope()))
+              .map(scope -> fills(scope, owed))
               .orElse(same.isPresent() && !isSkipped(cases.get(same.get())));
       same.filter(it -> cleared != isSkipped(cases.get(it))).ifPresent(repeated::set);
       if (!cleared) {
@@ -165,6 +176,12 @@ final class EarlierFailures {
     } else if (passed.isEmpty() || !meetsRest) {
       problem = "it did not pass all that ran in %s, whose failure stands".formatted(run);
     }
+  }
+
+  private boolean fills(String scope, Case owed) {
+    int passes = passesInScope.find(CaseId.of(scope, owed.getPlacesList())).orElse(0);
+    return passes >= Math.max(1, owed.getLeastInScope())
+        && (!owed.hasMostSkipped() || skipsInScope.count(scope) <= owed.getMostSkipped());
   }
 
   private boolean meetsKeys(FailedCases failed) {
@@ -185,7 +202,8 @@ final class EarlierFailures {
       }
       keys.stream().filter(wanted::contains).forEach(met::add);
     }
-    return met.size() == wanted.size();
+    return Lists.partition(failed.getKeysList(), Math.max(1, failed.getKeysEach())).stream()
+        .allMatch(any -> any.stream().anyMatch(met::contains));
   }
 
   /** It may run cases that were skipped, wherever they lie among the rest. */
@@ -216,13 +234,19 @@ final class EarlierFailures {
             .addAllPlaces(one.getPlacesList())
             .setLeastInScope(one.getLeastInScope());
     CaseNames.scope(one).ifPresent(brief::setScope);
+    if (one.hasMostSkipped()) {
+      brief.setMostSkipped(one.getMostSkipped());
+    }
     return brief.build();
   }
 
-  /** With room for one place, it is the one that is likeliest to last. */
-  private static int key(Case owed) {
-    int place = Iterables.getLast(owed.getPlacesList(), 0);
-    return owed.hasScope() ? keyOfScope(owed.getScope(), place) : key(owed.getName(), place);
+  /** One for each of its places, and the last again if it has fewer. */
+  private static List<Integer> keys(Case owed, int count) {
+    List<Integer> places = owed.getPlacesCount() == 0 ? List.of(0) : owed.getPlacesList();
+    return IntStream.range(0, count)
+        .mapToObj(i -> places.get(Math.min(i, places.size() - 1)))
+        .map(it -> owed.hasScope() ? keyOfScope(owed.getScope(), it) : key(owed.getName(), it))
+        .toList();
   }
 
   private static int key(String name, int place) {

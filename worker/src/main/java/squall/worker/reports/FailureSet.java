@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.CodedOutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import squall.api.Case;
 import squall.api.CaseNames;
@@ -22,6 +23,12 @@ final class FailureSet {
 
   /** The same for a report that had not ended. */
   private static final String UNFINISHED = "(unfinished)";
+
+  private static final String UNSCOPED = "(unscoped)";
+
+  /** What a report's name has until it is whole. */
+  private static final Pattern DRAFT =
+      Pattern.compile("(?:\\.(?:part|partial|tmp|temp|new|draft)|~)(?=$|\\.\\w+$)");
 
   /** A path with so many is named by the time, and the next attempt's will differ in them. */
   private static final int DIGITS_OF_TIME = 8;
@@ -60,6 +67,15 @@ final class FailureSet {
     put(inAnyReport ? key & NAME_BITS : key, failed);
   }
 
+  /** For a stand-in of which nothing tells the cases. Only {@link #removeUnscoped} clears it. */
+  void addUnscoped(Case failed, String report) {
+    put(key(UNSCOPED, report), failed);
+  }
+
+  void removeUnscoped(String report) {
+    remove(UNSCOPED, report);
+  }
+
   /** It stands until the job writes that report again. */
   void addUnfinished(Case report, String path) {
     put(keyOfUnfinished(path), report);
@@ -70,7 +86,7 @@ final class FailureSet {
   }
 
   private static long keyOfUnfinished(String path) {
-    return key(UNFINISHED, CasePlaces.steady(path, DIGITS_OF_TIME));
+    return key(UNFINISHED, CasePlaces.steady(DRAFT.matcher(path).replaceAll(""), DIGITS_OF_TIME));
   }
 
   private static String idOfScope(String scope) {

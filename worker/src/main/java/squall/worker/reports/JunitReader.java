@@ -44,6 +44,9 @@ public final class JunitReader {
 
   private String lastFailed = "";
 
+  /** As for {@link StandIns#inAnyFormat}. */
+  private boolean isLate;
+
   private JunitReader(Meter input, String source, CaseSink cases) throws XMLStreamException {
     XMLInputFactory parsers = XMLInputFactory.newDefaultFactory();
     parsers.setProperty(XMLInputFactory.SUPPORT_DTD, false);
@@ -119,14 +122,14 @@ public final class JunitReader {
   private void failSuite(Members suite, Case.Builder outside) {
     failures++;
     boolean isScope = suite.inScope || (!suite.any && !GENERIC_SUITES.contains(suite.name));
-    outside.setName(suite.name.isBlank() ? "(suite)" : CasePlaces.steady(suite.name));
-    boolean isLate = suite.any || suite.name.equals(ENVIRONMENT);
+    outside.setName(suite.name.isBlank() ? "(suite)" : untimed(suite.name));
+    boolean isAfter = suite.any || suite.name.equals(ENVIRONMENT);
     cases.add(
         StandIns.mark(outside, isScope ? suite.name : ""),
         Origin.of(
             suite.inScope
                 ? Origin.Kind.QUALIFIED
-                : isLate ? Origin.Kind.AFTER_OTHERS : Origin.Kind.BEFORE_OTHERS));
+                : isAfter ? Origin.Kind.AFTER_OTHERS : Origin.Kind.BEFORE_OTHERS));
   }
 
   private void readCase(List<String> suites, Members members) throws XMLStreamException {
@@ -173,7 +176,10 @@ public final class JunitReader {
     boolean repeated = found.getName().equals(lastFailed);
     lastFailed = failed ? found.getName() : "";
     Origin origin = origin(className, suites);
-    cases.add(found, StandIns.inJunit(found, className, ownName, fromPython, repeated, origin));
+    Origin known = StandIns.inJunit(found, className, ownName, fromPython, repeated, origin);
+    cases.add(
+        found, found.hasScope() ? known : StandIns.inAnyFormat(found, "", ownName, isLate, origin));
+    isLate = false;
   }
 
   /** GoogleTest lists a suite's own set-up so, and pytest the test in which it gave up. */
@@ -192,11 +198,10 @@ public final class JunitReader {
     if (className.isEmpty() || className.equals("test")) {
       return new Origin(Origin.Kind.LOCAL, "/" + String.join("/", suites), "");
     }
-    String own = CasePlaces.steady(className);
     return new Origin(
         Origin.Kind.QUALIFIED,
         suites.stream()
-            .filter(it -> !it.equals(own) && !GENERIC_SUITES.contains(it))
+            .filter(it -> !it.equals(className) && !GENERIC_SUITES.contains(it))
             .collect(Collectors.joining("/")),
         "");
   }
@@ -205,8 +210,11 @@ public final class JunitReader {
   private static List<String> with(List<String> outer, String suite) {
     String name = suite.startsWith("/") ? suite.substring(suite.lastIndexOf('/') + 1) : suite;
     String brief = name.substring(0, Math.min(name.length(), SUITE_CHARS));
-    String steady = CasePlaces.steady(brief.replaceFirst("-\\d{14}$", ""));
-    return Stream.concat(outer.stream(), Stream.of(steady)).toList();
+    return Stream.concat(outer.stream(), Stream.of(untimed(brief))).toList();
+  }
+
+  private static String untimed(String suite) {
+    return suite.replaceFirst("-\\d{14}$", "");
   }
 
   /** CTest fails a test that it could not start, but writes it as skipped. */
@@ -268,7 +276,9 @@ public final class JunitReader {
 
   private int next() throws XMLStreamException {
     input.bytes = 0;
-    return xml.next();
+    int event = xml.next();
+    isLate |= event == XMLStreamConstants.COMMENT && StandIns.tellsOfLateError(xml.getText());
+    return event;
   }
 
   private String attribute(String name) {

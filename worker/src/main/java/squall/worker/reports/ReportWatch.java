@@ -220,6 +220,9 @@ public final class ReportWatch {
       String id = texts.uniqueName(id(name, origin));
       if (found.getState() != CaseState.CASE_STATE_SKIPPED && !found.hasScope()) {
         earlier.removeScopesOf(name, report);
+        if (!resumes) {
+          earlier.removeUnscoped(report);
+        }
         // A resumed program may count from 1 again. Only the same plan shows that it began anew.
         if (!resumes || !origin.plans().contains(Origin.NO_PLAN)) {
           earlier.remove(id, report);
@@ -241,8 +244,12 @@ public final class ReportWatch {
     void keep(FailureSet set, Case.Builder found, String id, Origin origin) {
       String message = texts.line(found.getMessage(), CaseTexts.MESSAGE_CHARS);
       Case kept = texts.withScope(found).setMessage(message).clearDetail().build();
-      // unittest may write its stand-ins to a report of their own.
-      set.add(kept, id, report, !origin.isPlaced() && !kept.getScope().isEmpty());
+      if (!origin.isPlaced() && kept.getScope().isEmpty()) {
+        set.addUnscoped(kept, report);
+      } else {
+        // unittest may write its stand-ins to a report of their own.
+        set.add(kept, id, report, !origin.isPlaced());
+      }
     }
 
     @Override

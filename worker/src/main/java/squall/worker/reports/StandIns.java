@@ -23,7 +23,11 @@ final class StandIns {
       Pattern.compile("teardown_file failed|teardown_suite|.*\"after (?:all|each)\" hook.*");
 
   /** Node lists a file that it could not run, by its path in the job's folder. */
-  private static final Pattern FILE_OF_NODE = Pattern.compile("/(?:.*/)?([^/]+\\.[cm]?[jt]s)");
+  private static final Pattern FILE_OF_NODE = Pattern.compile("/.*\\.[cm]?[jt]s");
+
+  /** Of Test::More. */
+  private static final Pattern EMPTY_SUBTEST =
+      Pattern.compile("(.*)No tests run for subtest \"(.+)\"");
 
   private StandIns() {}
 
@@ -61,19 +65,36 @@ final class StandIns {
     } else {
       CaseNames.classOfFixture(found.getName()).ifPresent(scope -> mark(found, scope));
     }
-    return found.hasScope() ? origin : inAnyFormat(found, ownName, origin);
+    return origin;
   }
 
-  static Origin inAnyFormat(Case.Builder found, String ownName, Origin origin) {
+  /**
+   * The same for names that may come in TAP too.
+   *
+   * @param program the one that prove is running, or ""
+   * @param isLate node has just told of an error that came after a file's tests
+   */
+  static Origin inAnyFormat(
+      Case.Builder found, String program, String ownName, boolean isLate, Origin origin) {
     if (found.getState() != CaseState.CASE_STATE_FAILED) {
       return origin;
     }
-    Matcher file = FILE_OF_NODE.matcher(ownName);
-    if (file.matches()) {
-      return unplaced(found.setName(file.group(1)), "", true);
+    Matcher empty = EMPTY_SUBTEST.matcher(found.getName());
+    if (empty.matches()) {
+      mark(found, empty.group(1) + empty.group(2));
+      return origin;
     }
-    boolean isSetUp = SET_UP.matcher(ownName).matches();
-    return isSetUp || TEARDOWN.matcher(ownName).matches() ? unplaced(found, "", isSetUp) : origin;
+    boolean isFile = FILE_OF_NODE.matcher(ownName).matches();
+    boolean isSetUp = (isFile && !isLate) || SET_UP.matcher(ownName).matches();
+    if (!isFile && !isSetUp && !TEARDOWN.matcher(ownName).matches()) {
+      return origin;
+    }
+    Origin unplaced = unplaced(found, program, isSetUp);
+    return program.isEmpty() ? unplaced : origin;
+  }
+
+  static boolean tellsOfLateError(String comment) {
+    return comment.contains("generated asynchronous activity after the test ended");
   }
 
   static Case.Builder mark(Case.Builder found, String scope) {

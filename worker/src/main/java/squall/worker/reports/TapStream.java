@@ -30,6 +30,13 @@ final class TapStream {
   private static final Pattern TIME =
       Pattern.compile(" # (?:timeout after \\d+s|time=[\\d.]+m?s|in \\d+ m?s)$");
   private static final Pattern TIME_OF_BATS = Pattern.compile(" in \\d+ms$");
+
+  /** Test::More's isa_ok names its check by what it found. */
+  private static final Pattern FOUND_BY_ISA =
+      Pattern.compile(
+          "^(?:undef|(?:An object of class|A reference of type|The class \\(or class-like\\))"
+              + " '[^']*') isa ");
+
   private static final String ANNOUNCEMENT = "# Subtest: ";
 
   private record Brace(Point parent, boolean toDo) {}
@@ -51,6 +58,10 @@ final class TapStream {
 
   private Level openLevel = top;
   private boolean anyFailed;
+
+  /** As for {@link StandIns#inAnyFormat}. */
+  private boolean isLate;
+
   private String fault = "";
 
   /** Of the YAML block that it is in, or 0. */
@@ -103,6 +114,10 @@ final class TapStream {
       fault = "says '" + text + "'";
       cases.onBrokenOff(program, text);
     } else if (text.startsWith("#")) {
+      if (StandIns.tellsOfLateError(text)) {
+        flush();
+        isLate = true;
+      }
       describe(text.substring(1).strip());
     }
   }
@@ -182,6 +197,8 @@ final class TapStream {
       numbers.set(Math.min(number, MOST_POINTS));
     }
     String name = name(directed ? rest.substring(0, directive.start()) : rest, point.group(3));
+    // A case at the top keeps its name, as exports of 0.4.0 have it.
+    name = level == top ? name : FOUND_BY_ISA.matcher(name).replaceFirst("isa ");
     Case.Builder found = Case.newBuilder().setName(name.isEmpty() ? "" + number : name);
     Point parent = new Point(found, name.isEmpty() ? level.plan() : "");
     boolean failed = !ok || children.stream().anyMatch(it -> it.is(CaseState.CASE_STATE_FAILED));
@@ -241,13 +258,14 @@ final class TapStream {
   private void give(Point point) {
     anyFailed |= point.is(CaseState.CASE_STATE_FAILED);
     giveTo(cases::add, point);
+    isLate = false;
   }
 
   private void giveTo(BiConsumer<Case.Builder, Origin> sink, Point point) {
     String name = point.found().getName();
     Case.Builder found = point.found().clone().setName(prefix + name);
     Origin origin = new Origin(Origin.Kind.LOCAL, "", point.plans());
-    sink.accept(found, StandIns.inAnyFormat(found, name, origin));
+    sink.accept(found, StandIns.inAnyFormat(found, program, name, isLate, origin));
   }
 
   /** Tells of the failed subtests whose parents have not ended. They stay held. */

@@ -134,6 +134,13 @@ class ReportsTest extends Bench {
   }
 
   @Test
+  void aNameLeavesOutTheJobsFolder() throws Exception {
+    AttemptResult end = run(job("tap:-", "echo 1..1; echo ok - $SQUALL_JOB_DIR/test/helper.js"));
+
+    assertThat(end.stored().getReport().getCases(0).getName()).isEqualTo("test/helper.js");
+  }
+
+  @Test
   void secretsAreMaskedInCases() throws Exception {
     Lease.Builder lease = job("tap:r", "printf \"1..1\\nnot ok $LICENCE\\n# $LICENCE\\n\" > r");
     lease.getSpecBuilder().addSecrets("LICENCE");

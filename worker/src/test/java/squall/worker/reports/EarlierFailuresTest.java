@@ -52,6 +52,12 @@ class EarlierFailuresTest {
           a.tap=1..1;not ok 1 b # timeout after 4s | a.tap=1..1;ok 1 c | a.tap=1..1;ok 1 b
           a.tap=1..2;not ok 1 - /w/1/f.test.js;ok 2 - c | a.tap=1..1;ok 1 - c | a.tap=1..2;ok 1 - b;ok 2 - c
           a.tap=a.t .. ;No subtests run;Files=1, Tests=0, 0 | a.tap=b.t .. ok;Files=1, Tests=1, 0;Result: PASS | a.tap=a.t .. ;1..1;ok 1 x;ok;Files=1, Tests=1, 0;Result: PASS
+          a.tap=1..2;not ok 1 setup_file failed;not ok 2 setup_file failed | a.tap=1..3;ok 1 a;ok 2 b;ok 3 c # skip | a.tap=1..2;ok 1 a;ok 2 c
+          a.tap=1..2;ok 1 - a;# Error: generated asynchronous activity after the test ended;not ok 2 - /w/f.js | a.tap=1..1;ok 1 - a # SKIP | a.tap=1..1;ok 1 - a
+          a.tap=1..1;    not ok 1 - undef isa 'B';not ok 1 - s | a.tap=1..1;    ok 1 - x;ok 1 - s | a.tap=1..1;    ok 1 - An object of class 'B' isa 'B';ok 1 - s
+          a.tap=1..1;not ok 1 - No tests run for subtest "s" | a.tap=1..1;ok 1 - t | a.tap=1..1;    ok 1 - x;ok 1 - s
+          stm32f103.tap=1..1;not ok r & b.tap=1..1;ok r | nrf52840.tap=1..1;ok r & b.tap=1..1;ok r | stm32f103.tap=1..1;ok r
+          a.xml=[baud 9600;-test/r;] | a.xml=[baud 4800;+test/r;] | a.xml=[baud 9600;+test/r;]
           a.xml=[spi;-test/r;];[usb;+test/r;] | a.xml=[can;+test/r;];[usb;+test/r;] | a.xml=[spi;+test/r;]
           a.xml=-C/r & b.xml=+C/r | b.xml=+C/r & c.xml=+C/r | a.xml=+C/r
           a.xml=-C/r & b.xml=+C/s | a.xml=+C/s | a.xml=+C/s & b.xml=+C/r
@@ -98,6 +104,21 @@ class EarlierFailuresTest {
     }
     String skipsOne = passes.replace("+C/block" + (count - 1), "~C/block" + (count - 1));
     assertThat(run("a.xml=+C/a;+C/b;" + skipsOne, failed)).matches(CaseReports::fails);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"80, a, a", "80, a-1700, a-1800", "400, a, a"})
+  void afterManyFailuresARerunMayGetFurther(int count, String first, String then)
+      throws IOException {
+    String many =
+        IntStream.range(0, count)
+            .mapToObj(i -> "@ - block" + i)
+            .collect(joining(";", "", ";1.." + count));
+    FailedCases failed = run(first + ".tap=" + many.replace("@", "not ok"), null).getFailedCases();
+    String passes = many.replace("@", "ok");
+
+    assertThat(run(then + ".tap=" + passes + " & b.tap=" + passes, failed))
+        .matches(it -> !CaseReports.fails(it));
   }
 
   @Test

@@ -164,6 +164,7 @@ class ReportWatchTest {
     "a.tap, 1..1;ok 1;, b.tap, 0",
     "a.xml, <testsuite/>, b.tap, 0",
     "a.tap, 1..2;ok 1;, a.tap, 0",
+    "a.part.tap, 1..2;ok 1;, a.tap, 0",
     "a-1700000000.tap, 1..2;ok 1;, a-1700000090.tap, 0"
   })
   void aReportThatWasCutShortMustBeWrittenAgain(String name, String text, String next, int standing)
@@ -216,6 +217,24 @@ class ReportWatchTest {
     var shown = watch.forRelease(watch.atSave(write("a.tap", text))).orElseThrow();
     lease.setEpoch(2).addAttemptsBuilder().setEpoch(1).setFailedCases(shown);
     resume();
+  }
+
+  @Test
+  void aFailedSetUpOfUnknownCasesIsClearedByNoOtherCase() throws IOException {
+    save("a.tap", "1..1\nnot ok 1 setup_file failed\n");
+    resume();
+
+    assertThat(end("a.tap", "1..1\nok 1 other\n").getKeysCount()).isOne();
+  }
+
+  @Test
+  void underProveItStandsUntilItsProgramRunsAgain() throws IOException {
+    String passed = "%s.bats .. \n1..1\nok 1 adc\nok\nFiles=1, Tests=1, 0 secs\n";
+    save("all.tap", "a.bats .. \n1..1\nnot ok 1 setup_file failed\nFailed 1/1 subtests\n");
+    resume();
+
+    assertThat(save("all.tap", passed.formatted("b"))).containsExactly("a.bats: setup_file failed");
+    assertThat(save("all.tap", passed.formatted("a"))).isEmpty();
   }
 
   @Test
