@@ -11,3 +11,5 @@ overload-4, found by a model that tested overload.
 **Cost.** It needs entries of format 10, so a sweep that 0.4.0 accepted keeps its large header. A call that names such a sweep reads all its pages once.
 
 **Test.** `ProductsTest`.
+
+**The first fix stalled filters** (store-fixes-6, found by a model that tried to break it). `results --where` on a product of 75,000 by 20 never answered, since each window of the scan put the product together again. A partition now keeps the last two that it has put together, while the heap has room.

@@ -1,5 +1,7 @@
 package squall.core.state;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -21,6 +23,10 @@ public final class Products {
   private final Store store;
   private final ApplyContext now;
   private final PageCache cache;
+
+  /** A scan asks for each of its windows, in a sweep and in its rerun. */
+  private final Cache<Long, BatchHeader> wholes =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(2).softValues().build();
 
   Products(Store store, ApplyContext now, PageCache cache) {
     this.store = store;
@@ -52,10 +58,14 @@ public final class Products {
 
   /** A sweep's header with its product, wherever that is kept. */
   public BatchHeader whole(Batch sweep) {
-    SweepDefinition light = sweep.header().getSweep();
-    if (light.getAxisSizesCount() == 0) {
+    if (sweep.header().getSweep().getAxisSizesCount() == 0) {
       return sweep.header();
     }
+    return wholes.asMap().computeIfAbsent(sweep.id, _ -> putTogether(sweep));
+  }
+
+  private BatchHeader putTogether(Batch sweep) {
+    SweepDefinition light = sweep.header().getSweep();
     SweepDefinition.Builder whole = light.toBuilder().clearAxisSizes();
     for (int axis = 0; axis < light.getAxisSizesCount(); axis++) {
       Axis.Builder values = whole.addProductBuilder().setName(light.getColumns(axis));
@@ -87,6 +97,7 @@ public final class Products {
   public void delete(Batch sweep) {
     int axes = sweep.header().getSweep().getAxisSizesCount();
     if (axes > 0) {
+      wholes.invalidate(sweep.id);
       store.deleteRange(TableKeys.axisPage(sweep.id, 0, 0), TableKeys.axisPage(sweep.id, axes, 0));
     }
   }

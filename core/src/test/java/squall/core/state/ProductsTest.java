@@ -54,6 +54,20 @@ class ProductsTest {
     assertThat(store.bytesRead - before).isLessThan(500_000);
   }
 
+  @Test
+  void aLongProductIsNotPutTogetherForEachWhoAsks() {
+    shard.fidgets = false;
+    long id = shard.submit(TestPartition.sweep(spec(), product(axis("test", 1_000))));
+    var whole = PartsQuery.newBuilder().addBatches(id).setHeader(true).setProduct(true);
+    shard.query(Query.newBuilder().setParts(whole));
+    byte[] page = TableKeys.axisPage(id, 0, 0);
+    List.of(shard.steady, shard.restless).forEach(replica -> replica.store.delete(page));
+
+    var header = shard.query(Query.newBuilder().setParts(whole)).getParts(0).getHeader();
+
+    assertThat(header.getSweep().getProduct(0).getValuesCount()).isEqualTo(1_000);
+  }
+
   private static SweepDefinition.Builder product(Axis... axes) {
     SweepDefinition.Builder sweep = SweepDefinition.newBuilder().setTotal(1);
     for (Axis axis : axes) {
