@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from driver.processes import SQUALL
 from driver.waiting import until
 
 from faults.verdicts import KnownIssue
@@ -20,6 +21,35 @@ class ConfinedTest(WorkerTest):
         job = self.script(f"cat {self.one.home}/admin.token || true")
 
         self.assertIn("No such file", self.output(job))
+
+    def test_a_cluster_that_is_made_in_a_project_hides_only_its_own_files(self) -> None:
+        project = self.host.new_folder("project")
+        (project / "suite.txt").write_text("the suite")
+        self.worker(env=self.found_in(project))
+
+        job = self.script(f"cd {project}; cat suite.txt admin.token x/server.toml 2>&- || true")
+
+        self.assertEqual("the suite", self.output(job))
+
+    @KnownIssue("worker-starts-before-its-cluster", "'' != ")
+    def test_a_running_job_reads_no_cluster_that_is_made_later(self) -> None:
+        later = self.host.new_path("later")
+        self.worker(env={"HOME": str(self.host.folder)})
+        job = self.script(f"touch $T/started; await made; cat {later}/admin.token 2>&- || true")
+        self.await_file("started")
+
+        self.found_in(later)
+        (self.host.folder / "made").touch()
+
+        self.assertEqual("", self.output(job))
+
+    def found_in(self, folder: Path) -> dict[str, str]:
+        """Returns the variables of the user who did."""
+        home = {"HOME": str(self.host.folder)}
+        self.host.run(
+            SQUALL, "cluster", "init", "--dir", folder, "--server=x=127.0.0.1:9", env=home
+        )
+        return home
 
     def test_no_successor_of_a_token_in_a_folder_of_its_own_can_be_read(self) -> None:
         self.assertEqual("", self.read_successor(self.host.new_folder("keys")))

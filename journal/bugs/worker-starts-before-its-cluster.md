@@ -13,3 +13,7 @@ runner-8, found by a model that tested the worker.
 **Cost.** One listing of that folder for each process, and a mount for each of the user's clusters.
 
 **Test.** `test_a_worker_that_starts_before_the_servers_hides_their_folder`.
+
+**The first fix passed a suite falsely** (store-fixes-4, found by a model that tried to break it). After `cluster init --dir .` in a project, for a cluster that never ran there, jobs found the whole project empty, and a suite that globs its tests passed. Of such a folder only the cluster's own files are now hidden. `test_a_cluster_that_is_made_in_a_project_hides_only_its_own_files` shows it.
+
+**Open** (store-fixes-5, by the same model). A job that is already running can read a cluster that is made after it began. A cover could be added in its namespace, but only after the event. `test_a_running_job_reads_no_cluster_that_is_made_later` is expected to fail.

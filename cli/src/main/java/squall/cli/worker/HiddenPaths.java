@@ -32,9 +32,15 @@ final class HiddenPaths {
   /** Other tokens, the authority's certificate, and what Kubernetes keeps in a secret's volume. */
   private static final Pattern BESIDE_A_TOKEN = Pattern.compile(".*\\.token|ca\\.pem|\\.\\..*");
 
+  private static final Pattern OF_A_CLUSTER =
+      Pattern.compile("cluster\\.toml|(admin|worker)\\.token|ca(-\\w+)?\\.(key|pem)|servers\\.pem");
+
   private static final int LONGEST_SERVER_COMMAND = 32 << 10;
 
   private final Set<Path> paths = new LinkedHashSet<>();
+
+  /** Folders that may be those of clusters which the worker was not pointed to. */
+  private final Set<Path> others = new LinkedHashSet<>();
 
   private final ClusterNotes notes;
   private final Set<Path> tokenFiles = new LinkedHashSet<>();
@@ -64,17 +70,37 @@ final class HiddenPaths {
       found.addIfClusterFolder(tokenFile.toRealPath().resolveSibling(""));
     }
     for (Path config : configsOfRunningServers()) {
-      found.addIfClusterFolder(config.resolveSibling("").resolveSibling(""));
+      found.others.add(config.toAbsolutePath().resolveSibling("").resolveSibling(""));
     }
     return found;
   }
 
   /** What a process that starts now must not see. Any thread may ask. */
   synchronized List<Path> now() {
-    notes.read().stream().filter(it -> !paths.contains(it)).forEach(this::addIfClusterFolder);
+    others.removeIf(Files::notExists);
+    others.addAll(notes.read());
+    Stream<Path> ofOthers =
+        others.stream().filter(HiddenPaths::isClusterFolder).flatMap(HiddenPaths::secretsIn);
     Stream<Path> tokenFolders =
         tokenFiles.stream().filter(HiddenPaths::hasOwnFolder).map(it -> it.resolveSibling(""));
-    return Stream.concat(paths.stream(), tokenFolders).toList();
+    return Stream.of(paths.stream(), tokenFolders, ofOthers).flatMap(some -> some).toList();
+  }
+
+  /** A job must not find a project empty because a cluster was made in it. `up` warns of that. */
+  private static Stream<Path> secretsIn(Path cluster) {
+    try (Stream<Path> listing = Files.list(cluster)) {
+      List<Path> all = listing.toList();
+      List<Path> own = all.stream().filter(HiddenPaths::isOfACluster).toList();
+      boolean whole = own.size() == all.size() || Files.exists(cluster.resolve("cluster.json"));
+      return whole ? Stream.of(cluster) : own.stream();
+    } catch (IOException | UncheckedIOException _) {
+      return Stream.empty(); // It has gone, or is closed to the worker and so to its jobs.
+    }
+  }
+
+  private static boolean isOfACluster(Path entry) {
+    return OF_A_CLUSTER.matcher(String.valueOf(entry.getFileName())).matches()
+        || Files.exists(entry.resolve("server.toml"));
   }
 
   /**
@@ -108,17 +134,21 @@ final class HiddenPaths {
   }
 
   private void addIfClusterFolder(Path folder) {
+    if (isClusterFolder(folder)) {
+      paths.add(folder.toAbsolutePath());
+    }
+  }
+
+  private static boolean isClusterFolder(Path folder) {
     try {
       // A stranger's file in /tmp must not hide that from all jobs.
       UserPrincipal owner = Files.getOwner(folder.resolve("cluster.toml"), NOFOLLOW_LINKS);
       boolean ours = owner.getName().equals(System.getProperty("user.name"));
-      if ((ours || owner.equals(Files.getOwner(folder)))
+      return (ours || owner.equals(Files.getOwner(folder)))
           && Stream.of("admin.token", "worker.token")
-              .anyMatch(name -> Files.exists(folder.resolve(name)))) {
-        paths.add(folder.toAbsolutePath());
-      }
+              .anyMatch(name -> Files.exists(folder.resolve(name)));
     } catch (IOException _) {
-      // It is no cluster's, or is closed to the worker and so to its jobs.
+      return false; // It is no cluster's, or is closed to the worker and so to its jobs.
     }
   }
 
