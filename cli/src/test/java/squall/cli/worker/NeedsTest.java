@@ -58,7 +58,7 @@ class NeedsTest extends OnACluster {
   void noTwoJobsHoldOneDeviceOrMoreThanAPoolsSize() throws IOException {
     yard.worker("w", "--slots", "6", "--resource", "gpu=a,b,c");
     String script =
-        "mkdir $DIR/$SQUALL_RESOURCE_GPU && ls -d $DIR/? | wc -l && sleep 0.3 && rmdir"
+        "mkdir $DIR/$SQUALL_RESOURCE_GPU && set -- $DIR/? && echo $# && sleep 0.3 && rmdir"
             + " $DIR/$SQUALL_RESOURCE_GPU";
     String sweep = yard.submit(script, "--array=1-8", "--use=gpu=1", "--pool=seats");
     yard.awaitMachines(1);
