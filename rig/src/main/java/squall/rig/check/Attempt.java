@@ -24,6 +24,9 @@ final class Attempt {
   /** Its machine was paused or cut off at some time. */
   boolean disturbed;
 
+  /** It ran nothing. */
+  boolean records;
+
   long resumedSequence = UNKNOWN;
   int resumedDigest;
   int resumedWriter;

@@ -44,9 +44,10 @@ final class CheckpointRules {
     withheld.add(new Withheld(job, save.getWriterEpoch(), save.getSequence(), save.getDigest()));
   }
 
-  /** Any checkpoint that a later epoch has had accepted voids it, even one of a lower sequence. */
+  /** Only the holder that records its failure may bring it in. Any later run voids it. */
   private boolean resumedWithheld(Attempt run, Attempt between) {
-    return between.savedSequence == 0
+    return between.records
+        && between.savedSequence == 0
         && between.resumedWriter <= run.resumedWriter
         && withheld.contains(
             new Withheld(run.job.id, run.resumedWriter, run.resumedSequence, run.resumedDigest));

@@ -83,6 +83,7 @@ final class JobRules {
     attempt.slots = grant.getSlots();
     attempt.runMs = grant.getRunMs();
     attempt.restartMs = grant.getRestartMs();
+    attempt.records = grant.getRecords();
     checkpoints.resumed(attempt, grant.getResume());
     holders.start(attempt);
     if (waited) {

@@ -106,6 +106,7 @@ public final class WorkerTap {
       return;
     }
     held.put(new LeaseId(lease.getJobId(), lease.getEpoch()), new Held());
+    grant.setRecords(lease.hasProvisional());
     if (lease.hasCheckpoint()) {
       var from = lease.getCheckpoint();
       grant.setResume(Evidence.savePoint(lease.getJobId(), from.getSequence(), from.getData()));

@@ -139,12 +139,21 @@ class CheckerTest {
     void onlyTheSaveThatAFailureWithheldMayTakeEffectLate() {
       Holder failed = story.grant("j", 1, 0);
       failed.failWithholding(1).accepted();
-      story.after(40).grant("j", 2, 1);
+      story.after(40).grantToRecord("j", 2, 1);
       story.after(40).grant("j", 3, 2, failed.checkpoint(1));
       catchUp();
       assertThat(checker.violations()).isEmpty();
       story.after(40).grant("j", 4, 1, failed.checkpoint(2));
       breaks(2, "Checkpoint 2 of epoch 1 was saved after");
+    }
+
+    @Test
+    void aWithheldSaveTakesEffectAfterALaterRunBegan() {
+      Holder failed = story.grant("j", 1, 0);
+      failed.failWithholding(1).accepted();
+      story.after(40).grant("j", 2, 1);
+      story.after(40).grant("j", 3, 2, failed.checkpoint(1));
+      breaks(2, "Checkpoint 1 of epoch 1 was saved after");
     }
 
     @Test

@@ -154,10 +154,19 @@ public final class Story {
   public Holder grant(String job, int epoch, int machine, Checkpoint... resume) {
     Lease.Builder lease = Lease.newBuilder().setJobId(job).setEpoch(epoch);
     List.of(resume).forEach(lease::setCheckpoint);
+    return grant(lease, machine);
+  }
+
+  public Holder grantToRecord(String job, int epoch, int machine) {
+    Lease.Builder lease = Lease.newBuilder().setJobId(job).setEpoch(epoch);
+    return grant(lease.setProvisional(CompleteRequest.newBuilder().setExitCode(1)), machine);
+  }
+
+  private Holder grant(Lease.Builder lease, int machine) {
     WorkerTap tap =
         taps.computeIfAbsent(machine, it -> new WorkerTap(it, this::describe, events::add));
     tap.received(ServerMessage.newBuilder().addLeases(lease).build(), nowMs);
-    return new Holder(tap, job, epoch);
+    return new Holder(tap, lease.getJobId(), lease.getEpoch());
   }
 
   public void read(Job job) {

@@ -24,7 +24,10 @@ public final class Descriptor implements AutoCloseable {
   private static final int O_NOFOLLOW = Libc.IS_ARM ? 0x8000 : 0x20000;
   private static final int RLIMIT_NOFILE = 7;
   private static final int F_SETFL = 4;
+  private static final int F_SETOWN = 8;
   private static final int F_SETSIG = 10;
+  private static final int F_NOTIFY = 1026;
+  private static final int DN_CREATE_MULTISHOT = 0x80000004;
   private static final int F_SETLEASE = 1024;
   private static final int F_RDLCK = 0;
   private static final int LOCK_EX_NB = 2 | 4;
@@ -164,6 +167,18 @@ public final class Descriptor implements AutoCloseable {
     }
     // NFS and SMB give the same answer whenever their server has not delegated the file.
     return errno != Libc.EAGAIN || Disk.isShared(Path.of(link));
+  }
+
+  /**
+   * Until this folder is closed, has the kernel stop a process whenever a name appears in it,
+   * before the call that made the name returns. A kernel that cannot does nothing.
+   */
+  public void stopAtNewNames(int pid) {
+    // With no owner, the signal would come to us.
+    if (Libc.FCNTL.call(number, F_SETOWN, pid) == 0
+        && Libc.FCNTL.call(number, F_SETSIG, Signal.STOP.number()) == 0) {
+      Libc.FCNTL.call(number, F_NOTIFY, DN_CREATE_MULTISHOT);
+    }
   }
 
   /** Returns the error, or 0. */

@@ -325,6 +325,14 @@ final class SaveChannel
   public void onSignalling() {
     requireNonNull(file).catchUp();
     file.awaitAnswer(site.spec.getSaveTimeMs() == 0);
+    if (site.spec.getSaveTimeMs() == 0) {
+      requireNonNull(request).pauseAtSaves(site.folder.exchange());
+    }
+  }
+
+  @Override
+  public void onSaverPaused() {
+    requireNonNull(file).catchUp();
   }
 
   /** Those above a saver that ignored its signal run on, since they pass on its failure. */

@@ -1,7 +1,10 @@
 package squall.worker.process;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.Processes;
@@ -31,6 +34,9 @@ final class SaveRequest {
     /** The signal is about to be sent. */
     void onSignalling();
 
+    /** The saver stands still, and may just have saved. */
+    void onSaverPaused();
+
     void onSaverEnded();
 
     void onSaveTimeOver();
@@ -42,6 +48,7 @@ final class SaveRequest {
   private final ProcessTree tree;
   private final Listener listener;
   private List<Descriptor> pipes = List.of();
+  private @Nullable Descriptor watchedFolder;
   private boolean sent;
   private boolean overdue;
   private boolean withdrawn;
@@ -59,6 +66,24 @@ final class SaveRequest {
     sendOnceStopped(saveMs, loop.nowMs() + STOP_MS);
   }
 
+  /** Keeps the saver from replacing a save in that folder before the listener has read it. */
+  void pauseAtSaves(Path folder) {
+    try {
+      watchedFolder = Descriptor.open(folder);
+      watchedFolder.stopAtNewNames(saver.pid());
+    } catch (IOException _) {
+      // A second save is then found out, and costs the first.
+    }
+  }
+
+  private void endPauses() {
+    if (watchedFolder != null) {
+      watchedFolder.close();
+      watchedFolder = null;
+      Signal.CONT.sendTo(saver.pid());
+    }
+  }
+
   boolean isSent() {
     return sent;
   }
@@ -72,6 +97,7 @@ final class SaveRequest {
   }
 
   void letJobRunOn() {
+    endPauses();
     pipes.forEach(Descriptor::close);
     saver.ancestors().reversed().forEach(Signal.CONT::sendTo);
   }
@@ -79,6 +105,7 @@ final class SaveRequest {
   /** The listener hears no more. */
   void withdraw() {
     withdrawn = true;
+    endPauses();
     pipes.forEach(Descriptor::close);
   }
 
@@ -147,6 +174,10 @@ final class SaveRequest {
     if (hasSaverEnded()) {
       listener.onSaverEnded();
       return;
+    }
+    if (watchedFolder != null && Processes.isStopped(saver.pid())) {
+      listener.onSaverPaused();
+      Signal.CONT.sendTo(saver.pid());
     }
     if (!overdue && loop.nowMs() >= untilMs) {
       overdue = true;

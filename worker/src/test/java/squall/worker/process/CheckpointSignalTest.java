@@ -129,7 +129,7 @@ class CheckpointSignalTest extends Bench {
             echo $$ > $SQUALL_SAVER; trap 'echo heard >&2; finish' USR1
             echo ready >&2; while :; do sleep 0.02; done
             """);
-    Job job = ready("record() { save failed; }; " + suite, spec("USR1"));
+    Job job = ready("record() { save failed; }; " + suite, spec("USR1").setSaveTimeMs(60_000));
     job.run.askToSave();
     job.saying("heard");
     withRunnerHeld(() -> outside("touch go; until [ -e ended ]; do sleep 0.02; done; sleep 0.3"));
@@ -173,13 +173,38 @@ class CheckpointSignalTest extends Bench {
     assertThat(job.saves).containsExactly("periodic", "last");
   }
 
-  /** The runner is held, so that it finds the answer already replaced. */
+  /** The runner is held, and still finds the answer. */
+  @Test
+  void aSaverCannotReplaceItsAnswer() throws Throwable {
+    Files.writeString(
+        dir.resolve("twice"),
+        """
+        $| = 1; $SIG{USR1} = sub { $asked = 1; print "heard" }; print "ready";
+        for (qw(last wrong)) { open my $draft, ">", $_; print $draft $_ }
+        select(undef, undef, undef, 0.02) until $asked && -e "$ENV{DIR}/go";
+        rename $_, $ENV{SQUALL_CHECKPOINT} for qw(last wrong)
+        """);
+    Job job = ready("exec perl $DIR/twice", spec("USR1"));
+    job.run.askToSave();
+    job.saying("heard");
+
+    withRunnerHeld(
+        () ->
+            outside(
+                "touch go; until [ -e work/*/*/j-*/squall/checkpoint ]; do sleep 0.02; done; sleep"
+                    + " 0.2"));
+
+    job.end();
+    assertThat(job.saves).containsExactly("last");
+  }
+
+  /** Another process saves for the saver, and the runner finds the answer already replaced. */
   @ParameterizedTest
   @ValueSource(strings = {"$SQUALL_CHECKPOINT.new", "new", "$TMPDIR/new"})
   void aSaveAfterTheAnswerNeverCounts(String draft) throws Throwable {
     String save = "save() { printf $1 > %1$s; mv %1$s $SQUALL_CHECKPOINT; }; ".formatted(draft);
     String answer = "echo heard; " + AWAITS_GO + "; save last; save wrong; : > $DIR/ended";
-    Job job = ready(save + "trap '" + answer + "' USR1; sh $DIR/test & wait; wait", spec("USR1"));
+    Job job = ready(save + "trap '(" + answer + ")' USR1; sh $DIR/test & wait; wait", spec("USR1"));
     job.run.askToSave();
     job.saying("heard");
     withRunnerHeld(() -> outside("touch go; until [ -e ended ]; do sleep 0.02; done"));
