@@ -173,13 +173,11 @@ class ImagesTest(WorkerTest):
         self.output(job, "failed")
 
     def test_a_fetch_that_stalls_is_given_up(self) -> None:
-        layer = max(self.host.folder.glob("*registry*/**/blobs/**/data"), key=os.path.getsize)
         job = self.submit("--", "tool")
-        whole = layer.rename(layer.with_name("whole"))
-        os.mkfifo(layer)
+        os.kill(self.registry.process.pid, signal.SIGSTOP)
         self.keyed_worker()
         until(lambda: "No byte" in self.one.squall("explain", job).stdout, 150, "explain says why")
-        whole.replace(layer)
+        os.kill(self.registry.process.pid, signal.SIGCONT)
         self.keyed_worker()
         self.assertEqual(self.output(job), "tool of one\n")
 

@@ -299,7 +299,7 @@ final class Blame {
         endQuarantine("That work no longer passes elsewhere");
       }
     } else if (passes
-        && Math.min(failedInARow, firstRunsFailed) >= 2 * Evidence.ENOUGH
+        && failsEveryFirstRun()
         && stoodInARow >= Evidence.ENOUGH
         && 2L * found.getOthersInDoubt() < found.getOthers()
         && !runs(it -> it.kind.equals(kind) && hasRun(it, failure.outlastMs()))) {
@@ -539,7 +539,11 @@ final class Blame {
         || relapsesMayCome
         || severalMayCome
         || moreMayCome
-        || runs(failure::isVouchedForBy);
+        || (runs(failure::isVouchedForBy) && !failsEveryFirstRun());
+  }
+
+  private boolean failsEveryFirstRun() {
+    return Math.min(failedInARow, firstRunsFailed) >= 2 * Evidence.ENOUGH;
   }
 
   private boolean isRefuted() {
