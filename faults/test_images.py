@@ -1,6 +1,5 @@
 """Jobs in OCI images, from a real registry."""
 
-import os
 import shutil
 import signal
 import sys
@@ -174,10 +173,10 @@ class ImagesTest(WorkerTest):
 
     def test_a_fetch_that_stalls_is_given_up(self) -> None:
         job = self.submit("--", "tool")
-        os.kill(self.registry.process.pid, signal.SIGSTOP)
+        self.registry.process.send(signal.SIGSTOP)
         self.keyed_worker()
         until(lambda: "No byte" in self.one.squall("explain", job).stdout, 150, "explain says why")
-        os.kill(self.registry.process.pid, signal.SIGCONT)
+        self.registry.process.send(signal.SIGCONT)
         self.keyed_worker()
         self.assertEqual(self.output(job), "tool of one\n")
 
