@@ -15,7 +15,7 @@ from pathlib import Path
 
 from autoscaler.budget import Budget, default_file
 from autoscaler.cloud import Cloud, CloudError
-from autoscaler.cluster import GIVE_UP_AFTER_S, BudgetedApi, Cluster
+from autoscaler.cluster import GIVE_UP_AFTER_S, HASTY_CALL_S, BudgetedApi, Cluster
 from autoscaler.scaler import Scaler, Settings
 from squall import Client, DeniedError, InvalidError, NotFoundError, SquallError
 
@@ -122,7 +122,7 @@ def main() -> int:
     try:
         with (
             Client(give_up_after_s=GIVE_UP_AFTER_S) as client,
-            Client(give_up_after_s=min(GIVE_UP_AFTER_S, max(options.every, 2))) as hasty,
+            Client(give_up_after_s=min(GIVE_UP_AFTER_S, max(options.every, HASTY_CALL_S))) as hasty,
         ):
             scale(options, client, hasty)
     except (CloudError, SquallError, ValueError) as error:

@@ -11,6 +11,8 @@ Json = dict[str, Any]
 
 # The budget is not watched while a call waits for the cluster.
 GIVE_UP_AFTER_S = 15
+# The least time that a call gets, however often the autoscaler looks.
+HASTY_CALL_S = 2
 RETIRED_AT_ONCE = 10_000
 
 

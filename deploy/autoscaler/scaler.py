@@ -9,7 +9,7 @@ from squall import DeniedError, SquallError
 
 from .budget import Budget
 from .cloud import Cloud, CloudError
-from .cluster import Cluster, View
+from .cluster import HASTY_CALL_S, Cluster, View
 from .demand import Demand, Need
 from .machines import Machines
 from .steps import Steps
@@ -122,7 +122,8 @@ class Scaler:
     def _reserve_s(self) -> float:
         """The budget must last until the next look, and then while the machines are given back."""
         round_s = min(REMOVAL_ROUND_S, self._settings.max_machines / self._budget.removals_per_s)
-        return 3 * self._settings.every_s + round_s
+        every_s = self._settings.every_s
+        return every_s + 2 * max(every_s, HASTY_CALL_S) + round_s
 
     def _size(self, names: set[str]) -> int:
         size = self._cloud.size()

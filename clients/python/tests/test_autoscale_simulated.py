@@ -1,5 +1,6 @@
 """The autoscaler's decisions, on simulated time and with up to 40,000 machines."""
 
+import itertools
 import logging
 import math
 import os
@@ -281,15 +282,16 @@ class SimulatedTest(unittest.TestCase):
 
             return mock.Mock(call=call)
 
-        for limit_s in range(20, 120):
+        for limit_s, every_s in itertools.product(range(20, 120), (0.2, 1, 5)):
             world = self.busy_world(10)
             world.call_s, world.hours = 0, 0
             budget = Budget(10 * limit_s / HOUR)
-            api = BudgetedApi(gives_up(world, GIVE_UP_AFTER_S), gives_up(world, 5), budget)
-            settings = Settings(SLOTS, 10, every_s=5)
+            hasty = gives_up(world, max(every_s, 2))
+            api = BudgetedApi(gives_up(world, GIVE_UP_AFTER_S), hasty, budget)
+            settings = Settings(SLOTS, 10, every_s=every_s)
             Scaler(PretendCloud(world), Cluster(api, "spot"), settings, budget, world).run()
             self.assertEqual(world.size, 0)
-            self.assertLessEqual(world.hours, budget.limit_hours, limit_s)
+            self.assertLessEqual(world.hours, budget.limit_hours, (limit_s, every_s))
 
     def test_jobs_are_handed_back_though_the_machine_hours_are_already_spent(self) -> None:
         world = self.busy_world(10)
