@@ -1,7 +1,6 @@
 """Checks on what the store holds and gives to jobs, against what their commands wrote down."""
 
 import json
-import math
 from collections.abc import Iterator
 
 from audit.api import state_of
@@ -60,15 +59,6 @@ def resumes(build: Json) -> list[tuple[int, str, str]]:
     return [start for start in logged(build, "started") if start[2] != "0"]
 
 
-def _was_withheld(build: Json, digest: str, writer: int, reader: int) -> bool:
-    """Only a provisional failure's last save may be accepted after a later run has begun."""
-    attempts = {epoch_of(one): one for one in build["view"]["attempts"]}
-    last = [saved for epoch, saved, _ in logged(build, "saved") if epoch == writer][-1]
-    if digest != last or not attempts.get(writer, {}).get("failedInDoubt") or reader <= writer:
-        return False
-    return bool(build["accepted_ms"].get(digest, math.inf) > int(attempts[reader]["startedMs"]))
-
-
 def stored_resumption(history: History) -> Iterator[str]:
     """A run starts from a whole save of an earlier one, and none that was accepted is newer."""
     for build in builds(history):
@@ -78,11 +68,7 @@ def stored_resumption(history: History) -> Iterator[str]:
         for epoch, digest, _ in resumes(build):
             if digest not in saves or saves[digest][0] >= epoch:
                 yield f"epoch {epoch} resumed from no earlier save: {json.dumps(build)}"
+        accepted = [saves[one] for one in build["accepted"] if one in saves]
         for epoch, digest, _ in logged(build, "started"):
-            accepted = [
-                saves[one]
-                for one in build["accepted"]
-                if one in saves and not _was_withheld(build, one, saves[one][0], epoch)
-            ]
             if any(save[0] < epoch and save > saves.get(digest, (0, 0)) for save in accepted):
                 yield f"epoch {epoch} lacks an accepted save: {json.dumps(build)}"

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from audit.api import state_of
 from audit.check.fleet import logged
-from audit.check.history import History
+from audit.check.history import History, epoch_of
 from audit.record import Json
 
 
@@ -19,13 +19,24 @@ def resumed_from(test: Json) -> list[int]:
     return [int(saves) for _, saves in sorted(logged(test, "started").items())]
 
 
+def _unsaved_tries(test: Json) -> int:
+    """A failure stands though its machine goes before its large save is in the store.
+
+    The next holder then records it, and uses a retry, with no run of its own.
+    """
+    earlier, ran = test["view"]["attempts"][:-1], logged(test, "started")
+    said = sum("files were stored" in one.get("detail", "") for one in earlier)
+    recorded = sum(
+        one.get("outcome") == "OUTCOME_FAILED" and epoch_of(one) not in ran for one in earlier
+    )
+    return min(said, recorded) if test["large"] else 0
+
+
 def retry_saves(history: History) -> Iterator[str]:
     """Each retry has the last save of the try before, however many machines ran that try."""
     for test in tests(history, retried=True):
         needed, saves, view = int(test["sort"]), resumed_from(test), test["view"]
-        # A failure stands though its machine goes before its save is in the store.
-        unsaved = sum("files were stored" in one.get("detail", "") for one in view["attempts"][:-1])
-        due = test["retries"] - unsaved
+        due = test["retries"] - _unsaved_tries(test)
         # A lease that ends between a save and its verdict gives a try for free.
         free = sum(
             one.get("outcome") in ("OUTCOME_LOST", "OUTCOME_RELEASED") for one in view["attempts"]

@@ -5,7 +5,8 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from audit.check.history import History, Job
+from audit.api import state_of
+from audit.check.history import History, Job, epoch_of
 from audit.check.requests import queue_of
 from audit.load.integrators import PRIVATE
 from audit.record import Json
@@ -26,6 +27,17 @@ class Bill:
     most_s: float
 
 
+def _longest_s(job: Job, epoch: int) -> float:
+    """By the callers' own clock: from the call that may have begun it, to the sight of its end."""
+    granted = (call.start for call, lease in job.grants if epoch_of(lease) == epoch)
+    over = (
+        call.end
+        for call, view in job.views
+        if epoch_of(view) > epoch or (epoch_of(view) == epoch and state_of(view) != "running")
+    )
+    return min(over, default=math.inf) - min(granted, default=job.sent)
+
+
 def _charges(job: Job) -> Iterator[tuple[float, float]]:
     """The least and the most for each attempt."""
     attempts = job.views[-1][1].get("attempts", []) if job.views else []
@@ -36,7 +48,8 @@ def _charges(job: Job) -> Iterator[tuple[float, float]]:
         if "leastRunMs" in one:
             # Its end bears the time at which it was sent, and may have taken effect later.
             timed = int(one["leastRunMs"]) / 1000
-            least, most = max(0, timed - _STEPS_S), max(most, timed) + _STEPS_S
+            least = max(0, timed - _STEPS_S)
+            most = max(most, min(timed, _longest_s(job, epoch_of(one)))) + _STEPS_S
         yield least * job.slots, most * job.slots
 
 

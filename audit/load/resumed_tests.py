@@ -64,6 +64,7 @@ class Resumer(Outsider):
                 "resumed test",
                 sort=view["spec"]["env"]["SORT"],
                 retries=retries,
+                large=bool(self.padding and int(view.get("index", 0)) % 2),
                 view=view | {"spec": {}},
                 ledger=(self._ledger / view["id"]).read_text().splitlines(),
             )

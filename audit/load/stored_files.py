@@ -73,7 +73,6 @@ class Builder(Outsider):
         self._unfinished: set[str] = set()
         self._builds: dict[str, Json] = {}
         self._accepted: dict[str, set[str]] = defaultdict(set)
-        self._accepted_ms: dict[str, dict[str, int]] = defaultdict(dict)
 
     def step(self) -> None:
         while len(self._unfinished) < _MACHINES * _SLOTS + 2:
@@ -92,7 +91,6 @@ class Builder(Outsider):
                 view=view | {"spec": {}},
                 ledger=(self._ledger / job_id).read_text().splitlines(),
                 accepted=sorted(self._accepted[job_id]),
-                accepted_ms=self._accepted_ms[job_id],
                 **self._fetch(view.get("result", {})),
             )
         super().clear()
@@ -134,17 +132,15 @@ class Builder(Outsider):
             view = self.api.call(f"/v1/jobs/{job_id}").reply
             save = self.api.call(f"/v1/jobs/{job_id}/checkpoint").reply
             if "object" in save or save.get("data"):
-                self._note_accepted(job_id, save, view.get("checkpoint", {}))
+                self._note_accepted(job_id, save)
             if state_of(view) in FINAL:
                 self._unfinished.remove(job_id)
         time.sleep(0.2)
         return not self._unfinished
 
-    def _note_accepted(self, job_id: str, save: Json, shown: Json) -> None:
+    def _note_accepted(self, job_id: str, save: Json) -> None:
         digest = save.get("object", {}).get("sha256") or _digest(base64.b64decode(save["data"]))
         self._accepted[job_id].add(digest)
-        if shown.get("sequence") == save["sequence"]:
-            self._accepted_ms[job_id][digest] = int(shown["savedMs"])
 
     def _fetch(self, result: Json) -> Json:
         files, log = result.get("files", []), result.get("log", {}).get("name")

@@ -29,11 +29,10 @@ def build(
     return Story().census().note("build", **usual | facts)
 
 
-def second_run(accepted_ms: int) -> Story:
-    """It begins at 1,000 ms, without the last save of a failure that was in doubt."""
-    story = build("s1 1", accepted_ms={"s2": accepted_ms})
-    first, second = story.record.noted("build")[0].facts["view"]["attempts"]
-    first["failedInDoubt"], second["startedMs"] = True, 1000
+def second_run() -> Story:
+    """It begins without the last save of a failure that was in doubt."""
+    story = build("s1 1")
+    story.record.noted("build")[0].facts["view"]["attempts"][0]["failedInDoubt"] = True
     return story
 
 
@@ -54,7 +53,7 @@ PLANTED = {
     },
     "stored-resumption": {
         "an older save is given": build("s1 1"),
-        "a second run lacks an accepted save": second_run(900),
+        "a second run lacks an accepted save": second_run(),
         "no save is given": build("- 0"),
         "half a save is given": build("half 2", accepted=[]),
         "half a save is accepted": build(accepted=["half"]),
@@ -64,6 +63,5 @@ PLANTED = {
 LAWFUL = {
     "a build resumes and passes": build(),
     "a save that was not accepted is dropped": build("s1 1", accepted=["s1"]),
-    "a withheld save is accepted later": second_run(1100),
     "a failure lacks its files": build(code=1, result=_LACKING, sort="failing", fetched={}),
 }

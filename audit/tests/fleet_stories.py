@@ -32,7 +32,17 @@ def resumed(sort: str, *runs: tuple[int, int], retries: int = 0, **fields: objec
     view = ended(*(code for _, code in runs)) | fields
     ledger = [f"{epoch} started {saves}" for epoch, (saves, _) in enumerate(runs, 1)]
     story = Story().census()
-    return story.note("resumed test", sort=sort, retries=retries, view=view, ledger=ledger)
+    facts = {"sort": sort, "retries": retries, "large": False}
+    return story.note("resumed test", view=view, ledger=ledger, **facts)
+
+
+def unsaved(*, large: bool = True, second_ran: bool = False) -> Story:
+    """Its only retry lacks the save of a failure whose machine went, and so fails too."""
+    view = ended("lost", 1, 1)
+    view["attempts"][0]["detail"] = "lost before the job's files were stored"
+    ledger = [f"{epoch} started 0" for epoch in ((1, 2, 3) if second_ran else (1, 3))]
+    facts = {"sort": "1", "retries": 1, "large": large}
+    return Story().census().note("resumed test", view=view, ledger=ledger, **facts)
 
 
 PLANTED = {
@@ -42,6 +52,8 @@ PLANTED = {
         "an older save": resumed("3", (0, 1), (1, 1), (0, 1), (1, 1), retries=1),
         "no run passed": resumed("2", (0, 1), (1, 0), retries=1, flaky=True),
         "it is not marked flaky": resumed("1", (0, 1), (1, 0), retries=1),
+        "a small save is said to be unstored": unsaved(large=False),
+        "a lost run excuses a retry that it did not use": unsaved(second_ran=True),
         "a retry's pass is dropped": resumed("1", (0, 1), (1, 1), retries=1),
     },
     "saved-cases": {
@@ -73,6 +85,7 @@ PLANTED = {
 
 LAWFUL = {
     "two machines run one try": resumed("1", (0, 1), (0, 1), (1, 0), retries=1, flaky=True),
+    "a failure's large save never reached the store": unsaved(),
     "a repeated case passes": resumed("repeats", (1, 0)),
     "an answer is resumed from": suite("1 answered -PP", "2 started -PP", accepted=("1 -P\n",)),
     "a shutdown drops an answer": suite("1 answered -PP", "2 started -P", way="shutdown"),

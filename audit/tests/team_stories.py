@@ -56,6 +56,7 @@ PLANTED = {
         "time is charged twice": charged(12),
         "a queue is charged for one slot of two": charged(3, by="queue"),
         "a job is counted twice": charged(6, jobs=2),
+        "an untimed attempt outlasts its job": charged(1200, leastRunMs="600000"),
         "an untimed attempt is free": charged(0, leastRunMs="2000"),
     },
     "privacy": {
