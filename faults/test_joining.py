@@ -1,5 +1,6 @@
 """Blank machines become servers, and those that have left stay out."""
 
+import secrets
 import shutil
 import signal
 import sys
@@ -14,6 +15,7 @@ from faults.cluster import Cluster
 from faults.verdicts import KnownIssue
 
 QUICK = {"SQUALL_SERVER_REPLACE_AFTER": "4s"}
+RESERVE_MIB = 1536
 
 SUBMITTER = """
 import time, squall
@@ -150,6 +152,24 @@ class JoiningTest(FaultTest):
         becomes(cluster, "abd")
         self.host.run("mount", "-o", "remount,size=4g", disk)
         awaits_vacancy(short)
+
+    @KnownIssue("short-spare-keeps-a-vacancy", "the sound spare is admitted")
+    def test_a_spare_with_no_room_for_its_replicas_leaves_the_vacancy_to_another(self) -> None:
+        cluster = self.quick_cluster("ab")
+        for _ in range(128):
+            cluster.submit(
+                *({"command": ["echo", secrets.token_urlsafe(48 << 10)]} for _ in "1234")
+            )
+        token = cluster.join_token("--max-servers", 3)
+        disk = cluster.home / "c"
+        disk.mkdir()
+        self.host.run("mount", "-t", "tmpfs", "-o", f"size={RESERVE_MIB + 8}m", "tmpfs", disk)
+        cluster.join("c", token, env=QUICK)
+        until(lambda: cluster.listed() == "abc", 90, "the short spare is admitted")
+
+        awaits_vacancy(cluster.join("d", token, env=QUICK))
+
+        until(lambda: cluster.listed() == "abd", 20, "the sound spare is admitted")
 
     def test_a_blank_disk_at_a_dead_servers_address_takes_its_name(self) -> None:
         cluster = self.quick_cluster("abc", "--tls")

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from driver.processes import PROJECT
 
+from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 MOCK = "127.0.0.2"
@@ -69,6 +70,20 @@ class UserData(WorkerTest):
         self.assertIn("the-token", self.fetched_by_a_job("127.0.0.3"))
         Metadata.reclaimed.set()
         self.assertEqual(worker.wait(), 0, worker.log)
+
+    @KnownIssue("token-in-user-data", "the-token")
+    def test_a_job_cannot_read_it_after_a_flush_of_the_firewall(self) -> None:
+        if not shutil.which("nft") or not shutil.which("curl"):
+            self.skipTest("it needs nft and curl")
+        server = ThreadingHTTPServer((MOCK, 80), Metadata)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        load_rules(MOCK)
+        self.worker("--job-user=nobody")
+        self.assertTrue("Failed to connect" in self.fetched_by_a_job(MOCK))
+
+        self.host.run("nft", "flush", "ruleset")
+
+        self.assertNotIn("the-token", self.fetched_by_a_job(MOCK))
 
     def test_a_container_cannot_reach_it(self) -> None:
         if not shutil.which("nft"):

@@ -7,6 +7,7 @@ from pathlib import Path
 from driver.waiting import until
 
 from faults.cluster import Json
+from faults.verdicts import KnownIssue
 from faults.workers import IN_A_CONTAINER, WorkerTest
 
 PYTHON = "/usr/bin/python3"
@@ -123,6 +124,18 @@ class StorageTest(WorkerTest):
     def test_a_job_that_fills_the_disk_outside_its_folder_fails(self) -> None:
         job = self.script(f"head -c 50M /dev/zero > {self.small_tmp()}/image")
         self.assertIn("is full", self.output(job, "failed"))
+
+    @KnownIssue("some-jobs-never-end", "no verdict after seven")
+    def test_a_job_that_reserves_the_disk_outside_its_folder_fails(self) -> None:
+        folder = self.small_tmp()
+        job = self.script(f"for i in $(seq 999); do fallocate -l 64K {folder}/$i || exit; done")
+
+        def has_had_its_chances() -> bool:
+            view = self.one.job(job)
+            return "result" in view or len(view.get("attempts", [])) > 7
+
+        until(has_had_its_chances, 150, "it ends or goes on")
+        self.assertEqual(self.one.state(job), "failed", "it has no verdict after seven attempts")
 
     def test_a_job_under_which_another_program_filled_the_disk_waits_for_room(self) -> None:
         folder = self.small_tmp()

@@ -9,4 +9,7 @@ With two of three disks full for 20 s, a lease lasted 22.5 s outside the outage.
 
 **Test.** `DisksTest.theLeaseClockCountsUnderASecond…` failed in its three cases with two full disks. `itKeepsTimeBesideOneFullDisk` guards the other side. They replace the test that ran the seed, which passes.
 
-**Cost.** A field in the pulse, under peer protocol 5. Orphans come back later by as long as a majority's disks were full, as after any outage. Disks that are slow or hung still cost a lease up to a third, as the manual says.
+**Cost.** A field in the pulse, under peer protocol 5. Orphans come back later by as long as a majority's disks were full, as after any outage.
+
+**Open,** as inherited-55. Disks that are slow or hung still send pulses, and so cost a lease up to a third: after a hang of 20 s, 20.1 s of 30 were left. `DisksTest.anOutageByHungDisksTakesUnderASecondOffALease` is expected to fail.
+Leases of 5 s were also lost in the simulation, once calls waited up to 6 s for a processor at each step. With waits of up to 4 s, or syncs of up to 6 s, none was.

@@ -15,4 +15,6 @@ overload-1 and inherited-54, found by a model that tested overload. **Open.**
 
 So it may help, and does not mend it. The violations were probably requeues that the rig saw late, as its reads fail there (overload-2), but those runs did not keep their text. A clock that stands still could also make them true, and promise 5 comes first. So the rig must judge requeues soundly before this is tried again.
 
+**Test.** `LateRenewalsTest.aDeadServersWorkersKeepTheirLeasesWhileTheyWaitForHandshakes`, which is expected to fail. Its line of handshakes is a model of the real one.
+
 **Left to try.** Find where the core goes once callers are refused. Refuse at once, not after 5 s. Take first the workers whose leases are nearest their end. Lower the priority of the callers' threads.

@@ -1,10 +1,12 @@
 package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.platform.sim.Host.BootMemory;
 import squall.platform.sim.SimDisk;
@@ -223,6 +225,64 @@ class GoneBackTest {
 
     cluster.write(b, 1);
     assertThat(cluster.audits).allMatch(Audit::knowsOfLoss);
+  }
+
+  /** See journal/bugs/parted-disk-stops-the-majority.md. */
+  @Test
+  @Tag("known-issue")
+  void oneDiskOfAHistoryThatTookNoCommandStopsNoMajority() {
+    List<SimDisk.Backup> real = powerDownAndCopy();
+    start("a", "b", "c");
+    SimDisk.Backup rehearsed = powerDownAndCopy().get(1);
+    bootOn(real);
+    cluster.write(box("a"), 3);
+
+    box("b").losePower();
+    box("b").host.disk().restore(rehearsed);
+    forgetHistory();
+    start("b");
+
+    assertStillWaits("c");
+  }
+
+  /** See journal/bugs/latest-disks-do-not-end-the-wait.md. */
+  @Test
+  @Tag("known-issue")
+  void theLatestDisksEndTheWaitWithNoReboot() {
+    List<SimDisk.Backup> old = powerDownAndCopy();
+    start("a", "b", "c");
+    cluster.write(box("a"), 3);
+    List<CommitPosition> seen = box("a").node().seenPositions();
+    List<SimDisk.Backup> latest = powerDownAndCopy();
+    bootOn(old);
+    seen.forEach(box("a").node()::requirePosition);
+    assertWaits("a");
+
+    cluster.running().forEach(Box::kill);
+    bootOn(latest);
+
+    assertStillWaits("a");
+  }
+
+  private List<SimDisk.Backup> powerDownAndCopy() {
+    cluster.running().forEach(Box::losePower);
+    return cluster.boxes().stream().map(box -> box.host.disk().backup()).toList();
+  }
+
+  private void bootOn(List<SimDisk.Backup> disks) {
+    for (int i = 0; i < disks.size(); i++) {
+      cluster.boxes().get(i).host.disk().restore(disks.get(i));
+    }
+    forgetHistory();
+    start("a", "b", "c");
+  }
+
+  /** The failure of a known issue: that server should answer by now. */
+  private void assertStillWaits(String server) {
+    cluster.world.runFor(60_000);
+    Answer answer = cluster.query(box(server), 0);
+    assertThatThrownBy(() -> assertThat(answer).as("the read").isInstanceOf(Answer.Value.class))
+        .hasMessageContainingAll("the read", "gone back in time");
   }
 
   /** Returns what a caller saw meanwhile. */

@@ -1,12 +1,14 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +19,8 @@ import squall.api.JobState;
 import squall.api.Pool;
 import squall.api.Selector;
 import squall.api.SetPoolRequest;
+import squall.api.SetTeamRequest;
+import squall.api.Team;
 import squall.api.Verb;
 import squall.platform.sim.Host;
 import squall.simulation.client.Script;
@@ -207,6 +211,24 @@ final class PreemptionTest {
     submit(5, BRIEF, job -> job.setPriority(5).setPreempt(true).setPool("seats"));
 
     assertThat(victims()).hasSize(2);
+  }
+
+  /** See journal/bugs/no-preemption-at-a-teams-limit.md. */
+  @Test
+  @Tag("known-issue")
+  void aJobMakesWayThoughItsTeamIsAtItsLimit() {
+    workers.add(lab.worker(4));
+    SetTeamRequest team =
+        SetTeamRequest.newBuilder().setName("o").setQueuePrefix("other").setMaxSlots(4).build();
+    var _ = lab.sim.<Team>ask((front, caller) -> front.fleets().setTeam(team, caller)).value();
+    runSavers(4, 0, 1);
+
+    long ms =
+        msUntilStarted(
+            submit(1, BRIEF, job -> job.setQueue("other-urgent").setPriority(5).setPreempt(true)));
+
+    assertThatThrownBy(() -> assertThat(ms).as("its wait").isLessThan(SAVE_MS + 2_000))
+        .hasMessageContaining("its wait");
   }
 
   @Test

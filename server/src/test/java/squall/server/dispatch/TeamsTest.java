@@ -29,6 +29,7 @@ import squall.api.Team;
 import squall.api.Token;
 import squall.server.TestCluster;
 import squall.server.ToyFleet;
+import squall.server.ToyMachine;
 
 /** How teams share the fleet, and their limits. */
 class TeamsTest {
@@ -276,6 +277,31 @@ class TeamsTest {
     cluster.advance(20_000);
 
     assertThat(meanSlots("a-", 20_000, 8)).isGreaterThan(7);
+  }
+
+  /** See journal/bugs/wide-job-stops-its-team.md. */
+  @Test
+  @Tag("known-issue")
+  void aJobThatWaitsForABusyMachineDoesNotStopItsTeam() {
+    assertThat(narrowJobsPassedBesideAWaitingWideOne("unlimited", 0)).isEqualTo(8);
+
+    long passed = narrowJobsPassedBesideAWaitingWideOne("limited", 4);
+
+    assertThatThrownBy(() -> assertThat(passed).as("narrow jobs passed").isEqualTo(8))
+        .hasMessageContaining("narrow jobs passed");
+  }
+
+  private long narrowJobsPassedBesideAWaitingWideOne(String name, int limit) {
+    set(team(name).setMaxSlots(limit));
+    fleet.add(ToyMachine.hello(name + "-bench", 8).putLabels("bench", name));
+    fleet.submit(job("other", FOR_EVER_MS).setSlots(8).putRequire("bench", name), 1);
+    cluster.advance(2_000);
+    fleet.add(1, 8);
+    fleet.submit(job(name + "-wide", 100).setSlots(4).putRequire("bench", name), 1);
+    cluster.advance(3_000);
+    String narrow = fleet.sweep(job(name + "-narrow", 2_000), 8);
+    cluster.advance(60_000);
+    return fleet.status(narrow).getSucceeded();
   }
 
   @Test

@@ -1,10 +1,12 @@
 package squall.server.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.Credit;
 import squall.platform.Loop;
@@ -226,6 +228,35 @@ class CreditsTest {
     measure(20);
 
     assertThat(longestWaitMs(LIGHT)).isLessThan(3_000);
+  }
+
+  /** See journal/bugs/saves-wait-under-overload.md. */
+  @Test
+  @Tag("known-issue")
+  void noSaveWaitsOverSixSecondsInASpellOfHalfAMinute() {
+    add(10_000, LIGHT, 10_000, 5_000);
+    measure(20);
+    behind = true;
+    world.runFor(30_000);
+    behind = false;
+    world.runFor(60_000);
+
+    long ms = longestWaitMs(LIGHT);
+
+    assertThatThrownBy(() -> assertThat(ms).as("the longest wait").isLessThan(6_000))
+        .hasMessageContaining("the longest wait");
+  }
+
+  @Test
+  void noSaveWaitsOnAServerThatIsOnlyBusy() {
+    add(10_000, LIGHT, 10_000, 5_000);
+    add(20, "large", 100_000, 1_000);
+    measure(20);
+    queueing = true;
+    measure(120);
+
+    assertThat(longestWaitMs(LIGHT)).isZero();
+    assertThat(longestWaitMs("large")).isZero();
   }
 
   private void add(int count, String queue, int bytes, int everyMs) {

@@ -112,6 +112,21 @@ public final class SimWorker {
     spell(List.of(wire.out()), Mark.MARK_CUT_OFF, Mark.MARK_HEALED, forMs);
   }
 
+  /** A proxy holds back all that it sends from now on, and passes on one message after each gap. */
+  public void trickle(long gapMs) {
+    wire.out().shut();
+    leakEvery(gapMs);
+  }
+
+  private void leakEvery(long gapMs) {
+    stage.after(
+        gapMs,
+        () -> {
+          wire.out().leak();
+          leakEvery(gapMs);
+        });
+  }
+
   /** A reclaim warning. */
   public void warn() {
     scheduler.execute(() -> worker.leave(Duration.ZERO));

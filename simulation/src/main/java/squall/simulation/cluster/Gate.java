@@ -20,6 +20,13 @@ public final class Gate {
     shut++;
   }
 
+  /** Lets the oldest task that it holds slip through. */
+  public void leak() {
+    if (!held.isEmpty()) {
+      held.remove().run();
+    }
+  }
+
   /** Undoes one {@link #shut}. */
   public void open() {
     shut--;

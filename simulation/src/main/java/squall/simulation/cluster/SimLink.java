@@ -58,7 +58,7 @@ public final class SimLink implements ServerTransport {
     Connection connection = new Connection(listener);
     current = connection;
     openedAtMs.add(stage.nowMs());
-    connection.out.send(() -> connection.accept(url));
+    connection.out.send(() -> connection.arrive(url));
     return connection;
   }
 
@@ -113,6 +113,7 @@ public final class SimLink implements ServerTransport {
   private final class Connection implements Stream {
     final Pipe out = new Pipe(wire.out());
     private final Pipe back = new Pipe(wire.back());
+    private final Gate admission = new Gate();
     private final Listener listener;
     private @Nullable ServerProcess process;
     private @Nullable ServerEnd<ServerMessage> serverEnd;
@@ -123,13 +124,23 @@ public final class SimLink implements ServerTransport {
       this.listener = listener;
     }
 
-    void accept(String url) {
-      ServerProcess found =
-          servers.all().stream()
-              .filter(server -> urlOf(server).equals(url))
-              .findFirst()
-              .map(SimServer::process)
-              .orElse(null);
+    void arrive(String url) {
+      SimServer server =
+          servers.all().stream().filter(it -> urlOf(it).equals(url)).findFirst().orElse(null);
+      if (server == null) {
+        accept(null);
+        return;
+      }
+      admission.shut();
+      server.shakeHands(
+          () -> !closed,
+          () -> {
+            accept(server.process());
+            admission.open();
+          });
+    }
+
+    private void accept(@Nullable ServerProcess found) {
       if (found == null || !found.isListening()) {
         ended(Status.UNAVAILABLE.asRuntimeException());
         return;
@@ -152,7 +163,7 @@ public final class SimLink implements ServerTransport {
     public void send(WorkerMessage message) {
       renewals += message.hasRenewal() ? 1 : 0;
       tap.sent(message, stage.nowMs());
-      out.send(
+      toServer(
           () -> {
             if (process != null) {
               process.withFront(_ -> deliver(message));
@@ -165,7 +176,7 @@ public final class SimLink implements ServerTransport {
       if (!closed) {
         closed = true;
         tap.streamEnded();
-        out.send(
+        toServer(
             () -> {
               if (serverEnd != null) {
                 serverEnd.cancel();
@@ -189,6 +200,10 @@ public final class SimLink implements ServerTransport {
 
     private void ended(StatusRuntimeException how) {
       toWorker(() -> broken(how.getStatus()));
+    }
+
+    private void toServer(Runnable arrival) {
+      out.send(() -> admission.pass(arrival));
     }
 
     private void toWorker(Runnable news) {

@@ -2,8 +2,11 @@ package squall.simulation.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import squall.platform.KeyValueStore;
 import squall.platform.Platform;
@@ -28,6 +31,11 @@ public final class SimServer {
   private @Nullable ServerProcess last;
   private long downUntilMs;
   private boolean mayBeDamaged;
+  private final Deque<Handshake> line = new ArrayDeque<>();
+  private int handshakeMs;
+  private boolean isShakingHands;
+
+  private record Handshake(BooleanSupplier isAwaited, Runnable done) {}
 
   SimServer(Stage stage, NodeConfig config) {
     this.stage = stage;
@@ -89,6 +97,37 @@ public final class SimServer {
   /** Each loop waits up to this long for a processor. A fair scheduler favours the lightest. */
   public void starve(int waitMs) {
     host.setCrowding(loop -> LIGHT_LOOPS.contains(loop) ? waitMs / 10 : waitMs);
+  }
+
+  /** From now on new streams get in one at a time, and each takes this long. */
+  public void setHandshakeMs(int ms) {
+    handshakeMs = ms;
+  }
+
+  /** As in a real server's rush, the newest goes first, and one that was given up costs nothing. */
+  void shakeHands(BooleanSupplier isAwaited, Runnable done) {
+    if (handshakeMs == 0) {
+      done.run();
+      return;
+    }
+    line.push(new Handshake(isAwaited, done));
+    if (!isShakingHands) {
+      shakeNext();
+    }
+  }
+
+  private void shakeNext() {
+    line.removeIf(it -> !it.isAwaited.getAsBoolean());
+    Handshake next = line.poll();
+    isShakingHands = next != null;
+    if (next != null) {
+      stage.after(
+          handshakeMs,
+          () -> {
+            next.done.run();
+            shakeNext();
+          });
+    }
   }
 
   /** Cuts short the time for which it was to stay down. */

@@ -1,11 +1,17 @@
 package squall.server.host.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -162,6 +168,31 @@ class LastingOverloadTest {
     run(port, flood);
 
     assertThat(flood.madeWhileUnread / MEASURE_S).isGreaterThan(15_000);
+  }
+
+  /** See journal/bugs/unread-calls-get-no-refusal.md. */
+  @Test
+  @Tag("known-issue")
+  void eachReadOfAFloodIsAnsweredOrRefusedInTheStatedTime() {
+    SimulatedPort port = new SimulatedPort(1_000);
+    ClientConnection flood = port.connect();
+    Queue<Integer> inSocket = new ArrayDeque<>();
+    IntSummaryStatistics waitsMs = new IntSummaryStatistics();
+    AtomicInteger nowMs = new AtomicInteger();
+
+    for (; nowMs.get() < 1_000 * SETTLE_S; nowMs.incrementAndGet()) {
+      inSocket.addAll(Collections.nCopies(15, nowMs.get()));
+      for (int i = 0; i < 500 && !inSocket.isEmpty() && SimulatedPort.isRead(flood); i++) {
+        int sentMs = inSocket.remove();
+        Runnable ended = () -> waitsMs.accept(nowMs.get() - sentMs);
+        port.call(flood, port.read, ended, _ -> ended.run());
+      }
+      port.passOneMs();
+    }
+
+    assertThat(waitsMs.getCount()).isPositive();
+    assertThatThrownBy(() -> assertThat(waitsMs.getMax()).as("longest wait").isLessThan(1_000))
+        .hasMessageContaining("longest wait");
   }
 
   private static void run(SimulatedPort port, Crowd... crowds) {

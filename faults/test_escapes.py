@@ -1,0 +1,77 @@
+"""What a job, a worker's token or a removed server can still reach."""
+
+import ssl
+import sys
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from driver.processes import PROJECT
+from driver.waiting import eventually
+
+from faults.case import FaultTest
+from faults.cluster import ip, port
+from faults.verdicts import KnownIssue
+from faults.workers import WorkerTest
+
+SUBMITTER = "import squall; squall.Client().submit(squall.JobSpec(['true']))"
+
+
+class EscapeTest(WorkerTest):
+    @KnownIssue("process-outlives-its-job", "outlived its job")
+    def test_a_daemon_that_changes_its_limit_on_locks_ends_with_its_job(self) -> None:
+        self.worker()
+        beats = 'touch "$0/ready"; while sleep 0.1; do echo >> "$0/beats"; done'
+        daemon = f"""setsid bash -c 'ulimit -x 99; {beats}' "$T" > /dev/null 2>&1 &"""
+        self.output(self.script(f"({daemon}); await ready"))
+        self.output(self.script("true"))
+
+        before = self.host.lines("beats")
+        time.sleep(3)
+
+        self.assertEqual(len(self.host.lines("beats")), len(before), "it outlived its job")
+
+    @KnownIssue("any-worker-reports-any-job", "a stranger's result")
+    def test_only_the_machine_that_runs_a_job_can_report_its_result(self) -> None:
+        self.worker()
+        job = self.script('touch "$T/started"; await never; exit 1')
+        self.await_file("started")
+
+        result = {"epoch": 1, "exitCode": 0}
+        self.one.call("a", f"/v1/jobs/{job}/complete", result, token=self.one.worker_token)
+
+        self.assertEqual(self.one.state(job), "running", "a stranger's result counted")
+
+
+class RemovedServerTest(FaultTest):
+    def listen_as(self, folder: Path, server: str) -> list[bytes]:
+        """A mock with that server's certificate. The list gains all that callers send it."""
+        heard: list[bytes] = []
+
+        class Mock(BaseHTTPRequestHandler):
+            def handle(self) -> None:
+                while data := self.connection.recv(1 << 16):
+                    heard.append(data)
+
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        chain = "".join((folder / name).read_text() for name in ("server.pem", "ca.pem"))
+        context.load_cert_chain(self.host.write("chain.pem", chain), folder / "server.key")
+        mock = ThreadingHTTPServer((ip(server), port(server)), Mock)
+        mock.socket = context.wrap_socket(mock.socket, server_side=True)
+        threading.Thread(target=mock.serve_forever, daemon=True).start()
+        return heard
+
+    @KnownIssue("removed-server-is-trusted-by-clients", "was sent the token")
+    def test_a_client_gives_no_token_to_a_server_that_was_removed(self) -> None:
+        cluster = self.cluster("ab", "--tls", "--replicas", 1, "--partitions", 1)
+        cluster.squall("cluster", "remove", "b", "--wait", env=cluster.env(via="b"))
+        cluster.stop("b")
+        heard = self.listen_as(cluster.home / "b", "b")
+        env = {**cluster.env(via="b"), "PYTHONPATH": str(PROJECT / "clients/python/src")}
+
+        self.host.spawn(sys.executable, "-Pc", SUBMITTER, env=env, name="client")
+
+        secret, _, _pin = cluster.token.partition(".")
+        sent = eventually(lambda: secret.encode() in b"".join(heard), 60)
+        self.assertFalse(sent, "the removed server was sent the token")

@@ -1,0 +1,44 @@
+"""Wrong verdicts of which nothing that a worker or a server can see shows the cause."""
+
+from faults.verdicts import KnownIssue
+from faults.workers import WorkerTest
+
+
+class UnseenFaultTest(WorkerTest):
+    def verdict(self, job: str) -> str:
+        self.one.squall("wait", job, "--timeout", "90s", check=False)
+        self.assertIn(state := self.one.state(job), ("succeeded", "failed"))
+        return state
+
+    @KnownIssue("nothing-shows-the-fault", "'failed' != 'succeeded'")
+    def test_a_share_that_was_full_for_a_moment_fails_no_job(self) -> None:
+        share = self.host.new_folder("share")
+        self.host.run("mount", "-t", "tmpfs", "-o", "size=1m", "none", share)
+        self.host.run("fallocate", "-l", "1M", share / "ballast")
+        self.worker()
+        job = self.script(f"""
+            echo data > {share}/image; code=$?
+            touch "$T/written"; await freed; exit $code""")
+        self.await_file("written")
+        (share / "ballast").unlink()
+        (self.host.folder / "freed").touch()
+
+        self.assertEqual(self.verdict(job), "succeeded")
+
+    @KnownIssue("nothing-shows-the-fault", "'succeeded' != 'failed'")
+    def test_a_job_that_copies_an_old_report_does_not_pass(self) -> None:
+        old = self.host.write("old.xml", '<testsuite><testcase name="boot"/></testsuite>')
+        self.worker()
+        job = self.script(f"cp {old} report.xml", "--report", "junit:report.xml")
+
+        self.assertEqual(self.verdict(job), "failed")
+
+    @KnownIssue("nothing-shows-the-fault", "both have the board")
+    def test_a_lock_in_the_temporary_folder_keeps_two_jobs_from_one_board(self) -> None:
+        self.worker("--slots", 2)
+        self.script('mkdir "$TMPDIR/board.lock" && touch "$T/locked"; await never')
+        self.await_file("locked")
+
+        said = self.output(self.script('mkdir "$TMPDIR/board.lock" && echo mine; true'))
+
+        self.assertNotIn("mine", said, "both have the board")

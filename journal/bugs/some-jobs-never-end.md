@@ -1,0 +1,11 @@
+# Some jobs never get a verdict
+
+inherited-51. Found by a model that tried the known issues. **Open.**
+
+**How it shows.** A job fills the work disk outside its folder with `fallocate`, and fails. After 12 attempts it was still queued. By reading, so is one whose folder a cleaner takes in every run, one [behind 1,000 failing setups](fleet-6.md), and one [whose lease cannot be described](lead-undescribable-lease.md).
+
+**Cause.** A failure on a full disk counts only against a job that [wrote much of it](worker-12.md), and reserved space is not written.
+
+**Left to try.** Count the blocks that a job reserved. One bound on hand-backs of every cause would end it too, but would fail the sound job under which another program filled the disk. There was no time for it.
+
+**Test.** `test_worker_verdicts`: `test_a_job_that_reserves_the_disk_outside_its_folder_fails`, which is expected to fail. The other ways have none.
