@@ -14,6 +14,7 @@ import squall.api.Secrets;
 import squall.api.SetFleetRequest;
 import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
+import squall.api.SetStoreRequest;
 import squall.api.SetTeamRequest;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
@@ -92,6 +93,9 @@ public final class Keys {
     }
     if (request instanceof RevokeTokenRequest revoke && revoke.getKey().isEmpty()) {
       return (Q) revoke.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof SetStoreRequest store) {
+      return (Q) store.toBuilder().setKey(orRandom(store.getKey())).build();
     }
     if (request instanceof AddWebhookRequest add) {
       return (Q) add.toBuilder().setKey(orRandom(add.getKey())).build();

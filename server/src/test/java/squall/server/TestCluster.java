@@ -1,21 +1,27 @@
 package squall.server;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import squall.api.Token;
 import squall.core.model.Codecs;
+import squall.platform.Bucket;
 import squall.platform.sim.SimBucket;
 import squall.platform.sim.World;
 import squall.replication.Receipt;
@@ -44,6 +50,7 @@ public final class TestCluster {
   boolean directoryDown;
 
   private final Map<String, SimBucket> buckets = new HashMap<>();
+  private final Set<Integer> lackingStore = new HashSet<>();
   private final World world;
   private final List<Front> fronts;
   private Token token = Token.newBuilder().setName("tester").build();
@@ -85,7 +92,7 @@ public final class TestCluster {
                         configs.apply(servers.indexOf(server)),
                         new StoreAccess(
                             "test " + seed,
-                            location -> bucket(location.getUrl()),
+                            location -> open(location.getUrl(), servers.indexOf(server)),
                             this::reachStore,
                             new FixedPosition()),
                         (webhook, eventId, body) -> poster.post(webhook, eventId, body)))
@@ -122,6 +129,26 @@ public final class TestCluster {
 
   private void reachStore(Runnable request) {
     world.after(storeMs, request);
+  }
+
+  /** From now on, as if it had lost its mount. */
+  public void setLacksStore(int server) {
+    lackingStore.add(server);
+  }
+
+  private Bucket open(String url, int server) {
+    return Reflection.newProxy(
+        Bucket.class,
+        (_, method, arguments) -> {
+          if (lackingStore.contains(server) && method.getExceptionTypes().length > 0) {
+            throw new IOException("It is not mounted");
+          }
+          try {
+            return method.invoke(bucket(url), arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
+        });
   }
 
   /** What a store with this URL is. */

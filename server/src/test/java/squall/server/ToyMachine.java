@@ -2,6 +2,7 @@ package squall.server;
 
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,7 @@ public final class ToyMachine implements StreamObserver<ServerMessage> {
 
   public final Set<Lease> running = new LinkedHashSet<>();
   public final List<Lease> granted = new ArrayList<>();
+  public final Set<Order> orders = EnumSet.noneOf(Order.class);
 
   /** What it says of itself, besides its load. */
   public final WorkerStatus.Builder status = WorkerStatus.newBuilder();
@@ -95,6 +97,7 @@ public final class ToyMachine implements StreamObserver<ServerMessage> {
       loop.schedule(Long.parseLong(lease.getCommandList().getLast()), () -> complete(lease));
     }
     Order order = message.getOrder();
+    orders.add(order);
     if (order != Order.ORDER_UNSPECIFIED || message.getQuiet() || message.getLeasesCount() > 0) {
       closed = order == Order.ORDER_UNSPECIFIED ? closed : order != Order.ORDER_RESUME;
       boolean wasQuiet = quiet;

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import squall.api.ActReply;
 import squall.api.ActRequest;
 import squall.api.Done;
@@ -31,6 +32,7 @@ import squall.api.SubmitSweepRequest;
 import squall.api.UnpinRequest;
 import squall.api.Uploader;
 import squall.api.Verb;
+import squall.core.model.ObjectName;
 import squall.server.call.Calls;
 import squall.simulation.check.Check;
 import squall.simulation.check.ObjectRules;
@@ -74,6 +76,10 @@ final class FilesTrial {
   private final ObjectRules rules;
   private final List<Runnable> pins = new ArrayList<>();
   private final Set<String> merged = new TreeSet<>();
+
+  /** Every job is deleted in the end, and then no hold but a pin keeps its outputs. */
+  private final Set<String> deleted = new TreeSet<>();
+
   private int keys;
   private boolean storming = true;
 
@@ -254,6 +260,7 @@ final class FilesTrial {
   }
 
   private void delete(String sweep) {
+    rules.named().stream().filter(it -> it.contains(ObjectName.OUTPUTS)).forEach(deleted::add);
     ActRequest.Builder act = ActRequest.newBuilder().setKey(nextKey()).setVerb(Verb.VERB_DELETE);
     ActRequest request = act.setSelector(Selector.newBuilder().setId(sweep)).build();
     var _ = this.<ActReply>ask((front, caller) -> front.jobs().act(request, caller));
@@ -271,9 +278,14 @@ final class FilesTrial {
       UnpinRequest request = UnpinRequest.newBuilder().setId(pin.getId()).build();
       var _ = this.<Done>ask((front, caller) -> front.objects().unpin(request, caller));
     }
-    awaitCollected(() -> rules.garbage(rules.lastBranchMs()));
+    awaitCollected(
+        () ->
+            Stream.concat(
+                    deleted.stream().filter(stage.bucket()::has),
+                    rules.unclaimed(rules.garbage(rules.lastBranchMs())).stream())
+                .toList());
+    simulation.runFor(MARKED_MS);
     stage.bucket().age(BRANCH_HOLD);
-    stage.after(MARKED_MS, () -> stage.bucket().age(BRANCH_HOLD));
     awaitCollected(() -> rules.garbage(0));
   }
 

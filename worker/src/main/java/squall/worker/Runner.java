@@ -23,6 +23,11 @@ public interface Runner {
     return List.of();
   }
 
+  /** Whether it is to take no jobs that need the store, as it alone cannot reach that. */
+  default boolean lacksStore() {
+    return false;
+  }
+
   /** Keeps the jobs that start from now on out of a folder of the store. */
   default void hideStore(String folder) {}
 

@@ -66,6 +66,7 @@ public final class Worker {
   private boolean flushQueued;
   private boolean statusOverdue;
   private boolean gone;
+  private boolean lacksStore;
 
   /** Makes a worker that does nothing until it is started. */
   public Worker(
@@ -163,6 +164,7 @@ public final class Worker {
       leavesWhenMovable = false;
       obey(Order.ORDER_LEAVE);
     }
+    followStore();
     claims.startWaiting();
     claims.blame.setPlans(draining, departure.isAnnounced());
     if (!claims.isEmpty() || (claims.blame.pending() > 0 && !departure.isAnnounced())) {
@@ -184,6 +186,18 @@ public final class Worker {
       sendNews();
     }
     claims.blame.inquiries().clear();
+  }
+
+  /** A server learns what a worker can do only when it connects. */
+  private void followStore() {
+    if (runner.lacksStore() != lacksStore) {
+      lacksStore = !lacksStore;
+      observer.onNote(
+          lacksStore
+              ? "This machine cannot reach the store, so it takes no jobs that need it."
+              : "Taking jobs that need the store again.");
+      connection.move(connection.patienceMs());
+    }
   }
 
   private void sendNews() {
@@ -285,7 +299,8 @@ public final class Worker {
         .putAllLabels(settings.labels())
         .addAllSecrets(settings.secrets())
         .putAllResources(settings.resourceCounts())
-        .addAllAbilities(abilities)
+        .addAllAbilities(
+            abilities.stream().filter(it -> !lacksStore || it != Ability.ABILITY_FILES).toList())
         .setReconnect(connection.everHeard())
         .setVersion(Release.VERSION)
         .build();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import squall.api.Ability;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.Report;
@@ -19,6 +20,7 @@ final class FakeMachine implements Runner {
   final List<Copy> copies = new ArrayList<>();
   @Nullable Exit exit;
   boolean broken;
+  boolean lacksStore;
 
   /** Its jobs stand for processes, which a shutdown can reach. */
   boolean realProcesses;
@@ -54,6 +56,16 @@ final class FakeMachine implements Runner {
         new Worker(
             settings, process, cluster.linkFor(process, sessions::add), this, why -> exit = why);
     worker.start();
+  }
+
+  @Override
+  public List<Ability> abilities() {
+    return List.of(Ability.ABILITY_FILES);
+  }
+
+  @Override
+  public boolean lacksStore() {
+    return lacksStore;
   }
 
   FakeServers.Session session() {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Ability;
 import squall.api.CompleteRequest;
 import squall.api.Report;
 
@@ -27,6 +28,24 @@ class StoringTest {
   @BeforeEach
   void useRealProcesses() {
     machine.realProcesses = true;
+  }
+
+  @Test
+  void aMachineAsksForNoJobsWithFilesWhileItAloneLacksTheStore() {
+    for (boolean lacksStore : List.of(true, false)) {
+      machine.lacksStore = lacksStore;
+      time.advance(30_000);
+
+      assertThat(
+              machine
+                  .session()
+                  .received
+                  .getFirst()
+                  .getHello()
+                  .getAbilitiesList()
+                  .contains(Ability.ABILITY_FILES))
+          .isEqualTo(!lacksStore);
+    }
   }
 
   @ParameterizedTest

@@ -29,6 +29,9 @@ interface Address {
         : new HttpAddress(uri);
   }
 
+  /** Whether this machine gets as far as the store at all. It may block. */
+  boolean isReachable(boolean toWrite);
+
   /** Opens a stretch, which is not empty. Reading it throws {@link Absent} if it ends early. */
   InputStream get(long offset, long bytes) throws IOException;
 

@@ -58,7 +58,7 @@ public final class Downloads {
       transfer.persist(
           () -> {
             DownloadReply reply = addresses(List.of(list.getName()));
-            try (InputStream in = address(reply, 0).get(0, list.getBytes())) {
+            try (InputStream in = address(reply, 0, list.getName()).get(0, list.getBytes())) {
               data.set(in.readAllBytes());
             }
           });
@@ -129,7 +129,7 @@ public final class Downloads {
     DownloadReply reply = addresses(Lists.transform(objects, it -> it.get(0).stored.getObject()));
     List<Streams.Step> steps = new ArrayList<>();
     for (int i = 0; i < objects.size(); i++) {
-      Address address = address(reply, i);
+      Address address = address(reply, i, objects.get(i).get(0).stored.getObject());
       for (List<IncomingFile> stretch : stretches(objects.get(i))) {
         IncomingFile first = stretch.get(0);
         if (first.isLarge()) {
@@ -199,9 +199,17 @@ public final class Downloads {
         ObjectsGrpc.getDownloadMethod(), asker.toBuilder().addAllNames(names).build());
   }
 
-  private static Address address(DownloadReply reply, int place) {
+  private Address address(DownloadReply reply, int place, String name) {
     String folder = reply.getFoldersCount() > 0 ? reply.getFolders(place) : reply.getFolder();
-    return Address.of(reply.getUrls(place), folder);
+    return new Route(
+        Address.of(reply.getUrls(place), folder),
+        false,
+        () ->
+            calls
+                .call(
+                    ObjectsGrpc.getDownloadMethod(),
+                    asker.toBuilder().addNames(name).setCheck(true).build())
+                .getChecked());
   }
 
   private static String describe(String what, String object, @Nullable String how) {

@@ -53,6 +53,11 @@ record FolderAddress(Path file, Path root) implements Address {
     return "";
   }
 
+  @Override
+  public boolean isReachable(boolean toWrite) {
+    return Files.isReadable(root) && (!toWrite || Files.isWritable(root.resolveSibling("")));
+  }
+
   private boolean sync(FileChannel channel, Path folder) throws IOException {
     channel.force(true);
     for (Path above = folder; ; above = above.resolveSibling("")) {

@@ -134,6 +134,18 @@ record HttpAddress(URI uri) implements Address {
     }
   }
 
+  /** Any answer will do, also a refusal. */
+  @Override
+  public boolean isReachable(boolean toWrite) {
+    try {
+      HttpURLConnection connection = new HttpAddress(uri.resolve("/")).open();
+      connection.setRequestMethod("HEAD");
+      return connection.getResponseCode() > 0;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private HttpURLConnection open() throws IOException {
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
     connection.setConnectTimeout(SILENCE_MS);

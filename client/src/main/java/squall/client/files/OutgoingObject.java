@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import squall.api.Destination;
 import squall.api.FinishUploadRequest;
 import squall.api.NewObject;
@@ -60,7 +61,7 @@ final class OutgoingObject {
   }
 
   /** A step for each part that is still to go. */
-  List<Streams.Step> parts(Destination fresh, String folder) {
+  List<Streams.Step> parts(Destination fresh, Function<String, Address> addresses) {
     if (!name().isEmpty() && !name().equals(fresh.getName())) {
       // Its parts and its multipart ID are another store's.
       lostParts = true;
@@ -83,7 +84,7 @@ final class OutgoingObject {
         transfer.advance(bytesOf(part));
       }
       if (!etags.containsKey(part)) {
-        steps.add(stream -> send(part, Address.of(fresh.getUrls(part), folder), stream));
+        steps.add(stream -> send(part, addresses.apply(fresh.getUrls(part)), stream));
       }
     }
     return steps;

@@ -27,6 +27,7 @@ public final class Transfer {
   }
 
   private final Duration patience;
+  private final Duration cutOffPatience;
   private final Consumer<Transfer> listener;
   private final AtomicLong total = new AtomicLong();
   private final AtomicLong done = new AtomicLong();
@@ -42,7 +43,13 @@ public final class Transfer {
    * @param listener told of progress several times a second, on the thread that asked for it
    */
   public Transfer(Duration patience, Consumer<Transfer> listener) {
+    this(patience, FOR_EVER, listener);
+  }
+
+  /** The same, but after {@code cutOffPatience} it may throw {@link CutOffException}. */
+  public Transfer(Duration patience, Duration cutOffPatience, Consumer<Transfer> listener) {
     this.patience = patience;
+    this.cutOffPatience = cutOffPatience;
     this.listener = listener;
   }
 
@@ -115,6 +122,9 @@ public final class Transfer {
         return;
       } catch (StoreUnavailableException e) {
         waitsFor = String.valueOf(e.getMessage());
+        if (e.route != null && successes.get() == before && hasPassed(cutOffPatience, sinceNanos)) {
+          e.route.requireNotCutOff(waitsFor);
+        }
       } catch (SquallException e) {
         if (!e.isTemporary()) {
           throw e;
@@ -124,12 +134,16 @@ public final class Transfer {
       if (successes.get() > before) {
         pauseMs = FIRST_PAUSE_MS;
         sinceNanos = System.nanoTime();
-      } else if (Duration.ofNanos(System.nanoTime() - sinceNanos).compareTo(patience) >= 0) {
+      } else if (hasPassed(patience, sinceNanos)) {
         throw new StoreUnavailableException("The store is unavailable: " + waitsFor);
       }
       pause(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs));
       pauseMs = Math.min(LONGEST_PAUSE_MS, 2 * pauseMs);
     }
+  }
+
+  private static boolean hasPassed(Duration time, long sinceNanos) {
+    return Duration.ofNanos(System.nanoTime() - sinceNanos).compareTo(time) >= 0;
   }
 
   private void pause(long ms) throws InterruptedIOException {

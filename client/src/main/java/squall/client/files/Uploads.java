@@ -140,7 +140,10 @@ public final class Uploads {
     for (int i = 0; i < sent.size(); i++) {
       OutgoingObject object = sent.get(i);
       unhashed.stream().filter(it -> it.object.equals(object)).forEach(it -> steps.add(it::hash));
-      steps.addAll(object.parts(reply.getDestinations(i), reply.getFolder()));
+      steps.addAll(
+          object.parts(
+              reply.getDestinations(i),
+              url -> new Route(Address.of(url, reply.getFolder()), true, this::serversReachStore)));
     }
     Streams.run(steps, transfer);
     Streams.run(
@@ -149,6 +152,11 @@ public final class Uploads {
             .<Streams.Step>map(object -> stream -> object.finish(calls, uploader))
             .toList(),
         transfer);
+  }
+
+  private boolean serversReachStore() {
+    UploadRequest request = UploadRequest.newBuilder().setUploader(uploader).setCheck(true).build();
+    return calls.call(ObjectsGrpc.getUploadMethod(), request).getChecked();
   }
 
   private NewObject.Builder nextLabel() {

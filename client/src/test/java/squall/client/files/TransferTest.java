@@ -2,6 +2,7 @@ package squall.client.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -133,6 +134,25 @@ class TransferTest {
     assertThat(Stream.of(own.resolve("inputs"), own.resolve("inputs/u"), file))
         .map(it -> PosixFilePermissions.toString(Files.getPosixFilePermissions(it)))
         .containsExactly("rwxrwx---", "rwxrwx---", "rw-rw----");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMachineIsCutOffOnlyFromAStoreThatTheServersReach(boolean serversReach) throws IOException {
+    Path marker = source.resolve("README");
+    Address address =
+        new Route(Address.of(out.toUri().toString(), marker.toString()), false, () -> serversReach);
+    Transfer impatient = new Transfer(Duration.ZERO, Duration.ZERO, _ -> {});
+
+    Throwable thrown = catchThrowable(() -> impatient.persist(() -> address.get(0, 1).close()));
+
+    assertThat(thrown)
+        .isInstanceOf(serversReach ? CutOffException.class : StoreUnavailableException.class);
+    if (thrown instanceof CutOffException cutOff) {
+      assertThat(cutOff.isOver()).isFalse();
+      Files.createFile(marker);
+      assertThat(cutOff.isOver()).isTrue();
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package squall.platform.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
@@ -59,6 +60,10 @@ public final class SimBucket implements Bucket {
   public void age(Duration time) {
     objects.replaceAll(
         (name, it) -> new Item(name, it.bytes(), it.writtenMs() - time.toMillis(), ""));
+  }
+
+  public String text(String name) {
+    return new String(requireNonNull(contents.get(name)), UTF_8);
   }
 
   /** By its own clock. */

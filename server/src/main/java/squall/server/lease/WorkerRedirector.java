@@ -8,8 +8,8 @@ import squall.server.FrontParts;
 /**
  * Sends workers that have room away from a server that is cut off from a partition, or has gone
  * back in time. A worker leaves by itself only when its own leases cannot be renewed, so an idle
- * one would wait here for ever. A slow server sends all its workers away, if the others have room.
- * The front's loop owns it.
+ * one would wait here for ever. A server that is slow, or that alone lacks the store, sends all its
+ * workers away, if the others have room. The front's loop owns it.
  */
 public final class WorkerRedirector {
   private static final int STEP_MS = 1_000;
@@ -21,7 +21,7 @@ public final class WorkerRedirector {
   private static final int SHARES = 20;
 
   /** The others are known to be well. */
-  private static final int SHARES_IF_SLOW = 3;
+  private static final int SHARES_IF_UNFIT = 3;
 
   /** The rest of a server's connections are left for callers. */
   private static final double WORKERS_SHARE = 0.875;
@@ -37,18 +37,19 @@ public final class WorkerRedirector {
 
   /** Takes a step, now and from now on. */
   public void start() {
-    boolean slow = parts.cluster().isSlow() && othersHaveRoom();
+    boolean unfit =
+        (parts.cluster().isSlow() || parts.store().health().isDownOnlyHere()) && othersHaveRoom();
     boolean cutOff =
         parts.cluster().hasGoneBack()
             || (parts.board().anyStalled()
                 && !parts.cluster().members().stream().allMatch(Cluster.Member::reachable));
-    stepsCutOff = cutOff || slow ? stepsCutOff + 1 : 0;
-    if (slow || stepsCutOff > PATIENCE_STEPS) {
-      int shares = slow ? SHARES_IF_SLOW : SHARES;
+    stepsCutOff = cutOff || unfit ? stepsCutOff + 1 : 0;
+    if (unfit || stepsCutOff > PATIENCE_STEPS) {
+      int shares = unfit ? SHARES_IF_UNFIT : SHARES;
       sessions
           .all()
           .filter(session -> session.id() % shares == stepsCutOff % shares)
-          .filter(session -> slow || session.pull().freeSlots() > 0)
+          .filter(session -> unfit || session.pull().freeSlots() > 0)
           .forEach(session -> session.order(Order.ORDER_MOVE));
     }
     parts.loop().schedule(STEP_MS, this::start);

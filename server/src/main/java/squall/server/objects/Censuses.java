@@ -41,7 +41,7 @@ final class Censuses {
                       .exceptionally(_ -> last);
             })
         .thenCombine(
-            parts.store().health().problem(),
+            problem(),
             (census, problem) ->
                 StoreStatus.newBuilder()
                     .setObjects(census.getObjects())
@@ -49,6 +49,21 @@ final class Censuses {
                     .setCountedMs(census.getTakenMs())
                     .setProblem(problem)
                     .build());
+  }
+
+  private CompletableFuture<String> problem() {
+    ObjectStore store = parts.store();
+    return store
+        .health()
+        .problem()
+        .thenCompose(
+            own ->
+                own.isEmpty()
+                    ? store
+                        .peers()
+                        .tryAtAll(store.last().orElseThrow(), PATIENCE_MS)
+                        .thenApply(PeerTrials::firstProblem)
+                    : completedFuture(own));
   }
 
   private CompletableFuture<Census> countAll() {

@@ -67,7 +67,7 @@ public final class Claims {
   }
 
   /** What a claim says. A list of files may name any object of its attempt or upload. */
-  static String stem(ObjectName name) {
+  public static String stem(ObjectName name) {
     return switch (name) {
       case ObjectName.Output it -> it.folder() + it.job().index() + "-" + it.epoch();
       case ObjectName.Saved it ->
@@ -131,7 +131,10 @@ public final class Claims {
                           });
                 }),
         file.written::complete,
-        file.written::completeExceptionally);
+        failure -> {
+          var _ = store.health().knownProblem(); // It finds out if only this server has that.
+          file.written.completeExceptionally(failure);
+        });
     return file.written.handle((_, _) -> true).thenCompose(_ -> Calls.after(loop, restMs));
   }
 

@@ -65,7 +65,18 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
                 _ -> parts.store().places(names.stream().map(ObjectName::cluster).toList()))
             .thenCompose(
                 _ -> Calls.all(request.getNamesList().stream().map(parts.store()::locate).toList()))
-            .thenCompose(places -> addresses(request, places));
+            .thenCompose(
+                places ->
+                    tryAll(request.getCheck() ? places : List.of())
+                        .thenCompose(_ -> addresses(request, places)));
+  }
+
+  private CompletableFuture<?> tryAll(List<Place> places) {
+    return Calls.all(
+        places.stream()
+            .distinct()
+            .map(it -> StoreHealth.probe(parts.store().link(it), it, false))
+            .toList());
   }
 
   Supplier<CompletableFuture<ReadObjectReply>> read(ReadObjectRequest request, Token token) {
@@ -159,6 +170,7 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
         DownloadReply.newBuilder()
             .addAllUrls(Collections.nCopies(places.size(), ""))
             .addAllFolders(Collections.nCopies(places.size(), ""))
+            .setChecked(request.getCheck())
             .setTtlMs((int) Bucket.ADDRESS_LIFE.toMillis());
     Map<Place, List<Integer>> byPlace =
         IntStream.range(0, places.size())

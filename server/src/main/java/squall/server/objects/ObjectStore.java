@@ -23,9 +23,9 @@ import squall.core.model.Codecs;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
-import squall.replication.Receipt;
 import squall.server.call.Calls;
 import squall.server.host.transport.Positions;
+import squall.server.jobs.input.Stamp;
 import squall.server.objects.buckets.Buckets;
 import squall.server.proto.Location;
 import squall.server.proto.Place;
@@ -48,6 +48,7 @@ public final class ObjectStore {
   private final StoreHealth health;
   private final PositionWriter positionWriter;
   private final Copies copies;
+  private final PeerTrials peers;
   private final Claims claims;
 
   private @Nullable ByteString encoded;
@@ -58,6 +59,7 @@ public final class ObjectStore {
     this.loop = loop;
     this.cluster = cluster;
     this.access = access;
+    peers = new PeerTrials(loop, cluster, this);
     health = new StoreHealth(loop, this);
     positionWriter = new PositionWriter(loop, this);
     claims = new Claims(loop, this);
@@ -66,6 +68,10 @@ public final class ObjectStore {
 
   public StoreHealth health() {
     return health;
+  }
+
+  PeerTrials peers() {
+    return peers;
   }
 
   public Claims claims() {
@@ -113,16 +119,26 @@ public final class ObjectStore {
 
   /** It fails as unavailable if another change came between. */
   public CompletableFuture<StoreSetting> change(UnaryOperator<StoreSetting.Builder> edit) {
+    return change(edit, Stamp.NONE);
+  }
+
+  /** The same, and a repeat changes nothing. */
+  CompletableFuture<StoreSetting> change(UnaryOperator<StoreSetting.Builder> edit, Stamp stamp) {
     return latest()
         .thenCompose(
             old -> {
               StoreSetting next = edit.apply(old.toBuilder()).build();
-              return next.equals(old)
+              return stamp.isDoneIn(cluster) || (next.equals(old) && stamp.equals(Stamp.NONE))
                   ? completedFuture(old)
                   : Calls.<Answer>ask(
                           done ->
                               cluster.changeSetting(
-                                  SETTING, encoded, next.toByteString(), Receipt.NONE, loop, done))
+                                  SETTING,
+                                  encoded,
+                                  next.toByteString(),
+                                  stamp.receipt(),
+                                  loop,
+                                  done))
                       .thenApply(this::settingAfter)
                       .thenApply(_ -> next);
             });

@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Iterators;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import squall.core.proto.Litter;
 import squall.core.proto.ObjectsOrder;
 import squall.core.proto.ObjectsQuery;
 import squall.core.proto.ObjectsReply;
+import squall.platform.Bucket;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.proto.Place;
@@ -37,6 +40,12 @@ final class PartitionChores {
   /** A submission that saw a source before its delete has long been saved or refused by then. */
   private static final int DELETED_MS = 120_000;
 
+  /** An address outlasts its lease, and an upload that began in time may end a little later. */
+  private static final long LATE_MS = Bucket.ADDRESS_LIFE.toMillis() + 60_000;
+
+  /** What is past this, or is forgotten with a leader, is left to the sweep of everything. */
+  private static final int MOST_SWEPT = 2_000;
+
   private static final int SWEEPS_AT_ONCE = 4;
   private static final int FEW_IN_FOLDER = 8;
 
@@ -52,6 +61,11 @@ final class PartitionChores {
   /** By a time: an entry that had been applied by then. */
   private final NavigableMap<Long, Long> entries = new TreeMap<>();
 
+  private record Swept(long atMs, Litter litter) {}
+
+  /** Litter that is to be swept once more, for late uploads. Oldest first. */
+  private final Deque<Swept> swept = new ArrayDeque<>();
+
   private long branch;
   private long fromDeleted;
 
@@ -63,7 +77,21 @@ final class PartitionChores {
   }
 
   CompletableFuture<Boolean> run() {
-    return Repeat.whileTrue(parts.loop(), this::runPage);
+    return Repeat.whileTrue(parts.loop(), this::runPage).thenCompose(_ -> sweepAgain());
+  }
+
+  private CompletableFuture<Boolean> sweepAgain() {
+    List<Litter> due =
+        swept.stream()
+            .takeWhile(it -> it.atMs <= parts.loop().nowMs() - LATE_MS)
+            .map(Swept::litter)
+            .toList();
+    return sweep(due)
+        .thenApply(
+            done -> {
+              due.forEach(_ -> swept.removeFirst());
+              return done;
+            });
   }
 
   /** Gives whether there may be more. */
@@ -97,6 +125,7 @@ final class PartitionChores {
     if (reply.getBranch() != branch) {
       branch = reply.getBranch();
       entries.clear();
+      swept.clear();
     }
     if (entries.isEmpty() || nowMs - entries.lastKey() >= Collector.EVERY_MS / 2) {
       entries.put(nowMs, reply.getEntry());
@@ -112,9 +141,14 @@ final class PartitionChores {
     List<String> sources =
         chores.getDeletedList().stream().flatMap(PartitionChores::sources).toList();
     List<Litter> litter = chores.getLitterList();
-    return sweep(litter.stream().filter(Litter::getDeleted), sweeper::sweepDeleted)
-        .thenCompose(_ -> sweep(litter.stream().filter(it -> !it.getDeleted()), sweeper::sweep))
-        .thenCompose(_ -> records.used(sources))
+    return sweep(litter)
+        .thenCompose(
+            _ -> {
+              litter.stream()
+                  .limit(MOST_SWEPT - swept.size())
+                  .forEach(it -> swept.add(new Swept(parts.loop().nowMs(), it)));
+              return records.used(sources);
+            })
         .thenCompose(
             used -> {
               Chores.Builder done = chores.toBuilder().clearDeleted();
@@ -132,6 +166,11 @@ final class PartitionChores {
   private static Stream<String> sources(DeletedSource deleted) {
     return Stream.concat(Stream.of(deleted.getBatch()), deleted.getOriginalsList().stream())
         .map(ObjectName::outputsOf);
+  }
+
+  private CompletableFuture<Boolean> sweep(List<Litter> litter) {
+    return sweep(litter.stream().filter(Litter::getDeleted), sweeper::sweepDeleted)
+        .thenCompose(_ -> sweep(litter.stream().filter(it -> !it.getDeleted()), sweeper::sweep));
   }
 
   private CompletableFuture<Boolean> sweep(Stream<Litter> litter, Sweep how) {

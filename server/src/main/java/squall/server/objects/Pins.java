@@ -2,6 +2,9 @@ package squall.server.objects;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 import static squall.server.call.Refusal.Kind.INVALID;
 
 import com.google.common.primitives.Longs;
@@ -14,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import squall.api.Pin;
 import squall.core.proto.LastPins;
@@ -196,6 +200,25 @@ public final class Pins {
         .map(place -> guests.remove(place, guests.marker(place, pin)).exceptionally(_ -> false));
   }
 
+  /** Sorts objects by whether the collector has kept them for a pin before. */
+  CompletableFuture<Map<Boolean, List<Item>>> partitionByHeld(List<Item> items) {
+    if (items.isEmpty() || store.setting().getLastPin() == 0) {
+      return completedFuture(Map.of(true, List.of(), false, items));
+    }
+    return notesOn(items)
+        .thenApply(
+            noted ->
+                IntStream.range(0, items.size())
+                    .boxed()
+                    .collect(
+                        partitioningBy(i -> noted.getPins(i) != 0, mapping(items::get, toList()))));
+  }
+
+  private CompletableFuture<ObjectsReply> notesOn(List<Item> items) {
+    Names.Builder names = Names.newBuilder().addAllNames(items.stream().map(Item::name).toList());
+    return records.ask(0, ObjectsQuery.newBuilder().setLastPins(names));
+  }
+
   /** Whether this is of the mark of a pin that has gone. */
   boolean isOldMarker(Place place, Item item) {
     String start = markers(place);
@@ -225,10 +248,7 @@ public final class Pins {
 
   private CompletableFuture<List<Item>> unpinned(
       Place place, List<Item> unneeded, StoreSetting setting) {
-    Names.Builder names =
-        Names.newBuilder().addAllNames(unneeded.stream().map(Item::name).toList());
-    return records
-        .ask(0, ObjectsQuery.newBuilder().setLastPins(names))
+    return notesOn(unneeded)
         .thenCompose(
             noted -> {
               Map<Long, List<BackupPin>> byNote = new TreeMap<>();

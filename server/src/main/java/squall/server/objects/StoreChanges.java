@@ -1,27 +1,23 @@
 package squall.server.objects;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.INVALID;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import squall.api.SetStoreRequest;
-import squall.core.model.Codecs;
 import squall.platform.Bucket;
-import squall.replication.Answer;
-import squall.replication.Cluster;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
+import squall.server.jobs.input.Stamp;
 import squall.server.proto.Location;
 import squall.server.proto.Place;
 import squall.server.proto.StoreSetting;
 
 /** Tries a store from every server, and then sets it. It runs on the front's loop. */
 final class StoreChanges {
-  private static final String SERVICE = "try-store";
   private static final int PATIENCE_MS = 15_000;
   private static final int MOST_PLACES = 100;
 
@@ -31,11 +27,22 @@ final class StoreChanges {
   StoreChanges(FrontParts parts) {
     this.parts = parts;
     store = parts.store();
-    parts.cluster().serve(SERVICE, parts.loop(), this::tryForPeer);
+    store.peers().serve();
   }
 
   CompletableFuture<StoreSetting> set(Location location, SetStoreRequest how) {
-    return store.latest().thenCompose(old -> set(location, how, old));
+    return store
+        .latest()
+        .thenCompose(
+            old ->
+                stamp(how).isDoneIn(parts.cluster())
+                    ? completedFuture(old)
+                    : set(location, how, old));
+  }
+
+  /** An offer of a default undoes nothing, and comes with every `squall up`. */
+  private static Stamp stamp(SetStoreRequest request) {
+    return request.getIfUnset() ? Stamp.NONE : Stamp.of("set store", request.getKey(), request);
   }
 
   private static boolean isDefault(StoreSetting.Builder setting, Place fresh, List<String> found) {
@@ -64,18 +71,15 @@ final class StoreChanges {
             })
         .thenCompose(
             found ->
-                Calls.all(
-                        parts.cluster().members().stream()
-                            .filter(Cluster.Member::reachable)
-                            .map(member -> tryAt(member.name(), fresh))
-                            .toList())
+                tryAtAll(fresh)
                     .thenCompose(
                         _ ->
                             store.change(
                                 setting ->
                                     how.getIfUnset() && !isDefault(setting, fresh, found)
                                         ? setting
-                                        : with(setting, fresh, found, how.getOnly()))));
+                                        : with(setting, fresh, found, how.getOnly()),
+                                stamp(how))));
   }
 
   /**
@@ -145,30 +149,20 @@ final class StoreChanges {
         .build();
   }
 
-  /** A server that does not answer finds out by itself, and then holds back only its own grants. */
-  private CompletableFuture<Answer> tryAt(String server, Place place) {
-    return Calls.<Answer>ask(
-            done ->
-                parts
-                    .cluster()
-                    .call(server, SERVICE, place.toByteString(), PATIENCE_MS, parts.loop(), done))
-        .thenApply(
-            answer -> {
-              if (answer instanceof Answer.Value(var problem) && !problem.isEmpty()) {
+  /**
+   * A server that does not answer finds out by itself, and then sends its workers to the others.
+   */
+  private CompletableFuture<?> tryAtAll(Place place) {
+    return store
+        .peers()
+        .tryAtAll(place, PATIENCE_MS)
+        .thenApply(PeerTrials::firstProblem)
+        .thenAccept(
+            problem -> {
+              if (!problem.isEmpty()) {
                 throw INVALID.because(
-                    "At server %s: %s Every server must reach it. Nothing was changed."
-                        .formatted(server, problem.toStringUtf8()));
+                    problem + " Every server must reach it. Nothing was changed.");
               }
-              return answer;
             });
-  }
-
-  private void tryForPeer(ByteString request, Consumer<ByteString> answer) {
-    Place place = Codecs.parse(Place.parser(), request);
-    BucketLink link = store.newLink(place.getLocation());
-    Calls.whenDone(
-        StoreHealth.probe(link, place, true).whenComplete((_, _) -> link.close()),
-        _ -> answer.accept(ByteString.EMPTY),
-        failure -> answer.accept(ByteString.copyFromUtf8(String.valueOf(failure.getMessage()))));
   }
 }

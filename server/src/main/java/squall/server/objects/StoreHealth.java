@@ -21,6 +21,7 @@ public final class StoreHealth {
   private static final Logger LOG = LoggerFactory.getLogger(StoreHealth.class);
   private static final int PROBE_EVERY_MS = 1_000;
   private static final int AGAIN_MS = 100;
+  private static final int ASK_PEERS_EVERY_MS = 5_000;
   private static final int PATIENCE_MS = 8_000;
   private static final int SLOW_MS = 2_000;
   private static final String SLOW = "The store is slow to answer.";
@@ -47,6 +48,8 @@ public final class StoreHealth {
   private int successes;
   private int failures;
   private String problem = "";
+  private boolean worksElsewhere;
+  private long askPeersAtMs = Long.MIN_VALUE;
 
   StoreHealth(Loop loop, ObjectStore store) {
     this.loop = loop;
@@ -72,6 +75,11 @@ public final class StoreHealth {
             ? tried
             : tried.applyToEither(Calls.after(loop, READERS_PATIENCE_MS), it -> it))
         .thenApply(_ -> knownProblem().isEmpty() && isInDoubt() ? SLOW : knownProblem());
+  }
+
+  /** Whether this server cannot use the store, though another can. */
+  public boolean isDownOnlyHere() {
+    return failures >= FAILURES_TO_BE_DOWN && worksElsewhere;
   }
 
   private boolean isInDoubt() {
@@ -117,6 +125,7 @@ public final class StoreHealth {
       LOG.info("The store works again");
     }
     failures = 0;
+    worksElsewhere = false;
     successes++;
     sentMs = Long.MAX_VALUE;
     requireNonNull(verdict).complete(true);
@@ -131,7 +140,27 @@ public final class StoreHealth {
       LOG.warn("{} Jobs that need it wait.", problem);
       requireNonNull(verdict).complete(false);
     }
+    if (failures >= FAILURES_TO_BE_DOWN && loop.nowMs() >= askPeersAtMs) {
+      askPeersAtMs = loop.nowMs() + ASK_PEERS_EVERY_MS;
+      store.last().ifPresent(this::askPeers);
+    }
     loop.schedule(failures < FAILURES_TO_BE_DOWN ? AGAIN_MS : PROBE_EVERY_MS, this::probe);
+  }
+
+  /** It tries again after them, since the store may just have come back for all. */
+  private void askPeers(Place place) {
+    Calls.whenDone(
+        store
+            .peers()
+            .tryAtAll(place, PATIENCE_MS)
+            .thenCompose(
+                problems ->
+                    problems.containsValue("")
+                        ? probe(store.link(place), place, store.isOwn(place))
+                            .handle((_, failure) -> failure != null)
+                        : CompletableFuture.completedFuture(false)),
+        alone -> worksElsewhere = alone,
+        _ -> {});
   }
 
   static CompletableFuture<Boolean> probe(BucketLink link, Place place, boolean writes) {

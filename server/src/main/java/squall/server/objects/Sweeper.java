@@ -168,11 +168,23 @@ final class Sweeper {
                     .toList());
   }
 
+  /** What a pin has held had passed these holds by then, as a deleted job's files do. */
+  private CompletableFuture<List<Item>> ofNoLostHistory(Place place, List<Item> unneeded) {
+    return pins.partitionByHeld(unneeded)
+        .thenCompose(
+            held ->
+                unheld(place, requireNonNull(held.get(false)))
+                    .thenApply(
+                        free ->
+                            Stream.concat(free.stream(), requireNonNull(held.get(true)).stream())
+                                .toList()));
+  }
+
   /**
    * In this order: a claim goes only once a position covers it, and partitions that lack a position
    * do not tell their branch.
    */
-  private CompletableFuture<List<Item>> ofNoLostHistory(Place place, List<Item> unneeded) {
+  private CompletableFuture<List<Item>> unheld(Place place, List<Item> unneeded) {
     return unneeded.isEmpty()
         ? completedFuture(unneeded)
         : claims

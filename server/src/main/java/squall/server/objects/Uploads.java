@@ -77,8 +77,13 @@ final class Uploads {
                     throw Refusal.busy(problem, 2_000, parts.loop().random());
                   }
                   return admit(uploader, token)
+                      .thenCompose(admitted -> addresses(place, admitted, request.getObjectsList()))
                       .thenCompose(
-                          admitted -> addresses(place, admitted, request.getObjectsList()));
+                          reply ->
+                              request.getCheck()
+                                  ? StoreHealth.probe(store.link(place), place, true)
+                                      .thenApply(_ -> reply.toBuilder().setChecked(true).build())
+                                  : completedFuture(reply));
                 });
   }
 

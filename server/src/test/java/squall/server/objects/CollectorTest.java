@@ -84,17 +84,48 @@ class CollectorTest {
     assertThat(depot.objects()).isEmpty();
   }
 
-  /** Only a sweep of everything finds it. See journal/object-store.md. */
   @Test
-  @Tag("known-issue")
   void aZombiesLateUploadGoesInTimeFromALargeStore() {
     fillAndAwaitASweep(500_000);
+
     uploadLate();
     depot.pass(TEN_MINUTES_MS);
 
-    var late = depot.objects().stream().filter(name -> name.endsWith("late")).toList();
-    assertThatThrownBy(() -> assertThat(late).as("left over").isEmpty())
+    assertThat(depot.objects()).noneMatch(name -> name.endsWith("late"));
+  }
+
+  /** Only a sweep of everything finds it. See journal/object-store.md. */
+  @Test
+  @Tag("known-issue")
+  void whatOnlyAPinKeptGoesInTimeFromALargeStore() {
+    String id = desk.submit(job("build").addOutputs("out"));
+    String pinned = depot.finish(depot.lease(), 0);
+    depot.backUp();
+    desk.act(VERB_DELETE, id(id));
+    fillAndAwaitASweep(200_000);
+
+    depot.cluster.setStoreMs(200);
+    depot.unpin(depot.pins().getFirst());
+    depot.pass(TEN_MINUTES_MS);
+
+    assertThatThrownBy(() -> assertThat(depot.bucket.has(pinned)).as("left over").isFalse())
         .hasMessageContaining("left over");
+  }
+
+  @Test
+  void aRebootDoesNotHoldADeletedJobsFilesOnceTheirPinHasGone() {
+    String id = desk.submit(job("build").addOutputs("out"));
+    depot.finish(depot.lease(), 0);
+    depot.backUp();
+    copyDisks().run();
+    depot.pass(60_000);
+    desk.act(VERB_DELETE, id(id));
+    depot.pass(TEN_MINUTES_MS);
+
+    depot.unpin(depot.pins().getFirst());
+    depot.pass(TEN_MINUTES_MS);
+
+    assertThat(depot.objects()).isEmpty();
   }
 
   @Test

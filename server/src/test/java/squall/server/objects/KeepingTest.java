@@ -29,8 +29,10 @@ import squall.api.File;
 import squall.api.FileSet;
 import squall.api.Files;
 import squall.api.FinishUploadRequest;
+import squall.api.GetStoreRequest;
 import squall.api.Lease;
 import squall.api.NewObject;
+import squall.api.Order;
 import squall.api.Pin;
 import squall.api.SetStoreRequest;
 import squall.api.Stored;
@@ -40,6 +42,7 @@ import squall.api.Verb;
 import squall.platform.sim.SimBucket;
 import squall.server.FakePartition;
 import squall.server.TestCluster;
+import squall.server.ToyMachine;
 import squall.server.jobs.Desk;
 import squall.server.jobs.JobsService;
 
@@ -259,6 +262,46 @@ class KeepingTest {
           .isEqualTo(requests.get(i % 2).getFiles());
       assertThat(desk.get(id).getSpec().getFilesDigest())
           .isEqualTo(desk.get(first).getSpec().getFilesDigest());
+    }
+  }
+
+  @Test
+  void aLateCopyOfAChangeOfStoreUndoesNoLaterOne() {
+    var first = SetStoreRequest.newBuilder().setUrl(Depot.URL).setKey("first").build();
+    depot.call(ObjectsService::setStore, first);
+    depot.setStore(OTHER);
+
+    assertThat(depot.call(ObjectsService::setStore, first).getUrl()).isEqualTo(OTHER);
+  }
+
+  @Test
+  void aServerVouchesOnlyForAStoreThatItHasJustReached() {
+    var request = DownloadRequest.newBuilder().addNames(build().object).setCheck(true).build();
+    depot.moveTo(OTHER);
+    assertThat(depot.call(ObjectsService::download, request).getChecked()).isTrue();
+
+    depot.bucket.setDown(true);
+
+    assertRefused(503, () -> depot.call(ObjectsService::download, request));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aServerSendsItsWorkersAwayOnlyIfItAloneLacksTheStore(boolean alone) {
+    ToyMachine machine = new ToyMachine(depot.cluster, 0, ToyMachine.hello("m", 1));
+    depot.cluster.setLacksStore(0);
+    depot.bucket.setDown(!alone);
+
+    desk.submit(job("build").addOutputs("out"));
+    depot.cluster.advance(20_000);
+
+    assertThat(machine.orders.contains(Order.ORDER_MOVE)).isEqualTo(alone);
+    for (int server = 0; server < 3; server++) {
+      assertThat(
+              depot
+                  .call(ObjectsService::getStore, GetStoreRequest.getDefaultInstance())
+                  .getProblem())
+          .contains("cannot be used");
     }
   }
 

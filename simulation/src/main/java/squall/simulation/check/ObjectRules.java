@@ -11,6 +11,7 @@ import squall.api.Input;
 import squall.api.Job;
 import squall.core.model.ObjectName;
 import squall.platform.sim.SimBucket;
+import squall.server.objects.Claims;
 
 /**
  * Holds the store against what jobs show to their users, and not against the records that the
@@ -91,6 +92,19 @@ public final class ObjectRules {
         .mapToLong(it -> bucket.writtenMs(it) + MARK_MARGIN_MS)
         .max()
         .orElse(0);
+  }
+
+  /** Those of some objects on which no server that died has left a claim. */
+  public List<String> unclaimed(List<String> names) {
+    Set<String> stems = new TreeSet<>();
+    for (String file : bucket.names()) {
+      if (file.contains("/claims/")) {
+        stems.addAll(bucket.text(file).lines().toList());
+      }
+    }
+    return names.stream()
+        .filter(it -> ObjectName.parse(it).map(Claims::stem).filter(stems::contains).isEmpty())
+        .toList();
   }
 
   /** What was written after a time, with all uploads that were never finished. */

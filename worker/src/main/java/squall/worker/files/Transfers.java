@@ -6,6 +6,7 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -14,6 +15,7 @@ import squall.api.Lease;
 import squall.api.Uploader;
 import squall.client.SquallException;
 import squall.client.files.Calls;
+import squall.client.files.CutOffException;
 import squall.client.files.Downloads;
 import squall.client.files.Transfer;
 import squall.client.files.Uploads;
@@ -21,10 +23,13 @@ import squall.worker.linux.EventLoop;
 
 /**
  * Runs a worker's transfers off the event loop. They wait out any outage of the store or of the
- * servers, and end early only if the lease has.
+ * servers, and end early only if the lease has, or if this machine alone cannot reach the store.
  */
 public final class Transfers {
   private static final long RETRY_MS = 500;
+
+  /** A mount or a route that is gone for less than this costs no run. */
+  private static final Duration CUT_OFF = Duration.ofSeconds(30);
 
   /** Until one is measured: what a small rented machine sustains to its cloud's store. */
   private static final double ASSUMED_BYTES_PER_MS = 40_000;
@@ -61,6 +66,7 @@ public final class Transfers {
   private final Calls downloadCalls;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("squall-files").daemon().factory());
+  private final StoreReach reach = new StoreReach(threads);
   private volatile double uploadBytesPerMs = ASSUMED_BYTES_PER_MS;
   private volatile long uploadMovedAtMs = Long.MIN_VALUE / 2;
 
@@ -102,16 +108,18 @@ public final class Transfers {
   }
 
   /** Starts work. One of the callbacks is run on the loop, also after a cancel. */
-  public <T> Transfer download(Work<T> work, Consumer<T> onDone, Consumer<IOException> onFailed) {
-    Transfer transfer = new Transfer(Transfer.FOR_EVER, _ -> {});
+  public <T> Transfer download(
+      Lease lease, Work<T> work, Consumer<T> onDone, Consumer<IOException> onFailed) {
+    Transfer transfer = new Transfer(Transfer.FOR_EVER, cutOffPatience(lease), _ -> {});
     start(() -> work.run(transfer), onDone, onFailed);
     return transfer;
   }
 
   /** The same, and it is measured. */
-  public <T> Transfer upload(Work<T> work, Consumer<T> onDone, Consumer<IOException> onFailed) {
+  public <T> Transfer upload(
+      Lease lease, Work<T> work, Consumer<T> onDone, Consumer<IOException> onFailed) {
     Meter meter = new Meter();
-    Transfer transfer = new Transfer(Transfer.FOR_EVER, meter);
+    Transfer transfer = new Transfer(Transfer.FOR_EVER, cutOffPatience(lease), meter);
     start(
         () -> {
           T result = work.run(transfer);
@@ -121,6 +129,19 @@ public final class Transfers {
         onDone,
         onFailed);
     return transfer;
+  }
+
+  /** A job that must not run again can only wait. */
+  private Duration cutOffPatience(Lease lease) {
+    if (lease.getSpec().getAtMostOnce()) {
+      return Transfer.FOR_EVER;
+    }
+    return reach.isCutOff() ? Duration.ZERO : CUT_OFF;
+  }
+
+  /** Whether this machine cannot reach a store that the servers can. Any thread may ask. */
+  public boolean isCutOff() {
+    return reach.isCutOff();
   }
 
   /** How long an upload should take. Any thread may ask, like the next. */
@@ -152,12 +173,14 @@ public final class Transfers {
     }
   }
 
-  private static <T> Runnable outcome(
-      Task<T> task, Consumer<T> onDone, Consumer<IOException> onFailed) {
+  private <T> Runnable outcome(Task<T> task, Consumer<T> onDone, Consumer<IOException> onFailed) {
     try {
       T result = task.run();
       return () -> onDone.accept(result);
     } catch (IOException | RuntimeException | StackOverflowError e) {
+      if (e instanceof CutOffException cutOff) {
+        reach.onCutOff(cutOff);
+      }
       return () -> onFailed.accept(explained(e));
     }
   }

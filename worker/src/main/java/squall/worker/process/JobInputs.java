@@ -17,6 +17,7 @@ import squall.api.FileTrees;
 import squall.api.ImageName;
 import squall.api.Input;
 import squall.api.Lease;
+import squall.client.files.CutOffException;
 import squall.client.files.DamagedObjectException;
 import squall.client.files.Downloads;
 import squall.client.files.FileSets;
@@ -77,6 +78,7 @@ final class JobInputs {
         machine
             .transfers()
             .download(
+                lease,
                 it -> download(folder, it),
                 _ -> onEnd(onReady),
                 e -> onEnd(() -> onFailed.accept(failure(e))));
@@ -203,6 +205,8 @@ final class JobInputs {
         || e instanceof InputFiles.Unfit
         || e instanceof Transfers.Refused) {
       decision = Decision.incomplete(null);
+    } else if (e instanceof CutOffException) {
+      decision = Decision.incomplete(new Trouble(why, false));
     } else {
       // An input may be too large for every machine's disk.
       decision = Decision.incomplete(new Trouble(why, true));

@@ -14,6 +14,7 @@ import squall.api.JobSpec;
 import squall.api.KeepLog;
 import squall.api.Stored;
 import squall.client.SquallException;
+import squall.client.files.CutOffException;
 import squall.client.files.LocalFile;
 import squall.client.files.Transfer;
 import squall.client.files.Uploads;
@@ -96,7 +97,11 @@ final class JobOutputs {
     transfer =
         site.machine
             .transfers()
-            .upload(it -> upload(passed, passed && !skipped, it), this::onDone, this::onFailed);
+            .upload(
+                site.lease,
+                it -> upload(passed, passed && !skipped, it),
+                this::onDone,
+                this::onFailed);
   }
 
   /** Nobody waits for them any more. */
@@ -201,7 +206,8 @@ final class JobOutputs {
       String why = "its files were not stored: " + StoreNotes.reason(e);
       site.output.note(why + ".");
       unmet = true;
-      trouble = e instanceof Transfers.Refused ? null : new Trouble(why, true);
+      trouble =
+          e instanceof Transfers.Refused ? null : new Trouble(why, !(e instanceof CutOffException));
     }
     moveOn();
   }

@@ -89,6 +89,11 @@ public final class ProcessRunner implements Runner {
   }
 
   @Override
+  public boolean lacksStore() {
+    return machine.transfers().isCutOff();
+  }
+
+  @Override
   public void hideStore(String folder) {
     machine.confinement().store.add(Path.of(folder));
   }

@@ -1,0 +1,48 @@
+package squall.client.files;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.BooleanSupplier;
+import squall.client.SquallException;
+
+/**
+ * An address whose failures can be told from an outage of the store.
+ *
+ * @param serversReach asks a server to try that store now
+ */
+record Route(Address address, boolean writes, BooleanSupplier serversReach) implements Address {
+  @Override
+  public InputStream get(long offset, long bytes) throws IOException {
+    try {
+      return address.get(offset, bytes);
+    } catch (StoreUnavailableException e) {
+      throw e.on(this);
+    }
+  }
+
+  @Override
+  public String put(Content object, long offset, long bytes, Streams.Stream stream)
+      throws IOException {
+    try {
+      return address.put(object, offset, bytes, stream);
+    } catch (StoreUnavailableException e) {
+      throw e.on(this);
+    }
+  }
+
+  @Override
+  public boolean isReachable(boolean toWrite) {
+    return address.isReachable(toWrite);
+  }
+
+  /** It looks before and after a server does, since the store may come or go at any time. */
+  void requireNotCutOff(String why) throws CutOffException {
+    try {
+      if (!isReachable(writes) && serversReach.getAsBoolean() && !isReachable(writes)) {
+        throw new CutOffException(why, () -> isReachable(writes));
+      }
+    } catch (SquallException e) {
+      // They cannot reach it either, or cannot be asked.
+    }
+  }
+}

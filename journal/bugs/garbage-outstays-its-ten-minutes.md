@@ -1,0 +1,16 @@
+# Garbage stayed for over ten minutes
+
+The known issues admitted it (inherited-59). A model that reviewed the checks found that the simulation had been loosened with it (inherited-65).
+
+**How it showed.** In a large store, a lost worker's late upload waited for the sweep of everything. After a reboot, a deleted job's files stayed for a week if a backup had pinned them.
+
+**Cause.** Litter was swept once, while its addresses were still good. Only that sweep knew that a user had deleted the job.
+
+**Fix.** The collector sweeps litter again six minutes later. What it has once kept for a pin has passed the holds for lost histories, and is not put to them again.
+
+**Tests.** `CollectorTest.aZombiesLateUploadGoesInTimeFromALargeStore` and `aRebootDoesNotHold…`. `FilesTrial` now wants deleted jobs' outputs gone in ten minutes whatever the branches, and ages the store once.
+
+**Cost.** One more listing for each piece of litter.
+
+**Still open.** What only a pin kept is found by listing the whole store, and so is a late upload if the collector has moved to another server.
+`whatOnlyAPinKeptGoesInTimeFromALargeStore` shows the first, and is expected to fail.
