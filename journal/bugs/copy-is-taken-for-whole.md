@@ -6,9 +6,9 @@ Found by a model that tested the store (store-4).
 
 **Cause.** One README in the new store stood for the whole copy, and the old location was forgotten.
 
-**Fix.** A place keeps its earlier locations. `Copies` looks in each, and takes the latest that is whole: as large as the original, and no older. If none has the object and one is away, the reader waits. `store set --only` gives them up.
+**Fix.** A place keeps its earlier locations. `Copies` looks in each, and takes the original while it answers. If none has the object and one is away, the reader waits. `store set --only` gives them up.
 
-**What failed.** Comparing listings at `store set` misses uploads that are on their way. Always reading the old store would fail readers while it is being removed.
+**What failed.** Comparing listings at `store set` misses uploads that are on their way. We first preferred a copy that was as large as the original and no older. A model that tested the fix (store-fixes-3) had `cp -a` meet an upload in its last second, at its full size and with holes.
 
 **Tests.** `KeepingTest.whatACopyLacksIsReadFromTheOldStoreUntilThatIsGivenUp`, and the seeded test beside it.
 

@@ -23,6 +23,7 @@ class Bucket:
     def __init__(self, faults: list[str]) -> None:
         self.objects: dict[str, bytes] = {}
         self.place = "old"
+        self.generation = 0
         bucket = self
 
         class Handler(BaseHTTPRequestHandler):
@@ -31,10 +32,13 @@ class Bucket:
                 fault = faults.pop() if faults else ""
                 body = body[::-1] if fault == "damage" else body
                 md5 = base64.b64encode(hashlib.md5(body).digest()).decode()
-                refused = fault == "move" or self.headers.get("Content-MD5", md5) != md5
+                refused = fault in ("move", "empty") or self.headers.get("Content-MD5", md5) != md5
                 page = b"<html>Down</html>" if fault == "page" else b""
                 bucket.place = "new" if fault == "move" else bucket.place
-                if not refused and not page:
+                if fault == "empty":
+                    bucket.generation += 1
+                    bucket.objects.clear()
+                elif not refused and not page:
                     bucket.objects[self.path.strip("/?")] = body
                 self.send_response_only(400 if refused else 200)
                 self.send_header("ETag", "1")
@@ -49,7 +53,7 @@ class Bucket:
         names = [f"{self.place}/{it['label']}" for it in request.get("objects", [])]
         url = f"http://127.0.0.1:{self.server.server_port}"
         destinations = [{"name": it, "partBytes": 0, "urls": [f"{url}/{it}"]} for it in names]
-        return {"upload": "u", "destinations": destinations}
+        return {"upload": "u", "destinations": destinations, "generation": self.generation}
 
 
 class StoreTest(unittest.TestCase):
@@ -64,7 +68,7 @@ class StoreTest(unittest.TestCase):
             (path := self.dir / name).write_bytes(random.Random(name).randbytes(2 << 20))
             files.append(LocalFile(name, path, 2 << 20, written_ns=path.stat().st_mtime_ns))
         for seed in range(4):
-            bucket = Bucket(random.Random(seed).sample(["", "move", "page", "damage"], 4))
+            bucket = Bucket(random.Random(seed).sample(["", "move", "empty", "page", "damage"], 5))
             self.addCleanup(bucket.server.server_close)
             self.addCleanup(bucket.server.shutdown)
             upload = Upload(Store(bucket.call, 60, None))

@@ -21,6 +21,10 @@ _OBJECTS_IN_ROUND = 100
 _KEEP_ALIVE_S = 30
 
 
+class _StoreReplacedError(Exception):
+    """It was emptied or given up, so all that has been sent must be sent again."""
+
+
 @dataclass
 class _Object:
     """One object on its way. It remembers the parts that have arrived."""
@@ -48,6 +52,7 @@ class Upload:
         self._store = store
         self._uploader = {"upload": store.call("/v1/objects/upload", {})["upload"]}
         self._labels = (f"f{number}" for number in itertools.count(1))
+        self._generation: int | None = None
         self._closed = threading.Event()
         threading.Thread(target=self._keep_alive, daemon=True).start()
 
@@ -57,6 +62,16 @@ class Upload:
 
     def files(self, files: Sequence[LocalFile]) -> Json:
         """Stores them, the small ones packed together, and returns their FileSet."""
+        is_first = self._generation is None
+        while True:
+            try:
+                return self._files_in_one_store(files)
+            except _StoreReplacedError:
+                if not is_first:
+                    message = "The store was replaced during the upload. Submit again."
+                    raise errors.UnavailableError(message) from None
+
+    def _files_in_one_store(self, files: Sequence[LocalFile]) -> Json:
         packs = _packed(files)
         objects = [
             _Object(next(self._labels), sum(it.size for it in pack), functools.partial(_read, pack))
@@ -88,6 +103,9 @@ class Upload:
         objects = [it for it in objects if not it.stored]
         request = {"uploader": self._uploader, "objects": [it.request() for it in objects]}
         reply = self._store.call("/v1/objects/upload", request)
+        before, self._generation = self._generation, reply.get("generation", 0)
+        if before not in (None, self._generation):
+            raise _StoreReplacedError
         objects = objects[: len(reply["destinations"])]
         steps: list[Callable[[], object]] = []
         for outgoing, destination in zip(objects, reply["destinations"], strict=True):

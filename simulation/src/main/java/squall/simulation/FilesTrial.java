@@ -19,7 +19,6 @@ import squall.api.Ids;
 import squall.api.Input;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
-import squall.api.JobState;
 import squall.api.NewObject;
 import squall.api.ObjectRef;
 import squall.api.Pin;
@@ -98,16 +97,16 @@ final class FilesTrial {
 
     int count = stage.between(1, 6);
     String tests = submitTests(count);
+    awaitEnd(tests);
+    String rerun = rerun(tests, count);
+    awaitEnd(rerun);
+    tester.stop();
     String merge =
         submit(
             job(MERGE)
                 .addInputs(Input.newBuilder().setName("in").setJob(tests))
                 .addAfterEnded(tests),
             1);
-    awaitEnd(tests);
-    String rerun = rerun(tests, count);
-    awaitEnd(rerun);
-    tester.stop();
 
     IntStream.rangeClosed(1, count).forEach(index -> merged.addAll(standing(tests, rerun, index)));
     Runnable letGo = rules.hold(merged);
@@ -228,15 +227,9 @@ final class FilesTrial {
   }
 
   private List<String> standing(String original, String rerun, int index) {
-    String first = Ids.ofSweepJob(original, index);
     String second = Ids.ofSweepJob(rerun, index);
-    boolean firstStands =
-        rules.outputs(second).isEmpty() || (hasPassed(first) && !hasPassed(second));
-    return rules.outputs(firstStands ? first : second);
-  }
-
-  private boolean hasPassed(String id) {
-    return simulation.truth().job(id).getState() == JobState.JOB_STATE_SUCCEEDED;
+    boolean wasRerun = simulation.truth().job(second).hasResult();
+    return rules.outputs(wasRerun ? second : Ids.ofSweepJob(original, index));
   }
 
   private void checkResolved(List<String> objects) {

@@ -78,6 +78,12 @@ public final class Transfer {
     movedAtNanos = System.nanoTime();
   }
 
+  /** Nothing that it has moved counts. */
+  void restart() {
+    total.set(0);
+    done.set(0);
+  }
+
   /** A part that has failed takes its bytes back. */
   void advance(long bytes) {
     done.addAndGet(bytes);

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import squall.api.FileSet;
 import squall.api.FileTimes;
 import squall.api.Limits;
@@ -22,7 +23,8 @@ import squall.api.Uploader;
 
 /**
  * Puts files in the store, for one lease or for one submission's inputs. What a method returns is
- * wholly stored. For one thread at a time.
+ * wholly stored, unless a later one throws {@link StoreReplacedException}. For one thread at a
+ * time.
  */
 public final class Uploads {
   /** A larger file has an object of its own, which a browser can download. */
@@ -31,11 +33,13 @@ public final class Uploads {
   private static final long PACK_BYTES = 8 << 20;
   private static final int PACK_FILES = 1_000;
   private static final int OBJECTS_IN_ROUND = 100;
+  private static final String GENERATION = "generation";
 
   private final Calls calls;
   private final Uploader uploader;
   private final UploadRecord record;
   private int labels;
+  private @Nullable String generation;
 
   public Uploads(Calls calls, Uploader uploader) {
     this(calls, uploader, new UploadRecord());
@@ -46,10 +50,24 @@ public final class Uploads {
     this.record = record;
     this.calls = calls;
     this.uploader = uploader;
+    generation = record.get(GENERATION);
   }
 
   /** Stores files, the small ones packed together, and a list of them if that is long. */
   public FileSet files(List<LocalFile> files, Transfer transfer) throws IOException {
+    boolean isFirst = labels == 0;
+    while (true) {
+      try {
+        return filesInOneStore(files, transfer);
+      } catch (StoreReplacedException e) {
+        if (!isFirst) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private FileSet filesInOneStore(List<LocalFile> files, Transfer transfer) throws IOException {
     List<StoredFile> stored = new ArrayList<>();
     List<Pack> packs = new ArrayList<>();
     for (List<LocalFile> members : packed(files)) {
@@ -135,6 +153,7 @@ public final class Uploads {
     UploadRequest.Builder request = UploadRequest.newBuilder().setUploader(uploader);
     objects.forEach(object -> request.addObjects(object.request()));
     UploadReply reply = calls.call(ObjectsGrpc.getUploadMethod(), request.build());
+    requireSameStore(Integer.toString(reply.getGeneration()), transfer);
     List<OutgoingObject> sent = objects.subList(0, reply.getDestinationsCount());
     List<Streams.Step> steps = new ArrayList<>();
     for (int i = 0; i < sent.size(); i++) {
@@ -152,6 +171,17 @@ public final class Uploads {
             .<Streams.Step>map(object -> stream -> object.finish(calls, uploader))
             .toList(),
         transfer);
+  }
+
+  private void requireSameStore(String now, Transfer transfer) throws StoreReplacedException {
+    boolean isSame = generation == null || generation.equals(now);
+    generation = now;
+    if (!isSame) {
+      record.clear();
+      transfer.restart();
+      throw new StoreReplacedException();
+    }
+    record.put(GENERATION, now);
   }
 
   private boolean serversReachStore() {

@@ -47,6 +47,7 @@ final class FakeS3 implements Calls, AutoCloseable {
 
   final Map<String, byte[]> objects = new ConcurrentHashMap<>();
   final Map<String, byte[]> parts = new ConcurrentHashMap<>();
+  final AtomicInteger generation = new AtomicInteger();
   final AtomicInteger requests = new AtomicInteger();
   final AtomicLong movedBytes = new AtomicLong();
 
@@ -83,7 +84,8 @@ final class FakeS3 implements Calls, AutoCloseable {
 
   /** Only the first few, as a server may. */
   private UploadReply destinations(UploadRequest request) {
-    UploadReply.Builder reply = UploadReply.newBuilder().setUpload("u");
+    UploadReply.Builder reply =
+        UploadReply.newBuilder().setUpload("u").setGeneration(generation.get());
     for (NewObject object : request.getObjectsList().stream().limit(2).toList()) {
       Destination.Builder to =
           Destination.newBuilder().setName(place + object.getLabel()).setPartBytes(PART_BYTES);

@@ -98,6 +98,26 @@ class TransferTest {
   }
 
   @Test
+  void whatWentToAStoreThatIsThenEmptiedGoesAgain() throws IOException {
+    for (String name : List.of("a", "b", "c")) {
+      write(name, 2 << 20);
+    }
+    store.faults =
+        number -> {
+          if (number == 3) {
+            store.objects.clear();
+            store.generation.incrementAndGet();
+          }
+          return number == 3 ? Fault.THROTTLED : Fault.NONE;
+        };
+
+    download(upload());
+
+    assertThat(tree(out)).isEqualTo(tree(source));
+    assertThat(transfer.doneBytes()).isEqualTo(transfer.totalBytes());
+  }
+
+  @Test
   void aLaterProcessBeginsAgainInAnotherStore() throws IOException {
     write("a", 2 << 20);
     write("b", 2 << 20);

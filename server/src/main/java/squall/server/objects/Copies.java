@@ -1,5 +1,6 @@
 package squall.server.objects;
 
+import static java.util.Comparator.comparing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
 import static squall.server.call.Refusal.Kind.UNAVAILABLE;
@@ -26,9 +27,6 @@ final class Copies {
   /** An earlier store may be gone for good, and each read would otherwise wait for it. */
   private static final int AWAY_MS = 20_000;
 
-  /** A store may give a time in whole seconds. */
-  private static final int ROUNDING_MS = 1_000;
-
   /** With neither an item nor a problem, it is missing there. */
   private record Look(Place at, @Nullable Item item, String problem) {}
 
@@ -43,13 +41,15 @@ final class Copies {
     this.store = store;
   }
 
-  /** The place, with the location to read from. It is unavailable unless it can be sure. */
+  /** The place, with the location to read from: the original's, or else the oldest copy's. */
   CompletableFuture<Place> locate(Place place, String name) {
     if (place.getEarlierCount() == 0) {
       return completedFuture(place);
     }
     List<Location> all = new ArrayList<>(place.getEarlierList());
     all.add(place.getLocation());
+    all.sort(
+        comparing(it -> !ObjectStore.folderOf(place.getClusterId(), it).equals(place.getFolder())));
     return Calls.all(
             all.stream().map(it -> look(place.toBuilder().setLocation(it).build(), name)).toList())
         .thenApply(looks -> choose(place, looks));
@@ -76,29 +76,22 @@ final class Copies {
             });
   }
 
-  /** The latest of the whole copies, since an earlier store may go at any time. */
+  /** Nothing shows that a copy is whole: it may be of an upload that was still being written. */
   private static Place choose(Place place, List<Look> looks) {
     Place chosen = place;
-    Item original = null;
+    Item best = null;
     for (Look look : looks) {
-      if (look.item != null && (original == null || isWhole(look.item, original))) {
+      if (look.item != null && (best == null || look.item.bytes() > best.bytes())) {
         chosen = look.at;
-        original = original == null ? look.item : original;
+        best = look.item;
       }
     }
     for (Look look : looks) {
-      if (original == null && !look.problem.isEmpty()) {
+      if (best == null && !look.problem.isEmpty()) {
         throw UNAVAILABLE.because(
             look.problem + " If it is gone for good, repeat `squall store set` with --only.");
       }
     }
     return chosen;
-  }
-
-  /** A shared folder shows an upload that is still being written, and perhaps at its full size. */
-  private static boolean isWhole(Item copy, Item original) {
-    return copy.bytes() > original.bytes()
-        || (copy.bytes() == original.bytes()
-            && copy.writtenMs() / ROUNDING_MS >= original.writtenMs() / ROUNDING_MS);
   }
 }

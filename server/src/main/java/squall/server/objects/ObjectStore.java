@@ -183,9 +183,14 @@ public final class ObjectStore {
         : setting.clearPins().addPlaces(newPlace(last.getLocation()).setAnchor(last.getAnchor()));
   }
 
+  /** Of the place in which a cluster writes at a location. */
+  static String folderOf(String clusterId, Location location) {
+    String seed = clusterId + " " + location.getUrl() + " " + location.getEndpoint();
+    return Hashing.sha256().hashString(seed, UTF_8).toString().substring(0, FOLDER_DIGITS);
+  }
+
   Place.Builder newPlace(Location location) {
-    String seed = access.clusterId() + " " + location.getUrl() + " " + location.getEndpoint();
-    String folder = Hashing.sha256().hashString(seed, UTF_8).toString().substring(0, FOLDER_DIGITS);
+    String folder = folderOf(access.clusterId(), location);
     return Place.newBuilder()
         .setFolder(folder)
         .setAnchor(folder)

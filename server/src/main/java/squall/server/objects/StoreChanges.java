@@ -63,7 +63,9 @@ final class StoreChanges {
     Place fresh = store.newPlace(location).build();
     String trial =
         fresh.getFolder() + "/trial-" + Long.toHexString(parts.loop().random().nextLong());
-    return link.send(PATIENCE_MS, bucket -> tryOut(bucket, fresh, trial, old, how.getOnly()))
+    return noteIfEmptied(link, fresh, old)
+        .thenCompose(
+            _ -> link.send(PATIENCE_MS, bucket -> tryOut(bucket, fresh, trial, old, how.getOnly())))
         .whenComplete((_, _) -> link.close())
         .exceptionally(
             failure -> {
@@ -80,6 +82,21 @@ final class StoreChanges {
                                         ? setting
                                         : with(setting, fresh, found, how.getOnly()),
                                 stamp(how))));
+  }
+
+  /** Before it is marked again, since uploads that are under way carry on from then. */
+  private CompletableFuture<StoreSetting> noteIfEmptied(
+      BucketLink link, Place fresh, StoreSetting old) {
+    if (old.getPlacesList().stream().noneMatch(it -> it.getFolder().equals(fresh.getFolder()))) {
+      return completedFuture(old);
+    }
+    return link.send(PATIENCE_MS, bucket -> Presence.isMarked(bucket, fresh.getFolder()))
+        .thenCompose(
+            marked -> marked ? completedFuture(old) : store.change(StoreChanges::nextGeneration));
+  }
+
+  private static StoreSetting.Builder nextGeneration(StoreSetting.Builder setting) {
+    return setting.setGeneration(setting.getGeneration() + 1);
   }
 
   /**
@@ -133,7 +150,10 @@ final class StoreChanges {
       throw INVALID.because(
           "A cluster can have had at most %d stores. Set an earlier one.".formatted(MOST_PLACES));
     }
-    return setting.clearPlaces().addAllPlaces(places).addPlaces(current);
+    return (only ? nextGeneration(setting) : setting)
+        .clearPlaces()
+        .addAllPlaces(places)
+        .addPlaces(current);
   }
 
   private static Place moved(Place place, Location to, boolean only) {

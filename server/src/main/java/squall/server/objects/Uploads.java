@@ -192,13 +192,15 @@ final class Uploads {
     if (objects.isEmpty()) {
       return completedFuture(UploadReply.newBuilder().setUpload(uploader.getUpload()).build());
     }
-    BucketLink.Request<UploadReply> request = bucket -> reply(bucket, place, uploader, objects);
+    int generation = store.setting().getGeneration();
+    BucketLink.Request<UploadReply> request =
+        bucket -> reply(bucket, place, uploader, objects).setGeneration(generation).build();
     boolean inParts = objects.stream().anyMatch(object -> object.getBytes() > PART_BYTES);
     return inParts ? link.sendToSign(request) : link.sign(objects.size(), request);
   }
 
-  private UploadReply reply(Bucket bucket, Place place, Uploader uploader, List<NewObject> objects)
-      throws IOException {
+  private UploadReply.Builder reply(
+      Bucket bucket, Place place, Uploader uploader, List<NewObject> objects) throws IOException {
     UploadReply.Builder reply =
         UploadReply.newBuilder()
             .setUpload(uploader.getUpload())
@@ -226,7 +228,7 @@ final class Uploads {
         destination.addUrls(bucket.uploadAddress(name, id, part + 1, bytes));
       }
     }
-    return reply.build();
+    return reply;
   }
 
   private ObjectName name(Place place, Uploader uploader, NewObject object) {

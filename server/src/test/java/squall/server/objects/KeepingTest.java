@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -103,10 +104,12 @@ class KeepingTest {
     Build cutShort = build();
     copy(depot.bucket, OTHER, _ -> true);
     depot.cluster.bucket(OTHER).write(cutShort.object, new byte[1]);
+    Build withHoles = build();
+    depot.cluster.bucket(OTHER).write(withHoles.object, new byte[withHoles.id.length()]);
     Build later = build();
 
     assertThat(depot.setStore(OTHER).getEarlierUrlsList()).containsExactly(Depot.URL);
-    List.of(copied, cutShort, later)
+    List.of(copied, cutShort, withHoles, later)
         .forEach(it -> assertThat(depot.read(it.object)).isEqualTo(it.id));
 
     depot.bucket.setDown(true);
@@ -116,6 +119,25 @@ class KeepingTest {
     var only = SetStoreRequest.newBuilder().setUrl(OTHER).setOnly(true).build();
     assertThat(depot.call(ObjectsService::setStore, only).getEarlierUrlsList()).isEmpty();
     assertRefused(404, () -> depot.read(later.object));
+  }
+
+  @Test
+  void anUploaderLearnsThatTheStoreWasEmptiedOrGivenUp() throws IOException {
+    IntSupplier generation =
+        () ->
+            depot
+                .ask(Uploader.getDefaultInstance(), NewObject.newBuilder().setLabel("a"))
+                .getGeneration();
+    depot.setStore(Depot.URL);
+    assertThat(generation.getAsInt()).isZero();
+
+    depot.bucket.delete(List.of(depot.bucket.stat(depot.bucket.names().getFirst())));
+    depot.setStore(Depot.URL);
+    assertThat(generation.getAsInt()).isEqualTo(1);
+
+    depot.call(
+        ObjectsService::setStore, SetStoreRequest.newBuilder().setUrl(OTHER).setOnly(true).build());
+    assertThat(generation.getAsInt()).isEqualTo(2);
   }
 
   @Test

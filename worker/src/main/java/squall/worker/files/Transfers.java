@@ -17,6 +17,7 @@ import squall.client.SquallException;
 import squall.client.files.Calls;
 import squall.client.files.CutOffException;
 import squall.client.files.Downloads;
+import squall.client.files.StoreReplacedException;
 import squall.client.files.Transfer;
 import squall.client.files.Uploads;
 import squall.worker.linux.EventLoop;
@@ -122,9 +123,15 @@ public final class Transfers {
     Transfer transfer = new Transfer(Transfer.FOR_EVER, cutOffPatience(lease), meter);
     start(
         () -> {
-          T result = work.run(transfer);
-          meter.onDone(transfer);
-          return result;
+          while (true) {
+            try {
+              T result = work.run(transfer);
+              meter.onDone(transfer);
+              return result;
+            } catch (StoreReplacedException _) {
+              // The job's files are all still here.
+            }
+          }
         },
         onDone,
         onFailed);
