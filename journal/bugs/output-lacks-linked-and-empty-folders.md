@@ -8,6 +8,9 @@ Found by models that tested the store, suites and real workloads (store-5, suite
 
 **Fix.** Links within the job's folder are followed, unless they lead back up. A report that has several paths is read once. Behind a link out, the worker looks at names and times only, and fails the job if a match was written since it began. So a link to a toolchain is harmless. Empty folders are listed.
 
+**What failed.** A setup that had just written an `.xml` was at first taken for the job, so a machine's first jobs failed if they linked to it. A model that tested the fix found that (tool-fixes-5).
+The worker's own folders are now left out, and `whatASetupHasJustWrittenIsNoReportBehindALink` shows it.
+
 **Tests.** `OutputsTest.aFolderIsStoredAsTheJobSeesIt`, which draws trees and compares them with `find -L`, `linksThatLeadInACircleEnd` and `aReportBehindALink…`. Three expectations there lacked these folders, and now have them.
 
 **Cost.** A linked folder is stored once for each path.

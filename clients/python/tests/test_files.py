@@ -4,6 +4,7 @@ import os
 import tempfile
 import unittest
 from pathlib import Path
+from unittest.mock import ANY
 
 import squall
 from clusters import Cluster, local_cluster
@@ -85,7 +86,7 @@ class FilesTest(unittest.TestCase):
         sweep = self.client.sweep(test, rows=[{"name": "good"}, {"name": "bad"}])
         self.assertEqual(self.client.wait(sweep).failed, 1)
         self.client.fetch(Selection(sweep, where={"state": "failed"}), self.dir / "triage")
-        self.assertEqual(tree(self.dir / "triage"), {"2/copy": (b"bad", False)})
+        self.assertEqual(tree(self.dir / "triage"), {"2/copy": (b"bad", False, ANY)})
         self.client.fetch_log(f"{sweep}:2", self.dir / "log")
         self.assertEqual(len((self.dir / "log").read_text().splitlines()), 30_000)
 

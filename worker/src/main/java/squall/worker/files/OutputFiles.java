@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -156,11 +157,12 @@ public final class OutputFiles {
    * The links that lead out of the folder, and that matched or have a match behind them.
    *
    * @param sinceMs an older file behind such a link is none of the job's, such as a tool's
+   * @param isGiven nor is any in such a folder, by its real path
    */
-  public SortedSet<String> linksOut(long sinceMs) throws IOException {
+  public SortedSet<String> linksOut(long sinceMs, Predicate<Path> isGiven) throws IOException {
     SortedSet<String> all = new TreeSet<>(linksOut);
     for (var way : waysOut.entrySet()) {
-      if (way.getValue().mayHoldMatch(sinceMs)) {
+      if (way.getValue().mayHoldMatch(sinceMs, isGiven)) {
         all.add(way.getKey());
       }
     }

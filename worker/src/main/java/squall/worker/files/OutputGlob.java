@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.PatternSyntaxException;
 
 /**
@@ -47,7 +48,7 @@ public final class OutputGlob {
 
   /** Looks behind a link out of the folder, at names and times only. */
   interface WayOut {
-    boolean mayHoldMatch(long writtenSinceMs) throws IOException;
+    boolean mayHoldMatch(long writtenSinceMs, Predicate<Path> isGiven) throws IOException;
   }
 
   private record Part(String text, PathMatcher matcher) {
@@ -171,7 +172,9 @@ public final class OutputGlob {
         if (isMatch || named) {
           finds.onLinkOut(path);
         } else if (Files.isDirectory(real) && !root.startsWith(real)) {
-          finds.onWayOut(path, sinceMs -> mayHoldMatch(real, matched, sinceMs));
+          finds.onWayOut(
+              path,
+              (sinceMs, isGiven) -> !isGiven.test(real) && mayHoldMatch(real, matched, sinceMs));
         }
       } else if (Files.isDirectory(real, NOFOLLOW_LINKS)) {
         if (named || !leadsBack(path, real)) {

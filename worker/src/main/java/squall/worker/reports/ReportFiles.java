@@ -49,7 +49,7 @@ public record ReportFiles(
       Consumer<String> begin =
           path -> cases.begin(new CasePlaces.Report(place, isOnly ? "" : path));
       if (!source.equals(OUTPUT)) {
-        readFiles(source, seen, begin, cases);
+        readFiles(source, root, seen, begin, cases);
       } else {
         begin.accept(source.place());
         LocalFile said = OutputFiles.inside(root, output, "its output");
@@ -102,7 +102,11 @@ public record ReportFiles(
   }
 
   private void readFiles(
-      ReportSource source, Set<ReportSource> seen, Consumer<String> begin, CaseList cases)
+      ReportSource source,
+      Path root,
+      Set<ReportSource> seen,
+      Consumer<String> begin,
+      CaseList cases)
       throws IOException {
     OutputFiles found = new OutputFiles(folder, lease);
     try {
@@ -110,8 +114,10 @@ public record ReportFiles(
     } catch (OutputFiles.Unfit | AccessDeniedException e) {
       cases.fail("its reports could not be read: " + e.getMessage());
     }
+    // Beside the attempt's own folder lie the worker's setups and inputs, which may be as new.
+    Predicate<Path> isGiven = it -> it.startsWith(root.resolveSibling("")) && !it.startsWith(root);
     found
-        .linksOut(beganMs - ROUNDING_MS)
+        .linksOut(beganMs - ROUNDING_MS, isGiven)
         .forEach(link -> cases.fail(link + " is a link out of the job's folder"));
     List<LocalFile> files = ownFiles(found);
     if (files.isEmpty() && !optional) {

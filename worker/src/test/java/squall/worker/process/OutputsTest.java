@@ -149,6 +149,16 @@ class OutputsTest extends Bench {
   }
 
   @Test
+  void whatASetupHasJustWrittenIsNoReportBehindALink() throws Exception {
+    JobSpec.Builder spec = spec().addReports("tap:**/*.tap").setSetupScript("touch example.tap");
+    String job = "ln -s $SQUALL_SETUP_DIR tool; printf '1..1\\nok 1\\n' > own.tap";
+
+    AttemptResult end = run(script(job).setSetupKey("tool").setSpec(spec));
+
+    assertThat(end.succeeded()).as(end.output()).isTrue();
+  }
+
+  @Test
   void aLogThatTheDiskCutIsNotTakenForWhole() {
     Output output = Output.withoutSecrets();
     output.copyTo(
