@@ -10,4 +10,6 @@ The manual admitted it, and a model that listed such admissions showed it (inher
 
 **Tests.** `InputsTest.aConfinedJobGetsItsInputsButCannotSeeTheStore`.
 
-**Cost.** A job can no longer upload to such a store itself. A job that started before the store was set, or while it was away, still sees it.
+**Cost.** A job can no longer upload to such a store itself.
+
+**Still open.** A job that began before the store was set, or while it was away, still sees it. `aJobThatBeganBeforeTheStoreWasSetCannotSeeIt` shows that, and is expected to fail.

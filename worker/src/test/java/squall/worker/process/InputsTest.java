@@ -1,6 +1,7 @@
 package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_CANCELLED;
 import static squall.api.Outcome.OUTCOME_FAILED;
 
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +90,22 @@ class InputsTest extends Bench {
 
     assertThat(end.output()).isEqualTo("one\n");
     assertThat(store.object("u1f1")).exists();
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aJobThatBeganBeforeTheStoreWasSetCannotSeeIt() throws Exception {
+    assertThat(outside("echo secret > store/object")).isTrue();
+    Job job =
+        start(script("echo up; until [ -e $DIR/go ]; do sleep 0.05; done; cat $DIR/store/*"))
+            .saying("up");
+
+    runner.hideStore(store.object("").toString());
+    assertThat(outside("touch go")).isTrue();
+
+    String output = job.end().output();
+    assertThatThrownBy(() -> assertThat(output).as("what it read").doesNotContain("secret"))
+        .hasMessageContaining("what it read");
   }
 
   @Test
