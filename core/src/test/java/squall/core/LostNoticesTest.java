@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static squall.core.TestPartition.spec;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -158,15 +159,93 @@ class LostNoticesTest {
   }
 
   @Test
-  void aCapAndABrakeThatPartitionZeroHasLostAreLiftedEverywhere() {
+  void aCapAndABrakeThatPartitionZeroHasLostComeBackFromTheOthers() {
     Runnable back = first.copy();
     first.order(Order.newBuilder().setSetBraked(true));
     cap(2);
 
     goBack(first, back);
 
-    second.submit(TestPartition.jobs(spec(), 3));
-    assertThat(second.lease(9)).hasSize(3);
+    first.submit(TestPartition.jobs(spec(), 3));
+    assertThat(first.lease(9)).isEmpty();
+    first.order(Order.newBuilder().setSetBraked(false));
+    settle();
+    assertThat(first.lease(9)).hasSize(2);
+  }
+
+  /** Any one or two partitions go back to any moment, and the rest have had all of it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20})
+  void whatAnyPartitionStillHoldsOfActsAndSettingsBindsThemAll(int seed) {
+    Random dice = new Random(seed * 7_919L);
+    shards.forEach(shard -> shard.fidgets = seed % 4 == 0);
+    TestPartition home = shards.get(dice.nextInt(3));
+    long sweep = spread(home);
+    settle();
+    List<List<Runnable>> copies = new ArrayList<>();
+    for (int step = 0; step < 8; step++) {
+      copies.add(shards.stream().map(TestPartition::copy).toList());
+      Act.Builder act = Act.newBuilder().setPriority(dice.nextInt(3));
+      act.getFilterBuilder().setIndexes(List.of("1", "65", "129", "").get(dice.nextInt(4)));
+      SetPolicy.Builder policy = SetPolicy.newBuilder();
+      policy.getSettingsBuilder().setName("default");
+      switch (dice.nextInt(8)) {
+        case 0 -> home.act(sweep, act.setVerb(Verb.VERB_CANCEL));
+        case 1, 2 -> home.act(sweep, act.setVerb(Verb.VERB_HOLD));
+        case 3 -> home.act(sweep, act.setVerb(Verb.VERB_RELEASE));
+        case 4 -> home.act(sweep, act.setVerb(Verb.VERB_PRIORITIZE));
+        case 5 -> first.order(Order.newBuilder().setSetBraked(dice.nextBoolean()));
+        case 6 -> first.order(Order.newBuilder().setSetPolicy(policy.setHeld(dice.nextBoolean())));
+        default -> cap(dice.nextInt(3));
+      }
+      settle();
+    }
+    List<Object> before = steering();
+
+    int survivor = dice.nextInt(3);
+    for (int number = 0; number < 3; number++) {
+      if (number != survivor) {
+        copies.get(dice.nextInt(copies.size())).get(number).run();
+        reboot(shards.get(number));
+      }
+    }
+    settle();
+
+    assertThat(steering()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAtMostOncePartIsSealedOnlyIfItsHomeHadNotHeardOfTheLoss(boolean heard) {
+    RollCall.Builder call = RollCall.newBuilder().putVoters("a", 1).setSeed(1);
+    second.apply(Commands.newBuilder().setRollCall(call.setTerm(2).setLossTerm(2)));
+    if (heard) {
+      settle();
+    }
+    first.submit(spreadSweep(spec().setAtMostOnce(true)));
+    reboot(second);
+    settle();
+
+    assertThat(second.lease().hasProvisional()).isEqualTo(!heard);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orIfItIsFromBeforeTheRestoreThatTheyShare(boolean older) {
+    if (older) {
+      first.submit(spreadSweep(spec().setAtMostOnce(true)));
+    }
+    for (TestPartition shard : shards) {
+      shard.fidgets = false;
+      shard.restore(HOUR_MS);
+    }
+    shards.forEach(this::reboot);
+    if (!older) {
+      first.submit(spreadSweep(spec().setAtMostOnce(true)));
+    }
+    settle();
+
+    assertThat(second.lease().hasProvisional()).isEqualTo(older);
   }
 
   @Test
@@ -593,6 +672,23 @@ class LostNoticesTest {
 
   private List<QueueHint> queues() {
     return shards.stream().flatMap(shard -> shard.hints().getQueuesList().stream()).toList();
+  }
+
+  /** Each job's state, hold and priority, and each partition's brake and cap. */
+  private List<Object> steering() {
+    List<Object> all = new ArrayList<>();
+    for (TestPartition shard : shards) {
+      for (Job job : shard.jobs()) {
+        boolean queued = job.getState() == JobState.JOB_STATE_QUEUED;
+        all.add(List.of(job.getState(), job.getHeld(), queued ? job.getSpec().getPriority() : 0));
+      }
+      all.add(shard.hints().getTotals().getBraked());
+      all.add(
+          shard.hints().getQueuesList().stream()
+              .mapToInt(it -> it.getPolicy().getMaxRunning())
+              .sum());
+    }
+    return all;
   }
 
   private void runAll() {

@@ -235,12 +235,12 @@ class RunsInAnyOrderTest {
     }
   }
 
-  /** The run that counts, as the manual says. */
+  /** Of the runs that say most, the last result, or else the newest. */
   private Run standing(int test) {
     Run standing = runsOf(test).findFirst().orElseThrow();
     for (Run newer : runsOf(test).skip(1).toList()) {
-      boolean failedAfter = standing.isFailure() && standing.endedAt >= newer.endedAt;
-      if (rank(newer) > rank(standing) || (rank(newer) == rank(standing) && !failedAfter)) {
+      boolean endedLater = rank(standing) == 2 && standing.endedAt >= newer.endedAt;
+      if (rank(newer) > rank(standing) || (rank(newer) == rank(standing) && !endedLater)) {
         standing = newer;
       }
     }

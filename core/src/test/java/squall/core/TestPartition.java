@@ -82,8 +82,13 @@ public final class TestPartition {
 
   /** Makes each replica that of a cluster which was restored from a backup of it. */
   public void restore() {
+    restore(wallMs);
+  }
+
+  /** The same, from a backup that was taken at some time. */
+  public void restore(long takenMs) {
     for (Replica replica : List.of(restless, steady, follower)) {
-      replica.partition.endLeases(wallMs);
+      replica.partition.endLeases(takenMs);
     }
   }
 

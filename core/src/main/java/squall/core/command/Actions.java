@@ -15,7 +15,6 @@ import squall.core.proto.ActOnBatch;
 import squall.core.proto.ActOnQueue;
 import squall.core.proto.DeleteSweeps;
 import squall.core.proto.ExportedPart;
-import squall.core.proto.Notice;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
 import squall.core.proto.Watch;
@@ -117,7 +116,7 @@ final class Actions {
   OrderReply.Builder onWhole(Batch batch, Act act) {
     OrderReply.Builder reply = OrderReply.newBuilder();
     if (BatchIds.isSpread(batch.id)) {
-      reply.setNotice(state.outbox.post(Notice.newBuilder().setSweep(batch.id).setAct(act)));
+      reply.setNotice(state.sweepActs.announce(batch.id, act));
     }
     return reply.setChanged(apply(act, batch, batch.all(), select(act)));
   }

@@ -3,6 +3,7 @@ package squall.core.command;
 import com.google.protobuf.ByteString;
 import squall.api.Outcome;
 import squall.core.model.Shapes;
+import squall.core.proto.BatchHeader;
 import squall.core.proto.Branch;
 import squall.core.proto.Finish;
 import squall.core.proto.Review;
@@ -27,9 +28,14 @@ final class AtMostOnce {
 
   /** A partition that has gone back to an older copy cannot tell what had started since. */
   void onGrant(Started job, Branch branch) {
-    if (branch.getLastLoss() > 0 && job.batch.header().getBranch() < branch.getLastLoss()) {
+    if (branch.getLastLoss() > 0 && isFromBefore(job.batch.header(), branch.getLastLoss())) {
       onLoss(job, "The cluster has gone back to an older copy of its data.");
     }
+  }
+
+  private static boolean isFromBefore(BatchHeader header, int loss) {
+    return header.getBranch() < loss
+        && !(header.getNewerThanLoss() && header.getAfterLoss() == loss);
   }
 
   /** Its lease ends with no word from the holder. */

@@ -143,7 +143,15 @@ final class BatchCommands {
     if (now.format() >= 4) {
       header.setActionsBefore(state.actionsReached());
     }
+    if (mayBeSealed(given)) {
+      header.setRestoredMs(now.branch().getRestoredMs());
+    }
     return header.setKey(order.getKey()).build();
+  }
+
+  /** A part of such a sweep never runs if a lost history may have had it. */
+  private boolean mayBeSealed(BatchHeader header) {
+    return now.format() >= 10 && header.getSweep().getSpread() && header.getSpec().getAtMostOnce();
   }
 
   /**
@@ -234,6 +242,7 @@ final class BatchCommands {
         state.rows.products.setApart(id, header).toBuilder()
             .setBranch(branch)
             .setAfterLoss(now.branch().getLastLoss())
+            .setNewerThanLoss(mayBeSealed(header) && Branches.isNewerThanLoss(id, header, now))
             .build()
             .toByteArray();
     BatchHeader own = Codecs.parse(BatchHeader.parser(), bytes);
@@ -297,6 +306,7 @@ final class BatchCommands {
     state.failureLimits.deleted(batch);
     state.rows.products.delete(batch);
     state.losses.deleted(batch);
+    state.sweepActs.deleted(batch.id);
     state.objects.deleted(batch);
     state.records.forget(batch);
     state.batches.delete(batch);

@@ -39,6 +39,7 @@ final class LostSweeps {
       Batch part = state.batches.find(id);
       if (part != null) {
         state.failureLimits.repeat(part, from);
+        state.sweepActs.repeatAfter(id, held.getLastActsOrDefault(id, 0), from);
       } else {
         Notice.Builder answer = Notice.newBuilder().setTo(from).setSweep(id);
         state.outbox.post(

@@ -125,10 +125,7 @@ public final class Orders {
             .setChanged(order.getSetPolicy().getChanged());
       }
       case INQUIRE -> reply.setReview(leases.reviews.inquire(order.getInquire()));
-      case SET_BRAKED -> {
-        state.queues.changeTotals().setBraked(order.getSetBraked());
-        reply.setNotice(state.outbox.post(Notice.newBuilder().setBraked(order.getSetBraked())));
-      }
+      case SET_BRAKED -> reply.setNotice(state.policies.setBrake(order.getSetBraked()));
       case DELETE_SWEEPS -> reply = actions.deleteSweeps(order.getDeleteSweeps());
       case DELIVER ->
           reply.setChanged(hear(Parcel.newBuilder().addNotices(order.getDeliver()).build()));
@@ -153,7 +150,9 @@ public final class Orders {
   private long heed(Notice notice) {
     switch (notice.getKindCase()) {
       case ACT -> {
-        if (waivesUnseenLoss(notice)) {
+        if (waivesUnseenLoss(notice)
+            || state.batches.find(notice.getSweep()) == null
+            || !state.sweepActs.take(notice)) {
           return 0;
         }
         if (notice.getCountedFailuresCount() > 0) {
@@ -163,7 +162,7 @@ public final class Orders {
       }
       case POLICY -> {
         state.noteAction(notice.getActions(), true);
-        return state.policies.adopt(notice.getPolicy());
+        return state.policies.hearPolicy(notice);
       }
       case INSTALL -> {
         // A home that has gone back may send again what a repair has installed since.
@@ -171,7 +170,7 @@ public final class Orders {
           submissions.install(notice.getSweep(), notice.getInstall());
         }
       }
-      case BRAKED -> state.queues.changeTotals().setBraked(notice.getBraked());
+      case BRAKED -> state.policies.hearBrake(notice);
       case PERMITS -> state.policies.receive(notice.getPermits());
       case AWAIT ->
           state.prerequisites.await(

@@ -17,7 +17,7 @@ import squall.core.model.Materials;
  * that passed or failed, or else the newest that was skipped, or else the newest. Any other job is
  * another test. A job that was cancelled after a failure ranks with those that failed, and so does
  * one whose record was lost, as it may have failed. The newest is the last to be submitted, but a
- * failure also stands over results that came before it.
+ * pass or a failure also stands over the results that came before it.
  */
 public final class Fold {
   /** Why such a job is cancelled. Stored data and exports have these very words. */
@@ -183,10 +183,12 @@ public final class Fold {
       jobs.andNot(kept);
       older.jobs.andNot(replaced);
       everFailed.or(RoaringBitmap.and(replaced, older.everFailed));
+      older.everFailed.or(RoaringBitmap.and(kept, everFailed));
     }
 
     Standing<S> standing() {
-      return new Standing<>(member, jobs, member.inState("succeeded", everFailed));
+      return new Standing<>(
+          member, jobs, member.inState("succeeded", RoaringBitmap.and(jobs, everFailed)));
     }
   }
 }

@@ -47,7 +47,7 @@ public interface JobSet {
   /** The ID of their sweep, if they have one. */
   String sweep();
 
-  /** Those that failed when a newer sweep of their family already had a result at their index. */
+  /** Those that passed or failed when a newer sweep of their family already had a result there. */
   RoaringBitmap failedAfter(String newer, RoaringBitmap among);
 
   /** The state is one of {@link Scopes#STATES}. Any other gives none. */

@@ -2,6 +2,9 @@ package squall.core.query;
 
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import squall.api.After;
+import squall.api.Ids;
+import squall.api.JobSpec;
 import squall.api.Result;
 import squall.api.Stored;
 import squall.core.model.JobId;
@@ -113,6 +116,13 @@ final class ObjectReads {
     if (job != null) {
       reply.addAllSources(ObjectRecords.sources(job.batch.spec())).setCheckpoint(checkpoint(job));
       reply.addAllSourceRuns(job.batch.sources(job.index));
+      JobSpec spec = job.batch.spec();
+      if (spec.getInputsCount() > 0) {
+        reply.addAllPassed(After.ids(spec, /* anyEnd= */ false));
+        if (!spec.getAfterEach().isEmpty()) {
+          reply.addPassed(Ids.ofSweepJob(spec.getAfterEach(), job.index));
+        }
+      }
     }
   }
 

@@ -40,7 +40,9 @@ public final class SourceReads {
   void outputs(OutputsQuery query, ObjectsReply.Builder reply) {
     Batch batch = state.batch(query.getBatch());
     reply.setMissing(batch == null && !records.isDeleted(query.getBatch()));
-    reply.setUnfinished(batch != null && !hasEnded(batch, query));
+    if (batch != null) {
+      checkJudged(batch, query, reply);
+    }
     RoaringBitmap page = new RoaringBitmap();
     Succession.Builder withFiles = Succession.newBuilder();
     for (long member : members(query.getBatch())) {
@@ -131,11 +133,21 @@ public final class SourceReads {
     return rowFilters.selection(Filter.getDefaultInstance());
   }
 
-  private static boolean hasEnded(Batch batch, OutputsQuery query) {
-    int first = (int) query.getFrom();
-    return batch.hasEnded()
-        || (query.getTo() == first + 1L
-            && batch.started(first) == null
-            && batch.bucketOf(first) == null);
+  /**
+   * A partition that has gone back may lack the runs that freed a job, or have them yet to run. The
+   * rest must not be given as if it were the whole.
+   */
+  private void checkJudged(Batch source, OutputsQuery query, ObjectsReply.Builder reply) {
+    long through = query.getThrough();
+    RoaringBitmap asked = source.all().selectRange(query.getFrom(), query.getTo());
+    List<Batch> all = family(source).members();
+    List<Batch> judged = all.stream().filter(it -> through == 0 || it.id <= through).toList();
+    reply.setUnfinished(
+        (through == 0 ? List.of(source) : judged)
+            .stream()
+                .anyMatch(it -> !it.endedAmong(asked).equals(RoaringBitmap.and(asked, it.all()))));
+    reply.setLostRuns(
+        (through != 0 && state.batch(through) == null && !state.wasDeleted(through))
+            || (query.getPassed() && !new Family(judged).notPassed(asked, everything()).isEmpty()));
   }
 }

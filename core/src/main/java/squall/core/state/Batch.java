@@ -535,7 +535,7 @@ public final class Batch {
     failedAfter.computeIfAbsent(newer, _ -> new RoaringBitmap()).or(jobs);
   }
 
-  /** By the ID of a newer sweep of its family: the jobs that failed after that one's result. */
+  /** By the ID of a newer sweep of its family: the jobs that passed or failed after that one's. */
   public Map<String, RoaringBitmap> failedAfter() {
     return failedAfter;
   }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import squall.core.model.BatchIds;
+import squall.core.proto.BatchHeader;
 import squall.core.proto.Branch;
 import squall.core.proto.Notice;
 import squall.core.proto.PastBranch;
@@ -41,7 +42,9 @@ public final class Branches {
     }
     if (afterLoss) {
       Branch begun = state.now.branch;
-      state.now.branch = begun.toBuilder().setLastLoss(begun.getNumber()).build();
+      Branch.Builder next = begun.toBuilder().setLastLoss(begun.getNumber()).clearToldOfLoss();
+      boolean restoring = before.getLastLoss() > before.getNumber();
+      state.now.branch = (restoring ? next : next.clearRestoredMs()).build();
     }
     if ((afterLoss || call.getOnTrust()) && state.now.format >= 8) {
       state.repairs.distrustPermits();
@@ -89,6 +92,26 @@ public final class Branches {
             ? !now.branch.getUnwelcomedList().contains(BatchIds.home(id))
             : submittedMs > now.branch.getBeganMs();
     return now.isHomeOf(id) || isNewer ? now.branch.getNumber() : 0;
+  }
+
+  /**
+   * Whether a sweep that arrives is newer than the last loss here, though perhaps not than a reboot
+   * since. It is if its home had heard of that loss, or was restored from the same backup.
+   */
+  public static boolean isNewerThanLoss(long id, BatchHeader header, ApplyContext now) {
+    return toldOfLoss(now.branch, now).contains(BatchIds.home(id))
+        || (header.getRestoredMs() != 0 && header.getRestoredMs() == now.branch.getRestoredMs());
+  }
+
+  private static List<Integer> toldOfLoss(Branch branch, ApplyContext now) {
+    boolean greetedSince = branch.getGreeted() && branch.getNumber() >= branch.getLastLoss();
+    return IntStream.range(0, branch.getLastLoss() == 0 ? 0 : now.partitions)
+        .filter(
+            other ->
+                branch.getToldOfLossList().contains(other)
+                    || (greetedSince && !branch.getUnwelcomedList().contains(other)))
+        .boxed()
+        .toList();
   }
 
   /** Whether a notice may be from before its sender heard of this branch, and so of its loss. */
@@ -182,6 +205,8 @@ public final class Branches {
         Branch.newBuilder()
             .setNumber(number)
             .setLastLoss(before.getLastLoss())
+            .setRestoredMs(before.getRestoredMs())
+            .addAllToldOfLoss(now.format >= 10 ? toldOfLoss(before, now) : List.of())
             .setSeed(seed)
             .setBeganMs(now.wallMs)
             .setIndex(now.index)

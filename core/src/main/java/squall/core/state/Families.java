@@ -22,6 +22,9 @@ public final class Families {
   /** By sweep: the jobs that this entry has ended on a failure, if it has reruns or is one. */
   private final Map<Long, RoaringBitmap> failed = new TreeMap<>();
 
+  /** Likewise those that it has passed. */
+  private final Map<Long, RoaringBitmap> passed = new TreeMap<>();
+
   /** Of the family that was last looked at, by its eldest's ID. It only saves reading. */
   private Map<Long, List<Span>> spans = Map.of();
 
@@ -107,21 +110,38 @@ public final class Families {
     }
   }
 
-  /** Notes which results of newer sweeps this entry's failures came after. */
-  void placeFailures() {
-    failed.forEach(
-        (id, jobs) -> {
-          Batch sweep = batches.find(id);
-          if (sweep != null) {
-            batches.changed(sweep);
-            spansOf(eldest(sweep)).stream()
-                .filter(span -> span.id > id && jobs.intersects(span.first, span.last + 1))
-                .map(span -> batches.find(span.id))
-                .filter(Objects::nonNull)
-                .forEach(newer -> placeAfter(newer, sweep, jobs));
-          }
-        });
+  void passed(Batch batch, int index) {
+    if (hasRelatives(batch)) {
+      passed.computeIfAbsent(batch.id, _ -> new RoaringBitmap()).add(index);
+    }
+  }
+
+  /**
+   * Notes which results of newer sweeps this entry's came after. Of a pass and a failure in one
+   * entry, neither is the later, so an older pass does not stand over that failure.
+   */
+  void placeResults() {
+    passed.forEach((id, jobs) -> place(id, jobs, failed));
+    failed.forEach((id, jobs) -> place(id, jobs, Map.of()));
+    passed.clear();
     failed.clear();
+  }
+
+  private void place(long id, RoaringBitmap jobs, Map<Long, RoaringBitmap> notBefore) {
+    Batch sweep = batches.find(id);
+    if (sweep == null) {
+      return;
+    }
+    batches.changed(sweep);
+    spansOf(eldest(sweep)).stream()
+        .filter(span -> span.id > id && jobs.intersects(span.first, span.last + 1))
+        .map(span -> batches.find(span.id))
+        .filter(Objects::nonNull)
+        .forEach(
+            newer -> {
+              RoaringBitmap tied = notBefore.get(newer.id);
+              placeAfter(newer, sweep, tied == null ? jobs : RoaringBitmap.andNot(jobs, tied));
+            });
   }
 
   private List<Span> spansOf(Batch eldest) {

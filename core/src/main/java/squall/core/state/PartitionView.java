@@ -75,6 +75,10 @@ public final class PartitionView {
     return state.keys.isNewCall(order);
   }
 
+  public boolean wasDeleted(long batch) {
+    return state.prerequisites.wasDeleted(batch);
+  }
+
   public boolean awaitsWaiver(Batch sweep) {
     return state.prerequisites.awaitsWaiver(sweep);
   }

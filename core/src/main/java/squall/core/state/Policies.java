@@ -17,7 +17,7 @@ import squall.core.proto.SetPolicy;
 
 /**
  * Queues' weights, holds and caps, teams and the brake. Partition 0 decides them and tells the
- * rest.
+ * rest. If it goes back to an old copy of its log, the partitions that have had later ones tell it.
  */
 public final class Policies {
   /** In entries of formats 1 and 2, permits gather while the outbox is longer than this. */
@@ -30,7 +30,12 @@ public final class Policies {
   private final NoticeOutbox outbox;
   private final SlotMeter meter;
 
-  Policies(ApplyContext now, Queues queues, NoticeOutbox outbox, SlotMeter meter) {
+  /** The number of the last notice here of a setting that somebody made, or 0. */
+  private long lastSetting;
+
+  Policies(
+      ApplyContext now, Queues queues, NoticeOutbox outbox, SlotMeter meter, long lastSetting) {
+    this.lastSetting = lastSetting;
     this.meter = meter;
     this.now = now;
     this.queues = queues;
@@ -95,10 +100,82 @@ public final class Policies {
     adopt(policy.build());
     boolean onlyHeld = now.format >= 6 && !settings.hasWeight() && !settings.hasMaxRunning();
     return outbox.post(
-        Notice.newBuilder()
+        newSetting()
             .setPolicy(policy)
             .setActions(actions)
             .setOnlyHeld(onlyHeld && change.hasHeld()));
+  }
+
+  /** Returns the notice that tells the others. */
+  public long setBrake(boolean braked) {
+    queues.changeTotals().setBraked(braked);
+    return outbox.post(newSetting().setBraked(braked));
+  }
+
+  private Notice.Builder newSetting() {
+    lastSetting = now.format >= 10 ? outbox.nextSequence() : 0;
+    return Notice.newBuilder().setNumber(lastSetting);
+  }
+
+  long lastSetting() {
+    return lastSetting;
+  }
+
+  /** Returns how many permits the queue's running jobs hold here. */
+  public long hearPolicy(Notice notice) {
+    QueuePolicy given = notice.getPolicy();
+    QueuePolicy own = policyOf(given.getName()).toBuilder().setName(given.getName()).build();
+    noteSetting(notice);
+    boolean differs = !settingsOf(given).equals(settingsOf(own));
+    if (now.partition == Permits.BANK) {
+      if (differs && notice.getNumber() > lastSetting) {
+        issue(given, notice.getNumber());
+      }
+      return 0;
+    }
+    if (differs && isOutdated(notice)) {
+      outbox.post(repeated(lastSetting).setTo(Permits.BANK).setPolicy(own));
+      QueueState queue = queues.find(given.getName());
+      return queue == null ? 0 : queue.permitsHeld();
+    }
+    return adopt(given);
+  }
+
+  public void hearBrake(Notice notice) {
+    noteSetting(notice);
+    boolean differs = notice.getBraked() != queues.isBraked();
+    if (now.partition == Permits.BANK) {
+      if (differs && notice.getNumber() > lastSetting) {
+        queues.changeTotals().setBraked(notice.getBraked());
+        outbox.post(repeated(notice.getNumber()).setBraked(notice.getBraked()));
+      }
+    } else if (differs && isOutdated(notice)) {
+      outbox.post(repeated(lastSetting).setTo(Permits.BANK).setBraked(queues.isBraked()));
+    } else {
+      queues.changeTotals().setBraked(notice.getBraked());
+    }
+  }
+
+  /** Notes a notice of a setting that somebody has just made, whatever it changes here. */
+  private void noteSetting(Notice notice) {
+    lastSetting = notice.getRepeated() ? lastSetting : notice.getNumber();
+  }
+
+  private boolean isOutdated(Notice notice) {
+    return notice.getRepeated() && notice.getNumber() < lastSetting;
+  }
+
+  private static QueuePolicy settingsOf(QueuePolicy policy) {
+    return policy.toBuilder().clearGeneration().setWeight(Math.max(1, policy.getWeight())).build();
+  }
+
+  private Notice.Builder repeated(long number) {
+    return Notice.newBuilder().setNumber(number).setRepeated(now.format >= 10);
+  }
+
+  /** At partition 0: tells the others again. */
+  void renewBrake() {
+    outbox.post(repeated(lastSetting).setBraked(queues.isBraked()));
   }
 
   /** The first few queues and pools after a name that have a policy here. */
@@ -115,10 +192,13 @@ public final class Policies {
       outbox.post(Notice.newBuilder().setTo(Permits.BANK).setAskPolicy(name));
       return;
     }
-    QueuePolicy policy =
-        policyOf(name).toBuilder().setName(name).setGeneration(outbox.nextSequence()).build();
+    issue(policyOf(name).toBuilder().setName(name).build(), lastSetting);
+  }
+
+  private void issue(QueuePolicy settings, long number) {
+    QueuePolicy policy = settings.toBuilder().setGeneration(outbox.nextSequence()).build();
     adopt(policy);
-    outbox.post(Notice.newBuilder().setPolicy(policy));
+    outbox.post(repeated(number).setPolicy(policy));
   }
 
   /** Gives up the permits of every cap and pool. Returns whether there were any. */
@@ -137,7 +217,7 @@ public final class Policies {
   }
 
   /** Returns how many permits the queue's running jobs hold here. */
-  public long adopt(QueuePolicy policy) {
+  private long adopt(QueuePolicy policy) {
     QueueState queue = queues.change(policy.getName());
     QueuePolicy before = policyOf(queue.name);
     boolean plain = policy.getWeight() <= 1 && policy.getMaxRunning() == 0 && !policy.getHeld();

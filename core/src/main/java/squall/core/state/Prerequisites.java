@@ -60,7 +60,7 @@ public final class Prerequisites {
 
   /** Takes a partition's question about some events, and answers for those that have happened. */
   public void await(long id, RoaringBitmap events, int partition, Gate gate) {
-    families.placeFailures();
+    families.placeResults();
     Batch batch = batches.find(id);
     if (BatchIds.holdsSingles(id)) {
       RoaringBitmap gone =
@@ -115,6 +115,8 @@ public final class Prerequisites {
   void ended(Batch batch, int index) {
     if (now.format >= 5 && batch.failed.contains(index)) {
       families.failed(batch, index);
+    } else if (now.format >= 10 && !batch.skipped().contains(index)) {
+      families.passed(batch, index);
     }
     if (mayBeAwaited(batch)) {
       ended.computeIfAbsent(batch.id, _ -> RoaringBitmap.bitmapOf(ALL)).add(index);
@@ -179,7 +181,7 @@ public final class Prerequisites {
 
   /** Posts what has happened in this entry. A rerun's jobs concern all that it descends from. */
   public void announce(Gate gate) {
-    families.placeFailures();
+    families.placeResults();
     ended.forEach(
         (id, events) -> {
           for (Batch batch = batches.find(id); batch != null; batch = families.original(batch)) {

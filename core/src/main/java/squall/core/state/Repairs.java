@@ -26,7 +26,7 @@ public final class Repairs {
 
   private final ApplyContext now;
   private final Batches batches;
-  private final Queues queues;
+  private final SweepActs acts;
   private final NoticeOutbox outbox;
   private final Policies policies;
   private final Dependants dependants;
@@ -35,14 +35,14 @@ public final class Repairs {
   Repairs(
       ApplyContext now,
       Batches batches,
-      Queues queues,
+      SweepActs acts,
       NoticeOutbox outbox,
       Policies policies,
       Dependants dependants,
       StoredRepairs stored) {
     this.now = now;
     this.batches = batches;
-    this.queues = queues;
+    this.acts = acts;
     this.outbox = outbox;
     this.policies = policies;
     this.dependants = dependants;
@@ -71,7 +71,7 @@ public final class Repairs {
         .setPoliciesAfter("")
         .setBatchesFrom(0);
     if (now.partition == Permits.BANK) {
-      outbox.post(Notice.newBuilder().setBraked(queues.isBraked()));
+      policies.renewBrake();
     }
   }
 
@@ -123,6 +123,10 @@ public final class Repairs {
     for (long id : sweeps) {
       var held = byHome.computeIfAbsent(BatchIds.home(id), _ -> HeldSweeps.newBuilder());
       held.addSweeps(id);
+      long lastAct = acts.last(id);
+      if (lastAct != 0) {
+        held.putLastActs(id, lastAct);
+      }
       if (now.isHomeOf(id) && !requireNonNull(batches.find(id)).blocked) {
         held.addUnblocked(id);
       }

@@ -50,6 +50,7 @@ public final class State {
   public final Watches watches;
   public final NoticeOutbox outbox;
   public final SweepLosses losses;
+  public final SweepActs sweepActs;
   public final Prerequisites prerequisites;
   public final Dependants dependants;
   public final WebhookEvents webhookEvents;
@@ -107,6 +108,7 @@ public final class State {
     reviews = new ReviewTable(store);
     withheldSaves = new WithheldSaves(provisionalResults, reviews, checkpoints);
     outbox = new NoticeOutbox(store, now, queues, batches, image.getOutbox());
+    sweepActs = new SweepActs(store, now, outbox);
     losses = new SweepLosses(store, now);
     prerequisites = new Prerequisites(store, now, batches, families, outbox, losses);
     lengths = new LengthIndex(store);
@@ -151,8 +153,9 @@ public final class State {
     deletedKeys = new KeysOfDeletedJobs(store, keys);
     watches = new Watches(store, now, queues);
 
-    policies = new Policies(now, queues, outbox, meter);
-    repairs = new Repairs(now, batches, queues, outbox, policies, dependants, image.getRepairs());
+    policies = new Policies(now, queues, outbox, meter, image.getLastSetting());
+    repairs =
+        new Repairs(now, batches, sweepActs, outbox, policies, dependants, image.getRepairs());
     started = new StartedImage(store, batches.started(), checkpoints, image);
     started.restore(batches::pin, ledger::restore);
     reviews.restore(batches.started());
@@ -269,6 +272,7 @@ public final class State {
             .addAllStartedParts(started.partCounts())
             .setBranch(now.branch)
             .putAllDeleteMarks(deleteMarks.encode())
+            .setLastSetting(policies.lastSetting())
             .setTallied(tallies.areComplete())
             .setOutbox(outbox.encode());
     queues.save(image);

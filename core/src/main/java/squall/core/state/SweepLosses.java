@@ -31,7 +31,12 @@ public final class SweepLosses {
    * A backup is an older copy too. The restored cluster's first roll call begins the next branch.
    */
   public void noteRestore() {
-    now.branch = now.branch.toBuilder().setLastLoss(now.branch.getNumber() + 1).build();
+    now.branch =
+        now.branch.toBuilder()
+            .setLastLoss(now.branch.getNumber() + 1)
+            .clearToldOfLoss()
+            .setRestoredMs(now.wallMs)
+            .build();
   }
 
   /** Returns whether there was one to waive. */

@@ -200,6 +200,14 @@ final class TableKeys {
   }
 
   /** The number of the branch whose loss has been waived for a sweep. */
+  static byte[] sweepActs(long sweep) {
+    return numbered('t', sweep);
+  }
+
+  static byte[] sweepAct(long sweep, long number) {
+    return table('t', 16).putLong(sweep).putLong(number).array();
+  }
+
   static byte[] waivedLoss(long sweep) {
     return numbered('o', sweep);
   }

@@ -90,18 +90,14 @@ public final class Calls {
   }
 
   /**
-   * For the steps after one that saved something, or may have. An overload would tell the caller
-   * that nothing was saved, so it becomes "repeat it".
+   * For the steps after one that saved something, or may have. A step's refusal speaks only of that
+   * step, and must not tell the caller that nothing was saved.
    */
   public static <T> CompletableFuture<T> afterSaving(CompletableFuture<T> steps) {
     return steps.exceptionallyCompose(
         failure ->
             CompletableFuture.failedFuture(
-                Refusal.Kind.OVERLOADED.explains(failure)
-                    ? Refusal.Kind.UNAVAILABLE.because(
-                        "The cluster is too busy to finish this call, which may have been saved."
-                            + " Repeat it.")
-                    : failure));
+                cause(failure) instanceof Refusal refusal ? refusal.afterSaving() : failure));
   }
 
   /** Completes on the loop after a delay. Call it on that loop. */

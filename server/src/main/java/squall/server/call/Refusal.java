@@ -49,6 +49,9 @@ public final class Refusal extends RuntimeException {
     }
   }
 
+  private static final String NOT_SAVED = "This call was not saved";
+  private static final String MAYBE_SAVED = "This call may or may not have been saved";
+
   private final Kind kind;
   private final String text;
   private final int retryAfterMs;
@@ -89,6 +92,21 @@ public final class Refusal extends RuntimeException {
   /** Enough of a user's text to recognise it in a message. */
   public static String shorten(String text) {
     return text.length() <= 80 ? text : text.substring(0, text.offsetByCodePoints(0, 40)) + "...";
+  }
+
+  /** For a step that a partition has not answered. */
+  public static Refusal unanswered(String reason, boolean maybeSaved) {
+    return Kind.UNAVAILABLE.because(
+        "A partition did not answer (%s). %s; repeat it."
+            .formatted(reason, maybeSaved ? MAYBE_SAVED : NOT_SAVED));
+  }
+
+  /** The same refusal, of a call whose earlier steps may have saved something. */
+  Refusal afterSaving() {
+    return kind == Kind.OVERLOADED
+        ? Kind.UNAVAILABLE.because(
+            "The cluster is too busy to finish this call, which may have been saved. Repeat it.")
+        : new Refusal(kind, text.replace(NOT_SAVED, MAYBE_SAVED), retryAfterMs);
   }
 
   public Kind kind() {

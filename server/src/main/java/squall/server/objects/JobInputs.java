@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import squall.api.ResolveInputReply;
 import squall.api.ResolveInputRequest;
+import squall.core.model.BatchIds;
 import squall.core.model.InputRuns;
 import squall.core.model.JobId;
 import squall.core.model.ObjectName;
@@ -57,6 +58,9 @@ record JobInputs(PartitionRecords records) {
                   int event = job == null ? InputRuns.ALL : job.index();
                   outputs.setThrough(
                       InputRuns.through(allowed.getSourceRunsList(), source.batch(), event));
+                  outputs.setPassed(
+                      allowed.getPassedList().contains(source.id())
+                          || allowed.getPassedList().contains(BatchIds.sweepText(source.batch())));
                   return records.ask(
                       partitions.get(place), ObjectsQuery.newBuilder().setOutputs(outputs));
                 })
@@ -70,6 +74,12 @@ record JobInputs(PartitionRecords records) {
     }
     if (found.getUnfinished()) {
       throw UNAVAILABLE.because(source.id() + " has not ended. Ask again.");
+    }
+    if (found.getLostRuns()) {
+      throw NOT_FOUND.because(
+          ("The runs of %s that this job waited for no longer stand, as after a loss, so some of"
+                  + " its outputs would be missing. Make it pass again, and submit this job anew.")
+              .formatted(source.id()));
     }
     ResolveInputReply.Builder page = ResolveInputReply.newBuilder();
     new TreeMap<>(found.getFilesMap())

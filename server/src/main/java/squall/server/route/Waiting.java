@@ -34,8 +34,6 @@ final class Waiting {
   }
 
   Refusal unanswered(String reason) {
-    String outcome = maybeApplied ? "may or may not have been saved" : "was not saved";
-    return Refusal.Kind.UNAVAILABLE.because(
-        "A partition did not answer (" + reason + "). This call " + outcome + "; repeat it.");
+    return Refusal.unanswered(reason, maybeApplied);
   }
 }

@@ -38,6 +38,7 @@ import squall.api.SubmitSweepRequest;
 import squall.api.Verb;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
+import squall.server.jobs.input.IdempotencyKeys;
 
 /** What a repeat, a delete or an outage does between the steps of a call. */
 class DecideOnceTest {
@@ -308,6 +309,23 @@ class DecideOnceTest {
     desk.cluster.partition(down).setDown(false);
     desk.cluster.advance(5_000);
     assertThat(desk.sweep(sweep).getCancelled()).isEqualTo(2_000);
+  }
+
+  @Test
+  void aSweepThatItsHomeHasSavedIsNotCalledUnsaved() {
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "k" + i)
+            .filter(it -> IdempotencyKeys.home(IdempotencyKeys.hash("submit", it), PARTITIONS) == 1)
+            .findFirst()
+            .orElseThrow();
+    desk.cluster.partition(2).setDown(true);
+
+    assertRefused(503, () -> desk.submit(array("1-2000").setKey(key))).contains("may or may not");
+
+    desk.cluster.partition(2).setDown(false);
+    desk.cluster.advance(10_000);
+    assertThat(desk.count(queue("default"))).isEqualTo(2_000);
   }
 
   @Test

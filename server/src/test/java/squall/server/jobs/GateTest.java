@@ -81,6 +81,22 @@ class GateTest {
   }
 
   @Test
+  void aPassCountsIfItComesAfterTheFailureOfALaterRerun() {
+    String sweep = desk.submit(array("1"));
+    run(_ -> false);
+    rerun(id(sweep).putWhere("state", ENDED));
+    List<Lease> slow = desk.lease(1);
+    rerun(id(sweep).putWhere("state", ENDED));
+    run(_ -> true);
+
+    desk.end(slow, _ -> "");
+
+    assertThat(counts(folded(sweep)))
+        .returns(1L, Counts::getSucceeded)
+        .returns(1L, Counts::getFlaky);
+  }
+
+  @Test
   void aPassCountsIfItComesAfterTheFailureOfARerunThatItOverlapped() {
     String sweep = desk.submit(array("1"));
     run(_ -> true);

@@ -1,5 +1,6 @@
 package squall.server.objects;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +24,7 @@ import squall.api.Lease;
 import squall.api.RerunRequest;
 import squall.api.Stored;
 import squall.api.Verb;
+import squall.core.model.JobId;
 import squall.server.jobs.Desk;
 import squall.server.jobs.JobsService;
 
@@ -165,6 +168,55 @@ class SourceRunsTest {
 
     assertRefused(400, () -> rerun(rerun)).contains("original: 'fw'.");
     assertThat(rerun(rerun.addInputs(depot.input("4.3").toBuilder().setName("fw")))).isNotEmpty();
+  }
+
+  @Test
+  void aRerunThatWouldWaitForItselfIsRefused() {
+    JobSpec.Builder test = job("test").addOutputs("out").addInputs(depot.input("firmware"));
+    String tests = desk.submit(array("1-2").setJob(test));
+    List<Lease> leases = depot.leaseAll();
+    depot.finish(leases.get(1), 1);
+    String after = desk.submit(job("rebuild").addOutputs("out").addAfterEnded(tests));
+    var second = RerunRequest.newBuilder().setSelector(id(tests));
+
+    for (String source : List.of(tests, tests + ":2", after)) {
+      assertRefused(400, () -> rerun(second.clone().addInputs(Depot.from(source))))
+          .contains("wait for itself");
+    }
+    String sound = rerun(second.addInputs(Depot.from(tests + ":1")));
+    depot.finish(leases.get(0), 0);
+    assertThat(depot.lease().getJobId()).isEqualTo(sound + ":2");
+  }
+
+  /** One partition loses its part of the source, its results, or the rerun that had passed. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aJobThatWasFreedBeforeALossGetsNoPartOfItsInput(int moment) {
+    List<List<Runnable>> copies = new ArrayList<>();
+    Runnable copy =
+        () ->
+            copies.add(
+                IntStream.range(0, 4).mapToObj(p -> depot.cluster.partition(p).copy()).toList());
+    copy.run();
+    String tests = build("1-1100");
+    copy.run();
+    depot.leaseAll().forEach(lease -> depot.finish(lease, lease.getIndex() % 64 == 1 ? 1 : 0));
+    copy.run();
+    desk.rerun(id(tests));
+    depot.leaseAll().forEach(lease -> depot.finish(lease, 0));
+    desk.submit(job("merge").addInputs(Depot.from(tests)));
+    Lease merge = depot.lease();
+    assertThat(depot.resolve(merge, tests)).hasSize(1_100);
+
+    int own = requireNonNull(JobId.parse(merge.getJobId(), 4)).partition(4);
+    copies.get(moment).get(own == 1 ? 2 : 1).run();
+    depot.pass(10_000, merge);
+    if (moment == 1) {
+      assertRefused(503, () -> depot.resolve(merge, tests)).contains("has not ended");
+      desk.act(Verb.VERB_CANCEL, id(tests));
+    }
+
+    assertRefused(404, () -> depot.resolve(merge, tests)).contains("no longer stand");
   }
 
   private String build(String indexes) {

@@ -104,6 +104,10 @@ record Reruns(Finder finder, Intake intake) {
                                 : new KeptSources(finder, rerun, indexes).check())
                     .thenCompose(
                         _ -> new Dependencies(finder).forRerun(original.getSpec(), rerun.getSpec()))
+                    .thenCompose(
+                        spec ->
+                            Cycles.check(finder, target.batch(), spec, indexes)
+                                .thenApply(_ -> spec))
                     .thenApply(spec -> rerun.toBuilder().setSpec(spec).build())
                     .thenApply(header -> submit(header, files, target, indexes)));
   }
