@@ -229,7 +229,7 @@ final class TrueFailuresTest {
   }
 
   @Test
-  void aFailureThatOutlivesItsMachineIsLeasedToNoSingleCall() {
+  void aFailureThatOutlivesItsMachineIsPassedByNoSingleCall() {
     fleet.fails = _ -> true;
     fleet.full(100_000);
     SimWorker machine = fleet.sound(1);
@@ -238,7 +238,8 @@ final class TrueFailuresTest {
     machine.vanish();
     lab.sim.runFor(70_000);
 
-    assertThat(lab.sim.ask(Lab.acquire(1)).value().getLeasesList()).isEmpty();
+    assertThat(lab.sim.ask(Lab.complete(lab.lease(1).getFirst(), 0)).isOk()).isTrue();
+
     awaitRightVerdicts(60_000);
   }
 

@@ -1,10 +1,12 @@
 package squall.cli.host;
 
+import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
@@ -75,6 +77,10 @@ class StoredByReleasesTest {
             send(path, withTodaysEpoch(path, withAnAge(call.get("body"))));
         assertThat(response.statusCode()).as("%s: %s", path, response.body()).isEqualTo(200);
         JsonNode reply = JSON.readTree(response.body());
+        if (path.equals("/v1/leases")) {
+          List.of(call.at("/reply/leases"), reply.path("leases"))
+              .forEach(StoredByReleasesTest::sortByQueue);
+        }
         if (epochsSkip && path.equals("/v1/leases")) {
           takeSkipsOut(call.at("/reply/leases"), reply.path("leases"));
         }
@@ -109,6 +115,13 @@ class StoredByReleasesTest {
       epochs.put("/v1/jobs/" + lease.get("jobId").asText() + "/complete", lease.get("epoch"));
       lease.set("epoch", then.get(i).get("epoch"));
     }
+  }
+
+  /** Each queue's leases are a grant of their own, and an answer takes those as they come. */
+  private static void sortByQueue(JsonNode leases) {
+    List<JsonNode> sorted =
+        leases.valueStream().sorted(comparing(it -> it.at("/spec/queue").asText())).toList();
+    ((ArrayNode) leases).removeAll().addAll(sorted);
   }
 
   private JsonNode withTodaysEpoch(String path, JsonNode body) {

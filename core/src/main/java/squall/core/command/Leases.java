@@ -127,8 +127,8 @@ public final class Leases {
       ledger.requeue(job, attempt(job, finish.getVerdict()), 0);
       return Ruling.RULING_ACCEPTED;
     }
-    Verdict verdict =
-        CaseVerdicts.judge(view, job, withSkip(job, AtMostOnce.limit(job, finish.getVerdict())));
+    Verdict sent = withKeptFailure(job, AtMostOnce.limit(job, finish.getVerdict()));
+    Verdict verdict = CaseVerdicts.judge(view, job, withSkip(job, sent));
     boolean inDoubt = verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT;
     if (finish.hasForReview() && inDoubt) {
       reviews.onFailure(job, machine(job, finish), finish.getForReview());
@@ -214,6 +214,25 @@ public final class Leases {
         code == 0 || spec.getSkipOnList().contains(code) || spec.getRetryOnList().contains(code);
     return verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT
         && (finish.hasForReview() || !(finish.getExited() && harmless));
+  }
+
+  /** A holder that was to record a failure may have ignored that, and run the job again. */
+  private Verdict withKeptFailure(Started job, Verdict sent) {
+    if (now.format() < 10
+        || job.review() == null
+        || !job.hasProvisionalResult()
+        || isRelease(sent)
+        || Exits.isFailure(job, sent)) {
+      return sent;
+    }
+    Verdict kept = ledger.provisionalResult(job);
+    return Exits.isFailure(job, kept)
+        ? kept.toBuilder()
+            .clearWithheldSave()
+            .setRanMs(sent.getRanMs())
+            .setWithheldMs(sent.getWithheldMs())
+            .build()
+        : sent;
   }
 
   private Verdict withSkip(Started job, Verdict verdict) {

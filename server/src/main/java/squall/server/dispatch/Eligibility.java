@@ -27,7 +27,7 @@ final class Eligibility implements Predicate<Line> {
 
   private final String worker;
 
-  /** It may ignore a lease's {@code provisional}, run the job again, and pass what had failed. */
+  /** It can record a verdict, but gives no second runs. */
   private final boolean oneOff;
 
   private final boolean knowsSecondRuns;
@@ -51,7 +51,7 @@ final class Eligibility implements Predicate<Line> {
   }
 
   boolean isAmong(Placement placement) {
-    return (!oneOff || placement.getAnyWorker())
+    return (!oneOff || placement.getRecords())
         && (placement.getRecords() || knowsSecondRuns)
         && !placement.getNotOnList().contains(worker)
         && (placement.getOnlyOn().isEmpty() || placement.getOnlyOn().equals(worker));

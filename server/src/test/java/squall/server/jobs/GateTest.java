@@ -17,13 +17,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
+import squall.api.CompleteRequest;
 import squall.api.Counts;
 import squall.api.FailuresRequest;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.ListJobsRequest;
+import squall.api.Outcome;
+import squall.api.ReleaseRequest;
 import squall.api.RerunRequest;
+import squall.api.Result;
 import squall.api.Selector;
 import squall.api.Verb;
 
@@ -418,5 +422,27 @@ class GateTest {
     desk.act(Verb.VERB_CANCEL, id(rerun));
 
     assertRefused(409, () -> desk.act(Verb.VERB_DELETE, id(rerun))).contains("counts in");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 0})
+  void aWorkerOfSingleCallsRecordsAFailureThatOutlivedItsMachineAndCannotPassIt(int exitCode) {
+    String id = desk.submit(job("test"));
+    Lease first = desk.lease(1).getFirst();
+    var failure = CompleteRequest.newBuilder().setExitCode(3).setOutput("miscompare");
+    var release = ReleaseRequest.newBuilder().setId(id).setEpoch(first.getEpoch());
+    release.setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT).setProvisional(failure);
+    desk.cluster.call(desk.cluster.front(0).leases()::release, release.build());
+    assertThat(desk.lease(1)).as("a second run").isEmpty();
+    desk.cluster.advance(65_000);
+
+    Lease last = desk.lease(1).getFirst();
+    var result = last.getProvisional().toBuilder().setId(id).setEpoch(last.getEpoch());
+    desk.cluster.call(
+        desk.cluster.front(0).leases()::complete, result.setExitCode(exitCode).build());
+
+    assertThat(desk.get(id).getResult())
+        .returns(3, Result::getExitCode)
+        .returns("miscompare", Result::getOutput);
   }
 }

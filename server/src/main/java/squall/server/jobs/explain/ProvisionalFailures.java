@@ -37,8 +37,7 @@ final class ProvisionalFailures {
           + " free slot, whose worker records it as failed.";
     }
     if (placement.getRecords()) {
-      return "It has its verdict, and waits for a free slot of a `squall worker` to record that. It"
-          + " will not run again.";
+      return "It has its verdict, and waits for a free slot, whose worker records that.";
     }
     if (placement.getNotOnCount() > 0) {
       return "It failed on %s, and waits for a second run on another machine, in case the fault lies there. To hasten that, free a slot or add a worker."
