@@ -10,6 +10,7 @@ Found by models that tested the runner and the store. The manual had admitted th
 It also looks for the old value in the command, the variables, the setup and the shipped scripts, outside comments, unless the new value is there too.
 
 That search goes by 200 of the selected rows, and only for values like a version: with a digit, at least three characters, and no number below 1,000. "debug" or "100" is too often in a sound script.
+At first it refused the manual's own example, whose script compares the column with 4.2. So tests, comparisons and cases are left out.
 What a script fetches or finds on its machine cannot be seen.
 
 **Tests.** `WrongPassesTest`, and `SourceRunsTest.aNewValueNeedsEachInput…`.

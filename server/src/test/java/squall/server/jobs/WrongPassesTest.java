@@ -144,6 +144,13 @@ class WrongPassesTest {
     "'checkout 9f3c2ab', 9f3c2ab, true",
     "'flash 14.2 4.2.1 4.20', 4.2, false",
     "'case $1 in 4.2) a;; new) b;; esac', 4.2, false",
+    "'if [ \"$1\" = 4.2 ]; then exit 1; fi', 4.2, false",
+    "'test $1 = 4.2 && exit 1', 4.2, false",
+    "'if fw == \"4.2\": skip()', 4.2, false",
+    "'case $1 in 4.2) a;; 4.1|4.2) b;; esac', 4.2, false",
+    "'[ -f a ] && flash fw-4.2.bin', 4.2, true",
+    "'FW = \"4.2\"', 4.2, true",
+    "'pip install fw==4.2', 4.2, true",
     "'sleep 100', 100, false",
     "'test $1 = debug', debug, false"
   })

@@ -47,6 +47,12 @@ record KeptInputs(
   /** Has a digit. A short number, like a plain word, is too often in a script by chance. */
   private static final Pattern VERSION = Pattern.compile("(?!\\d{1,3}$)(?=.*\\d).{3,}");
 
+  /** Where a text only asks which value it has been given: in a test, a comparison or a case. */
+  private static final Pattern COMPARISON =
+      Pattern.compile(
+          "\\[ [^\\]\n]{1,200} ]|\\s!?={1,2}\\s\\S++(?=\\s*+(&&|\\|\\|))|\\s[=!]=\\s*+\\S++"
+              + "|(?m)(^|;|\\sin\\s)\\s*+(\"[^\"\n]{0,200}+\"|[\\w.*|-]++)\\)");
+
   /** Each is looked for in up to a megabyte. */
   private static final int OLD_VALUES = 20;
 
@@ -142,7 +148,8 @@ record KeptInputs(
             .toList();
     for (Script script : old.isEmpty() ? List.<Script>of() : texts()) {
       String text = script.isShell() ? script.statements().collect(joining("\n")) : script.text();
-      Optional<String> found = old.stream().filter(it -> has(text, it)).findFirst();
+      String rest = COMPARISON.matcher(text).replaceAll(" ");
+      Optional<String> found = old.stream().filter(it -> has(rest, it)).findFirst();
       if (found.isPresent() && !has(text, value)) {
         return Optional.of("%s is written in %s.".formatted(quote(found.get()), script.name()));
       }
