@@ -135,6 +135,8 @@ final class Trial {
     }
     if (plan.files()) {
       new FilesTrial(simulation, nemesis).play();
+    } else if (plan.caps() && plan.setup().hasRoomForManyLanes()) {
+      DeviceSqueeze.play(simulation);
     }
   }
 

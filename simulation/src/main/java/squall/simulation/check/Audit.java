@@ -151,7 +151,7 @@ public final class Audit {
   }
 
   /** The first replica to apply an entry has done so. */
-  void committed(int partition, long index, ByteString command) {
+  void committed(int partition, long index, ByteString command, boolean byLeader) {
     Reference reference = truth.partition(partition);
     List<Replies> replies = reference.apply(index, command).replies();
     List<Shipment> shipments = EntryLayout.decode(command).shipments();
@@ -175,7 +175,7 @@ public final class Audit {
             .toList();
     cuts.committed(partition, index);
     granted.forEach(grant -> grant.forEach(cuts::granted));
-    leases.get(partition).applied(shipments, replies, reference.justChanged());
+    leases.get(partition).applied(shipments, replies, reference.justChanged(), byLeader);
     granted.forEach(starts::granted);
   }
 }

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import squall.api.Attempt;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Lease;
@@ -48,7 +49,8 @@ final class LeaseRules {
   private record Held(JobId job, int epoch) {}
 
   /** {@code shipment} is that of its grant, or 0 once it has been renewed. */
-  private record Renewed(long atWorkingMs, long atCalmMs, long shipment) {}
+  private record Renewed(
+      long atWorkingMs, long atCalmMs, long shipment, long grantedMs, long atMs) {}
 
   private final World world;
   private final Trace trace;
@@ -76,6 +78,9 @@ final class LeaseRules {
   private long workingMs;
 
   private long lastEntryMs;
+
+  /** When a replica that was leading was last the first to apply an entry. */
+  private long ledMs;
 
   LeaseRules(World world, Trace trace, Truth truth, int leaseMs) {
     this.world = world;
@@ -110,9 +115,15 @@ final class LeaseRules {
   }
 
   /** Takes an entry in the order in which it was applied: a kind of command at a time. */
-  void applied(List<Shipment> shipments, List<Replies> replies, boolean movedJobs) {
+  void applied(
+      List<Shipment> shipments, List<Replies> replies, boolean movedJobs, boolean byLeader) {
     long gapMs = Math.min(inFlightMs, world.nowMs() - lastEntryMs);
-    workingMs += Math.max(gapMs, shipments.getFirst().commands().getUnledMs());
+    // An election's cost is the new leader's own figure, so it counts only as far as it can be
+    // true.
+    long unledMs =
+        Math.min(shipments.getFirst().commands().getUnledMs(), world.nowMs() - ledMs + inFlightMs);
+    workingMs += Math.max(gapMs, unledMs);
+    ledMs = byLeader ? world.nowMs() : ledMs;
     lastEntryMs = world.nowMs();
     List<Commands> all = shipments.stream().map(Shipment::commands).toList();
     lossDeclared |= all.getFirst().getRollCall().getLossTerm() > 0;
@@ -146,13 +157,18 @@ final class LeaseRules {
     FlatLeases renewals = shipment.renewals();
     for (int i = 0; i < renewals.count(); i++) {
       Held lease = new Held(renewals.job(i), renewals.epoch(i));
-      boolean isLive = live.replace(lease, new Renewed(workingMs, calmMs, 0)) != null;
+      boolean isLive =
+          live.computeIfPresent(lease, (_, last) -> renewedNow(0, last.grantedMs)) != null;
       if (isLive && lost.contains(i)) {
         trace.fail(Check.LEASE_LASTS, lease + " is live, but was called lost.", null);
       } else if (!isLive && !lost.contains(i)) {
         stale("A renewal", lease);
       }
     }
+  }
+
+  private Renewed renewedNow(long shipment, long grantedMs) {
+    return new Renewed(workingMs, calmMs, shipment, grantedMs, world.nowMs());
   }
 
   private void checkpoints(Shipment shipment, Replies replies) {
@@ -200,7 +216,7 @@ final class LeaseRules {
     Held lease = new Held(truth.parse(granted.getJobId()), granted.getEpoch());
     int before = requireNonNullElse(lastEpochs.put(lease.job, lease.epoch), 0);
     boolean clashes =
-        live.put(lease, new Renewed(workingMs, calmMs, shipment)) != null
+        live.put(lease, renewedNow(shipment, world.nowMs())) != null
             || live.containsKey(new Held(lease.job, before));
     trace.require(!clashes, Check.ONE_RESULT, "%s was granted while another was live.", lease);
     trace.require(lease.epoch > before, Check.ONE_RESULT, "%s follows epoch %d.", lease, before);
@@ -249,7 +265,22 @@ final class LeaseRules {
         "%s ran out after %d ms, outages aside.",
         lease,
         lastedMs);
+    checkLeastRunTime(lease, renewed);
     return true;
+  }
+
+  /** Usage is held against this figure. The worker may have gone just after its last renewal. */
+  private void checkLeastRunTime(Held lease, Renewed renewed) {
+    long knownMs = renewed.atMs - renewed.grantedMs;
+    for (Attempt attempt : now(lease).getAttemptsList()) {
+      trace.require(
+          attempt.getEpoch() != lease.epoch || attempt.getLeastRunMs() <= knownMs + inFlightMs,
+          Check.USAGE,
+          "%s is said to have run for %d ms, but was last renewed after %d.",
+          lease,
+          attempt.getLeastRunMs(),
+          knownMs);
+    }
   }
 
   /** A failure may reach its sweep's limit, and so cancel other jobs. */

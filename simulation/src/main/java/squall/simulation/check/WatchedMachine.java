@@ -33,6 +33,7 @@ final class WatchedMachine implements ReplicatedStateMachine {
   private final Reference reference;
   private long applied;
   private boolean compared;
+  private boolean leads;
 
   WatchedMachine(Audit audit, String server, int partition, ReplicatedStateMachine machine) {
     this.audit = audit;
@@ -52,7 +53,7 @@ final class WatchedMachine implements ReplicatedStateMachine {
   public List<ByteString> apply(long index, ByteString command, boolean wantsAnswer) {
     List<ByteString> answer = machine.apply(index, command, wantsAnswer);
     if (index > reference.last() && applied == reference.last()) {
-      audit.committed(partition, index, command);
+      audit.committed(partition, index, command, leads);
     }
     if (wantsAnswer) {
       audit.cuts().answered(partition, index);
@@ -104,6 +105,7 @@ final class WatchedMachine implements ReplicatedStateMachine {
   @Override
   public void lead(Leadership leadership) {
     audit.trace().count("elections", 1);
+    leads = true;
     machine.lead(leadership);
   }
 
@@ -114,6 +116,7 @@ final class WatchedMachine implements ReplicatedStateMachine {
 
   @Override
   public void follow() {
+    leads = false;
     machine.follow();
   }
 

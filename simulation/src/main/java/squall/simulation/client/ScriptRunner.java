@@ -22,8 +22,8 @@ import squall.worker.Scheduler;
 import squall.worker.Slices;
 
 /** Runs each job's {@link Script} on timers. */
-final class ScriptRunner implements Runner {
-  static final String RESOURCE = "board";
+public final class ScriptRunner implements Runner {
+  public static final String RESOURCE = "board";
 
   private static final int KILLED = 137;
 
