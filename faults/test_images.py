@@ -9,6 +9,7 @@ from driver.processes import PROJECT, Process
 from driver.waiting import until
 
 from faults.images import PROGRAMS, Registry, build
+from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 NOBODY = ("setpriv", "--reuid", 65534, "--regid", 65534, "--clear-groups")
@@ -144,6 +145,16 @@ class ImagesTest(WorkerTest):
         )
         self.worker()
         self.one.squall("wait", sweep)
+
+    @KnownIssue("failed-setup-holds-other-rows", "the sound row runs")
+    def test_a_setup_that_fails_in_one_rows_image_holds_no_other_row(self) -> None:
+        self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
+        self.archive("good")
+        self.image = self.archive("bad").replace("bad.tar", "{fw}.tar")
+        sweep = self.submit("--product=fw=bad,good", "--setup=grep good /version", "--", "true")
+        self.worker("--slots=1")
+        until(lambda: "setup" in self.one.squall("fleet").stdout, 60, "the setup fails")
+        until(lambda: self.one.state(f"{sweep}:2") == "succeeded", 15, "the sound row runs")
 
     def test_layers_in_zstd_are_unpacked(self) -> None:
         self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
