@@ -6,7 +6,7 @@ inherited-11. Found by a model that tried the known issues on real processes.
 
 **Cause.** A timeout was never provisional.
 
-**Fix.** It is, as one of five failures in a row. A lone one still runs once.
+**Fix.** It is, as one of five failures in a row. A lone one still runs once. So does one that has saved and has a retry left: a model that tested the fix saw jobs that go on in that way take 121 runs in place of 72.
 
 **Test.** `BrokenMachinesTest.oneOnWhichEveryTestHangsIsFound`, and `TrueFailuresTest.aLoneTimeoutRunsOnce`.
 

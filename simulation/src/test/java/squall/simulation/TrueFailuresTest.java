@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Job;
 import squall.api.JobState;
+import squall.api.Lease;
 import squall.api.SubmitReply;
 import squall.api.Verb;
 import squall.simulation.client.Fate;
@@ -50,6 +52,20 @@ final class TrueFailuresTest {
     assertThatThrownBy(
             () -> assertThat(fleet.secondRunMs).as("second runs").isLessThan(fleet.slotMs / 500))
         .hasMessageContaining("second runs");
+  }
+
+  @Test
+  void jobsThatSaveAndTimeOutGoOnByTheirRetriesAlone() {
+    Function<Lease, Fate> fates =
+        lease ->
+            lease.getCheckpoint().getSequence() < 2
+                ? new Fate(6_000, 0, false, true)
+                : new Fate(10, 0);
+    IntStream.range(0, 3).forEach(_ -> fleet.sound(6).decideFates(fates::apply));
+    fleet.submit(18, sweep -> sweep.getJobBuilder().setTimeoutMs(4_000).setRetries(2));
+
+    awaitRightVerdicts(60_000);
+    assertThat(fleet.jobs()).allMatch(job -> job.getAttemptsCount() == 3);
   }
 
   @Test
@@ -151,6 +167,7 @@ final class TrueFailuresTest {
     assertThat(fleet.jobs()).allMatch(Job::hasResult);
     assertThat(fleet.misjudged())
         .allMatch(job -> job.getFlaky() && job.getAttempts(0).getFailedInDoubt());
+    assertThat(fleet.jobs()).anyMatch(job -> job.getState() == JobState.JOB_STATE_FAILED);
 
     assertThat(fleet.quarantined()).isZero();
   }
@@ -255,7 +272,7 @@ final class TrueFailuresTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
+  @ValueSource(ints = {1, 2, 3})
   void aFailingSweepEndsThoughAnotherMachineStaysFull(int free) {
     fleet.full(Integer.MAX_VALUE);
     IntStream.range(0, free).forEach(_ -> fleet.sound(4));

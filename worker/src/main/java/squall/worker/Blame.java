@@ -336,7 +336,8 @@ final class Blame {
 
   private static boolean mayComeOfMachine(HeldLease lease, AttemptResult ending) {
     return ending.outcome() == Outcome.OUTCOME_LAUNCH_FAILED
-        || ending.outcome() == Outcome.OUTCOME_TIMEOUT
+        || (ending.outcome() == Outcome.OUTCOME_TIMEOUT
+            && !(lease.madeProgress && lease.hasRetryLeft))
         || (ending.outcome() == Outcome.OUTCOME_FAILED
             && CaseReports.fails(ending.stored().getReport())
             && !ending.stored().getReport().getEarlierFailureStands())

@@ -103,6 +103,9 @@ final class HeldLease {
   /** It only waits for the store, and has given up its slots and its memory. */
   boolean vacated;
 
+  /** This attempt has made a save. */
+  boolean madeProgress;
+
   boolean askedToSave;
 
   /** When the time for the save that it was last asked for is over. */

@@ -72,6 +72,7 @@ final class RunningAttempt implements Runner.Events {
     if (!claim.closed && claim.last == null) {
       boolean awaited = claim.withheldSave != null;
       claim.withheldSave = checkpoint;
+      claim.madeProgress = true;
       leases.slices.onSave(claim);
       if (!awaited || !leases.blame.withholdsSaves(claim)) {
         reviewSave();
