@@ -2,6 +2,7 @@ package squall.worker.files;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -40,7 +41,9 @@ public final class OutputFiles {
   }
 
   private final Path root;
+  private final JobPaths view;
   private final Set<Path> inputs;
+  private final boolean followsToInputs;
   private final UnaryOperator<String> filler;
   private final NavigableMap<String, LocalFile> byPath = new TreeMap<>();
 
@@ -52,9 +55,24 @@ public final class OutputFiles {
   private final SortedSet<String> linksOut = new TreeSet<>();
   private long bytes;
 
-  /** The folder's path must be a real one. */
+  /** For reports, which no input can be, even behind a link. The path must be a real one. */
   public OutputFiles(Path root, Lease lease) {
+    this(root, lease, Map.of(), false);
+  }
+
+  /**
+   * For outputs, among which a job may put a link to an input.
+   *
+   * @param mounts as in {@link JobPaths}
+   */
+  public static OutputFiles toStore(Path root, Lease lease, Map<Object, Path> mounts) {
+    return new OutputFiles(root, lease, mounts, true);
+  }
+
+  private OutputFiles(Path root, Lease lease, Map<Object, Path> mounts, boolean followsToInputs) {
     this.root = root;
+    this.followsToInputs = followsToInputs;
+    view = new JobPaths(mounts);
     inputs =
         lease.getSpec().getInputsList().stream()
             .map(input -> root.resolve(input.getName()).normalize())
@@ -104,15 +122,20 @@ public final class OutputFiles {
           }
 
           @Override
-          public void onFile(Path path, Path real) throws IOException {
-            any = true;
-            keep(root.relativize(path), real);
+          public boolean excludes(Path real) {
+            return !followsToInputs && !admits(real);
           }
 
           @Override
-          public void onFolder(Path path, Path real) {
+          public void onFile(Path path, JobPaths.Place place) throws IOException {
+            any = true;
+            keep(root.relativize(path), place);
+          }
+
+          @Override
+          public void onFolder(Path path, JobPaths.Place place) {
             if (!path.equals(root)) {
-              folders.put(root.relativize(path) + "/", real);
+              folders.put(root.relativize(path) + "/", place.onMachine());
             }
           }
 
@@ -127,7 +150,7 @@ public final class OutputFiles {
           }
         };
     try {
-      new OutputGlob(filler.apply(glob)).search(root, finds);
+      new OutputGlob(filler.apply(glob)).search(root, view, finds);
     } catch (IllegalArgumentException e) {
       throw new Unfit(String.valueOf(e.getMessage()).replaceFirst("\\.$", ""));
     }
@@ -174,7 +197,8 @@ public final class OutputFiles {
     return linksOut;
   }
 
-  private void keep(Path relative, Path real) throws IOException {
+  private void keep(Path relative, JobPaths.Place place) throws IOException {
+    Path real = place.real();
     String path = relative.toString();
     if (!Path.of(path).equals(relative)) {
       throw new Unfit("the name of " + path + " is not UTF-8");
@@ -182,10 +206,10 @@ public final class OutputFiles {
     if (byPath.containsKey(path)) {
       return;
     }
-    if (!Files.isReadable(real)) {
+    if (!Files.isReadable(place.onMachine())) {
       throw new Unfit(path + " may not be read");
     }
-    LocalFile file = inside(root, real, path);
+    LocalFile file = inside(requireNonNullElse(place.input(), root), place.onMachine(), path);
     bytes += file.bytes();
     byPath.put(path, file);
     requireFew(byPath.size());

@@ -1,12 +1,11 @@
 package squall.worker.files;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileSystemException;
 import java.nio.file.FileSystems;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -36,9 +35,12 @@ public final class OutputGlob {
     /** Whether to look at it at all. */
     boolean admits(Path path);
 
-    void onFile(Path path, Path real) throws IOException;
+    /** Whether a link to this place in the folder counts as one that leads out of it. */
+    boolean excludes(Path real);
 
-    void onFolder(Path path, Path real);
+    void onFile(Path path, JobPaths.Place place) throws IOException;
+
+    void onFolder(Path path, JobPaths.Place place);
 
     void onLinkOut(Path path);
 
@@ -95,8 +97,11 @@ public final class OutputGlob {
   }
 
   /** Searches a folder, whose path must be a real one. */
-  void search(Path root, Finds finds) throws IOException {
-    new Search(root, finds).visit(root, 0, true);
+  void search(Path root, JobPaths view, Finds finds) throws IOException {
+    JobPaths.Place above = view.follow(root.resolveSibling(""));
+    if (above != null) {
+      new Search(root, view, finds).visit(above, root, 0, true);
+    }
   }
 
   private boolean isAny(int place) {
@@ -145,6 +150,7 @@ public final class OutputGlob {
 
   private final class Search {
     private final Path root;
+    private final JobPaths view;
     private final Finds finds;
 
     /** The real paths of the folders that it is inside, and is taking whole. */
@@ -152,86 +158,77 @@ public final class OutputGlob {
 
     private int behindLinks;
 
-    Search(Path root, Finds finds) {
+    Search(Path root, JobPaths view, Finds finds) {
       this.root = root;
+      this.view = view;
       this.finds = finds;
     }
 
     /** Unless a part has {@code named} it, a link that leads back up is left out. */
-    void visit(Path path, int matched, boolean named) throws IOException {
-      if (!finds.admits(path) || !Files.exists(path, NOFOLLOW_LINKS)) {
+    void visit(JobPaths.Place folder, Path path, int matched, boolean named) throws IOException {
+      Path name = requireNonNull(path.getFileName());
+      if (!finds.admits(path) || !Files.exists(folder.onMachine().resolve(name), NOFOLLOW_LINKS)) {
         return;
       }
-      Path real = realPath(path);
+      JobPaths.Place place = view.follow(folder, name);
+      if (place == null) {
+        return;
+      }
+      Path real = place.real();
       if (!real.equals(path) && ++behindLinks > MOST_BEHIND_LINKS) {
         throw new OutputFiles.Unfit(
             "links to folders lead to over %,d paths. Name fewer".formatted(MOST_BEHIND_LINKS));
       }
       boolean isMatch = isMatch(matched);
-      if (!real.startsWith(root) || !finds.admits(real)) {
+      if (!real.startsWith(root) || finds.excludes(real)) {
         if (isMatch || named) {
           finds.onLinkOut(path);
-        } else if (Files.isDirectory(real) && !root.startsWith(real)) {
+        } else if (place.facts().isDirectory() && !root.startsWith(real)) {
           finds.onWayOut(
               path,
               (sinceMs, isGiven) -> !isGiven.test(real) && mayHoldMatch(real, matched, sinceMs));
         }
-      } else if (Files.isDirectory(real, NOFOLLOW_LINKS)) {
-        if (named || !leadsBack(path, real)) {
+      } else if (place.facts().isDirectory()) {
+        boolean leadsBack =
+            !real.equals(path) && (open.contains(real) || folder.real().startsWith(real));
+        if (named || !leadsBack) {
           boolean opens = (matched == parts.size() || isAny(matched)) && open.add(real);
           if (isMatch) {
-            finds.onFolder(path, real);
+            finds.onFolder(path, place);
           }
-          enter(path, matched);
+          enter(place, path, matched);
           if (opens) {
             open.remove(real);
           }
         }
-      } else if (isMatch && Files.isRegularFile(real, NOFOLLOW_LINKS)) {
-        finds.onFile(path, real);
+      } else if (isMatch && place.facts().isRegularFile()) {
+        finds.onFile(path, place);
       }
     }
 
-    private boolean leadsBack(Path path, Path real) throws IOException {
-      return !real.equals(path)
-          && (open.contains(real) || path.resolveSibling("").toRealPath().startsWith(real));
-    }
-
-    private void enter(Path folder, int matched) throws IOException {
+    private void enter(JobPaths.Place folder, Path path, int matched) throws IOException {
       if (matched == parts.size() || isAny(matched)) {
         if (matched + 1 < parts.size()) {
-          enter(folder, matched + 1);
+          enter(folder, path, matched + 1);
         }
-        for (Path entry : list(folder)) {
-          visit(entry, matched, false);
+        for (Path name : names(folder)) {
+          visit(folder, path.resolve(name), matched, false);
         }
       } else if (parts.get(matched).isLiteral()) {
-        visit(folder.resolve(parts.get(matched).text()), matched + 1, true);
+        visit(folder, path.resolve(parts.get(matched).text()), matched + 1, true);
       } else {
-        for (Path entry : list(folder)) {
-          if (parts.get(matched).matcher().matches(entry.getFileName())) {
-            visit(entry, matched + 1, true);
+        for (Path name : names(folder)) {
+          if (parts.get(matched).matcher().matches(name)) {
+            visit(folder, path.resolve(name), matched + 1, true);
           }
         }
       }
     }
 
-    /** A link that leads nowhere is its own. */
-    private static Path realPath(Path path) throws IOException {
-      try {
-        return path.toRealPath();
-      } catch (FileSystemException e) {
-        if (e instanceof AccessDeniedException || !Files.isSymbolicLink(path)) {
-          throw e;
-        }
-        return path;
-      }
-    }
-
-    private static List<Path> list(Path folder) throws IOException {
+    private static List<Path> names(JobPaths.Place folder) throws IOException {
       List<Path> entries = new ArrayList<>();
-      try (DirectoryStream<Path> stream = Files.newDirectoryStream(folder)) {
-        stream.forEach(entries::add);
+      try (DirectoryStream<Path> stream = Files.newDirectoryStream(folder.onMachine())) {
+        stream.forEach(entry -> entries.add(entry.getFileName()));
       }
       return entries;
     }

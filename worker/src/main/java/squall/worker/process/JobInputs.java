@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.FileTrees;
@@ -45,6 +47,8 @@ final class JobInputs {
 
   /** By name. Only the transfer's thread touches it, until that has ended. */
   private final Map<String, InputCache.Entry> entries = new LinkedHashMap<>();
+
+  private final Map<Object, Path> mounted = new ConcurrentHashMap<>();
 
   /** Holds the checkpoint and the copies until the job has a folder. */
   private @Nullable Path staging;
@@ -116,12 +120,16 @@ final class JobInputs {
       if (staging != null && !mounts) {
         Files.move(staging.resolve(String.valueOf(number++)), place);
         Files.setPosixFilePermissions(place, Files.getPosixFilePermissions(entry.path()));
-      } else if (entry.isFolder()) {
-        Files.createDirectory(place);
       } else {
-        Files.createFile(place);
+        Path point = entry.isFolder() ? Files.createDirectory(place) : Files.createFile(place);
+        mounted.put(Files.readAttributes(point, BasicFileAttributes.class).fileKey(), entry.path());
       }
     }
+  }
+
+  /** The cached inputs, by the file keys of what they are mounted on. For any thread. */
+  Map<Object, Path> mounted() {
+    return mounted;
   }
 
   /** Leaves out places that the command has moved, or made into links. For any thread. */

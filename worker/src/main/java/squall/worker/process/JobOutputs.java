@@ -127,7 +127,7 @@ final class JobOutputs {
 
   /** On the transfer's thread. */
   private Outcome upload(boolean passed, boolean needsAll, Transfer running) throws IOException {
-    OutputFiles found = new OutputFiles(site.folder.work(), site.lease);
+    OutputFiles found = OutputFiles.toStore(site.folder.work(), site.lease, site.inputs.mounted());
     List<String> problems = new ArrayList<>();
     Stored.Builder result = Stored.newBuilder();
     Uploads uploads = site.machine.transfers().uploads(site.lease);

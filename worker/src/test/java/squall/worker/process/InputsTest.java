@@ -121,6 +121,37 @@ class InputsTest extends Bench {
         .contains("input v: the upload has no file 3");
   }
 
+  /** The model is what `find -L` and `cat` show the job. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anInputThatIsLinkedOrMovedIntoTheOutputsIsStoredAsTheJobSeesIt(boolean confined)
+      throws Exception {
+    confine(confined);
+    assertThat(outside("mkdir -p s/d/e; echo one > s/1; echo second > s/d/e/2")).isTrue();
+    JobSpec.Builder spec =
+        JobSpec.newBuilder()
+            .addInputs(input("file", "1", "1"))
+            .addInputs(input("tree", "", "1", "d/e/2"))
+            .addInputs(input("above/moved", "1", "1"))
+            .addOutputs("out")
+            .addOutputs("named");
+    String job =
+        """
+        mkdir out; mv above out; ln -s tree/d/e/2 named; cd out
+        ln -s ../file a; ln -s ..//tree/ b; ln -s $SQUALL_JOB_DIR/tree//d/./ c
+        ln -s c//e/..//../1 d
+        ln -s ../tree/none e; cd ..; find -L out named -type f -printf '%p %s\\n'
+        """;
+
+    AttemptResult end = run(script(job).setSpec(spec));
+
+    assertThat(end.succeeded()).as(end.output()).isTrue();
+    assertThat(end.stored().getFiles().getFilesList())
+        .extracting(file -> file.getPath() + " " + file.getBytes())
+        .containsExactlyInAnyOrderElementsOf(end.output().lines().toList())
+        .hasSize(7);
+  }
+
   @Test
   void aDamagedInputFailsTheJobByNameAndBlamesNoMachine() throws Exception {
     assertThat(outside("mkdir s; echo one > s/1")).isTrue();
