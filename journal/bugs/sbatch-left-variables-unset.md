@@ -6,7 +6,7 @@ Found by a model that tested the clients and connectors (connectors-4, connector
 
 **Cause.** Only a few of Slurm's variables were set, and none of the submitter's, though Slurm passes them all by default.
 
-**Fix.** One rule, in `SlurmVariables`: a variable that the script or a visible helper reads is as under Slurm, or the script is refused by that name. Passing the whole environment would store tokens. Snakefiles get the same check.
+**Fix.** One rule, in `SlurmVariables`: a variable that the script or a visible helper reads is as under Slurm, or the script is refused by that name. Passing the whole environment would store tokens. Snakefiles get the same check. The first search for helpers did not follow `cd`, `make -C` or `python -m`, as a model that tested it found (tool-fixes-6).
 
 **Test.** `SbatchTest.eachDirectiveSetsItsVariable`, `aScriptThatNeedsAnotherOfSlurmsVariablesIsRefused` and `aVariableThatIsSetHereAndReadThereIsNotDropped`; `test_a_rule_takes_no_default_for_a_variable_that_is_set_here`.
 

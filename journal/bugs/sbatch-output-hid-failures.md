@@ -6,10 +6,10 @@ Found by a model that tested the clients and connectors (connectors-1, connector
 
 **Cause.** A shell stayed above the script, and after its end printed the file's last 32,000 bytes as the job's output.
 
-**Fix.** The script is the job's command. Its streams go through `tee`, which is no child of it and ignores signals, so the worker sees and masks all of this job's output and none of another's. Errors with a file of their own are held, and added at the end: two live copies would cut each other's lines and secrets. A script that names its own output file writes straight to it, since the copy lags. `tap:-` is refused for such a script, and for one that saves checkpoints.
+**Fix.** No verdict rests on that copy: `tap:-` is refused beside a written file, which other tasks, or a `> /dev/stderr` in the script, may truncate. The shell above the script ignores signals, and resets them for the script. A job with secrets or a kept log gets all that was written, so nothing is cut before it is masked.
 
-**Not taken.** Having the worker write the files needs a second pipe, blocks its event loop on a shared disk, and would open files as the worker's user.
+**What failed.** The first fix sent the streams through `tee`, so that `tap:-` could work. A model that tested it found two false passes (tool-fixes-1, tool-fixes-2). `tee` hid a full disk from the script. And 42 of 200 tasks that searched their own log missed its last line, under a name that a check of the script's text did not know. A copy by the worker would lag in the same way.
 
-**Test.** `test_no_directive_for_files_changes_a_verdict_or_hides_output`, `test_a_secret_is_masked_wherever_the_output_is_cut`, and `SbatchTest.aReportOnTheOutputIsRefusedIfTheScriptReadsItsOwnFile`.
+**Test.** `test_no_directive_for_files_changes_a_verdict`, `test_a_secret_is_masked_wherever_the_output_is_cut`, and `SbatchTest.aReportOnTheOutputIsRefusedIfThatGoesToAFile`.
 
-**Cost.** One or three more processes a job, and a copy of its errors in `$TMPDIR`. A program that reads the job's file under a name that no visible script shows may miss its last lines for a moment.
+**Cost.** Such a job needs `tap:FILE`. With a file that several tasks share, a job's output may show another's text.

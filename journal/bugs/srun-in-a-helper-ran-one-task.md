@@ -8,6 +8,6 @@ Found by a model that tested the clients and connectors (connectors-3).
 
 **Fix.** The stand-in fails the job unless the count is 1 or it is given `-n 1`, and tells its task that it is the only one. It no longer needs `SLURM_TASK_PID` to do so. Submission now lets `srun -n 1` through.
 
-**Test.** `test_no_directive_for_files_changes_a_verdict_or_hides_output`.
+**Test.** `test_no_directive_for_files_changes_a_verdict`.
 
 **Cost.** None.

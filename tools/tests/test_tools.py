@@ -63,16 +63,14 @@ class SbatchTest(unittest.TestCase):
             self.assertIn("cannot honour", client.logs(f"{sweep}:4"))
             self.assertEqual("2/3 2 quick\n", Path(name, "fw 02.out").read_text())
             self.assertEqual(f"{sweep}_2\n", Path(name, f"{sweep}_2.err").read_text())
-            self.assertRegex(client.logs(f"{sweep}:0"), f"^0/3 2 quick\n{sweep}_0\n")
+            self.assertEqual(f"0/3 2 quick\n{sweep}_0\n", client.logs(f"{sweep}:0"))
 
-    def test_no_directive_for_files_changes_a_verdict_or_hides_output(self) -> None:
-        chatter = "yes '# read and compared' | head -n 5000"
+    def test_no_directive_for_files_changes_a_verdict(self) -> None:
         scripts = {
-            f"echo 1..1; echo not ok 1; {chatter}; echo 1..1; echo ok 1": False,
-            f"echo 1..2; echo ok 1; {chatter} >&2 & {chatter}; wait; echo ok 2": True,
-            "sleep 99 & echo 1..1; echo ok 1; trap '' TERM; kill 0": True,
-            "echo 1..1; echo ok 1; . ./all-tasks": False,
-            "echo 1..1; . ./one-task": True,
+            "sleep 99 & trap '' TERM; kill 0": True,
+            "kill $$; sleep 5": False,
+            ". ./all-tasks": False,
+            ". ./one-task": True,
         }
         headers = ("", "-o shared.txt", "-o %j.out -e %j.err", "-e %j.err --open-mode=append")
         with (
@@ -81,7 +79,7 @@ class SbatchTest(unittest.TestCase):
             cluster.client() as client,
         ):
             Path(name, "all-tasks").write_text("unset SLURM_TASK_PID; srun -N 1 true || true")
-            Path(name, "one-task").write_text("srun -n 1 sh -c 'echo ok $SLURM_NTASKS'")
+            Path(name, "one-task").write_text("srun -n 1 sh -c '[ $SLURM_NTASKS = 1 ]'")
             cases = "".join(f"{i}) {text} ;;\n" for i, text in enumerate(scripts))
 
             def run(header: str, text: str, *options: str) -> list[Job]:
@@ -94,11 +92,12 @@ class SbatchTest(unittest.TestCase):
 
             for header in headers:
                 text = f"case $SLURM_ARRAY_TASK_ID in\n{cases}esac"
-                jobs = run(f"-a 0-4 -n 2 {header}", text, "--report=tap:-")
+                jobs = run(f"-a 0-3 -n 2 {header}", text)
                 passed = [job.state is State.SUCCEEDED for job in jobs]
                 self.assertEqual(list(scripts.values()), passed, header)
-            (own,) = run("-o own.log", "echo FAIL; read -r line < own.log; [ $line = FAIL ]")
-            self.assertIs(State.SUCCEEDED, own.state)
+            search = "seq 20000; echo FAIL; ! grep -q FAIL $SLURM_ARRAY_TASK_ID-*"
+            jobs = run("-a 1-30 -o %a-own.log", search) + run("-o /dev/full", "echo lost")
+            self.assertEqual({State.FAILED}, {job.state for job in jobs})
 
     def test_a_secret_is_masked_wherever_the_output_is_cut(self) -> None:
         script = "#!/bin/sh\n#SBATCH -o out\nyes $KEY | head -n 1999\n"

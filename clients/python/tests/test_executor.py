@@ -39,7 +39,10 @@ SIZES = "import collections\nWIDEST = 64\nBus = collections.namedtuple('Bus', 'w
 
 GATE = """
 import os, sys, squall
-os.environ.setdefault("THREADS", "1")
+os.environ.setdefault("THREADS", str(1))
+if "CORES" not in os.environ:
+    os.environ["CORES"] = "2"
+os.getenv("MODE", "quick")
 BUILD = sys.argv[1:]
 
 def build():
@@ -52,6 +55,8 @@ if __name__ == "__main__":
     os.environ["ONLY_FOR_MAIN"]
     with squall.Executor() as pool, squall.Executor(env={"BOARD": "named"}) as told:
         print(pool.submit(build).result(), told.submit(board).result())
+        print(pool.submit(board).result())
+        os.environ["BOARD"] = "b2"
         print(pool.submit(board).exception())
 """
 
@@ -73,6 +78,23 @@ if __name__ == "__main__":
             function = draw.choice(list(modules.values())).version
             answers.append((function(), pool.submit(function)))
     print([(here, there.result()) for here, there in answers if here != there.result()])
+"""
+
+CHECKOUTS = """
+import importlib, pathlib, sys, squall
+sys.dont_write_bytecode = True
+
+if __name__ == "__main__":
+    folder = pathlib.Path(sys.path[0], "product")
+    folder.mkdir()
+    (folder / "__init__.py").write_text("def test(): from .checks import RESULT; return RESULT")
+    for result in ("stable", "candidate"):
+        (folder / "checks.py").write_text(f"RESULT = {result!r}")
+        importlib.invalidate_caches()
+        import product
+        with squall.Executor() as pool:
+            (folder / "checks.py").write_text("RESULT = 'later'")
+            print(pool.submit(product.test).result())
 """
 
 UNAWAITED = """
@@ -186,12 +208,18 @@ class ExecutorTest(unittest.TestCase):
         self.assertIn("Each job imports the script", done.stderr)
 
     def test_a_call_has_the_scripts_arguments_and_misses_no_variable_in_silence(self) -> None:
-        done = self.run_script(GATE, "--fw", "4.2", BOARD="b2", ONLY_FOR_MAIN="1")
-        self.assertRegex(done.stdout, r"^\['--fw', '4.2'] named\nBOARD is set for", done.stderr)
+        done = self.run_script(GATE, "--fw", "4.2", MODE="quick", ONLY_FOR_MAIN="1")
+        self.assertRegex(
+            done.stdout, r"^\['--fw', '4.2'] named\ndefault\nBOARD is set", done.stderr
+        )
 
     def test_a_call_runs_the_code_that_the_program_would_run_whatever_is_on_disk(self) -> None:
         done = self.run_script(EDITED)
         self.assertEqual("[]\n", done.stdout, done.stderr)
+
+    def test_each_executor_ships_the_rest_of_a_package_as_it_finds_it(self) -> None:
+        done = self.run_script(CHECKOUTS)
+        self.assertEqual("stable\ncandidate\n", done.stdout, done.stderr)
 
     def test_calls_that_are_unsent_at_the_programs_end_still_run(self) -> None:
         with tempfile.TemporaryDirectory() as folder:

@@ -8,6 +8,8 @@ import pickle
 import sys
 import traceback
 import zipimport
+import zlib
+from typing import Any
 
 PROTOCOL = 5
 CALL_FILE = "squall-call"
@@ -29,7 +31,7 @@ class Unpickler(pickle.Unpickler):
         return super().find_class(self._ours if module == self._theirs else module, name)
 
 
-def _call(main: str, inline: str, folder: str) -> object:
+def _call(main: str, inline: str, folder: str, withheld: "_Withheld") -> object:
     os.environ[IMPORTING] = "1"
     with (
         io.BytesIO(base64.b64decode(inline))
@@ -38,7 +40,11 @@ def _call(main: str, inline: str, folder: str) -> object:
     ):
         function, args, kwargs = Unpickler(file, "__main__", main).load()
     os.environ.pop(IMPORTING, None)
-    return function(*args, **kwargs)
+    withheld.check()
+    try:
+        return function(*args, **kwargs)
+    finally:
+        withheld.check()
 
 
 def _answer(value: object, folder: str, result: str, has_store: bool) -> None:
@@ -53,37 +59,62 @@ def _answer(value: object, folder: str, result: str, has_store: bool) -> None:
         file.write(b'{"answer": "%s"}' % base64.b64encode(data if small else b""))
 
 
-def _refuse_to_miss(withheld: list[str]) -> None:
-    """With the default of a variable that its program has, a call would test something else."""
-    missed = set(withheld) - set(os.environ)
-    look_up = type(os.environ).__getitem__
+def checksum(value: str) -> int:
+    """Too short to give a secret away."""
+    return zlib.crc32(os.fsencode(value)) & 0xFFFF
 
-    def checked(environ: "os._Environ[str]", name: str) -> str:
-        try:
-            return look_up(environ, name)
-        except KeyError:
-            if name not in missed:
+
+class _Withheld:
+    """With the default of a variable that its program has, a call would test something else.
+
+    So it fails if it has missed one, unless its own default, or what it then set, is that value.
+    """
+
+    def __init__(self, checksums: dict[str, int]) -> None:
+        self._checksums = {name: it for name, it in checksums.items() if name not in os.environ}
+        self._missed: set[str] = set()
+        kind: Any = type(os.environ)
+        look_up, get = kind.__getitem__, kind.get
+
+        def noting_look_up(environ: object, name: str) -> object:
+            try:
+                return look_up(environ, name)
+            except KeyError:
+                self._missed.update(self._checksums.keys() & {name})
                 raise
-        raise RuntimeError(
-            f"{name} is set for the program, but its calls get only the variables that are named."
-            f" Give the Executor env={{{name!r}: os.environ[{name!r}]}} or secrets=[{name!r}],"
-            " or unset it."
-        )
 
-    if missed:
-        type(os.environ).__getitem__ = checked  # type: ignore[method-assign]
+        def noting_get(environ: object, key: str, default: object = None) -> object:
+            was_missed = key in self._missed
+            value = get(environ, key, default)
+            if not was_missed and self._is_as_in_program(key, value):
+                self._missed.discard(key)
+            return value
+
+        if self._checksums:
+            kind.__getitem__, kind.get = noting_look_up, noting_get
+
+    def _is_as_in_program(self, name: str, value: object) -> bool:
+        return value is not None and checksum(str(value)) == self._checksums.get(name)
+
+    def check(self) -> None:
+        for name in sorted(self._missed):
+            if not self._is_as_in_program(name, os.environ.get(name)):
+                raise RuntimeError(
+                    f"{name} is set for the program, but its calls get only the variables that are"
+                    f" named. Give the Executor env={{{name!r}: os.environ[{name!r}]}} or"
+                    f" secrets=[{name!r}], or unset it."
+                )
 
 
 def _main() -> int:
     main, store, inline = sys.argv[1:]
     context = json.loads(zipimport.zipimporter(sys.argv[0]).get_data(CONTEXT_FILE))
     sys.argv[:] = context["argv"]
-    _refuse_to_miss(context["withheld"])
     where = os.environ["SQUALL_JOB_DIR"], os.environ["SQUALL_RESULT"], bool(store)
     # A child that the call forks may come back here too, and has no say.
     caller = os.getpid()
     try:
-        value = _call(main, inline, where[0])
+        value = _call(main, inline, where[0], _Withheld(context["withheld"]))
         if os.getpid() == caller:
             _answer(value, *where)
     except BaseException as error:

@@ -70,7 +70,8 @@ class Executor(concurrent.futures.Executor):
             raise RuntimeError('Each job imports the script. Use `if __name__ == "__main__":`.')
         own = {"executor": _keys.draw()}
         template = JobSpec([python], **settings | {"tags": {**(settings.get("tags") or {}), **own}})
-        _sources.pack()  # Before the files can change.
+        self._program = _sources.Program()
+        self._program.pack()  # Before the files can change.
         self._owns_client = client is None
         self._client = client or Client()
         self._jobs = CallJobs(self._client, template)
@@ -114,7 +115,7 @@ class Executor(concurrent.futures.Executor):
         """Pickles the call at once. It blocks while too much waits to be sent."""
         future: Future[_Value] = Future()
         try:
-            call = _Call(pickled((fn, args, kwargs)), _sources.pack(), future)
+            call = _Call(pickled((fn, args, kwargs)), self._program.pack(), future)
         except Exception as error:
             future.set_exception(error)
             return future
@@ -170,6 +171,7 @@ class Executor(concurrent.futures.Executor):
     def forget_parent(self) -> None:
         """A forked child has none of the threads, and leaves the calls to its parent."""
         self._start_afresh()
+        self._program = _sources.Program()
         self._shut_down = True
         self._over.set()
 

@@ -166,13 +166,21 @@ class SbatchTest {
         "FW=old ./compare\nrun $FW",
         "for FW in ${FW:-stable}; do run; done",
         "f() { local FW=${FW:-stable}; }",
+        "cd tests && ./run.sh",
+        "make -C tests",
+        "python3 -m tests.gate",
         "make test"
       })
   void aVariableThatIsSetHereAndReadThereIsNotDropped(String lines) throws IOException {
     Files.writeString(script.resolveSibling("common"), "./inner.py");
     Files.writeString(
         script.resolveSibling("inner.py"), "FW = None\nFW = os.getenv('FW', 'stable')");
-    Files.writeString(script.resolveSibling("Makefile"), "FW ?= stable");
+    Path tests = Files.createDirectory(script.resolveSibling("tests"));
+    Files.writeString(tests.resolve("run.sh"), "run $FW");
+    Files.writeString(tests.resolve("gate.py"), "import settings");
+    Files.writeString(tests.resolve("settings.py"), "os.environ.get('FW')");
+    Path makefile = script.resolveSibling(lines.contains("-C") ? "tests/Makefile" : "Makefile");
+    Files.writeString(makefile, "FW ?= stable");
     String cwd = "--cwd=" + script.getParent();
 
     assertThat(submit(lines, cwd).exitCode()).isZero();
@@ -186,19 +194,13 @@ class SbatchTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "/l/job-%j.out, grep FAIL /l/job-${SLURM_JOB_ID}.out, true",
-    "/l/%x.log, cp /l/*.log /keep, true",
-    "/l/all.txt, grep FAIL \"$DIR/all.txt\", true",
-    "/l/%j.out, $BIN/a.out, false",
-    "/l/job-%j.out, cat job-list.out $ID.out, false"
-  })
-  void aReportOnTheOutputIsRefusedIfTheScriptReadsItsOwnFile(
-      String pattern, String line, boolean reads) throws IOException {
-    String lines = "#SBATCH -o " + pattern + "\n" + line;
+  @ValueSource(strings = {"-o /logs/%j.out", "-e /logs/all.err"})
+  void aReportOnTheOutputIsRefusedIfThatGoesToAFile(String directive) throws IOException {
+    String lines = "#SBATCH " + directive;
 
-    assertThat(submit(lines).exitCode()).isZero();
-    assertThat(submit(lines, "--report=tap:-").err().contains("tap:-")).isEqualTo(reads);
+    assertThat(submit(lines, "--report=tap:-").err()).contains("tap:- could miss");
+    assertThat(submit(lines, "--report=tap:r.tap").exitCode()).isZero();
+    assertThat(submit(lines, "--report=tap:-", "--sbatch-ignore=output,error").exitCode()).isZero();
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,7 +23,8 @@ import squall.api.Script;
  */
 final class Helpers {
   private static final int MOST_SCRIPTS = 100;
-  private static final int MOST_WORDS = 20_000;
+  private static final int MOST_WORDS = 100_000;
+  private static final int MOST_FOLDERS = 20;
   private static final int BYTES_READ = 256 << 10;
 
   private static final Splitter WORDS =
@@ -35,6 +37,7 @@ final class Helpers {
 
   private final List<Script> found = new ArrayList<>();
   private final Set<String> tried = new HashSet<>();
+  private final Set<String> folders = new LinkedHashSet<>();
   private final Set<Path> read = new HashSet<>();
 
   private Helpers() {}
@@ -43,25 +46,54 @@ final class Helpers {
   static List<Script> of(Script main, List<File> shipped, String cwd) {
     Helpers helpers = new Helpers();
     helpers.found.add(main);
+    helpers.folders.add(cwd);
     shipped.stream()
         .filter(file -> !file.getPath().equals(main.name()))
         .forEach(file -> Script.of(file).ifPresent(helpers.found::add));
     for (int i = 0; i < Math.min(helpers.found.size(), MOST_SCRIPTS); i++) {
-      helpers.found.get(i).code().forEach(line -> helpers.follow(line, cwd));
+      helpers.found.get(i).code().forEach(helpers::follow);
     }
     return helpers.found;
   }
 
-  private void follow(String line, String cwd) {
+  private void follow(String line) {
     String before = "";
     for (String word : WORDS.split(QUOTES.removeFrom(SOME_FOLDER.matcher(line).replaceAll("./")))) {
-      String name = word.equals("make") ? "Makefile" : word;
-      boolean isRun = before.matches("\\.|source|(ba)?sh");
-      boolean isShared = !cwd.isEmpty() || name.startsWith("/");
-      if (isShared && tried.size() < MOST_WORDS && tried.add(isRun + name)) {
-        script(cwd, name, isRun).ifPresent(found::add);
+      if (before.matches("cd|pushd|-C|--directory")) {
+        List.copyOf(folders).forEach(folder -> enter(folder, word));
+      }
+      String module = word.replace('.', '/');
+      if (word.equals("make") || before.matches("-C|--directory")) {
+        List.of("GNUmakefile", "makefile", "Makefile").forEach(name -> look(name, false));
+      } else if (before.matches("-m|import|from")) {
+        List.of(".py", "/__init__.py", "/__main__.py").forEach(end -> look(module + end, false));
+      } else {
+        look(word, before.matches("\\.|source|(ba)?sh"));
       }
       before = word;
+    }
+  }
+
+  private void enter(String from, String name) {
+    try {
+      Path folder = Path.of(from).resolve(name).normalize();
+      if (folders.size() < MOST_FOLDERS && folder.isAbsolute() && Files.isDirectory(folder)) {
+        folders.add(folder.toString());
+      }
+    } catch (InvalidPathException _) {
+      // Then it is no folder.
+    }
+  }
+
+  /** Which folder is the current one at that line is not known, so all are tried. */
+  private void look(String name, boolean isRun) {
+    for (String folder : List.copyOf(folders)) {
+      boolean isShared = !folder.isEmpty() || name.startsWith("/");
+      if (isShared && tried.size() < MOST_WORDS && tried.add(isRun + folder + "\0" + name)) {
+        Optional<Script> script = script(folder, name, isRun);
+        script.ifPresent(found::add);
+        script.ifPresent(_ -> enter(folder, name + "/.."));
+      }
     }
   }
 

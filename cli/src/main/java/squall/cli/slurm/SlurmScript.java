@@ -1,7 +1,5 @@
 package squall.cli.slurm;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.google.common.collect.ListMultimap;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
@@ -23,8 +21,6 @@ import squall.cli.output.Text;
 
 /** A script for sbatch, and the job that runs it unchanged. */
 public final class SlurmScript {
-  private static final Splitter WORDS = Splitter.on(CharMatcher.anyOf(" \t;&|<>()`=,"));
-  private static final CharMatcher QUOTES = CharMatcher.anyOf("\"'");
   private static final Pattern ONE_TASK = Pattern.compile("\\s(-n ?|--ntasks[= ])1\\b");
 
   private final String name;
@@ -109,7 +105,7 @@ public final class SlurmScript {
       variables.setSubmitDir();
       start += variables.isRead("SLURM_SUBMIT_DIR") ? "need_submit_dir; " : "";
     }
-    start += "run %s %s \"$@\"".formatted(wayToFiles(job, scripts), translation.streams());
+    start += "run %s %s \"$@\"".formatted(shown(job), translation.streams());
     String standIns = resource("job.sh").concat(resource("srun.sh")).toStringUtf8();
     return job.toBuilder()
         .clearEnv()
@@ -120,28 +116,16 @@ public final class SlurmScript {
         .build();
   }
 
-  /** A copy lags a moment, so nothing may depend on its being whole while the script runs. */
-  private String wayToFiles(JobSpec job, List<Script> scripts) {
-    if (translation.written.isEmpty()) {
-      return "copy";
-    }
-    boolean readsFiles =
-        scripts.stream()
-            .flatMap(Script::code)
-            .flatMap(line -> WORDS.splitToStream(QUOTES.removeFrom(line)))
-            .anyMatch(
-                word ->
-                    translation.written.stream().anyMatch(it -> SlurmValues.mayNameFile(word, it)));
-    boolean saves =
-        !job.getCheckpointSignal().isEmpty()
-            || scripts.stream().anyMatch(it -> it.mentions("SQUALL_CHECKPOINT"));
-    if ((readsFiles || saves) && job.getReportsList().contains(ReportSource.OUTPUT)) {
+  /** How much of the files becomes the job's output. */
+  private String shown(JobSpec job) {
+    if (translation.writesFiles && job.getReportsList().contains(ReportSource.OUTPUT)) {
       throw CliException.usage(
-          "%s has --output or --error and %s, so --report tap:- could miss a failed case. Have it"
-              + " write the report to a file, or add --sbatch-ignore output,error.",
-          name, readsFiles ? "seems to read that file" : "saves checkpoints");
+          "%s has --output or --error, and other jobs or the script itself may overwrite such a"
+              + " file, so --report tap:- could miss a failed case. Have it write the report to a"
+              + " file of its own, or add --sbatch-ignore output,error --keep-log always.",
+          name);
     }
-    return readsFiles ? "redirect" : "copy";
+    return job.getSecretsCount() > 0 || job.getKeepLogValue() != 0 ? "all" : "end";
   }
 
   private static File shipped(String path, ByteString data) {

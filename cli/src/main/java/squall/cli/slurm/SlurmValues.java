@@ -56,32 +56,6 @@ final class SlurmValues {
     return FILE_PART.matcher(pattern).replaceAll(part -> Matcher.quoteReplacement(filePart(part)));
   }
 
-  /** Whether a word of a script, such as "job-$SLURM_JOB_ID.out" or "*.out", may be that file. */
-  static boolean mayNameFile(String word, String pattern) {
-    String name = pattern.substring(pattern.lastIndexOf('/') + 1);
-    List<String> literals = Splitter.onPattern("%\\d?.").splitToList(name);
-    int dot = name.lastIndexOf('.');
-    if (dot >= 0 && word.endsWith("*" + name.substring(dot))) {
-      return true;
-    }
-    if (name.matches(".*%\\d?[AajJ].*") && !word.matches(".*(\\*|\\$.*(?i:id|job)).*")) {
-      return false;
-    }
-    String own = word.substring(word.lastIndexOf('/') + 1);
-    if (literals.size() == 1) {
-      return own.equals(name);
-    }
-    int at = 0;
-    for (String literal : literals) {
-      at = own.indexOf(literal, at);
-      if (at < 0) {
-        return false;
-      }
-      at += literal.length();
-    }
-    return own.startsWith(literals.getFirst()) && own.endsWith(literals.getLast());
-  }
-
   private static String filePart(MatchResult part) {
     if (part.group(2) == null) {
       return Text.shell(part.group());

@@ -6,7 +6,6 @@ import static squall.cli.slurm.SlurmValues.match;
 import com.google.common.base.Splitter;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -27,8 +26,8 @@ final class Translation {
 
   final ListMultimap<String, String> options = LinkedListMultimap.create();
 
-  /** The patterns of the files that the script's streams are written to. */
-  final List<String> written = new ArrayList<>();
+  /** Whether a stream of the script goes to a file. */
+  boolean writesFiles;
 
   private final Header header;
   private final boolean sharesFolder;
@@ -189,9 +188,8 @@ final class Translation {
       return pattern.endsWith("null") ? pattern : NO_FILE;
     }
     if (sharesFolder || pattern.startsWith("/")) {
-      String word = SlurmValues.fileWord(pattern);
-      written.add(pattern);
-      return word;
+      writesFiles = true;
+      return SlurmValues.fileWord(pattern);
     }
     options.put("--keep-log", "always");
     header.warnings.add(

@@ -9,14 +9,14 @@ export SLURM_SUBMIT_DIR="${SLURM_SUBMIT_DIR:-$PWD}" SLURM_TMPDIR="$TMPDIR" SLURM
 SLURMD_NODENAME=$(uname -n) SLURM_JOB_UID=$(id -u) SLURM_JOB_GID=$(id -g)
 SLURM_JOB_USER=$(id -un 2>/dev/null) SLURM_JOB_START_TIME=$(date +%s)
 export SLURMD_NODENAME SLURM_JOB_UID SLURM_JOB_GID SLURM_JOB_USER SLURM_JOB_START_TIME
-export SLURM_JOB_NODELIST="$SLURMD_NODENAME" SLURM_NODELIST="$SLURMD_NODENAME" SLURM_TASK_PID=$$
+export SLURM_JOB_NODELIST="$SLURMD_NODENAME" SLURM_NODELIST="$SLURMD_NODENAME"
 export PATH="$SQUALL_JOB_DIR/.slurm/bin:$PATH"
 [ -z "$SQUALL_INDEX" ] || export SLURM_ARRAY_JOB_ID="${SQUALL_JOB_ID%%:*}"
 [ "$SQUALL_ATTEMPT" = 1 ] || export SLURM_RESTART_COUNT=$((SQUALL_ATTEMPT - 1))
 [ -z "$SQUALL_RESOURCE_GPU" ] ||
   export CUDA_VISIBLE_DEVICES="$SQUALL_RESOURCE_GPU" SLURM_JOB_GPUS="$SQUALL_RESOURCE_GPU"
 # For srun, since scripts unset Slurm's variables.
-export SQUALL_SBATCH_PID=$$ SQUALL_SBATCH_TASKS="$SLURM_NTASKS"
+export SQUALL_SBATCH_TASKS="$SLURM_NTASKS"
 
 need_submit_dir() {
   [ ! -d "$SLURM_SUBMIT_DIR" ] || return 0
@@ -24,49 +24,44 @@ need_submit_dir() {
   exit 1
 }
 
-# Sends the streams both to their files and to the job's output. What copies them is no child of
-# the script, and outlasts any signal to its group. Errors with a file of their own join the job's
-# output last, so that neither stream cuts the other's lines or secrets.
-copy_streams() {
-  _pipes=$(mktemp -d) && mkfifo "$_pipes/out" "$_pipes/err" || exit
-  (
-    trap '' HUP INT QUIT ABRT ALRM TERM USR1 USR2
-    if [ "$_err" = "$_out" ]; then
-      tee -a -- "$_out" <"$_pipes/out" &
-    else
-      # shellcheck disable=SC2094
-      {
-        tee -a -- "${_err:-/dev/null}" <"$_pipes/err" >&3 &
-        tee -a -- "${_out:-/dev/null}" <"$_pipes/out"
-        wait
-        exec cat <&4
-      } 3>"$_pipes/held" 4<"$_pipes/held" &
-    fi
-  )
-  exec >"$_pipes/out"
-  if [ "$_err" = "$_out" ]; then exec 2>&1; else exec 2>"$_pipes/err"; fi
-  rm -r "$_pipes"
-}
-
-# For a script that reads its own files, which a copy might reach too late.
-redirect_streams() {
-  echo "squall: the script reads its own output, which is therefore only in:" ${_out:+"$_out"} ${_err:+"$_err"}
-  [ -z "$_out" ] || exec >>"$_out"
-  [ -z "$_err" ] || exec 2>>"$_err"
-}
-
-# run copy|redirect OPEN_MODE OUTPUT ERROR SCRIPT [ARGUMENT...]. A stream may have no file.
-run() {
-  _way=$1 _mode=$2 _out=$3 _err=$4 _script=$SQUALL_JOB_DIR/$5
-  shift 5
-  for _file in ${_out:+"$_out"} ${_err:+"$_err"}; do
-    if [ "$_mode" = append ]; then true >>"$_file"; else true >"$_file"; fi || exit
-  done
-  [ -z "$_out$_err" ] || "${_way}_streams"
-  [ "$_out" != /dev/null ] || exec >/dev/null
-  [ "$_err" != /dev/null ] || exec 2>/dev/null
-  # The script becomes the job's command. A login shell resets PATH, so bash gets srun as a function
-  # too. env would take a script with a "=" in its name for a variable, so nice starts it.
+# A login shell resets PATH, so bash gets srun as a function too. env would take a script with a
+# "=" in its name for a variable, so nice starts it.
+start() {
   # shellcheck disable=SC2016
-  exec env 'BASH_FUNC_srun%%=() { "$SQUALL_JOB_DIR/.slurm/bin/srun" "$@"; }' nice -n 0 "$_script" "$@"
+  exec sh -c 'exec env SLURM_TASK_PID=$$ SQUALL_SBATCH_PID=$$ "$@"' sbatch \
+    'BASH_FUNC_srun%%=() { "$SQUALL_JOB_DIR/.slurm/bin/srun" "$@"; }' nice -n 0 "$@"
+}
+
+# Prints how many bytes a file has before the script starts.
+prepare() {
+  [ -n "$1" ] || return 0
+  if [ "$_mode" = append ]; then true >>"$1"; else true >"$1"; fi || return
+  [ ! -f "$1" ] || wc -c <"$1"
+}
+
+# show FILE BYTES_BEFORE. A cut could halve a secret, which the worker would then not mask.
+show() {
+  [ -f "$1" ] || return 0
+  if [ "$_shown" = all ]; then tail -c "+$(($2 + 1))" -- "$1"; else tail -c 32000 -- "$1"; fi
+}
+
+# run all|end OPEN_MODE OUTPUT ERROR SCRIPT [ARGUMENT...]. The script writes straight to its files,
+# which are shown as the job's output afterwards. A stream with no file stays the job's output.
+run() {
+  _shown=$1 _mode=$2 _out=$3 _err=$4 _script=$SQUALL_JOB_DIR/$5
+  shift 5
+  [ -n "$_out$_err" ] || start "$_script" "$@"
+  _before_out=$(prepare "$_out") && _before_err=$(prepare "$_err") || exit
+  # Signals to the group are for the script. With a handler, this shell would be asked to save.
+  trap '' HUP INT QUIT ABRT ALRM TERM USR1 USR2
+  (
+    trap - HUP INT QUIT ABRT ALRM TERM USR1 USR2
+    [ -z "$_out" ] || exec >>"$_out" || exit
+    [ -z "$_err" ] || exec 2>>"$_err" || exit
+    start "$_script" "$@"
+  )
+  _status=$?
+  show "$_out" "${_before_out:-0}"
+  [ "$_err" = "$_out" ] || show "$_err" "${_before_err:-0}"
+  exit "$_status"
 }
