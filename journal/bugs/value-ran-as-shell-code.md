@@ -10,6 +10,8 @@ Found by a model that checked the manual's caveats against the promises (inherit
 
 **Not taken.** Quoting the value, or putting a variable in its place, would silently change tables of commands and of options.
 
+**What failed.** The first word with a dot or a slash after a shell was taken for its script, whose `-c` is no code. A model that tested the fix got past it with `bash --init-file env.sh -c`. An image after `--entrypoint sh`, and a user after `su -s`, did the same.
+
 **Test.** `InlineCodeTest`, where a real shell judges seeded values, and `WrongPassesTest.noRowPutsSyntaxIntoAShellsScript`.
 
 **Cost.** Staging scans each value once more, and stores one more field. Spaces and wildcards in a bare value still split and match. Rows that an earlier release staged are not checked.

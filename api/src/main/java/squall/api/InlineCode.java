@@ -62,6 +62,12 @@ public final class InlineCode {
 
   private static final Pattern SHELL = program(Script.SHELL);
   private static final Pattern SCRIPT_FILE = Pattern.compile("[^-+].*[./].*");
+  private static final Pattern TAKES_STARTUP_FILE = Pattern.compile("--(?:rcfile|init-file)");
+
+  /** The program that an option names gets its arguments only later, as after an image's name. */
+  private static final Pattern NAMES_PROGRAM =
+      Pattern.compile("(?:--entrypoint|--shell|-s)(?:=|$)");
+
   private static final Pattern SSH = program("ssh");
   private static final Pattern SSH_OPTION_WITH_VALUE =
       Pattern.compile("-\\w*[BbcDEeFIiJLlmOopQRSWw]");
@@ -98,6 +104,7 @@ public final class InlineCode {
     }
     Pattern option = null;
     boolean isShell = false;
+    boolean mayGetScript = false;
     for (int i = 0; i < command.size(); i++) {
       String word = command.get(i);
       if (option != null && option.matcher(word).matches()) {
@@ -107,14 +114,20 @@ public final class InlineCode {
       } else if (SSH.matcher(word).matches()) {
         read(remoteCommand(command.subList(i + 1, command.size())));
         return;
+      } else if (isShell && TAKES_STARTUP_FILE.matcher(word).matches()) {
+        i++;
       } else {
-        if (isShell && SCRIPT_FILE.matcher(word).matches()) {
+        if (mayGetScript && SCRIPT_FILE.matcher(word).matches()) {
           option = null; // What follows is for that script.
         }
+        Matcher named = NAMES_PROGRAM.matcher(word);
+        String name = named.lookingAt() ? word.substring(named.end()) : word;
         for (var interpreter : INTERPRETERS.entrySet()) {
-          if (interpreter.getKey().matcher(word).matches()) {
+          if (interpreter.getKey().matcher(name).matches()) {
             option = interpreter.getValue();
-            isShell = SHELL.matcher(word).matches();
+            isShell = SHELL.matcher(name).matches();
+            boolean followsOption = i > 0 && NAMES_PROGRAM.matcher(command.get(i - 1)).matches();
+            mayGetScript = isShell && name.equals(word) && !followsOption;
           }
         }
       }

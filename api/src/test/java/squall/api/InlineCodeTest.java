@@ -24,6 +24,11 @@ class InlineCodeTest {
           /bin/bash,-eo,pipefail,-c,run {TEST}          % a;true    % t.py::a[1-2]
           timeout,9,bash,-lc,--,run "{test}"            % $(true)   % it's (a;b) #1
           bash,wrap.sh,sh,-c,run '{test}'               % it's      % "$a;b"
+          bash,--init-file,env.sh,-c,run {test}         % a;true    % boot
+          bash,--rcfile,/etc/rig,-i,-c,run {test}       % a;true    % boot
+          docker,run,--entrypoint,sh,fw:4.2,-c,r {test} % a;true    % boot
+          docker,run,--entrypoint=sh,fw:4.2,-c,r {test} % a;true    % boot
+          su,-s,/bin/sh,ci.bot,-c,run {test}            % a;true    % boot
           sh,-c,x=$(run "{test}")                       % a;b       % a b
           sh,-c,ssh rig "run '{test}'"                  % $a        % a b
           sh,-c,cd a && {test} > log; check             % run # 1   % run 'a' | tee b

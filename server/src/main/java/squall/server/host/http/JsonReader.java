@@ -149,7 +149,7 @@ final class JsonReader {
   private boolean isVerdict(FieldDescriptor field) throws IOException {
     return field.getNumber() == CompleteRequest.EXIT_CODE_FIELD_NUMBER
         || (field.getNumber() == CompleteRequest.OUTCOME_FIELD_NUMBER
-            && !json.getText().matches("OUTCOME_UNSPECIFIED|-?0[0.]*"));
+            && JsonScalars.constant(field.getEnumType(), json.getText()) != 0);
   }
 
   private static void giveOnce(FieldDescriptor field, BitSet given) {

@@ -75,7 +75,7 @@ final class JsonScalars {
     }
   }
 
-  private static long constant(EnumDescriptor type, String text) {
+  static long constant(EnumDescriptor type, String text) {
     EnumValueDescriptor named = type.findValueByName(text);
     try {
       return named != null ? named.getNumber() : integer(text, Integer.SIZE, true);

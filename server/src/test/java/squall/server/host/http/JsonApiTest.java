@@ -111,6 +111,8 @@ class JsonApiTest {
       strings = {
         "{\"epoch\": 1, \"output\": \"killed\"}",
         "{\"outcome\": \"OUTCOME_UNSPECIFIED\"}",
+        "{\"outcome\": 0e0}",
+        "{\"outcome\": \"+.0\"}",
         "{\"data\": {\"exitCode\": 0}}",
         "{\"exitCode\": null}",
         "{\"data\": {\"a\": [1]}, \"exit_code\": null, \"outcome\": null}",
