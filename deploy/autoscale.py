@@ -13,7 +13,8 @@ import sys
 import time
 from pathlib import Path
 
-from autoscaler.budget import Budget, default_file
+from autoscaler import standby
+from autoscaler.budget import Budget, default_file, was_counted
 from autoscaler.cloud import Cloud, CloudError
 from autoscaler.cluster import GIVE_UP_AFTER_S, HASTY_CALL_S, BudgetedApi, Cluster
 from autoscaler.scaler import Scaler, Settings
@@ -55,6 +56,7 @@ def parse() -> argparse.Namespace:
         help="between looks; default: %(default)s",
     )
     add("--tear-down", action="store_true", help="hand all jobs back, delete the group and exit")
+    add(standby.OPTION, type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
     for name in ("slots", "max_machines", "max_machine_hours", "boot_time", "every"):
         value, option = getattr(options, name), "--" + name.replace("_", "-")
@@ -68,10 +70,13 @@ def parse() -> argparse.Namespace:
 
 
 def open_budget(options: argparse.Namespace, client: Client) -> Budget:
-    """A limit always has a file, or every restart would allow it all again."""
+    """A limit always has a file, or every restart would allow it all again.
+
+    A count goes on when its limit is dropped, which relieves that limit's standby.
+    """
     file = options.hours_file
     try:
-        if not file and options.max_machine_hours < math.inf:
+        if not file and (options.max_machine_hours < math.inf or was_counted(options.group)):
             file = default_file(options.group, cluster_id(client))
         budget = Budget(options.max_machine_hours, file)
     except (OSError, RuntimeError, ValueError) as error:
@@ -93,17 +98,33 @@ def cluster_id(client: Client) -> str | None:
         return None
 
 
+def make_scaler(
+    options: argparse.Namespace, budget: Budget, client: Client, hasty: Client
+) -> Scaler:
+    settings = Settings(options.slots, options.max_machines, options.every, options.boot_time)
+    cluster = Cluster(BudgetedApi(client, hasty, budget), options.group)
+    return Scaler(Cloud(options.script, options.group), cluster, settings, budget, time)
+
+
+def stand_by(options: argparse.Namespace, client: Client, hasty: Client) -> None:
+    sys.stdin.read()
+    logging.warning("The autoscaler has ended. The group keeps its machines until the limit.")
+    try:
+        budget = standby.InheritedBudget(options.max_machine_hours, options.stand_by)
+        make_scaler(options, budget, client, hasty).stand_in()
+    except standby.RelievedError as why:
+        logging.info("%s", why)
+
+
 def scale(options: argparse.Namespace, client: Client, hasty: Client) -> None:
     cloud = Cloud(options.script, options.group)
     # Only at the start is a failure taken for a mistake. Later ones are outlasted.
     cloud.size()
     cloud.names()
-    settings = Settings(options.slots, options.max_machines, options.every, options.boot_time)
     budget = open_budget(options, client)
-    cluster = Cluster(BudgetedApi(client, hasty, budget), options.group)
-    scaler = Scaler(cloud, cluster, settings, budget, time)
+    scaler = make_scaler(options, budget, client, hasty)
     try:
-        cluster.view(())
+        Cluster(BudgetedApi(client, hasty, budget), options.group).view(())
     except (DeniedError, InvalidError, NotFoundError):
         raise
     except SquallError as error:
@@ -112,6 +133,11 @@ def scale(options: argparse.Namespace, client: Client, hasty: Client) -> None:
         scaler.empty()
         cloud.destroy()
         logging.info("The group %s is deleted.", options.group)
+    elif budget.file and budget.limit_hours < math.inf:
+        second = standby.start(budget.file)
+        scaler.run()
+        second.kill()
+        second.communicate()
     else:
         scaler.run()
 
@@ -124,12 +150,13 @@ def main() -> int:
             Client(give_up_after_s=GIVE_UP_AFTER_S) as client,
             Client(give_up_after_s=min(GIVE_UP_AFTER_S, max(options.every, HASTY_CALL_S))) as hasty,
         ):
-            scale(options, client, hasty)
-    except (CloudError, SquallError, ValueError) as error:
+            (stand_by if options.stand_by else scale)(options, client, hasty)
+    except (CloudError, OSError, SquallError, ValueError) as error:
         logging.error("%s", error)
         return 3 if isinstance(error, DeniedError) else 2
     except KeyboardInterrupt:
-        logging.warning("The group keeps its machines. --tear-down removes them.")
+        until = " until the limit" if options.max_machine_hours < math.inf else ""
+        logging.warning("The group keeps its machines%s. --tear-down removes them.", until)
         return 130
     return 0
 

@@ -1,36 +1,93 @@
 """deploy/autoscale.py, with a mock of a cloud whose one machine is a local worker."""
 
+import os
+import re
 import signal
 import sys
+from pathlib import Path
 
-from driver.processes import PROJECT
+from driver.processes import PROJECT, Process
 from driver.waiting import eventually, until
 
 from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 CLOUD = """#!/bin/sh
+while [ -e slow ]; do touch asked; sleep 0.1; done
 case $2 in size) echo 1 ;; list) echo m1 ;; esac
 """
 BUDGET_S = 15
 
 
-class AutoscalerTest(WorkerTest):
-    @KnownIssue("machine-hours-in-an-outage", "still runs past the limit")
-    def test_the_machine_hours_hold_though_the_autoscaler_dies(self) -> None:
-        worker = self.worker("--name", "m1", "--label", "group=spot", "--slots", 1)
-        self.one.await_state(self.script("await never"), "running")
-        (cloud := self.host.write("cloud.sh", CLOUD)).chmod(0o755)
-        hours = self.host.new_path("hours")
-        scaler = self.host.spawn(
-            *(sys.executable, PROJECT / "deploy/autoscale.py", cloud, "spot", "--every=1"),
-            *("--slots=1", "--max-machines=1", f"--max-machine-hours={BUDGET_S / 3600}"),
-            f"--hours-file={hours}",
-            env={**self.one.env(), "PYTHONPATH": str(PROJECT / "clients/python/src")},
-        )
-        until(lambda: hours.exists() and float(hours.read_text().split()[0]), 60, "it counts")
+def hours(file: Path) -> float:
+    return float(file.read_text().split()[0])
 
+
+class AutoscalerTest(WorkerTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.machine = self.worker("--name", "m1", "--label", "group=spot", "--slots", 1)
+        self.one.await_state(self.script("await never"), "running")
+        self.cloud = self.host.write("cloud.sh", CLOUD)
+        self.cloud.chmod(0o755)
+        self.state = self.host.new_folder("state")
+
+    def autoscale(self, *options: str) -> Process:
+        return self.host.spawn(
+            *(sys.executable, PROJECT / "deploy/autoscale.py", self.cloud, "spot", "--every=1"),
+            *("--slots=1", "--max-machines=1", *options),
+            env={
+                **self.one.env(),
+                "PYTHONPATH": str(PROJECT / "clients/python/src"),
+                "XDG_STATE_HOME": str(self.state),
+            },
+        )
+
+    def counting(self, limit_s: int = BUDGET_S) -> Process:
+        scaler = self.autoscale(f"--max-machine-hours={limit_s / 3600}")
+        until(lambda: any(map(hours, self.state.rglob("*.txt"))), 60, "it counts")
+        return scaler
+
+    def standby_says(self, text: str) -> None:
+        (log,) = self.state.rglob("*.log")
+        until(lambda: text in log.read_text(), 60, text)
+
+    def assert_that_the_limit_holds(self) -> None:
+        left = eventually(lambda: not self.machine.running, BUDGET_S + 2)
+        self.assertTrue(left, "the machine still runs past the limit")
+
+    def test_the_machine_hours_hold_though_the_autoscaler_dies(self) -> None:
+        self.counting().stop(signal.SIGKILL)
+
+        self.assert_that_the_limit_holds()
+
+    @KnownIssue("machine-hours-in-an-outage", "still runs past the limit")
+    def test_the_machine_hours_hold_though_the_autoscalers_machine_dies(self) -> None:
+        scaler = self.counting()
+
+        os.kill(int(re.findall(r"Process (\d+) keeps", scaler.log)[0]), signal.SIGKILL)
         scaler.stop(signal.SIGKILL)
 
-        left = eventually(lambda: not worker.running, BUDGET_S + 2)
-        self.assertTrue(left, "the machine still runs past the limit")
+        self.assert_that_the_limit_holds()
+
+    def test_a_limit_that_was_dropped_empties_no_group(self) -> None:
+        self.counting(limit_s=3600).stop(signal.SIGTERM)
+        self.standby_says("has ended")
+
+        self.autoscale()
+
+        self.standby_says("Another autoscaler counts")
+        self.assertTrue(self.machine.running)
+
+    def test_a_count_that_was_deleted_stays_deleted(self) -> None:
+        self.counting(limit_s=3600).stop(signal.SIGINT)
+        self.standby_says("has ended")
+        (count,) = self.state.rglob("*.txt")
+        (self.host.folder / "slow").touch()
+        self.await_file("asked")
+
+        count.unlink()
+        (self.host.folder / "slow").unlink()
+
+        self.standby_says("was deleted")
+        self.assertFalse(count.exists())

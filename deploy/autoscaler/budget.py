@@ -10,10 +10,21 @@ from urllib.parse import quote
 _UNKNOWN_CLUSTER = "unknown"
 
 
+def _default_folder(group: str) -> Path:
+    state = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
+    return state / "squall" / "machine-hours" / f"group-{quote(group, safe='')}"
+
+
+def was_counted(group: str) -> bool:
+    try:
+        return any(_default_folder(group).glob("*.txt"))
+    except (OSError, RuntimeError):
+        return False
+
+
 def default_file(group: str, cluster_id: str | None) -> Path:
     """Each cluster has its own count. While it cannot be asked, the group's latest goes on."""
-    state = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
-    folder = state / "squall" / "machine-hours" / f"group-{quote(group, safe='')}"
+    folder = _default_folder(group)
     folder.mkdir(parents=True, exist_ok=True)
     unknown = folder / f"{_UNKNOWN_CLUSTER}.txt"
     if cluster_id is None:

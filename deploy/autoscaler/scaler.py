@@ -64,6 +64,24 @@ class Scaler:
         """Returns once the budget is used up and the group is empty."""
         while self.look():
             self._clock.sleep(self._settings.every_s)
+        self._stop()
+
+    def stand_in(self) -> None:
+        """As `run`, but it only counts until then, and returns sooner if the group is empty."""
+        while True:
+            try:
+                names = self._list()
+                if not self._size(names) and not names:
+                    return
+            except CloudError as error:
+                logging.warning("Trying again in %g s: %s", self._settings.every_s, error)
+            self._budget.count(self._clock.monotonic(), None)
+            if self._is_budget_ending():
+                break
+            self._clock.sleep(self._settings.every_s)
+        self._stop()
+
+    def _stop(self) -> None:
         logging.warning("Stopping, so as not to pass %g machine-hours.", self._budget.limit_hours)
         self.empty()
 
