@@ -8,10 +8,11 @@ from datetime import datetime, timedelta, timezone
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from driver.processes import PROJECT
+from driver.processes import PROJECT, Process
+from driver.waiting import until
 
 from faults.verdicts import KnownIssue
-from faults.workers import WorkerTest
+from faults.workers import IN_A_CONTAINER, WorkerTest
 
 MOCK = "127.0.0.2"
 
@@ -30,10 +31,13 @@ def in_own_network(number: int, *command: str) -> list[str]:
     return ["unshare", "--net", "sh", "-ec", IN_OWN_NETWORK, str(number), *command]
 
 
-def load_rules(mock: str) -> None:
+def rules_for(mock: str) -> str:
     shipped = (PROJECT / "deploy/hide-metadata.nft").read_text()
-    rules = shipped.replace("169.254.169.254", mock).replace("squall-job", "nobody")
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    return shipped.replace("169.254.169.254", mock).replace("squall-job", "nobody")
+
+
+def load_rules(mock: str) -> None:
+    subprocess.run(["nft", "-f", "-"], input=rules_for(mock), text=True, check=True)
 
 
 class Metadata(BaseHTTPRequestHandler):
@@ -71,19 +75,48 @@ class UserData(WorkerTest):
         Metadata.reclaimed.set()
         self.assertEqual(worker.wait(), 0, worker.log)
 
-    @KnownIssue("token-in-user-data", "the-token")
-    def test_a_job_cannot_read_it_after_a_flush_of_the_firewall(self) -> None:
+    def worker_as_in_its_unit(self) -> Process:
         if not shutil.which("nft") or not shutil.which("curl"):
             self.skipTest("it needs nft and curl")
         server = ThreadingHTTPServer((MOCK, 80), Metadata)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         load_rules(MOCK)
-        self.worker("--job-user=nobody")
+        hold = (PROJECT / "deploy/hold-firewall.sh", self.host.write("jobs.nft", rules_for(MOCK)))
+        notice = ("--notice=aws", f"--notice-url=http://{MOCK}")
+        worker = self.worker("--job-user=nobody", *notice, under=hold)
         self.assertTrue("Failed to connect" in self.fetched_by_a_job(MOCK))
+        return worker
+
+    def fetched_under(self, *launcher: str) -> str:
+        fetch = ("curl", "-sS", "--noproxy", "*", f"http://{MOCK}/user-data")
+        return self.host.run(*launcher, *fetch, check=False).stdout
+
+    def test_a_job_cannot_read_it_after_a_flush_of_the_firewall(self) -> None:
+        worker = self.worker_as_in_its_unit()
 
         self.host.run("nft", "flush", "ruleset")
 
-        self.assertNotIn("the-token", self.fetched_by_a_job(MOCK))
+        self.assertIn("Failed to connect", self.fetched_by_a_job(MOCK))
+        Metadata.reclaimed.set()
+        self.assertEqual(worker.wait(), 0, worker.log)
+        until(lambda: not self.host.run("nft", "list", "tables").stdout, 30, "its owner ends too")
+
+    def test_a_rootless_container_on_the_hosts_network_cannot_read_it(self) -> None:
+        etc = self.host.new_folder("etc")
+        (etc / "subuid").write_text("other:100000:65536\nnobody:3000000000:65536\n")
+        self.host.run("mount", "-t", "overlay", "-o", f"lowerdir={etc}:/etc", "none", "/etc")
+        self.worker_as_in_its_unit()
+
+        self.assertEqual("", self.fetched_under("setpriv", "--reuid=3000065535"))
+        self.assertEqual("the-token", self.fetched_under("setpriv", "--reuid=100000"))
+
+    @KnownIssue("token-in-user-data", "the-token")
+    def test_a_container_of_root_on_the_hosts_network_cannot_read_it(self) -> None:
+        self.worker_as_in_its_unit()
+
+        fetched = self.fetched_under("unshare", "--mount", "--pid", "--fork", *IN_A_CONTAINER)
+
+        self.assertNotIn("the-token", fetched)
 
     def test_a_container_cannot_reach_it(self) -> None:
         if not shutil.which("nft"):

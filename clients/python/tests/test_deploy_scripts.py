@@ -172,6 +172,7 @@ class DeployScriptsTest(unittest.TestCase):
         self.calls("boot-worker.sh")
         unit = (self.work / "etc/systemd/system/squall-worker.service").read_text()
         self.assertIn("ExecStartPre=nft -f /etc/squall/jobs.nft", unit)
+        self.assertIn("ExecStart=/opt/squall-worker/deploy/hold-firewall.sh /etc/squall/jobs", unit)
         self.assertEqual(rules.read_text(), (DEPLOY / "hide-metadata.nft").read_text())
 
         self.variables["JOBS_SEE_METADATA"] = "yes"

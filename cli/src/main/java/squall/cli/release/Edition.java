@@ -77,6 +77,7 @@ enum Edition {
               "deploy/boot-common.sh",
               "deploy/boot-worker.sh",
               "deploy/hide-metadata.nft",
+              "deploy/hold-firewall.sh",
               "deploy/systemd/squall-worker.service");
     };
   }
