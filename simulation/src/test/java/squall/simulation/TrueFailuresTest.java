@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,12 +57,12 @@ final class TrueFailuresTest {
 
   @Test
   void jobsThatSaveAndTimeOutGoOnByTheirRetriesAlone() {
-    Function<Lease, Fate> fates =
+    Function<Lease, @Nullable Fate> fates =
         lease ->
             lease.getCheckpoint().getSequence() < 2
                 ? new Fate(6_000, 0, false, true)
                 : new Fate(10, 0);
-    IntStream.range(0, 3).forEach(_ -> fleet.sound(6).decideFates(fates::apply));
+    IntStream.range(0, 3).forEach(_ -> fleet.sound(6).decideFates(fates));
     fleet.submit(18, sweep -> sweep.getJobBuilder().setTimeoutMs(4_000).setRetries(2));
 
     awaitRightVerdicts(60_000);
@@ -156,19 +157,33 @@ final class TrueFailuresTest {
             retries < savesNeeded ? JobState.JOB_STATE_FAILED : JobState.JOB_STATE_SUCCEEDED);
   }
 
+  /** Their machines pass like work meanwhile, or there is no other, so nothing is repeated. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "3, 10"})
+  void aFlakyFailureThatWasSavedFailsTheRetryToo(int machines, int oneIn) {
+    fleet.savesAsItFails = true;
+    fleet.fails =
+        lease ->
+            lease.getIndex() % oneIn == 0 && (lease.getAttempt() == 1 || lease.hasCheckpoint());
+    IntStream.range(0, machines).forEach(_ -> fleet.sound(8));
+    fleet.submit(40, sweep -> sweep.getJobBuilder().setRetries(1));
+
+    awaitRightVerdicts(200_000);
+    assertThat(fleet.quarantined()).isZero();
+  }
+
   @Test
-  void aFlakyFailureThatWasSavedFailsTheRetryTooUnlessARepeatHasPassed() {
+  void aRepeatThatPassesWithoutSuchASaveServesAsTheRetry() {
     fleet.savesAsItFails = true;
     fleet.fails = lease -> lease.getAttempt() == 1 || lease.hasCheckpoint();
     IntStream.range(0, 3).forEach(_ -> fleet.sound(8));
     fleet.submit(40, sweep -> sweep.getJobBuilder().setRetries(1));
 
     var _ = fleet.awaitVerdicts(200_000);
-    assertThat(fleet.jobs()).allMatch(Job::hasResult);
-    assertThat(fleet.misjudged())
-        .allMatch(job -> job.getFlaky() && job.getAttempts(0).getFailedInDoubt());
-    assertThat(fleet.jobs()).anyMatch(job -> job.getState() == JobState.JOB_STATE_FAILED);
-
+    assertThat(fleet.jobs())
+        .allMatch(job -> job.getState() == JobState.JOB_STATE_SUCCEEDED && job.getFlaky())
+        .allMatch(job -> job.getAttempts(0).getFailedInDoubt());
+    assertThat(fleet.runs).as("a failure and one repeat each").isEqualTo(80);
     assertThat(fleet.quarantined()).isZero();
   }
 
@@ -274,6 +289,22 @@ final class TrueFailuresTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aFailingSweepEndsThoughAnotherMachineStaysFull(int free) {
+    failASweepBesideAFullMachine(free);
+
+    awaitRightVerdicts(free < 3 ? 3_720_000 : 60_000);
+  }
+
+  /** A known issue: journal/bugs/broken-machine-drains-a-sweep.md. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  @Tag("known-issue")
+  void aFailingSweepEndsWithinAMinuteOnMachinesThatHavePassedOtherWork(int free) {
+    failASweepBesideAFullMachine(free);
+
+    assertThatThrownBy(() -> awaitRightVerdicts(60_000)).hasMessageContaining("JOB_STATE_QUEUED");
+  }
+
+  private void failASweepBesideAFullMachine(int free) {
     fleet.full(Integer.MAX_VALUE);
     IntStream.range(0, free).forEach(_ -> fleet.sound(4));
     fleet.submit(1);
@@ -281,8 +312,6 @@ final class TrueFailuresTest {
     String passed = fleet.jobs().getFirst().getId();
     fleet.fails = lease -> !lease.getJobId().equals(passed);
     fleet.submit(200);
-
-    awaitRightVerdicts(free < 3 ? 3_720_000 : 60_000);
   }
 
   /** A known issue: journal/bugs/failing-sweep-idles-a-new-machine.md. */

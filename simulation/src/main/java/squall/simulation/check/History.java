@@ -31,6 +31,8 @@ public final class History {
   public static final int SAFE_LEASE_MS = 30_000;
 
   private static final List<Check> PROMISES = List.of(Check.values());
+  private static final List<Outcome> RETRIED =
+      List.of(Outcome.OUTCOME_FAILED, Outcome.OUTCOME_TIMEOUT);
 
   private final World world;
   private final Trace trace;
@@ -138,8 +140,7 @@ public final class History {
     Job job = truth.job(event.getJob());
     return job.getResult().getEpoch() != event.getEpoch()
         && job.getAttemptsList().stream()
-            .anyMatch(
-                a -> a.getEpoch() == event.getEpoch() && a.getOutcome() == Outcome.OUTCOME_FAILED);
+            .anyMatch(a -> a.getEpoch() == event.getEpoch() && RETRIED.contains(a.getOutcome()));
   }
 
   private Event.Builder event() {
