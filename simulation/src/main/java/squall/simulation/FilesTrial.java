@@ -14,10 +14,12 @@ import java.util.stream.Stream;
 import squall.api.ActReply;
 import squall.api.ActRequest;
 import squall.api.Done;
+import squall.api.ExplainReply;
 import squall.api.GetStoreRequest;
 import squall.api.Ids;
 import squall.api.Input;
 import squall.api.JobCounts;
+import squall.api.JobRequest;
 import squall.api.JobSpec;
 import squall.api.NewObject;
 import squall.api.ObjectRef;
@@ -97,18 +99,20 @@ final class FilesTrial {
 
     int count = stage.between(1, 6);
     String tests = submitTests(count);
+    // A merge gets the runs that counted when its wait ended.
+    Optional<String> early = stage.oneIn(2) ? Optional.of(submitMerge(tests)) : Optional.empty();
     awaitEnd(tests);
+    early.ifPresent(this::awaitFreed);
     String rerun = rerun(tests, count);
     awaitEnd(rerun);
     tester.stop();
-    String merge =
-        submit(
-            job(MERGE)
-                .addInputs(Input.newBuilder().setName("in").setJob(tests))
-                .addAfterEnded(tests),
-            1);
+    String merge = early.orElseGet(() -> submitMerge(tests));
 
-    IntStream.rangeClosed(1, count).forEach(index -> merged.addAll(standing(tests, rerun, index)));
+    for (int index = 1; index <= count; index++) {
+      boolean ofRerun =
+          early.isEmpty() && simulation.truth().job(Ids.ofSweepJob(rerun, index)).hasResult();
+      merged.addAll(rules.outputs(Ids.ofSweepJob(ofRerun ? rerun : tests, index)));
+    }
     Runnable letGo = rules.hold(merged);
     delete(tests);
     delete(rerun);
@@ -177,7 +181,7 @@ final class FilesTrial {
         JobSpec.Builder job =
             job(TESTS).setRetries(stage.between(0, 1)).setKeepCheckpoint(stage.oneIn(2));
         job.addInputsBuilder().setName("in").setFiles(Porter.asFiles(input.get()));
-        Reply<SubmitSweepReply> reply = offer(job, count);
+        Reply<SubmitSweepReply> reply = simulation.ask(submission(job, count));
         if (reply.isOk()) {
           return watched(reply.value());
         }
@@ -193,11 +197,25 @@ final class FilesTrial {
         .addOutputs("out");
   }
 
-  private String submit(JobSpec.Builder job, int count) {
-    return watched(offer(job, count).value());
+  private String submitMerge(String tests) {
+    JobSpec.Builder job = job(MERGE).addAfterEnded(tests);
+    job.addInputs(Input.newBuilder().setName("in").setJob(tests));
+    List<Reply<SubmitSweepReply>> replies = new ArrayList<>();
+    simulation.wire().insist(submission(job, 1), replies::add);
+    // One that is refused for memory waits for the tests, which take their time.
+    var _ = simulation.runUntil(() -> !replies.isEmpty() || hasEnded(tests), PATIENCE_MS);
+    simulation.await("the merge's submission", () -> !replies.isEmpty());
+    return watched(replies.getFirst().value());
   }
 
-  private Reply<SubmitSweepReply> offer(JobSpec.Builder job, int count) {
+  private void awaitFreed(String merge) {
+    JobRequest request = JobRequest.newBuilder().setId(Ids.ofSweepJob(merge, 1)).build();
+    Wire.Call<ExplainReply> explain = (front, caller) -> front.jobs().explain(request, caller);
+    simulation.await(
+        "the end of the merge's wait", () -> !ask(explain).getReason().equals("after"));
+  }
+
+  private Wire.Call<SubmitSweepReply> submission(JobSpec.Builder job, int count) {
     String key = nextKey();
     var request =
         SubmitSweepRequest.newBuilder()
@@ -206,7 +224,7 @@ final class FilesTrial {
             .setJob(job)
             .setIndexes("1-" + count)
             .build();
-    return simulation.ask((front, caller) -> front.jobs().submitSweep(request, caller));
+    return (front, caller) -> front.jobs().submitSweep(request, caller);
   }
 
   private String rerun(String sweep, int count) {
@@ -226,12 +244,6 @@ final class FilesTrial {
     return sweep.getId();
   }
 
-  private List<String> standing(String original, String rerun, int index) {
-    String second = Ids.ofSweepJob(rerun, index);
-    boolean wasRerun = simulation.truth().job(second).hasResult();
-    return rules.outputs(wasRerun ? second : Ids.ofSweepJob(original, index));
-  }
-
   private void checkResolved(List<String> objects) {
     stage.trace().count("inputs from deleted sweeps", 1);
     stage
@@ -246,10 +258,14 @@ final class FilesTrial {
 
   private void awaitEnd(String sweep) {
     long untilMs = stage.nowMs() + PATIENCE_MS;
-    while (!JobCounts.allEnded(simulation.truth().counts(sweep)) && stage.nowMs() < untilMs) {
+    while (!hasEnded(sweep) && stage.nowMs() < untilMs) {
       simulation.runFor(1_000);
     }
-    simulation.await(sweep, () -> JobCounts.allEnded(simulation.truth().counts(sweep)));
+    simulation.await(sweep, () -> hasEnded(sweep));
+  }
+
+  private boolean hasEnded(String sweep) {
+    return JobCounts.allEnded(simulation.truth().counts(sweep));
   }
 
   private void delete(String sweep) {

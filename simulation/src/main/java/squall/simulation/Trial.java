@@ -98,10 +98,7 @@ final class Trial {
     }
     workers.add(new SimWorker(stage, simulation.servers(), RESCUE_SLOTS));
     simulation.await("the last repair", () -> nemesis.isDone() && steerer.isIdle());
-    // Any other mark of a loss is false, and shows in the dependants that it holds back.
-    if (nemesis.declaredALoss()) {
-      steerer.waiveLosses(simulation.truth()::mayLackRuns);
-    }
+    waiveDeclaredLosses(nemesis);
     if (plan.lastingFault()) {
       workDespiteOneServer(nemesis);
     }
@@ -137,6 +134,13 @@ final class Trial {
       new FilesTrial(simulation, nemesis).play();
     } else if (plan.caps() && plan.setup().hasRoomForManyLanes()) {
       DeviceSqueeze.play(simulation);
+    }
+  }
+
+  /** Any other mark of a loss is false, and shows in the dependants that it holds back. */
+  private void waiveDeclaredLosses(Nemesis nemesis) {
+    if (nemesis.declaredALoss()) {
+      steerer.waiveLosses(simulation.truth()::mayLackRuns);
     }
   }
 
@@ -209,11 +213,13 @@ final class Trial {
   }
 
   private void cancelAQueueUnderAFault(Nemesis nemesis) {
-    // One that is refused for memory waits for the jobs before it.
+    // One that is refused for room waits for the jobs before it, and those perhaps for a waiver.
+    simulation.await("the storm's repairs", nemesis::isDone);
+    waiveDeclaredLosses(nemesis);
     simulation.await(
         "the last submissions",
         Simulation.PATIENCE_MS + campaign.withheldMs(),
-        () -> nemesis.isDone() && simulation.submitter().isIdle());
+        simulation.submitter()::isIdle);
     steerer.cancelAnyQueue();
     simulation.runFor(stage.between(0, 300));
     nemesis.cause(

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -16,15 +17,18 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import squall.platform.Bucket;
 
 /** A bucket in memory that behaves as S3 does, and can be taken down. */
 public final class SimBucket implements Bucket {
   private static final int PAGE = 50;
 
+  private final World world;
   private final LongSupplier clockMs;
   private final NavigableMap<String, Item> objects = new TreeMap<>();
   private final Map<String, byte[]> contents = new TreeMap<>();
+  private final Map<String, @Nullable SimLoop> writers = new HashMap<>();
   private final NavigableMap<String, Item> unfinished = new TreeMap<>();
   private Consumer<String> beforeDelete = _ -> {};
   private long uploads;
@@ -32,6 +36,7 @@ public final class SimBucket implements Bucket {
   private boolean down;
 
   public SimBucket(World world) {
+    this.world = world;
     clockMs = () -> World.EPOCH_MS + world.nowMs();
   }
 
@@ -71,6 +76,12 @@ public final class SimBucket implements Bucket {
     return requireNonNull(objects.get(name)).writtenMs();
   }
 
+  /** Whether the process that last wrote it has ended. */
+  public boolean hasOutlivedItsWriter(String name) {
+    SimLoop writer = writers.get(name);
+    return writer != null && writer.ended();
+  }
+
   /** How many items all listings have given. */
   public long listed() {
     return listed;
@@ -100,6 +111,7 @@ public final class SimBucket implements Bucket {
     check();
     objects.put(name, new Item(name, data.length, clockMs.getAsLong(), ""));
     contents.put(name, data);
+    writers.put(name, world.running());
   }
 
   @Override
@@ -150,6 +162,7 @@ public final class SimBucket implements Bucket {
         beforeDelete.accept(item.name());
         objects.remove(item.name());
         contents.remove(item.name());
+        writers.remove(item.name());
       } else {
         unfinished.remove(item.multipartId());
       }

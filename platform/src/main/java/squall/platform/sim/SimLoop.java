@@ -112,7 +112,7 @@ final class SimLoop implements Loop {
     return run == null ? 0 : run.syncs();
   }
 
-  private boolean ended() {
+  boolean ended() {
     return run != null && run.ended();
   }
 

@@ -75,8 +75,8 @@ public final class Audit {
    */
   public void expectRestore(Audit original, List<Long> cut, long takenMs) {
     cuts.restoredFrom(original.cuts);
-    leases.forEach(LeaseRules::expectRestore);
     for (int partition = 0; partition < cut.size(); partition++) {
+      leases.get(partition).expectRestore(original.leases.get(partition));
       Reference source = original.truth.partition(partition);
       truth.partition(partition).restore(source, cut.get(partition), takenMs);
     }

@@ -72,7 +72,6 @@ final class LeaseRules {
   private long calmMs;
   private boolean restored;
   private boolean lossDeclared;
-  private final Set<JobId> secondRunsOfOriginal = new HashSet<>();
 
   /** The time up to the last entry, without outages. An election is no outage. */
   private long workingMs;
@@ -99,9 +98,10 @@ final class LeaseRules {
     return leaseMs / 3L + Partition.TICK_MS;
   }
 
-  /** A job's first lease may then carry what an attempt in the original cluster left. */
-  void expectRestore() {
+  /** A job's leases may then carry what its attempts in the original cluster left. */
+  void expectRestore(LeaseRules original) {
     restored = true;
+    underReview.putAll(original.underReview);
   }
 
   void calmFor(long ms) {
@@ -224,9 +224,6 @@ final class LeaseRules {
       int exitCode = granted.getProvisional().getExitCode();
       provisional.put(lease.job, Verdict.newBuilder().setExitCode(exitCode).build());
     }
-    if (restored && granted.getSecondRun() && !underReview.containsKey(lease.job)) {
-      secondRunsOfOriginal.add(lease.job);
-    }
     if (granted.getSecondRun()) {
       secondRuns.add(lease);
     }
@@ -242,7 +239,6 @@ final class LeaseRules {
     boolean carried =
         granted.hasProvisional()
             ? underReview.containsEntry(lease.job, granted.getProvisional().getExitCode())
-                || secondRunsOfOriginal.contains(lease.job)
                 || (mayHaveStartedOnce
                     && granted.getProvisional().getOutcome() == Outcome.OUTCOME_INTERRUPTED)
                 || (earned != null

@@ -98,7 +98,7 @@ public final class ObjectRules {
   public List<String> unclaimed(List<String> names) {
     Set<String> stems = new TreeSet<>();
     for (String file : bucket.names()) {
-      if (file.contains("/claims/")) {
+      if (file.contains("/claims/") && bucket.hasOutlivedItsWriter(file)) {
         stems.addAll(bucket.text(file).lines().toList());
       }
     }

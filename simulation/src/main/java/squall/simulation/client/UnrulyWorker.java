@@ -1,8 +1,10 @@
 package squall.simulation.client;
 
 import io.grpc.Status;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import squall.api.CheckpointRequest;
@@ -39,6 +41,7 @@ public final class UnrulyWorker {
   private final WorkerTap tap;
   private final String name;
   private final Set<Holding> held = new LinkedHashSet<>();
+  private final Map<LeaseRef, CompleteRequest> ignoredFailures = new HashMap<>();
   private long reports;
   private boolean stopped;
 
@@ -91,15 +94,33 @@ public final class UnrulyWorker {
         });
   }
 
-  /** It runs whatever command it is given. */
+  /**
+   * It runs whatever command it is given, unless it could not tell what its pass would count as.
+   */
   private void take(Lease lease) {
-    if (Script.isIn(lease)) {
-      stage.audit().cuts().started(lease);
-      new Holding(lease).begin();
-    } else {
-      var failure = CompleteRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
-      report(Report.newBuilder().setComplete(failure.setExitCode(1)), _ -> {});
+    if (!Script.isIn(lease)) {
+      report(
+          Report.newBuilder()
+              .setComplete(under(lease, CompleteRequest.newBuilder().setExitCode(1))),
+          _ -> {});
+      return;
     }
+    if (lease.getProvisional().getExitCode() != 0 && new Progress(lease).exitCode() == 0) {
+      CompleteRequest failure =
+          under(lease, lease.getProvisional().toBuilder().clearWithheldSave());
+      if (lease.getSpec().getRetries() > 0) {
+        report(Report.newBuilder().setComplete(failure), _ -> {});
+        return;
+      }
+      stage.trace().count("kept failures that a holder ignored", 1);
+      ignoredFailures.put(refOf(lease.getJobId(), lease.getEpoch()), failure);
+    }
+    stage.audit().cuts().started(lease);
+    new Holding(lease).begin();
+  }
+
+  private static CompleteRequest under(Lease lease, CompleteRequest.Builder result) {
+    return result.setId(lease.getJobId()).setEpoch(lease.getEpoch()).build();
   }
 
   private void renew() {
@@ -119,7 +140,7 @@ public final class UnrulyWorker {
   /** Insists on a report, and tells the history as if it had gone on a stream. */
   private void report(Report.Builder draft, Consumer<Boolean> accepted) {
     Report report = draft.setId(++reports).build();
-    tap.sent(WorkerMessage.newBuilder().addReports(report).build(), stage.nowMs());
+    tap.sent(WorkerMessage.newBuilder().addReports(asItMustCount(report)).build(), stage.nowMs());
     wire.insist(
         callFor(report),
         reply -> {
@@ -129,6 +150,17 @@ public final class UnrulyWorker {
           }
           accepted.accept(reply.isOk());
         });
+  }
+
+  /** A pass under a lease that was to record a failure must leave that failure as the result. */
+  private Report asItMustCount(Report report) {
+    CompleteRequest sent = report.getComplete();
+    CompleteRequest kept = ignoredFailures.get(refOf(sent.getId(), sent.getEpoch()));
+    return kept == null ? report : report.toBuilder().setComplete(kept).build();
+  }
+
+  private static LeaseRef refOf(String job, int epoch) {
+    return LeaseRef.newBuilder().setJobId(job).setEpoch(epoch).build();
   }
 
   private void requireFound(Reply<Done> reply) {
@@ -167,7 +199,7 @@ public final class UnrulyWorker {
     }
 
     LeaseRef ref() {
-      return LeaseRef.newBuilder().setJobId(job).setEpoch(epoch).build();
+      return refOf(job, epoch);
     }
 
     void begin() {
