@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import squall.api.Job;
 import squall.api.JobState;
@@ -105,6 +106,21 @@ public final class Checker {
   /** A read of {@link #orphansToRead} was given up at this time. */
   public void pollFailed(long atMs) {
     orphans.pollFailed(atMs);
+  }
+
+  /** A read of {@link #orphansToRead} that was sent at this time has been answered. */
+  public void pollAnswered(long sentMs) {
+    orphans.pollAnswered(sentMs);
+  }
+
+  /** Once polling is over: the orphans that only the servers' record can clear. */
+  public Set<String> orphansUnseen() {
+    return orphans.unseen();
+  }
+
+  /** The servers say that this attempt of such an orphan ended at this time. */
+  public void attemptRecorded(String job, int epoch, long endedMs) {
+    orphans.recorded(job, epoch, endedMs);
   }
 
   /** Whether polling must go on, even after the run, for every orphan to be judged. */

@@ -1,20 +1,25 @@
 package squall.rig.check;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
- * Jobs whose machine has vanished, until each is seen queued, granted again or ended. That sight is
- * the only proof of a requeue, so where orphans are polled, one that comes too late breaks the
- * promise as surely as a job that is seen running. But if the polls themselves failed meanwhile,
- * nothing is known either way.
+ * Jobs whose machine has vanished, until each is seen queued, granted again or ended. A sight in
+ * time proves a requeue. Where orphans are polled, one that comes too late breaks the promise as
+ * surely as a job that is seen running, unless the servers' own record of the attempt clears it.
+ * With no record that can be believed, and polls that failed meanwhile, nothing is known.
  */
 final class Orphans {
   private static final long PROMISED_MS = 60_000;
@@ -24,6 +29,11 @@ final class Orphans {
 
   /** An orphan is polled for this long past the promise, which is more than any clocks differ. */
   private static final long LAST_POLL_MS = 2_000;
+
+  private static final long NO_RECORD = Long.MAX_VALUE;
+
+  /** An end is dated when it is proposed, so the job may be seen running for a moment after. */
+  private static final long COMMIT_MS = 2_000;
 
   private static final long COHORT_MS = 5_000;
 
@@ -45,6 +55,9 @@ final class Orphans {
     boolean settled;
     long settledMs;
 
+    /** When its attempt ended, on the servers' word. */
+    long recordedMs = NO_RECORD;
+
     Orphan(Attempt attempt, long vanishedMs, long silentMs) {
       this.job = attempt.job.id;
       this.epoch = attempt.epoch;
@@ -63,7 +76,8 @@ final class Orphans {
   private final Findings findings;
   private final Map<String, Orphan> byJob = new HashMap<>();
   private final TreeMap<Long, Cohort> cohorts = new TreeMap<>();
-  private final List<Orphan> overdue = new ArrayList<>();
+  private final ListMultimap<String, Orphan> overdue = LinkedListMultimap.create();
+  private final NavigableSet<Long> answeredPollsMs = new TreeSet<>();
   private final NavigableSet<Long> failedPollsMs = new TreeSet<>();
   private boolean polled;
   private long polledMs;
@@ -125,6 +139,21 @@ final class Orphans {
     failedPollsMs.add(atMs);
   }
 
+  void pollAnswered(long sentMs) {
+    answeredPollsMs.add(sentMs);
+  }
+
+  /** The jobs that were not seen to leave in time. */
+  Set<String> unseen() {
+    return Set.copyOf(Sets.union(byJob.keySet(), overdue.keySet()));
+  }
+
+  void recorded(String job, int epoch, long endedMs) {
+    Stream.concat(overdue.get(job).stream(), Stream.ofNullable(byJob.get(job)))
+        .filter(orphan -> orphan.epoch == epoch)
+        .forEach(orphan -> orphan.recordedMs = endedMs);
+  }
+
   /** Whether some orphan has yet to be seen requeued, or to be polled past its time. */
   boolean areAwaited() {
     return byJob.values().stream()
@@ -134,15 +163,25 @@ final class Orphans {
   /** Judged last, since word of an outage may come late. */
   void finish(Outages outages, long skewMs, Violations violations) {
     for (Orphan orphan : byJob.values()) {
-      findings.neverSeenRequeued(orphan.vanishedMs);
       orphan.settledMs = polledMs;
-      overdue.add(orphan);
+      overdue.put(orphan.job, orphan);
     }
-    for (Orphan orphan : overdue) {
+    for (Orphan orphan : overdue.values()) {
       LongPredicate isLate =
           ms -> ms - orphan.silentMs - skewMs - outages.msWithin(orphan.silentMs, ms) > PROMISED_MS;
+      if (isCleared(orphan, isLate, skewMs)) {
+        count(orphan, orphan.recordedMs);
+        continue;
+      }
+      if (orphan.settled) {
+        count(orphan, orphan.settledMs);
+      } else {
+        findings.neverSeenRequeued(orphan.vanishedMs);
+      }
       if (isLate.test(orphan.seenRunningMs)) {
         report(violations, orphan, "was still running at", orphan.seenRunningMs);
+      } else if (orphan.recordedMs != NO_RECORD && isLate.test(orphan.recordedMs)) {
+        report(violations, orphan, "is recorded as having left", orphan.recordedMs);
       } else if (polled && isLate.test(orphan.settledMs)) {
         if (wasOutOfSight(orphan)) {
           findings.trouble(
@@ -152,6 +191,18 @@ final class Orphans {
         }
       }
     }
+  }
+
+  /**
+   * A record is believed if no sight belies it, and a poll was answered between its time and the
+   * deadline. A poll asks every partition that has orphans, so one that answers nobody is caught.
+   */
+  private boolean isCleared(Orphan orphan, LongPredicate isLate, long skewMs) {
+    Long answeredMs = answeredPollsMs.ceiling(orphan.recordedMs);
+    return answeredMs != null
+        && !isLate.test(answeredMs)
+        && !isLate.test(orphan.seenRunningMs)
+        && orphan.seenRunningMs <= orphan.recordedMs + skewMs + COMMIT_MS;
   }
 
   private boolean wasOutOfSight(Orphan orphan) {
@@ -174,9 +225,14 @@ final class Orphans {
   private void settle(Orphan orphan, long atMs) {
     orphan.settled = true;
     orphan.settledMs = atMs;
-    findings.requeued(orphan.vanishedMs, Math.max(0, atMs - orphan.vanishedMs), orphan.weight);
     if (atMs - orphan.silentMs > PROMISED_MS) {
-      overdue.add(orphan);
+      overdue.put(orphan.job, orphan);
+    } else {
+      count(orphan, atMs);
     }
+  }
+
+  private void count(Orphan orphan, long leftMs) {
+    findings.requeued(orphan.vanishedMs, Math.max(0, leftMs - orphan.vanishedMs), orphan.weight);
   }
 }

@@ -27,7 +27,15 @@ final class BulkReader implements AutoCloseable {
   /** An overloaded server takes a second over a page of any size, and orphans come in zones. */
   private static final int PAGE_JOBS = 5_000;
 
-  private final boolean readBack;
+  /** Why jobs are read. */
+  enum Purpose {
+    /** It does not wait long for an answer, since it is soon repeated anyway. */
+    POLL,
+    ATTEMPTS,
+    READ_BACK
+  }
+
+  private final Purpose purpose;
   private final RunClock clock;
   private final BlockingQueue<Delivery> deliveries;
   private final Channels channels;
@@ -35,19 +43,14 @@ final class BulkReader implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private List<Future<Boolean>> reading = List.of();
 
-  /**
-   * Makes a reader.
-   *
-   * @param readBack whether this is the last look at the jobs, which waits long for an answer. A
-   *     poll of orphans is soon repeated anyway.
-   */
-  BulkReader(Script script, boolean readBack, BlockingQueue<Delivery> deliveries) {
-    this.readBack = readBack;
+  BulkReader(Script script, Purpose purpose, BlockingQueue<Delivery> deliveries) {
+    this.purpose = purpose;
     this.clock = script.clock();
     this.deliveries = deliveries;
     channels = new Channels(script.cluster(), 2);
     ClientOptions options =
-        ClientOptions.defaults().withGiveUpAfter(Duration.ofSeconds(readBack ? 120 : 10));
+        ClientOptions.defaults()
+            .withGiveUpAfter(Duration.ofSeconds(purpose == Purpose.POLL ? 10 : 120));
     clients =
         IntStream.range(0, 2 * script.cluster().servers().size())
             .mapToObj(server -> SquallClient.connect(channels, options.withFirstServer(server)))
@@ -82,7 +85,7 @@ final class BulkReader implements AutoCloseable {
           deliver(client, page);
         } catch (SquallException e) {
           deliveries.put(
-              readBack
+              purpose != Purpose.POLL
                   ? new Delivery.Unreadable(page, String.valueOf(e.getMessage()))
                   : new Delivery.PollFailed(clock.nowMs()));
           return false;
@@ -111,13 +114,18 @@ final class BulkReader implements AutoCloseable {
 
   private Delivery read(SquallClient client, List<String> ids) {
     long sentMs = clock.nowMs();
-    GetJobsRequest request = GetJobsRequest.newBuilder().addAllIds(ids).setBrief(true).build();
+    GetJobsRequest request =
+        GetJobsRequest.newBuilder().addAllIds(ids).setBrief(purpose != Purpose.ATTEMPTS).build();
     List<Job> jobs = client.call(JobsGrpc.getGetJobsMethod(), request).getJobsList();
     if (!jobs.stream().map(Job::getId).toList().equals(ids)) {
       return new Delivery.Unreadable(ids, "the answer is not about the jobs that were asked for");
     }
+    if (purpose == Purpose.ATTEMPTS) {
+      return new Delivery.Attempts(jobs);
+    }
     long atMs = clock.nowMs();
     return new Delivery.Page(
-        jobs.stream().map(job -> Evidence.read(job, sentMs, atMs).build()).toList(), readBack);
+        jobs.stream().map(job -> Evidence.read(job, sentMs, atMs).build()).toList(),
+        purpose == Purpose.READ_BACK);
   }
 }

@@ -1,6 +1,7 @@
 package squall.rig.run;
 
 import java.util.List;
+import squall.api.Job;
 import squall.rig.history.Event;
 import squall.rig.part.PartId;
 
@@ -14,6 +15,9 @@ sealed interface Delivery {
 
   /** Jobs that the referee had read. */
   record Page(List<Event> reads, boolean readBack) implements Delivery {}
+
+  /** Jobs that were read for their attempts. */
+  record Attempts(List<Job> jobs) implements Delivery {}
 
   /** A poll of orphans was given up at this time. */
   record PollFailed(long atMs) implements Delivery {}

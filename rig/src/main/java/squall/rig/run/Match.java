@@ -55,7 +55,7 @@ final class Match {
       throws IOException, InterruptedException {
     boolean drained;
     long stoppedMs;
-    try (BulkReader orphans = new BulkReader(script, false, deliveries)) {
+    try (BulkReader orphans = new BulkReader(script, BulkReader.Purpose.POLL, deliveries)) {
       try (var _ = new ForecastReader(script, score.forecasts)) {
         pollWhile(() -> !isCutShort() && !isOver(), orphans, this::tick);
       }

@@ -2,11 +2,14 @@ package squall.rig.run;
 
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import squall.api.Attempt;
+import squall.api.Job;
 import squall.rig.check.Checker;
 import squall.rig.check.Zones;
 import squall.rig.history.Event;
@@ -90,14 +93,19 @@ final class Referee {
   /** Reads every accepted job, and returns how many it read. */
   long readBack(boolean drained) throws IOException, InterruptedException {
     mustHaveEnded = drained;
-    try (BulkReader reader = new BulkReader(script, true, deliveries)) {
-      reader.start(accepted.all());
+    read(checker.orphansUnseen().iterator(), BulkReader.Purpose.ATTEMPTS);
+    read(accepted.all(), BulkReader.Purpose.READ_BACK);
+    return readBack;
+  }
+
+  private void read(Iterator<String> ids, BulkReader.Purpose purpose) throws InterruptedException {
+    try (BulkReader reader = new BulkReader(script, purpose, deliveries)) {
+      reader.start(ids);
       for (boolean done = false; !done; ) {
         boolean idle = reader.isIdle();
         done = step() && idle;
       }
     }
-    return readBack;
   }
 
   private void take(Delivery delivery) {
@@ -107,7 +115,11 @@ final class Referee {
         checker.readBack(reads, mustHaveEnded);
         readBack += reads.size();
       }
-      case Delivery.Page(var reads, _) -> checker.accept(reads);
+      case Delivery.Page(var reads, _) -> {
+        checker.accept(reads);
+        checker.pollAnswered(reads.getFirst().getSentMs());
+      }
+      case Delivery.Attempts(var jobs) -> jobs.forEach(this::noteAttempts);
       case Delivery.Unreadable(var jobs, var cause) -> checker.unreadable(jobs.getFirst(), cause);
       case Delivery.PollFailed(var atMs) -> checker.pollFailed(atMs);
       case Delivery.PartEnded(var part, var lost, var lastHeardMs) -> {
@@ -115,6 +127,15 @@ final class Referee {
         if (lost) {
           lose(part, lastHeardMs);
         }
+      }
+    }
+  }
+
+  private void noteAttempts(Job job) {
+    for (Attempt attempt : job.getAttemptsList()) {
+      if (attempt.getEndedMs() > 0) {
+        checker.attemptRecorded(
+            job.getId(), attempt.getEpoch(), attempt.getEndedMs() - clock.startUnixMs());
       }
     }
   }

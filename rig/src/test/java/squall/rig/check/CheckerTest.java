@@ -349,6 +349,45 @@ class CheckerTest {
       breaks(5, "not been seen to leave epoch 1");
     }
 
+    /** It vanished at 1 s, was seen running at 21 s, and is next seen at 76 s. */
+    private void orphanIsSeenLateAndRecordedAt(long endedMs) {
+      orphanIsPolledUntil(75);
+      story.read(job("j", JOB_STATE_QUEUED, 1));
+      catchUp();
+      assertThat(checker.orphansUnseen()).containsExactly("j");
+      checker.attemptRecorded("j", 1, endedMs);
+    }
+
+    @Test
+    void theRecordClearsAnOrphanWhosePageWaitedItsTurn() {
+      orphanIsSeenLateAndRecordedAt(32_000);
+      checker.pollAnswered(45_000);
+      breaksNothing();
+      assertThat(troubles).isEmpty();
+    }
+
+    @Test
+    void butNotIfNoPollWasAnsweredInTime() {
+      orphanIsSeenLateAndRecordedAt(32_000);
+      checker.pollAnswered(31_000);
+      checker.pollAnswered(62_000);
+      breaks(5, "not been seen to leave epoch 1, 75.0 s after");
+    }
+
+    @Test
+    void norIfTheJobWasSeenRunningLater() {
+      orphanIsSeenLateAndRecordedAt(10_000);
+      checker.pollAnswered(45_000);
+      breaks(5, "not been seen to leave epoch 1, 75.0 s after");
+    }
+
+    @Test
+    void aLateRecordConvictsThoughThePollsFailed() {
+      orphanIsSeenLateAndRecordedAt(63_000);
+      checker.pollFailed(50_000);
+      breaks(5, "recorded as having left epoch 1, 62.0 s after");
+    }
+
     @Test
     void anOrphanIsAwaitedUntilItIsSeenQueued() {
       orphanIsPolledUntil(59);
