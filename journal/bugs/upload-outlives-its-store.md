@@ -10,4 +10,4 @@ Found by a model that tested [the fix for uploads that span two stores](upload-s
 
 **Tests.** `TransferTest.whatWentToAStoreThatIsThenEmptiedGoesAgain`, `KeepingTest.anUploaderLearnsThatTheStoreWasEmptiedOrGivenUp`, and the seeded test in Python's `test_store.py`.
 
-**Cost.** Objects whose upload had wholly ended before are given up with the store, even if their report comes later.
+Uploads that had wholly ended before were [mended later](report-outlives-its-store.md).

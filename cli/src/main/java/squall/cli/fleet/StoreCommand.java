@@ -90,7 +90,8 @@ final class StoreCommand extends ClientCommand {
     @Option(
         names = "--only",
         description =
-            "Give up all earlier stores. What was not copied to this one is then missing.")
+            "Give up the earlier stores that were copied to this one, or are gone. What this one"
+                + " lacks of them is then missing.")
     private boolean only;
 
     @Mixin private final JsonOption json = new JsonOption();

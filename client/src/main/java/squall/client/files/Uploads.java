@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import squall.api.FileSet;
@@ -96,7 +97,15 @@ public final class Uploads {
 
   /** The same for the checkpoint with this sequence. */
   public ObjectRef checkpoint(long sequence, LocalFile file, Transfer transfer) throws IOException {
-    return alone(file, NewObject.newBuilder().setCheckpoint(sequence), transfer);
+    ObjectRef.Builder object =
+        alone(file, NewObject.newBuilder().setCheckpoint(sequence), transfer).toBuilder();
+    generation().ifPresent(object::setGeneration);
+    return object.build();
+  }
+
+  /** What a report is to say of all that has been stored. Empty if that is nothing. */
+  public OptionalInt generation() {
+    return generation == null ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(generation));
   }
 
   private ObjectRef alone(LocalFile file, NewObject.Builder request, Transfer transfer)

@@ -13,6 +13,7 @@ import squall.core.model.FlatCheckpoints;
 import squall.core.model.MachineIds;
 import squall.core.proto.Ended;
 import squall.core.proto.Finish;
+import squall.core.proto.Review;
 import squall.core.proto.Ruling;
 import squall.core.proto.Verdict;
 import squall.core.query.JobViews;
@@ -117,6 +118,9 @@ public final class Leases {
       }
       return Ruling.RULING_STALE;
     }
+    if (isPassWithoutFiles(job, finish)) {
+      return voidPass(job, finish);
+    }
     if (finish.getProvisional()) {
       Verdict kept = finish.getVerdict();
       reviews.onProvisional(job, kept, Exits.passed(job, kept), wouldFail(job, kept));
@@ -173,6 +177,29 @@ public final class Leases {
       }
     }
     return Ruling.RULING_ACCEPTED;
+  }
+
+  private boolean isPassWithoutFiles(Started job, Finish finish) {
+    Verdict result = finish.hasForReview() ? finish.getForReview() : finish.getVerdict();
+    Review review = job.review();
+    return now.format() >= 10
+        && result.getStored().getLacksFiles()
+        && Exits.passed(job, result)
+        && (review == null || !review.getDecided());
+  }
+
+  /** Nor does it count if its lease had already left it as a provisional result. */
+  private Ruling voidPass(Started job, Finish pass) {
+    reviews.voidAttempt(job);
+    if (pass.getProvisional()) {
+      return Ruling.RULING_ACCEPTED;
+    }
+    Verdict.Builder release =
+        Verdict.newBuilder()
+            .setOutcome(Outcome.OUTCOME_RELEASED)
+            .setOutput(ByteString.copyFromUtf8("It passed, but its files are not in the store."));
+    var _ = finish(pass.toBuilder().clearForReview().setVerdict(release).build());
+    return Ruling.RULING_STALE;
   }
 
   private static String machine(Started job, Finish release) {

@@ -26,6 +26,7 @@ import squall.core.proto.Ruling;
 import squall.core.proto.Verdict;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
+import squall.server.objects.LateReports;
 import squall.server.objects.ObjectStore;
 import squall.server.objects.PartitionRecords;
 import squall.server.objects.References;
@@ -65,7 +66,10 @@ final class Reports {
                 new PartitionRecords(partitions),
                 () -> {
                   CompletableFuture<Ruling> ruled = new CompletableFuture<>();
-                  partitions.report(report, ReportListener.of(Reply.completing(ruled)), reportId);
+                  partitions.report(
+                      LateReports.withoutLostObjects(report, store.setting()),
+                      ReportListener.of(Reply.completing(ruled)),
+                      reportId);
                   return ruled;
                 },
                 ruling -> ruling == Ruling.RULING_ACCEPTED),

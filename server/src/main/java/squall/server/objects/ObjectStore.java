@@ -180,7 +180,10 @@ public final class ObjectStore {
     Place last = setting.getPlacesList().getLast();
     return isOwn(last)
         ? setting
-        : setting.clearPins().addPlaces(newPlace(last.getLocation()).setAnchor(last.getAnchor()));
+        : setting
+            .clearPins()
+            .addPlaces(
+                newPlace(last.getLocation()).setAnchor(last.getAnchor()).setTurn(last.getTurn()));
   }
 
   /** Of the place in which a cluster writes at a location. */

@@ -95,17 +95,19 @@ public final class References {
   }
 
   private static Stream<ObjectName> namedBy(JobId job, int epoch, Verdict verdict) {
-    Stored stored = verdict.getStored();
-    Stream<ObjectName> files =
-        Stream.concat(
-                Stream.of(stored.getLog().getName(), stored.getReport().getList().getName()),
-                ObjectName.in(stored.getFiles()).stream())
-            .filter(name -> !name.isEmpty())
-            .map(References::parse);
+    Stream<ObjectName> files = filesOf(verdict.getStored());
     WithheldSave save = verdict.getWithheldSave();
     return save.getByReference()
         ? Stream.concat(files, Stream.of(new ObjectName.Saved("", job, epoch, save.getSequence())))
         : files;
+  }
+
+  static Stream<ObjectName> filesOf(Stored stored) {
+    return Stream.concat(
+            Stream.of(stored.getLog().getName(), stored.getReport().getList().getName()),
+            ObjectName.in(stored.getFiles()).stream())
+        .filter(name -> !name.isEmpty())
+        .map(References::parse);
   }
 
   public static void check(JobId job, int epoch, Verdict verdict) {

@@ -192,7 +192,8 @@ final class Uploads {
     if (objects.isEmpty()) {
       return completedFuture(UploadReply.newBuilder().setUpload(uploader.getUpload()).build());
     }
-    int generation = store.setting().getGeneration();
+    int generation =
+        uploader.getJobId().isEmpty() ? store.setting().getGeneration() : place.getTurn();
     BucketLink.Request<UploadReply> request =
         bucket -> reply(bucket, place, uploader, objects).setGeneration(generation).build();
     boolean inParts = objects.stream().anyMatch(object -> object.getBytes() > PART_BYTES);

@@ -80,6 +80,11 @@ final class Depot {
     return call(ObjectsService::setStore, SetStoreRequest.newBuilder().setUrl(url).build());
   }
 
+  StoreStatus setOnlyStore(String url) {
+    return call(
+        ObjectsService::setStore, SetStoreRequest.newBuilder().setUrl(url).setOnly(true).build());
+  }
+
   /** Only its pin. It gives its warning. */
   String backUp() {
     return cluster

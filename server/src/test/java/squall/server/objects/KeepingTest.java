@@ -141,6 +141,22 @@ class KeepingTest {
   }
 
   @Test
+  void aStoreThatNobodyCopiedIsGivenUpOnlyOnceItIsGone() throws IOException {
+    Build oldest = build();
+    SimBucket second = depot.moveTo("s3://second");
+    Build copied = build();
+    copy(second, OTHER, _ -> true);
+
+    assertThat(depot.setOnlyStore(OTHER).getEarlierUrlsList()).containsExactly(Depot.URL);
+    second.setDown(true);
+    List.of(oldest, copied).forEach(it -> assertThat(depot.read(it.object)).isEqualTo(it.id));
+
+    depot.bucket.setDown(true);
+    assertThat(depot.setOnlyStore(OTHER).getEarlierUrlsList()).isEmpty();
+    assertRefused(404, () -> depot.read(oldest.object));
+  }
+
+  @Test
   void anUploadThatBeganInAnotherStoreCannotBeFinished() throws IOException {
     desk.submit(job("build").addOutputs("out"));
     Uploader uploader = by(depot.lease());

@@ -160,6 +160,7 @@ final class JobOutputs {
       }
     }
     storeCases(uploads, running, result);
+    uploads.generation().ifPresent(result::setGeneration);
     List<String> remarks = new ArrayList<>();
     for (String link : Iterables.limit(found.linksOut(), 3)) {
       remarks.add(link + " was not stored, as it is a link out of the job's folder.");

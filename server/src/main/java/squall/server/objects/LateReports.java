@@ -1,0 +1,61 @@
+package squall.server.objects;
+
+import static squall.server.call.Refusal.Kind.INVALID;
+
+import squall.api.Checkpoint;
+import squall.api.ObjectRef;
+import squall.api.Stored;
+import squall.core.model.Codecs;
+import squall.core.model.ObjectName;
+import squall.core.proto.Commands;
+import squall.core.proto.Finish;
+import squall.core.proto.Verdict;
+import squall.server.proto.StoreSetting;
+import squall.server.route.CheckedReport;
+
+/** Keeps a report from naming objects whose store was given up after they were uploaded. */
+public final class LateReports {
+  private LateReports() {}
+
+  /** A result then lacks its files, and a checkpoint is refused. */
+  public static CheckedReport withoutLostObjects(CheckedReport report, StoreSetting store) {
+    int oldest = store.getOldestTurn();
+    return switch (report) {
+      case CheckedReport _ when oldest == 0 -> report;
+      case CheckedReport.Checkpoint save -> checked(save, oldest);
+      case CheckedReport.Finish end -> checked(end, oldest);
+    };
+  }
+
+  private static CheckedReport checked(CheckedReport.Checkpoint save, int oldest) {
+    ObjectRef object =
+        save.wrapped()
+            ? Codecs.parse(Checkpoint.parser(), save.data()).getObject()
+            : Codecs.parse(ObjectRef.parser(), save.data());
+    if (object.hasGeneration() && object.getGeneration() < oldest) {
+      throw INVALID.because("That checkpoint's store has been given up. Upload it again.");
+    }
+    return save;
+  }
+
+  private static CheckedReport checked(CheckedReport.Finish end, int oldest) {
+    Commands.Builder commands = Codecs.parse(Commands.parser(), end.commands()).toBuilder();
+    Finish.Builder finish = commands.getFinishesBuilder(0);
+    Verdict.Builder result =
+        finish.hasForReview() ? finish.getForReviewBuilder() : finish.getVerdictBuilder();
+    Stored stored = result.getStored();
+    // An earlier attempt's objects were checked when its own lease reported them.
+    boolean isOwn =
+        References.filesOf(stored)
+            .anyMatch(
+                it -> it instanceof ObjectName.Leased own && own.epoch() == finish.getEpoch());
+    if (!isOwn || !stored.hasGeneration() || stored.getGeneration() >= oldest) {
+      return end;
+    }
+    Stored.Builder rest = result.getStoredBuilder().clearFiles().clearLog().setLacksFiles(true);
+    if (rest.hasReport()) {
+      rest.getReportBuilder().clearList();
+    }
+    return new CheckedReport.Finish(end.job(), commands.build().toByteString(), true);
+  }
+}
