@@ -12,4 +12,21 @@ Found by a model that tested the store (store-11).
 
 **Tests.** `TransferTest.aMachineIsCutOffOnly…`, `KeepingTest.aServerVouchesOnly…`, `StoringTest.aMachineAsksForNoJobsWithFiles…`.
 
-**Cost.** A job with `--at-most-once` still waits for its machine. So does one on a mount that hangs, or behind a proxy that answers only this machine with errors.
+**Cost.** A job behind a proxy that answers only this machine with errors still waits for it.
+
+## A mount that hangs, and `--at-most-once`
+
+That fix left both waiting with no bound, as its author, a model, noted.
+
+**Cause.** A call to a hung mount never fails, so the 30 s never began. And the worker took a job for started while it fetched its inputs.
+
+**Fix.** Once no byte has moved for that time, `Mounts` looks up a name that no cache knows. If that takes 15 s, the transfer leaves its calls behind, and the mount counts as absent. The runner says if a command was never tried,
+so such a job may go elsewhere, also at a drain. A failure stands without its files, as any other does.
+
+**Not chosen.** A time limit on each call. A sync on a crowded share can take minutes, and would then never succeed.
+
+**What still waits.** A pass with `--at-most-once`: to give up would lose its verdict and the only copy of its files. Its machine takes no more such work, and a cancel ends the wait. So does a job on a mount that answers lookups but takes no writes.
+
+**Tests.** `faults/test_store.py`.
+
+**Cost.** Up to 16 threads stay in a hung mount, and one more every five minutes.

@@ -85,6 +85,9 @@ final class HeldLease {
   /** The same, without the wait for its process to start. */
   long runsFromMs = Long.MAX_VALUE;
 
+  /** Its runner has given it up before its command. */
+  boolean neverRan;
+
   /** Its job's exit was put down to the machine's leaving. */
   boolean voided;
 
@@ -196,6 +199,10 @@ final class HeldLease {
   /** Whether its job runs, and is not on its way out. */
   boolean isStaying() {
     return isInterruptible() && !mustGo;
+  }
+
+  boolean mayNotRunAgain() {
+    return atMostOnce && !neverRan;
   }
 
   void stop(Outcome reason) {
@@ -334,8 +341,8 @@ final class HeldLease {
             .setOutcome(outcome)
             .setCause(usage.cause())
             .setDetail(Texts.detail(detail))
-            .setUnstarted(commandAtMs == Long.MAX_VALUE)
-            .setNeverRun(atMostOnce && commandAtMs == Long.MAX_VALUE && run == null)
+            .setUnstarted(commandAtMs == Long.MAX_VALUE || neverRan)
+            .setNeverRun(atMostOnce && (neverRan || (commandAtMs == Long.MAX_VALUE && run == null)))
             .setShutDown(metShutdown && outcome == Outcome.OUTCOME_RELEASED)
             .setSpentMs(spentMs)
             .setCpuMs(usage.cpuMs())

@@ -109,6 +109,9 @@ public interface Runner {
     /** That wait is over. */
     default void started() {}
 
+    /** It is about to end, and its command was never tried. */
+    default void neverRan() {}
+
     /** If the job was asked to save, this is its answer, and it is stopped. */
     void saved(ByteString checkpoint);
 

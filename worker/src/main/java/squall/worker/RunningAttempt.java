@@ -60,6 +60,11 @@ final class RunningAttempt implements Runner.Events {
   }
 
   @Override
+  public void neverRan() {
+    claim.neverRan = true;
+  }
+
+  @Override
   public void saved(ByteString checkpoint) {
     savedUnasked(Checkpoint.newBuilder().setData(checkpoint).build());
     if (claim.askedToSave) {

@@ -104,7 +104,7 @@ final class Troubles {
             && !isVoidPass(lease, ending);
     boolean proven =
         past.troubles() >= (past.troubles() > past.here() ? ENOUGH_DOUBTS : MOST_DOUBTS);
-    if (likeTheLast || proven || lease.atMostOnce || past.troubles() < ENOUGH_DOUBTS) {
+    if (likeTheLast || proven || lease.mayNotRunAgain() || past.troubles() < ENOUGH_DOUBTS) {
       return completedFuture(likeTheLast || proven);
     }
     CompletableFuture<Boolean> isBlamed = new CompletableFuture<>();
@@ -163,7 +163,7 @@ final class Troubles {
 
   /** Only a doubt counts against the job. */
   private void handBack(HeldLease lease, AttemptResult ending, Trouble trouble) {
-    if (lease.atMostOnce) {
+    if (lease.mayNotRunAgain()) {
       String output = Texts.detail(ending.output()) + "\nsquall: it met trouble: " + trouble.what();
       report.accept(lease, lease.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, output, ending));
       return;

@@ -58,9 +58,14 @@ public final class Downloads {
       transfer.persist(
           () -> {
             DownloadReply reply = addresses(List.of(list.getName()));
-            try (InputStream in = address(reply, 0, list.getName()).get(0, list.getBytes())) {
-              data.set(in.readAllBytes());
-            }
+            Address address = address(reply, 0, list.getName(), transfer);
+            Streams.Step read =
+                stream -> {
+                  try (InputStream in = address.get(0, list.getBytes())) {
+                    data.set(in.readAllBytes());
+                  }
+                };
+            Streams.run(List.of(read), transfer);
           });
     } catch (Address.Absent e) {
       throw damaged(List.of(describe("the list of files", list.getName(), e.getMessage())));
@@ -129,7 +134,7 @@ public final class Downloads {
     DownloadReply reply = addresses(Lists.transform(objects, it -> it.get(0).stored.getObject()));
     List<Streams.Step> steps = new ArrayList<>();
     for (int i = 0; i < objects.size(); i++) {
-      Address address = address(reply, i, objects.get(i).get(0).stored.getObject());
+      Address address = address(reply, i, objects.get(i).get(0).stored.getObject(), transfer);
       for (List<IncomingFile> stretch : stretches(objects.get(i))) {
         IncomingFile first = stretch.get(0);
         if (first.isLarge()) {
@@ -199,17 +204,18 @@ public final class Downloads {
         ObjectsGrpc.getDownloadMethod(), asker.toBuilder().addAllNames(names).build());
   }
 
-  private Address address(DownloadReply reply, int place, String name) {
+  private Address address(DownloadReply reply, int place, String name, Transfer transfer) {
     String folder = reply.getFoldersCount() > 0 ? reply.getFolders(place) : reply.getFolder();
     return new Route(
-        Address.of(reply.getUrls(place), folder),
-        false,
-        () ->
-            calls
-                .call(
-                    ObjectsGrpc.getDownloadMethod(),
-                    asker.toBuilder().addNames(name).setCheck(true).build())
-                .getChecked());
+            Address.of(reply.getUrls(place), folder),
+            false,
+            () ->
+                calls
+                    .call(
+                        ObjectsGrpc.getDownloadMethod(),
+                        asker.toBuilder().addNames(name).setCheck(true).build())
+                    .getChecked())
+        .watchedBy(transfer);
   }
 
   private static String describe(String what, String object, @Nullable String how) {

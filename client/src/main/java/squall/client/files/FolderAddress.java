@@ -55,7 +55,9 @@ record FolderAddress(Path file, Path root) implements Address {
 
   @Override
   public boolean isReachable(boolean toWrite) {
-    return Files.isReadable(root) && (!toWrite || Files.isWritable(root.resolveSibling("")));
+    return Mounts.answers(root)
+        && Files.isReadable(root)
+        && (!toWrite || Files.isWritable(root.resolveSibling("")));
   }
 
   private boolean sync(FileChannel channel, Path folder) throws IOException {
@@ -71,6 +73,7 @@ record FolderAddress(Path file, Path root) implements Address {
   }
 
   private void requireMounted() throws StoreUnavailableException {
+    Mounts.requireNotHung(root);
     if (!Files.exists(root)) {
       throw new StoreUnavailableException(
           "this machine lacks " + root + ". All machines must share the store's folder");

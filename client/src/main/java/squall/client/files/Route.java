@@ -11,6 +11,14 @@ import squall.client.SquallException;
  * @param serversReach asks a server to try that store now
  */
 record Route(Address address, boolean writes, BooleanSupplier serversReach) implements Address {
+  /** Has a transfer that takes this way watch it, if it can hang. */
+  Route watchedBy(Transfer transfer) {
+    if (address instanceof FolderAddress folder) {
+      transfer.watch(folder.root(), this);
+    }
+    return this;
+  }
+
   @Override
   public InputStream get(long offset, long bytes) throws IOException {
     try {

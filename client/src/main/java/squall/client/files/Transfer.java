@@ -2,10 +2,14 @@ package squall.client.files;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import squall.client.SquallException;
 
 /**
@@ -32,6 +36,12 @@ public final class Transfer {
   private final AtomicLong total = new AtomicLong();
   private final AtomicLong done = new AtomicLong();
   private final AtomicLong successes = new AtomicLong();
+
+  /** The ways to the shared folders that it has used, by their markers. */
+  private final Map<Path, Route> mounts = new ConcurrentHashMap<>();
+
+  private volatile @Nullable Consumer<CutOffException> insistence;
+  private volatile long watchedAtNanos = System.nanoTime();
   private volatile String waitsFor = "";
   private volatile long movedAtNanos;
   private volatile boolean cancelled;
@@ -51,6 +61,11 @@ public final class Transfer {
     this.patience = patience;
     this.cutOffPatience = cutOffPatience;
     this.listener = listener;
+  }
+
+  /** Has it tell a listener that the machine is cut off, and then wait on. */
+  public void insist(Consumer<CutOffException> onCutOff) {
+    insistence = onCutOff;
   }
 
   /** Of the files that it has been given so far. */
@@ -106,6 +121,26 @@ public final class Transfer {
     }
   }
 
+  void watch(Path marker, Route route) {
+    mounts.put(marker, route);
+  }
+
+  /** Throws once it is to wait no longer for calls to a mount that hangs. It may block. */
+  void requireNotHung() throws IOException {
+    if (!hasPassed(SILENCE, movedAtNanos) || !hasPassed(SILENCE, watchedAtNanos)) {
+      return;
+    }
+    watchedAtNanos = System.nanoTime();
+    for (var mount : mounts.entrySet()) {
+      if ((cancelled
+              || hasPassed(patience, movedAtNanos)
+              || hasPassed(cutOffPatience, movedAtNanos))
+          && !Mounts.answers(mount.getKey())) {
+        throw Mounts.hung(mount.getKey()).on(mount.getValue());
+      }
+    }
+  }
+
   void report() {
     listener.accept(this);
   }
@@ -129,7 +164,7 @@ public final class Transfer {
       } catch (StoreUnavailableException e) {
         waitsFor = String.valueOf(e.getMessage());
         if (e.route != null && successes.get() == before && hasPassed(cutOffPatience, sinceNanos)) {
-          e.route.requireNotCutOff(waitsFor);
+          requireNotCutOff(e.route);
         }
       } catch (SquallException e) {
         if (!e.isTemporary()) {
@@ -145,6 +180,18 @@ public final class Transfer {
       }
       pause(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs));
       pauseMs = Math.min(LONGEST_PAUSE_MS, 2 * pauseMs);
+    }
+  }
+
+  private void requireNotCutOff(Route route) throws CutOffException {
+    try {
+      route.requireNotCutOff(waitsFor);
+    } catch (CutOffException e) {
+      Consumer<CutOffException> told = insistence;
+      if (told == null) {
+        throw e;
+      }
+      told.accept(e);
     }
   }
 

@@ -171,7 +171,9 @@ public final class Uploads {
       steps.addAll(
           object.parts(
               reply.getDestinations(i),
-              url -> new Route(Address.of(url, reply.getFolder()), true, this::serversReachStore)));
+              url ->
+                  new Route(Address.of(url, reply.getFolder()), true, this::serversReachStore)
+                      .watchedBy(transfer)));
     }
     Streams.run(steps, transfer);
     Streams.run(

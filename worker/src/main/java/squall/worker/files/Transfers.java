@@ -109,18 +109,25 @@ public final class Transfers {
   }
 
   /** Starts work. One of the callbacks is run on the loop, also after a cancel. */
-  public <T> Transfer download(
-      Lease lease, Work<T> work, Consumer<T> onDone, Consumer<IOException> onFailed) {
-    Transfer transfer = new Transfer(Transfer.FOR_EVER, cutOffPatience(lease), _ -> {});
+  public <T> Transfer download(Work<T> work, Consumer<T> onDone, Consumer<IOException> onFailed) {
+    Transfer transfer = new Transfer(Transfer.FOR_EVER, cutOffPatience(), _ -> {});
     start(() -> work.run(transfer), onDone, onFailed);
     return transfer;
   }
 
-  /** The same, and it is measured. */
+  /**
+   * The same, and it is measured.
+   *
+   * @param irreplaceable no other machine could make these files, so it waits even if this one is
+   *     cut off
+   */
   public <T> Transfer upload(
-      Lease lease, Work<T> work, Consumer<T> onDone, Consumer<IOException> onFailed) {
+      boolean irreplaceable, Work<T> work, Consumer<T> onDone, Consumer<IOException> onFailed) {
     Meter meter = new Meter();
-    Transfer transfer = new Transfer(Transfer.FOR_EVER, cutOffPatience(lease), meter);
+    Transfer transfer = new Transfer(Transfer.FOR_EVER, cutOffPatience(), meter);
+    if (irreplaceable) {
+      transfer.insist(reach::onCutOff);
+    }
     start(
         () -> {
           while (true) {
@@ -138,11 +145,7 @@ public final class Transfers {
     return transfer;
   }
 
-  /** A job that must not run again can only wait. */
-  private Duration cutOffPatience(Lease lease) {
-    if (lease.getSpec().getAtMostOnce()) {
-      return Transfer.FOR_EVER;
-    }
+  private Duration cutOffPatience() {
     return reach.isCutOff() ? Duration.ZERO : CUT_OFF;
   }
 

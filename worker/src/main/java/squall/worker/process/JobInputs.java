@@ -82,7 +82,6 @@ final class JobInputs {
         machine
             .transfers()
             .download(
-                lease,
                 it -> download(folder, it),
                 _ -> onEnd(onReady),
                 e -> onEnd(() -> onFailed.accept(failure(e))));

@@ -98,7 +98,7 @@ final class JobOutputs {
         site.machine
             .transfers()
             .upload(
-                site.lease,
+                passed && spec.getAtMostOnce(),
                 it -> upload(passed, passed && !skipped, it),
                 this::onDone,
                 this::onFailed);

@@ -210,6 +210,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     if (imageFetch != null) {
       imageFetch.leave(imageUser);
     }
+    if (launch == null) {
+      events.neverRan();
+    }
     events.ended(result);
   }
 

@@ -158,6 +158,11 @@ public final class ProcessRunner implements Runner {
       }
 
       @Override
+      public void neverRan() {
+        scheduler.execute(events::neverRan);
+      }
+
+      @Override
       public void saved(ByteString checkpoint) {
         scheduler.execute(() -> events.saved(checkpoint));
       }

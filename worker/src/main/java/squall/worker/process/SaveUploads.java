@@ -125,7 +125,7 @@ final class SaveUploads {
     Uploads uploads = transfers.uploads(site.lease);
     Transfer transfer =
         transfers.upload(
-            site.lease,
+            false,
             it -> uploads.checkpoint(number, data.held().file(), it),
             object -> onEnd(save, () -> onStored(save, number, object)),
             e -> onEnd(save, () -> onFailed(e)));
