@@ -74,9 +74,11 @@ class HttpTest(ClusterCase):
                 self.report({"jobId": job_id, "epoch": epoch}, "complete", exitCode=0), 400, 409
             )
         self.lease()
-        for epoch, verb in itertools.product((0, 2, 2**32 + 1, -1), ("complete", "release")):
+        for epoch in (0, 2, 2**32 + 1, -1):
             stale = {"jobId": job_id, "epoch": epoch}
-            self.expect(self.report(stale, verb, exitCode=0), 400, 409)
+            statuses = (409,) if epoch == 2 else (400, 409)
+            self.expect(self.report(stale, "complete", exitCode=0), *statuses)
+            self.expect(self.report(stale, "release"), *statuses)
         self.assertEqual([job_id], self.lost({"jobId": job_id, "epoch": 2}))
         self.assertEqual("running", state_of(self.read(job_id)))
 
