@@ -108,19 +108,18 @@ public final class Checker {
     orphans.pollFailed(atMs);
   }
 
-  /** A read of {@link #orphansToRead} that was sent at this time has been answered. */
-  public void pollAnswered(long sentMs) {
-    orphans.pollAnswered(sentMs);
-  }
-
   /** Once polling is over: the orphans that only the servers' record can clear. */
   public Set<String> orphansUnseen() {
     return orphans.unseen();
   }
 
-  /** The servers say that this attempt of such an orphan ended at this time. */
-  public void attemptRecorded(String job, int epoch, long endedMs) {
-    orphans.recorded(job, epoch, endedMs);
+  /**
+   * The servers say that this attempt of such an orphan ended at this time.
+   *
+   * @param committedMs when the rig had proof that the end had taken effect, or the largest long
+   */
+  public void attemptRecorded(String job, int epoch, long endedMs, long committedMs) {
+    orphans.recorded(job, epoch, endedMs, committedMs);
   }
 
   /** Whether polling must go on, even after the run, for every orphan to be judged. */

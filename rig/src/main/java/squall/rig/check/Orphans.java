@@ -32,9 +32,6 @@ final class Orphans {
 
   private static final long NO_RECORD = Long.MAX_VALUE;
 
-  /** An end is dated when it is proposed, so the job may be seen running for a moment after. */
-  private static final long COMMIT_MS = 2_000;
-
   private static final long COHORT_MS = 5_000;
 
   /** A cohort's first so many are all sampled, then every second of the next, and so on. */
@@ -58,6 +55,9 @@ final class Orphans {
     /** When its attempt ended, on the servers' word. */
     long recordedMs = NO_RECORD;
 
+    /** When its partition was seen to have committed that end. */
+    long committedMs = NO_RECORD;
+
     Orphan(Attempt attempt, long vanishedMs, long silentMs) {
       this.job = attempt.job.id;
       this.epoch = attempt.epoch;
@@ -77,7 +77,6 @@ final class Orphans {
   private final Map<String, Orphan> byJob = new HashMap<>();
   private final TreeMap<Long, Cohort> cohorts = new TreeMap<>();
   private final ListMultimap<String, Orphan> overdue = LinkedListMultimap.create();
-  private final NavigableSet<Long> answeredPollsMs = new TreeSet<>();
   private final NavigableSet<Long> failedPollsMs = new TreeSet<>();
   private boolean polled;
   private long polledMs;
@@ -139,19 +138,19 @@ final class Orphans {
     failedPollsMs.add(atMs);
   }
 
-  void pollAnswered(long sentMs) {
-    answeredPollsMs.add(sentMs);
-  }
-
   /** The jobs that were not seen to leave in time. */
   Set<String> unseen() {
     return Set.copyOf(Sets.union(byJob.keySet(), overdue.keySet()));
   }
 
-  void recorded(String job, int epoch, long endedMs) {
+  void recorded(String job, int epoch, long endedMs, long committedMs) {
     Stream.concat(overdue.get(job).stream(), Stream.ofNullable(byJob.get(job)))
         .filter(orphan -> orphan.epoch == epoch)
-        .forEach(orphan -> orphan.recordedMs = endedMs);
+        .forEach(
+            orphan -> {
+              orphan.recordedMs = endedMs;
+              orphan.committedMs = committedMs;
+            });
   }
 
   /** Whether some orphan has yet to be seen requeued, or to be polled past its time. */
@@ -170,7 +169,7 @@ final class Orphans {
       LongPredicate isLate =
           ms -> ms - orphan.silentMs - skewMs - outages.msWithin(orphan.silentMs, ms) > PROMISED_MS;
       if (isCleared(orphan, isLate, skewMs)) {
-        count(orphan, orphan.recordedMs);
+        count(orphan, orphan.committedMs);
         continue;
       }
       if (orphan.settled) {
@@ -193,16 +192,12 @@ final class Orphans {
     }
   }
 
-  /**
-   * A record is believed if no sight belies it, and a poll was answered between its time and the
-   * deadline. A poll asks every partition that has orphans, so one that answers nobody is caught.
-   */
-  private boolean isCleared(Orphan orphan, LongPredicate isLate, long skewMs) {
-    Long answeredMs = answeredPollsMs.ceiling(orphan.recordedMs);
-    return answeredMs != null
-        && !isLate.test(answeredMs)
+  /** An end is dated when it is proposed, so it counts from its commit, if no sight belies that. */
+  private static boolean isCleared(Orphan orphan, LongPredicate isLate, long skewMs) {
+    return orphan.committedMs != NO_RECORD
+        && !isLate.test(orphan.committedMs)
         && !isLate.test(orphan.seenRunningMs)
-        && orphan.seenRunningMs <= orphan.recordedMs + skewMs + COMMIT_MS;
+        && orphan.seenRunningMs <= orphan.committedMs + skewMs;
   }
 
   private boolean wasOutOfSight(Orphan orphan) {

@@ -36,6 +36,7 @@ final class Referee {
   private final BlockingQueue<Delivery> deliveries;
   private final AcceptedIds accepted;
   private final Observer observer;
+  private final Commits commits;
   private final Sorter sorter = new Sorter();
   private final Set<PartId> playing;
   private boolean mustHaveEnded;
@@ -45,6 +46,7 @@ final class Referee {
       Script script,
       Cast cast,
       Zones zones,
+      int partitions,
       BlockingQueue<Delivery> deliveries,
       AcceptedIds accepted,
       Observer observer) {
@@ -54,6 +56,7 @@ final class Referee {
     this.deliveries = deliveries;
     this.accepted = accepted;
     this.observer = observer;
+    commits = new Commits(partitions);
     playing = new HashSet<>(cast.parts());
     score = new Scorekeeper(script.scenario(), script.cluster().servers(), observer::fault);
     // With three replicas of each partition, any two zones may hold the majority of one.
@@ -115,10 +118,7 @@ final class Referee {
         checker.readBack(reads, mustHaveEnded);
         readBack += reads.size();
       }
-      case Delivery.Page(var reads, _) -> {
-        checker.accept(reads);
-        checker.pollAnswered(reads.getFirst().getSentMs());
-      }
+      case Delivery.Page(var reads, _) -> checker.accept(reads);
       case Delivery.Attempts(var jobs) -> jobs.forEach(this::noteAttempts);
       case Delivery.Unreadable(var jobs, var cause) -> checker.unreadable(jobs.getFirst(), cause);
       case Delivery.PollFailed(var atMs) -> checker.pollFailed(atMs);
@@ -134,8 +134,9 @@ final class Referee {
   private void noteAttempts(Job job) {
     for (Attempt attempt : job.getAttemptsList()) {
       if (attempt.getEndedMs() > 0) {
-        checker.attemptRecorded(
-            job.getId(), attempt.getEpoch(), attempt.getEndedMs() - clock.startUnixMs());
+        long endedMs = attempt.getEndedMs() - clock.startUnixMs();
+        long committedMs = commits.doneByMs(job.getId(), endedMs + cast.skewMs());
+        checker.attemptRecorded(job.getId(), attempt.getEpoch(), endedMs, committedMs);
       }
     }
   }
@@ -144,6 +145,7 @@ final class Referee {
     checker.accept(events);
     for (Event event : events) {
       score.accept(event);
+      commits.accept(event);
       if (event.hasBatch()) {
         accepted.add(event.getBatch().getJobsList());
       }

@@ -118,7 +118,9 @@ public final class Run {
             new Targets(script, statuses, zones), PartId.all(PartId.Role.SERVER, cast.keepers()));
       }
       startParts.accept(intake.address());
-      Referee referee = new Referee(script, cast, zones, deliveries, accepted, observer);
+      int partitions = statuses.partitions(script.cluster().servers());
+      Referee referee =
+          new Referee(script, cast, zones, partitions, deliveries, accepted, observer);
       return new Match(script, options, referee, observer).play(intake, cast, deliveries);
     }
   }

@@ -44,6 +44,11 @@ public final class Statuses implements AutoCloseable {
     return fromAny(servers).map(Zones::in).orElse(Zones.NONE);
   }
 
+  /** How many there are, or 0 if none of these servers answers. */
+  public int partitions(List<ServerUrl> servers) {
+    return fromAny(servers).map(ClusterStatus::getPartitionsCount).orElse(0);
+  }
+
   Optional<ClusterStatus> fromAny(List<ServerUrl> servers) {
     return servers.stream().map(this::from).flatMap(Optional::stream).findFirst();
   }

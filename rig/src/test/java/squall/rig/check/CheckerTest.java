@@ -15,6 +15,8 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Job;
 import squall.rig.check.Story.Holder;
 import squall.rig.history.Batch;
@@ -350,40 +352,37 @@ class CheckerTest {
     }
 
     /** It vanished at 1 s, was seen running at 21 s, and is next seen at 76 s. */
-    private void orphanIsSeenLateAndRecordedAt(long endedMs) {
+    private void orphanIsSeenLateAndRecordedAt(long endedMs, long committedMs) {
       orphanIsPolledUntil(75);
       story.read(job("j", JOB_STATE_QUEUED, 1));
       catchUp();
       assertThat(checker.orphansUnseen()).containsExactly("j");
-      checker.attemptRecorded("j", 1, endedMs);
+      checker.attemptRecorded("j", 1, endedMs, committedMs);
     }
 
     @Test
     void theRecordClearsAnOrphanWhosePageWaitedItsTurn() {
-      orphanIsSeenLateAndRecordedAt(32_000);
-      checker.pollAnswered(45_000);
+      orphanIsSeenLateAndRecordedAt(32_000, 45_000);
       breaksNothing();
       assertThat(troubles).isEmpty();
     }
 
-    @Test
-    void butNotIfNoPollWasAnsweredInTime() {
-      orphanIsSeenLateAndRecordedAt(32_000);
-      checker.pollAnswered(31_000);
-      checker.pollAnswered(62_000);
+    @ParameterizedTest
+    @ValueSource(longs = {62_000, Long.MAX_VALUE})
+    void butNotIfItsPartitionCommittedNothingInTime(long committedMs) {
+      orphanIsSeenLateAndRecordedAt(32_000, committedMs);
       breaks(5, "not been seen to leave epoch 1, 75.0 s after");
     }
 
     @Test
     void norIfTheJobWasSeenRunningLater() {
-      orphanIsSeenLateAndRecordedAt(10_000);
-      checker.pollAnswered(45_000);
+      orphanIsSeenLateAndRecordedAt(10_000, 12_000);
       breaks(5, "not been seen to leave epoch 1, 75.0 s after");
     }
 
     @Test
     void aLateRecordConvictsThoughThePollsFailed() {
-      orphanIsSeenLateAndRecordedAt(63_000);
+      orphanIsSeenLateAndRecordedAt(63_000, 64_000);
       checker.pollFailed(50_000);
       breaks(5, "recorded as having left epoch 1, 62.0 s after");
     }
