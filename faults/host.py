@@ -17,8 +17,7 @@ class Host:
         self.env = {k: v for k, v in os.environ.items() if not k.startswith("SQUALL_")} | {
             "RUNTIME_DIRECTORY": str(self.new_folder("boot")),
             "TMPDIR": scratch,
-            # Each command is a new user's, with no note, unless a test gives it a folder.
-            "XDG_STATE_HOME": os.devnull,
+            "XDG_STATE_HOME": str(self.new_folder("state")),
             "SQUALL_JAVA_OPTS": f"-Xmx768m -Djava.io.tmpdir={scratch}",
         }
 

@@ -47,7 +47,12 @@ def is_found_out(cluster: Cluster, server: str) -> bool:
 
 
 class GoneBackTest(FaultTest):
+    def keep_no_notes_of_commands(self) -> None:
+        """They would find the servers out before the test's own witness does."""
+        self.host.env["XDG_STATE_HOME"] = os.devnull
+
     def test_a_machine_rolled_back_with_its_memory_denies_no_job_of_a_client(self) -> None:
+        self.keep_no_notes_of_commands()
         cluster = Cluster(self.host, "abc")
         memory = self.host.new_folder("memory")
         machine = {"RUNTIME_DIRECTORY": str(memory)}
@@ -76,6 +81,7 @@ class GoneBackTest(FaultTest):
         self.assertEqual(cluster.settle(f"/v1/jobs/{job}").status, 404)
 
     def test_a_copy_from_before_growth_is_found_out_by_a_worker(self) -> None:
+        self.keep_no_notes_of_commands()
         cluster = self.cluster("a", "--replicas", 3)
         cluster.stop("a", signal.SIGTERM)
         put_back = snapshot(cluster, cluster.data("a"))
@@ -103,6 +109,7 @@ class GoneBackTest(FaultTest):
         self.assertEqual(cluster.state(job), "succeeded")
 
     def test_a_copy_from_before_growth_keeps_no_caller_from_the_real_servers(self) -> None:
+        self.keep_no_notes_of_commands()
         cluster = self.cluster("a", "--replicas", 3)
         cluster.stop("a", signal.SIGTERM)
         put_back = snapshot(cluster, cluster.data("a"))
@@ -135,6 +142,7 @@ class GoneBackTest(FaultTest):
 
     def test_an_old_disk_is_found_out_by_the_store_and_deletes_nothing_there(self) -> None:
         """The disk is only seconds old, and the server dies before any round of its collector."""
+        self.keep_no_notes_of_commands()
         cluster = self.cluster("a")
         store, fetched = self.host.new_folder("store"), self.host.new_folder("fetched")
         cluster.squall("store", "set", store.as_uri())
@@ -166,6 +174,7 @@ class GoneBackTest(FaultTest):
         self.fetch_after_going_back_without_a_note(with_memory=True)
 
     def fetch_after_going_back_without_a_note(self, *, with_memory: bool) -> None:
+        self.keep_no_notes_of_commands()
         cluster = Cluster(self.host, "a")
         memory = self.host.new_folder("memory")
         machine = {"RUNTIME_DIRECTORY": str(memory)}
@@ -204,7 +213,6 @@ class GoneBackTest(FaultTest):
         self.assertEqual((fetched / "image").read_text(), "firmware\n")
 
     def test_a_later_command_passes_no_gate_on_old_disks(self) -> None:
-        self.host.env["XDG_STATE_HOME"] = str(self.host.new_folder("state"))
         cluster = self.cluster("a")
         worker = cluster.worker("--slots", 1)
         regressed = self.host.new_path("regressed")
@@ -233,7 +241,6 @@ class GoneBackTest(FaultTest):
         cluster.squall(*gate)
 
     def test_a_later_command_gives_nothing_to_lost_servers_that_run_again(self) -> None:
-        self.host.env["XDG_STATE_HOME"] = str(self.host.new_folder("state"))
         cluster = self.cluster("abc")
         cluster.stop("bc")
         for lost in "bc":
@@ -252,6 +259,7 @@ class GoneBackTest(FaultTest):
         self.assertIn("which was acknowledged", cluster.servers["b"].log + cluster.servers["c"].log)
 
     def test_a_single_server_on_an_old_disk_is_found_out_by_a_command_that_waits(self) -> None:
+        self.keep_no_notes_of_commands()
         cluster = self.cluster("a")
         cluster.stop("a", signal.SIGTERM)
         put_back = snapshot(cluster, cluster.data("a"))

@@ -80,6 +80,18 @@ class BlameTest(WorkerTest):
         (self.host.folder / "room").touch()
         until(lambda: self.one.ok(counts).get("failed") == 200, 60, "all 200 have failed")
 
+    def test_a_second_run_resumes_even_from_a_false_finding(self) -> None:
+        """Promise 3 forbids a run from before an accepted checkpoint."""
+        self.worker("--name", "broken")
+        note = '[ $SQUALL_WORKER = broken ] || echo "had $(cat "$SQUALL_CHECKPOINT")" >> "$T/runs"'
+        job = self.script(note + SAVES_ITS_FINDING.replace("sleep 6", "await saved"))
+        until(lambda: self.one.job(job).get("checkpoint"), 60, "it has saved")
+        self.worker("--label", "sound=yes")
+        self.output(self.script("true", "--require", "sound=yes"))
+        (self.host.folder / "saved").touch()
+        until(lambda: self.one.job(job).get("result"), 120, "it ends")
+        self.assertEqual({"had 1"}, set((self.host.folder / "runs").read_text().splitlines()))
+
     def test_a_failing_sweep_with_a_seed_ends_while_its_setup_fails_elsewhere(self) -> None:
         self.worker("--slots", 4, "--name", "unfit")
         setup = '[ "$SQUALL_WORKER" != unfit ]'
