@@ -3,6 +3,7 @@ package squall.server.objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
@@ -21,6 +22,7 @@ import java.util.Random;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -241,8 +243,7 @@ class KeepingTest {
   void aClaimThatALostHistoryLeftHoldsItsAttemptsObjectsForAWeek() throws IOException {
     desk.submit(job("build").addOutputs("out"));
     String output = object(depot.files(by(depot.lease()), "binary"));
-    String claim = output.substring(0, output.indexOf('/')) + "/claims/1" + Claims.SUFFIX;
-    depot.bucket.write(claim, Claims.stem(References.parse(output)).getBytes(UTF_8));
+    String claim = leaveClaimOn(output);
 
     depot.bucket.age(Duration.ofDays(6));
     depot.pass(TEN_MINUTES_MS);
@@ -251,6 +252,25 @@ class KeepingTest {
     depot.bucket.age(Duration.ofDays(1));
     depot.pass(TEN_MINUTES_MS);
     assertThat(depot.bucket.names()).doesNotContain(output, claim);
+  }
+
+  /** See journal/bugs/dead-servers-claim-keeps-garbage.md. */
+  @Test
+  @Tag("known-issue")
+  void garbageThatADeadServerHadClaimedGoesInTenMinutes() throws IOException {
+    desk.submit(job("build").addOutputs("out"));
+    leaveClaimOn(object(depot.files(by(depot.lease()), "binary")));
+
+    depot.pass(TEN_MINUTES_MS);
+
+    assertThatThrownBy(() -> assertThat(depot.objects()).as("left over").isEmpty())
+        .hasMessageContaining("left over");
+  }
+
+  private String leaveClaimOn(String object) throws IOException {
+    String claim = object.substring(0, object.indexOf('/')) + "/claims/1" + Claims.SUFFIX;
+    depot.bucket.write(claim, Claims.stem(References.parse(object)).getBytes(UTF_8));
+    return claim;
   }
 
   @Test
