@@ -64,3 +64,4 @@ def digest(run: Rehearsal) -> Iterator[str]:
         f" {rig['cpuSeconds']:.0f} CPU s"
     )
     yield f"{len(report['violations'])} violations, {len(report['troubles'])} troubles"
+    yield from map(str, report["violations"])

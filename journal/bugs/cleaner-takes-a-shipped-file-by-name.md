@@ -13,3 +13,5 @@ inherited-14. Found by a model that tried the known issues on real processes.
 **Test.** `TroubleTest.noPassCountsAfterACleanerThatPicksOutShippedFiles`. `noPassCountsAfterACleanerThatPicksOutOnlyFilesWhichTheJobMade` is expected to fail.
 
 **Cost.** One more empty file for each shipped file, in each attempt.
+
+**Checked** by a model that reviewed the checks. It stands for a worker without root, which is not told who removed a file. With root, `fanotify` would tell. That has not been tried.

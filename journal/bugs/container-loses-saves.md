@@ -14,3 +14,5 @@ inherited-2. Found by a model that tried the known issues on real processes. **O
 | Look into containers through `/proc` | Docker's are no descendants of the job, and result data is written just before a container ends |
 
 **Test.** `StartTest.aContainerThatMakesTheFoldersItLacksLosesNoResultData`, which is expected to fail.
+
+**Checked** by a model that reviewed the checks. It stands. Only a path inside the mounted folder reaches the worker, and a job that saves nothing looks the same from outside.

@@ -9,3 +9,5 @@ inherited-16. Found by a model that tried the known issues. **Open.**
 **Why it stays.** Promise 2 rejects a stale report, so that failure can never be the result. Nobody hears from a machine that vanished. One that returns could leave a note that marks a later pass as flaky, but only if it comes before the result, which never changes. So this can be narrowed, and not closed.
 
 **Test.** `LateRenewalsTest.aFailureOnAMachineThatWasCutOffForALeaseLeavesATrace`, which is expected to fail.
+
+**Checked** by a model that reviewed the checks. It stands. Even the note would let a refused report change the record, and the cut itself may have caused that failure.

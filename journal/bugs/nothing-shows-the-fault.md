@@ -9,3 +9,5 @@ inherited-18, inherited-27 and inherited-33. Admitted in the manual, and shown b
 | Jobs that lock a board in `$TMPDIR` do not exclude each other | Nothing tells a lock from a scratch file. A shared folder would show jobs each other's files, and [break saves that are renamed from there](worker-19.md) |
 
 **Tests.** The three of `test_unseen_faults`, which are expected to fail.
+
+**Checked** by a model that reviewed the checks. All three stand. Squall could compare a report with the bytes of shipped files, but a true TAP report often equals the expected output that was shipped to check it.

@@ -13,3 +13,5 @@ inherited-13. Found by a model that read the admitted limits, and tried them.
 **Test.** `ReportWatchTest`.
 
 **Cost.** A job that saves in mid-report and names its reports by chance or by its attempt fails after a resume. A time of eight digits or more may differ. A nameless failure before a save, with the plan at the end, needs a rerun and not a retry.
+
+**Checked** by a model that reviewed the checks. What is open stands. A sound job that keeps its results in its checkpoint, and writes its report at the end, shows the same saves and the same report.

@@ -11,3 +11,5 @@ inherited-17. Found by a model that tried the known issues on real processes.
 **Test.** `LossesTest.eachRetryCoversOneMoreShutdown`. `sixShutdownsFromOutsideFailNoJob` is expected to fail.
 
 **Cost.** A job that reboots machines takes one more down for each retry.
+
+**Checked** by a model that reviewed the checks. It stands: init sends the TERM in both cases, so the sender shows nothing either.

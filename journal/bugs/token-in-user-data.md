@@ -21,3 +21,5 @@ A job that can start such a container can also mount `/etc/squall/worker.env`, s
 **Tests.** `test_user_data`: `test_a_job_cannot_read_it_after_a_flush_of_the_firewall` and `test_a_rootless_container_on_the_hosts_network_cannot_read_it`. `test_a_container_of_root_on_the_hosts_network_cannot_read_it` is expected to fail. All use a mock, and start the worker as the unit does, but without systemd.
 
 **Cost.** Two idle processes on each worker. The unit does not start before Linux 5.13. A saved `nft list ruleset` holds the owned table, and cannot be loaded while the worker runs.
+
+**Checked** by a model that reviewed the checks. What stays stands: a job that may use such a daemon is root on that machine.

@@ -8,3 +8,5 @@ inherited-9, inherited-19, and the second script of inherited-12. Found by a mod
 What could be mended is: [retries now cover a machine that leaves](withheld-save-takes-effect-late.md), and [one that stays is soon kept from that work](saves-held-on-suspicion.md).
 
 **Tests.** `BrokenMachinesTest.aBrokenMachineThatLeavesUnjudgedFailsNoJob` and `aRetryEscapesAFalseFindingThatWasAccepted`, which are expected to fail.
+
+**Checked** by a model that reviewed the checks. Both stand. A rerun that the servers began would only be a restart from an older checkpoint under another name. Each fault gives a false failure, and each way out would give false passes.
