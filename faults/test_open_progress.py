@@ -2,6 +2,8 @@
 
 import os
 
+from audit.check.history import History
+from audit.check.paces import starved_start
 from audit.clusters.founded import SHAPES
 from audit.record import Record
 from audit.run import Plan, run
@@ -15,10 +17,12 @@ class StarvedServerTest(FaultTest):
     def test_a_server_on_a_quarter_of_a_core_catches_up_under_the_audits_load(self) -> None:
         os.environ.update(self.host.env)
         plan = Plan(seed=1, shape=SHAPES["three"], faults=["quarter-core-start"], pipelines=True)
-        outcomes = Record.read(run(self.host.new_folder("audit"), plan)).noted("outcome")
+        record = Record.read(run(self.host.new_folder("audit"), plan))
+        outcomes = record.noted("outcome")
         what = "a starved server catches up"
         (met,) = (note.facts["met"] for note in outcomes if note.facts["what"] == what)
         self.assertTrue(met, f"Not within two minutes: {what}")
+        self.assertEqual([], list(starved_start(History(record))), f"It answers while {what}")
 
     @KnownIssue("outages-6", "a restart serves in time", sometimes=True)
     def test_a_restart_beside_a_dead_server_serves_in_time_under_the_audits_load(self) -> None:

@@ -88,18 +88,23 @@ def tests(history: History) -> list[Json]:
 
 
 def blame(history: History) -> Iterator[str]:
-    """A broken machine fails no sound test, and no failure on a sound machine is forgotten."""
+    """A broken machine fails no sound test."""
+    for test in tests(history):
+        state = state_of(test["view"])
+        may_fail = test["sort"] == "failing" or (test["sort"] == "flaky" and not test["retries"])
+        if state != "succeeded" and not may_fail:
+            yield f"a {test['sort']} test is {state}: {json.dumps(test)}"
+
+
+def kept_failures(history: History) -> Iterator[str]:
+    """No failure on a sound machine is forgotten."""
     for test in tests(history):
         view = test["view"]
         # A failure is forgotten if its lease runs out before the servers hear of it.
         lost = {one["epoch"] for one in view["attempts"] if one.get("outcome") == "OUTCOME_LOST"}
         runs = [run for run in map(str.split, test["ledger"]) if not run[1].startswith(BROKEN)]
         failures = {int(epoch) for epoch, _, code in runs if code != "0"}
-        if state_of(view) == "succeeded":
-            heard = len(failures - lost)
-            right = len(runs) > len(failures) and heard <= test["retries"]
-            right = right and (view.get("flaky") or not heard)
-        else:
-            right = test["sort"] == "failing" or (test["sort"] == "flaky" and not test["retries"])
-        if not right:
-            yield f"a {test['sort']} test is {state_of(view)}: {json.dumps(test)}"
+        heard = len(failures - lost)
+        earned = len(runs) > len(failures) and heard <= test["retries"]
+        if state_of(view) == "succeeded" and not (earned and (view.get("flaky") or not heard)):
+            yield f"a {test['sort']} test has passed: {json.dumps(test)}"

@@ -82,6 +82,7 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "last-saves": fleet.last_saves,
     "true-exits": fleet.true_exits,
     "blame": fleet.blame,
+    "kept-failures": fleet.kept_failures,
     "retry-saves": resumed_tests.retry_saves,
     "saved-cases": resumed_tests.saved_cases,
     "outputs": files.outputs,

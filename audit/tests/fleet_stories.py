@@ -77,6 +77,8 @@ PLANTED = {
     },
     "blame": {
         "a broken machine fails a sound test": tested("sound", "broken-0 1"),
+    },
+    "kept-failures": {
         "a failure is forgotten": tested("flaky", "a 1", "b 0", flaky=True),
         "a flaky test is not marked": tested("flaky", "a 1", "b 0", retries=1),
         "no run passed": tested("failing", "broken-0 1", state="JOB_STATE_SUCCEEDED"),

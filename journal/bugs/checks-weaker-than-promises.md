@@ -1,6 +1,8 @@
 # Checks that were weaker than their promises
 
-inherited-67 to -70, -74, -75 and -78. Found by a model that read the tests' history. None hid a known fault of the product, but for the withheld save.
+inherited-67 to -71, -74, -75 and -78. Found by a model that read the tests' history. None hid a known fault of the product, but for the withheld save.
+
+**Cause.** Each was loosened when the product failed it, by the author of that change, often by taking the product's own word.
 
 | Check | It let pass | Now | Shown by |
 |---|---|---|---|
@@ -10,6 +12,16 @@ inherited-67 to -70, -74, -75 and -78. Found by a model that read the tests' his
 | `LeaseRules` | Any length that a leader gave its election | At most the time since a leader last committed | The planted `election-costs-a-whole-lease` |
 | `UsageRules`, the audit's `usage` | Any `leastRunMs` | At most the time to the last renewal, or in the audit to the sight of its end | `lost-attempt-timed-to-its-expiry`, and a planted story |
 | Planted bugs | `declined-line-offered-again` was dropped, as no seed caught it | It is back, and seeds with caps end with a `DeviceSqueeze` | That bug |
+| Tests that asserted a fault | A container's lost saves, a false finding and a cleaner | Each is an expected failure with a row. Those of zones and epochs [rightly stay](limits-that-are-the-safe-outcome.md) | `test_known_issues` reads every table |
+| The audit's `blame` and `starved-start` | Anything, as they were in no run of CI | `faults/` runs both, as expected failures. The half of `blame` that no open bug breaks is now `kept-failures`, and must hold, as must the checks of files | `test_audited_fleet`, `test_open_progress` |
 
-**Left.** The audit's `blame` and `starved-start` are in no run of CI, since open bugs break them. Those bugs have tests that are expected to fail.
-The three [seeds](../past-runs/seeds-of-0.4.0.md) that failed by the simulation's own faults take other courses with each change, and those faults are unmended.
+Three more were loosened while those were mended. A model that reviewed the changes found them.
+
+| Check | It let pass | Now |
+|---|---|---|
+| `HttpTest`, on epochs that were never granted | Any release, as the call had a field for which it is refused first | The call is well formed, and the next epoch must get 409 |
+| All of `faults/` | A command's note that stops a sound cluster, as notes were off | They are off only where a test has another witness |
+| A second run's checkpoint on real processes | Any, as its test went with the wrong verdict that it asserted | It asserts what the run was given |
+
+**Left.** Of the three [seeds](../past-runs/seeds-of-0.4.0.md) that failed by the simulation's own faults, two have their causes mended.
+`LEASE_LASTS` still counts from a renewal's commit, so one that takes over 2 s on lossy links raises a false alarm. That errs on the strict side, once in 36,000 seeds.
