@@ -53,10 +53,12 @@ public final class Frames {
   public static final byte POSITION = 9;
 
   /**
-   * One position tells of about 30 partitions. A client that shows this text as one gets the rest
-   * too, ahead of each.
+   * One position tells of about 30 partitions. A client that shows this text as one gets as many as
+   * name them all, in one frame. It must show each in a frame of its own.
    */
   public static final String ALL_POSITIONS = "*";
+
+  public static final String BETWEEN_POSITIONS = ",";
 
   /**
    * From the server, outside any call: one byte, which is 1 while callers should prefer another

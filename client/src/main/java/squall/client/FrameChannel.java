@@ -65,6 +65,9 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
   /** Three tries by TCP, which would then wait ever longer, and be late to find a server back. */
   private static final int CONNECT_MS = 3_500;
 
+  private static final Splitter POSITIONS =
+      Splitter.on(Frames.BETWEEN_POSITIONS).omitEmptyStrings();
+
   /** How long an address has to greet, in the first round. */
   private static final long GREETING_MS = 1_000;
 
@@ -268,9 +271,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
         socket.pipeline().addFirst(handler);
       }
       write(frame(0, Frames.TOKEN, greeting.token()));
-      if (!greeting.keeper().equals(PositionKeeper.NONE)) {
-        write(frame(0, Frames.POSITION, Frames.ALL_POSITIONS));
-      }
+      write(frame(0, Frames.POSITION, Frames.ALL_POSITIONS));
       greeting.keeper().earlier().forEach(kept -> write(frame(0, Frames.POSITION, kept)));
       showPosition();
     }
@@ -286,7 +287,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     private void showPosition() {
       sharedPosition = greeting.position().get();
       shownNanos = System.nanoTime();
-      write(frame(0, Frames.POSITION, sharedPosition));
+      POSITIONS.split(sharedPosition).forEach(part -> write(frame(0, Frames.POSITION, part)));
     }
 
     void dial(List<InetAddress> candidates) {
@@ -401,7 +402,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
           } else if (kind == Frames.POSITION) {
             sharedPosition = frame.toString(UTF_8);
             greeting.position().set(sharedPosition);
-            greeting.keeper().heard(sharedPosition);
+            POSITIONS.split(sharedPosition).forEach(greeting.keeper()::heard);
           } else if (kind == Frames.SERVERS) {
             hearServers(frame.toString(UTF_8));
           } else if (kind == Frames.AVOID) {

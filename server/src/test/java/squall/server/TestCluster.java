@@ -256,7 +256,7 @@ public final class TestCluster {
 
   private final class FixedPosition implements Positions {
     @Override
-    public Optional<String> issue() {
+    public Optional<String> issue(int mostParts) {
       return position;
     }
 

@@ -2,6 +2,7 @@ package squall.server.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.hash.HashFunction;
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import squall.api.Frames;
 import squall.replication.wire.CommitPosition;
 import squall.replication.wire.CommitPositions;
 import squall.server.host.transport.Positions;
@@ -61,24 +63,17 @@ public final class SignedPositions implements Positions {
   }
 
   @Override
-  public Optional<String> issue() {
-    return isDue()
-        ? Optional.of(take(Iterators.peekingIterator(seen.get().iterator())))
-        : Optional.empty();
-  }
-
-  @Override
-  public List<String> issueAll() {
+  public Optional<String> issue(int mostParts) {
     if (!isDue()) {
-      return List.of();
+      return Optional.empty();
     }
     PeekingIterator<CommitPosition> rest = Iterators.peekingIterator(seen.get().iterator());
-    List<String> all = new ArrayList<>(List.of(take(rest)));
-    while (rest.hasNext()) {
-      all.add(take(rest));
+    List<String> parts = new ArrayList<>(List.of(take(rest)));
+    while (rest.hasNext() && parts.size() < mostParts) {
+      parts.add(take(rest));
       nextMs.addAndGet(GAP_MS);
     }
-    return all.reversed();
+    return Optional.of(String.join(Frames.BETWEEN_POSITIONS, parts));
   }
 
   private boolean isDue() {
@@ -102,7 +97,9 @@ public final class SignedPositions implements Positions {
 
   @Override
   public void require(String position) {
-    read(position).forEach(required);
+    Splitter.on(Frames.BETWEEN_POSITIONS)
+        .split(position)
+        .forEach(part -> read(part).forEach(required));
   }
 
   /** What a position says, for a caller that cannot check it. Empty if it is none. */

@@ -72,7 +72,7 @@ final class PositionWriter {
     waiting = 0;
     return store
         .positions()
-        .issue()
+        .issue(1)
         .map(position -> store.current().thenCompose(place -> writeTo(place, position)))
         .orElse(completedFuture(true));
   }

@@ -1,12 +1,10 @@
 package squall.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.replication.wire.CommitPosition;
 
@@ -16,10 +14,10 @@ class SignedPositionsTest {
 
   @Test
   void onlyWhatThisClusterIssuedIsRequired() {
-    String position = server("secret", 13).issue().orElseThrow();
+    String position = server("secret", 13).issue(1).orElseThrow();
     SignedPositions other = server("secret", 0);
 
-    other.require(server("restored", 13).issue().orElseThrow());
+    other.require(server("restored", 13).issue(1).orElseThrow());
     other.require("not a position");
     for (int at = 0; at < position.length() - 4; at++) {
       char changed = position.charAt(at) == 'A' ? 'B' : 'A';
@@ -36,7 +34,7 @@ class SignedPositionsTest {
   void ofManyPartitionsItTellsOfThoseThatFitAFrame() {
     SignedPositions server = server("secret", 1025);
 
-    String position = server.issue().orElseThrow();
+    String position = server.issue(1).orElseThrow();
     server.require(position);
 
     assertThat(position).hasSizeLessThan(1024);
@@ -47,23 +45,11 @@ class SignedPositionsTest {
   void aCallerThatKeepsThemAllIsToldOfEveryPartition() {
     SignedPositions server = server("secret", 1025);
 
-    List<String> all = server.issueAll();
-    all.reversed().forEach(server::require);
+    List<String> all = List.of(server.issue(Integer.MAX_VALUE).orElseThrow().split(",", -1));
+    all.forEach(server::require);
 
     assertThat(all).allMatch(position -> position.length() < 1024);
     assertThat(required).isEqualTo(positions(1025));
-  }
-
-  /** Workers and the clients keep one. */
-  @Test
-  @Tag("known-issue")
-  void onePositionStillMissesSomeOfManyPartitions() {
-    SignedPositions server = server("secret", 65);
-
-    server.require(server.issue().orElseThrow());
-
-    assertThatThrownBy(() -> assertThat(required).as("those it shows").hasSize(65))
-        .hasMessageContaining("those it shows");
   }
 
   @Test
@@ -73,7 +59,7 @@ class SignedPositionsTest {
 
     for (int call = 0; call < 100_000; call++) {
       nowMs = call / 10;
-      issued += server.issue().isPresent() && nowMs >= 9_000 ? 1 : 0;
+      issued += server.issue(1).isPresent() && nowMs >= 9_000 ? 1 : 0;
     }
 
     assertThat(issued).isEqualTo(500);

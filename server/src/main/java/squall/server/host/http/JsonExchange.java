@@ -21,6 +21,10 @@ final class JsonExchange extends HttpExchange {
   private static final AsciiString SERVERS = AsciiString.cached("squall-servers");
   private static final AsciiString AVOID = AsciiString.cached("squall-avoid");
   private static final AsciiString POSITION = AsciiString.cached("squall-position");
+
+  /** Proxies allow 4 KiB for all the headers of a reply. */
+  private static final int POSITION_PARTS = 3;
+
   private static final byte[] EMPTY = new byte[0];
 
   /** Names and defaults make a page of small jobs about this many times its size as protobuf. */
@@ -115,7 +119,9 @@ final class JsonExchange extends HttpExchange {
   private void respond(Response response, Runnable sent) {
     discard();
     ClientConnection connection = request.connection;
-    connection.nextPosition().ifPresent(position -> response.headers().add(POSITION, position));
+    connection
+        .nextPosition(POSITION_PARTS)
+        .ifPresent(position -> response.headers().add(POSITION, position));
     if (recognised) {
       response.headers().add(SERVERS, connection.serverUrls());
     }

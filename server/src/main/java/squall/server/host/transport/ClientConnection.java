@@ -6,13 +6,11 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoop;
 import io.netty.util.AttributeKey;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import squall.api.Frames;
 import squall.server.call.Refusal;
 import squall.server.host.security.Tokens;
 
@@ -53,7 +51,6 @@ public final class ClientConnection {
 
   private boolean known;
   private boolean keepsPosition;
-  private boolean keepsAllPositions;
   private LongSupplier protocolBytes = () -> 0;
 
   /** Of the most important call that it has carried. The accepting thread reads it too. */
@@ -134,20 +131,12 @@ public final class ClientConnection {
   /** Its caller has seen the cluster come this far, and wants to be told more. */
   public void hearPosition(String position) {
     keepsPosition = true;
-    keepsAllPositions |= position.equals(Frames.ALL_POSITIONS);
     loop.guard.positions().require(position);
   }
 
   /** What to tell its caller, with an answer. */
-  public Optional<String> nextPosition() {
-    return known && keepsPosition ? loop.guard.positions().issue() : Optional.empty();
-  }
-
-  /** The same, for a caller that may have asked for them all. */
-  List<String> nextPositions() {
-    return known && keepsAllPositions
-        ? loop.guard.positions().issueAll()
-        : nextPosition().map(List::of).orElse(List.of());
+  public Optional<String> nextPosition(int mostParts) {
+    return known && keepsPosition ? loop.guard.positions().issue(mostParts) : Optional.empty();
   }
 
   private void becomeKnown() {

@@ -55,6 +55,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   private boolean toldToAvoid;
   private boolean usedSinceCheck;
   private boolean flushDue;
+  private int positionParts = 1;
   private boolean dropDue;
   private long unwrittenFrames;
 
@@ -122,6 +123,13 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
       toldToAvoid = !toldToAvoid;
       write(frame(0, Frames.AVOID, 1).writeBoolean(toldToAvoid), () -> {});
     }
+  }
+
+  private void hearPosition(String position) {
+    if (position.equals(Frames.ALL_POSITIONS)) {
+      positionParts = Integer.MAX_VALUE;
+    }
+    connection.hearPosition(position);
   }
 
   private void tellPosition(String position) {
@@ -194,7 +202,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void flush() {
-    connection.nextPositions().forEach(this::tellPosition);
+    connection.nextPosition(positionParts).ifPresent(this::tellPosition);
     tellServers();
     flushDue = false;
     channel.flush();
@@ -231,7 +239,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
       } else if (kind == Frames.PING) {
         pong();
       } else if (kind == Frames.POSITION) {
-        connection.hearPosition(new String(payload, UTF_8));
+        hearPosition(new String(payload, UTF_8));
       } else if (kind == Frames.OPEN) {
         open(id, new String(payload, UTF_8), pass);
       } else if (call != null) {

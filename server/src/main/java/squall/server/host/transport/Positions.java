@@ -1,6 +1,5 @@
 package squall.server.host.transport;
 
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -12,7 +11,7 @@ public interface Positions {
   Positions NONE =
       new Positions() {
         @Override
-        public Optional<String> issue() {
+        public Optional<String> issue(int mostParts) {
           return Optional.empty();
         }
 
@@ -20,13 +19,11 @@ public interface Positions {
         public void require(String position) {}
       };
 
-  /** One that covers the answers given so far, unless too many were asked for just now. */
-  Optional<String> issue();
-
-  /** The same, and before it as many more as tell of the partitions that it has no room for. */
-  default List<String> issueAll() {
-    return issue().stream().toList();
-  }
+  /**
+   * One that covers the answers given so far, unless too many were asked for just now. Each of its
+   * parts tells of about 30 partitions, those that answered last first, and may be shown alone.
+   */
+  Optional<String> issue(int mostParts);
 
   /** No later call is answered from a history that lacks it. Any other text is ignored. */
   void require(String position);
