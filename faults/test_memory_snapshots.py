@@ -5,11 +5,9 @@ import signal
 from faults.case import FaultTest
 from faults.cluster import Cluster
 from faults.test_gone_back import snapshot
-from faults.verdicts import KnownIssue
 
 
 class MemorySnapshotTest(FaultTest):
-    @KnownIssue("ids-repeat-after-a-snapshot", "two jobs have one ID")
     def test_no_id_is_given_twice(self) -> None:
         cluster = Cluster(self.host, "a", "--partitions", 1)
         memory = self.host.new_folder("memory")

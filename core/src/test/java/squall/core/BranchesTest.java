@@ -119,6 +119,21 @@ class BranchesTest {
     assertThat(last.toString()).hasSizeLessThanOrEqualTo(15);
   }
 
+  /** As when machines are resumed from snapshots of their memory. */
+  @Test
+  void twoLeadersWhoFollowOneHistoryUnbrokenShareNoId() {
+    TestPartition twin = new TestPartition();
+    Commands.Builder first = Commands.newBuilder().setRollCall(rollCall(1, 2, 3).setSeed(1));
+    shard.apply(first);
+    twin.apply(first);
+
+    elect(shard, 1, 2, 3);
+    elect(twin, 1, 2, 3);
+
+    assertThat(Math.abs(shard.submitOne(spec()).batch() - twin.submitOne(spec()).batch()))
+        .isGreaterThan(1L << 32);
+  }
+
   @Test
   void jobsStoredBeforeTheFirstRollCallKeepTheirIdsAndEpochs() {
     JobId old = shard.submitOne(spec());

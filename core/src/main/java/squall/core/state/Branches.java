@@ -16,7 +16,7 @@ import squall.core.proto.RollCall;
  * Keeps IDs and epochs from being used twice. A partition may be carrying on from an old copy of
  * its log, whose lost future gave out numbers of its own, unless most of its replicas can show that
  * they have forgotten nothing. Otherwise it starts a new branch, in which its numbers skip ahead at
- * random.
+ * random. Its IDs skip in any case, with each new leader.
  */
 public final class Branches {
   /** Leaves half of the epochs for grants that skip nothing. */
@@ -26,6 +26,9 @@ public final class Branches {
 
   /** A skip takes at most one part in this many of the numbers that are left. */
   private static final int SKIP_DIVISOR = 16;
+
+  /** The same for a term that begins no branch. Its number is added, so later ones skip less. */
+  private static final int TERM_SKIP_DIVISOR = 1_024;
 
   private static final int EARLIER_KEPT = 64;
 
@@ -39,6 +42,9 @@ public final class Branches {
       boolean lost = before.getLastLoss() > 0 || (afterLoss && state.now.format >= 7);
       boolean first = before.getVotersCount() == 0 && !lost;
       begin(call.getSeed(), first, state);
+    } else if (call.hasSeed() && state.now.format >= 10) {
+      // A snapshot of memory brings continuity IDs back too, and to skip IDs costs nothing.
+      skipIds(call.getSeed(), TERM_SKIP_DIVISOR + call.getTerm(), state);
     }
     if (afterLoss) {
       Branch begun = state.now.branch;
@@ -196,9 +202,7 @@ public final class Branches {
   private static void begin(long seed, boolean first, State state) {
     ApplyContext now = state.now;
     int number = first ? 0 : now.branch.getNumber() + 1;
-    long most = (BatchIds.SERIALS - state.lastBatch) / (first ? 2 : SKIP_DIVISOR + number);
-    state.lastBatch += Math.floorMod(Long.rotateLeft(seed, Integer.SIZE), most);
-    state.openBatches.closeThrough(state.lastBatch);
+    skipIds(seed, first ? 2 : SKIP_DIVISOR + number, state);
     state.outbox.skipAhead();
     Branch before = now.branch;
     now.branch =
@@ -216,6 +220,12 @@ public final class Branches {
       descend(before, now);
       greet(state);
     }
+  }
+
+  private static void skipIds(long seed, long divisor, State state) {
+    long most = Math.max(1, (BatchIds.SERIALS - state.lastBatch) / divisor);
+    state.lastBatch += Math.floorMod(Long.rotateLeft(seed, Integer.SIZE), most);
+    state.openBatches.closeThrough(state.lastBatch);
   }
 
   private static void descend(Branch parent, ApplyContext now) {

@@ -1,5 +1,6 @@
 package squall.server.partition;
 
+import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,9 @@ final class RollCaller {
     Commands.Builder commands = Commands.newBuilder().setWallMs(loop.wallMs());
     RollCall.Builder call = commands.getRollCallBuilder().putAllVoters(ids);
     if (first) {
-      call.setSeed(loop.random().nextLong());
+      // A snapshot of the machine's memory holds the generator's state too.
+      call.setSeed(
+          loop.random().nextLong() ^ Hashing.murmur3_128().hashLong(loop.wallMs()).asLong());
       call.setTerm(leadership.term()).setMembersTerm(leadership.membersTerm());
       call.setOnTrust(leadership.trustedSince(calledInTerm)).setLossTerm(leadership.lossTerm());
     }
