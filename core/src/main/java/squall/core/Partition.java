@@ -18,6 +18,7 @@ import squall.core.model.FlatLeases;
 import squall.core.model.Footprints;
 import squall.core.model.Shipment;
 import squall.core.model.Store;
+import squall.core.model.Upkeep;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Grant;
@@ -57,6 +58,7 @@ public final class Partition {
   private final Queries queries;
   private final StateHashes hashes;
   private boolean overdue;
+  private boolean didWork;
   private StateHashes.@Nullable Comparison comparison;
 
   private Partition(State state) {
@@ -127,8 +129,14 @@ public final class Partition {
       forEach(entry, replies, (from, to) -> addHints(from.commands(), to));
     }
     comparison = commands.hasCheck() ? hashes.check(commands.getCheck()) : null;
+    didWork = !Upkeep.isAllOf(entry) || (commands.hasTickMs() && hintsChangedAfter(index - 1));
     state.endEntry();
     return replies;
+  }
+
+  /** Whether the last entry was more than {@link Upkeep}, or was a tick that moved a job. */
+  public boolean didWork() {
+    return didWork;
   }
 
   /**

@@ -31,6 +31,7 @@ import squall.replication.directory.Receipts;
 import squall.replication.log.SharedLog;
 import squall.replication.peers.Gossip;
 import squall.replication.peers.Roster;
+import squall.replication.recovery.RecoveryState;
 import squall.replication.recovery.SyncWatermarks;
 import squall.replication.replica.NodeContext;
 import squall.replication.replica.Retention;
@@ -497,6 +498,7 @@ public final class Node implements Cluster {
       if (caughtUp) {
         marks.caughtUp();
       }
+      marks.setFoundOut(RecoveryState.anyGoneBack(roster));
       if (copies.update()) {
         rosterChanged();
       }

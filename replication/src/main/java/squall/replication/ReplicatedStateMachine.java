@@ -21,6 +21,19 @@ public interface ReplicatedStateMachine {
   List<ByteString> apply(long index, ByteString command, boolean wantsAnswer);
 
   /**
+   * Whether anyone could miss the entry that it applied last. What a machine writes by itself, and
+   * would write again, is no work, so a history that lacks only that has lost nothing.
+   */
+  default boolean didWork() {
+    return true;
+  }
+
+  /** The same, as far as an entry shows before it is applied. */
+  default boolean looksLikeWork(ByteString command) {
+    return true;
+  }
+
+  /**
    * Whether it can tell apart commands that are laid end to end. If so, those that wait together at
    * a leader share an entry. What it proposes itself always has one of its own.
    */

@@ -1,12 +1,10 @@
 package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.platform.sim.Host.BootMemory;
 import squall.platform.sim.SimDisk;
@@ -36,6 +34,35 @@ class GoneBackTest {
     seen.forEach(box("a").node()::requirePosition);
 
     assertWaits("a", "b");
+  }
+
+  /** A note from the rest of that term, had it run before, is then past its end. */
+  @Test
+  void aLeaderWhoseClockIsSetForwardAddsNothingMoreToItsTerm() {
+    cluster = SimCluster.of(1, 1, 1);
+    CommitPosition before = positionOfFirst(box("a"));
+
+    box("a").host.jumpWallClock(3_000);
+    cluster.write(box("a"), 30);
+
+    CommitPosition lost = before.toBuilder().setIndex(before.getIndex() + 3).build();
+    box("a").node().requirePosition(lost);
+    assertWaits("a");
+  }
+
+  @Test
+  void aNoteShowsALossAfterHundredsOfTerms() {
+    List<CommitPosition> seen = rollBackAWhileCIsAway();
+    cluster.write(box("a"), 5);
+    while (positionOfFirst(box("a")).getTerm() < 1_000) {
+      cluster.leader(0).host.jumpWallClock(3_000);
+      cluster.world.runFor(500);
+      cluster.write(box("a"), 1);
+    }
+
+    seen.forEach(box("a").node()::requirePosition);
+
+    assertWaits("a");
   }
 
   @Test
@@ -171,6 +198,7 @@ class GoneBackTest {
     box("c").host.disk().wipe();
     forgetHistory();
     start("a", "b", "c");
+    cluster.write(a, 1);
 
     seen.forEach(a.node()::requirePosition);
     assertWaits("a");
@@ -227,12 +255,98 @@ class GoneBackTest {
     assertThat(cluster.audits).allMatch(Audit::knowsOfLoss);
   }
 
-  /** See journal/bugs/parted-disk-stops-the-majority.md. */
   @Test
-  @Tag("known-issue")
   void oneDiskOfAHistoryThatTookNoCommandStopsNoMajority() {
+    bootBOnACopyThatRanElsewhere(0);
+
+    assertServes("c");
+    cluster.settle();
+    assertThat(stopped).isEmpty();
+    assertThat(cluster.audits).noneMatch(Audit::knowsOfLoss);
+  }
+
+  @Test
+  void oneWhoseHistoryTookACommandKeepsItAndTheStatusNamesTheSides() {
+    bootBOnACopyThatRanElsewhere(1);
+
+    assertWaits("a", "c");
+    assertThat(box("c").view().problems()).anyMatch(it -> it.contains("has parted from"));
+    cluster.world.runFor(60_000);
+    assertThat(box("b").node().counters().snapshotsInstalled())
+        .as("only the directory")
+        .isLessThan(2);
+  }
+
+  @Test
+  void aCallerWhoOnlyReadFromCopiesStopsNothing() {
     List<SimDisk.Backup> real = powerDownAndCopy();
     start("a", "b", "c");
+    assertServes("a");
+    List<CommitPosition> seen = box("a").node().seenPositions();
+    powerDownAndCopy();
+    bootOn(real);
+
+    seen.forEach(box("a").node()::requirePosition);
+
+    assertServes("a");
+  }
+
+  @Test
+  void theLatestDisksEndTheWaitWithNoReboot() {
+    bootOn(findOutOldDisks(0).latest());
+
+    assertServes("a");
+    cluster.settle();
+    assertThat(cluster.audits).noneMatch(Audit::knowsOfLoss);
+  }
+
+  @Test
+  void butNotIfTheOldOnesAcknowledgedWorkMeanwhile() {
+    bootOn(findOutOldDisks(1).latest());
+
+    assertThat(cluster.query(box("a"), 0)).isNotInstanceOf(Answer.Value.class);
+    assertThat(box("a").view().problems()).anyMatch(it -> it.contains("--accept-loss"));
+  }
+
+  @Test
+  void norDoTheOldOnesIfTheyArePutBackAgain() {
+    bootOn(findOutOldDisks(0).old());
+
+    assertWaits("a");
+  }
+
+  private static CommitPosition positionOfFirst(Box box) {
+    return box.node().seenPositions().stream()
+        .filter(it -> it.getGroup() == 0)
+        .findAny()
+        .orElseThrow();
+  }
+
+  private record Disks(List<SimDisk.Backup> old, List<SimDisk.Backup> latest) {}
+
+  /**
+   * Only partition 0 loses work. The old disks get further than the latest, and are then killed.
+   */
+  private Disks findOutOldDisks(int commandsOnOld) {
+    List<SimDisk.Backup> old = powerDownAndCopy();
+    start("a", "b", "c");
+    assertThat(cluster.propose(box("a"), 0)).isInstanceOf(Answer.Value.class);
+    List<CommitPosition> seen = box("a").node().seenPositions();
+    List<SimDisk.Backup> latest = powerDownAndCopy();
+    bootOn(old);
+    cluster.running().forEach(Box::kill);
+    start("a", "b", "c");
+    cluster.write(box("a"), commandsOnOld);
+    seen.forEach(box("a").node()::requirePosition);
+    assertWaits("a");
+    cluster.running().forEach(Box::kill);
+    return new Disks(old, latest);
+  }
+
+  private void bootBOnACopyThatRanElsewhere(int commandsThere) {
+    List<SimDisk.Backup> real = powerDownAndCopy();
+    start("a", "b", "c");
+    cluster.write(box("a"), commandsThere);
     SimDisk.Backup rehearsed = powerDownAndCopy().get(1);
     bootOn(real);
     cluster.write(box("a"), 3);
@@ -241,27 +355,6 @@ class GoneBackTest {
     box("b").host.disk().restore(rehearsed);
     forgetHistory();
     start("b");
-
-    assertStillWaits("c");
-  }
-
-  /** See journal/bugs/latest-disks-do-not-end-the-wait.md. */
-  @Test
-  @Tag("known-issue")
-  void theLatestDisksEndTheWaitWithNoReboot() {
-    List<SimDisk.Backup> old = powerDownAndCopy();
-    start("a", "b", "c");
-    cluster.write(box("a"), 3);
-    List<CommitPosition> seen = box("a").node().seenPositions();
-    List<SimDisk.Backup> latest = powerDownAndCopy();
-    bootOn(old);
-    seen.forEach(box("a").node()::requirePosition);
-    assertWaits("a");
-
-    cluster.running().forEach(Box::kill);
-    bootOn(latest);
-
-    assertStillWaits("a");
   }
 
   private List<SimDisk.Backup> powerDownAndCopy() {
@@ -277,12 +370,10 @@ class GoneBackTest {
     start("a", "b", "c");
   }
 
-  /** The failure of a known issue: that server should answer by now. */
-  private void assertStillWaits(String server) {
-    cluster.world.runFor(60_000);
-    Answer answer = cluster.query(box(server), 0);
-    assertThatThrownBy(() -> assertThat(answer).as("the read").isInstanceOf(Answer.Value.class))
-        .hasMessageContainingAll("the read", "gone back in time");
+  private void assertServes(String server) {
+    for (int partition = 0; partition < cluster.audits.size(); partition++) {
+      assertThat(cluster.query(box(server), partition)).isInstanceOf(Answer.Value.class);
+    }
   }
 
   /** Returns what a caller saw meanwhile. */

@@ -123,11 +123,19 @@ final class RecoveryAdvice {
         most.setBack().forEach(name -> note(setBack, name, group));
       }
       case RecoveryState.NoCopy _ -> noCopy.set(group);
-      case RecoveryState.GoneBack(CommitPosition missing) -> goneBack.putIfAbsent(server, missing);
+      case RecoveryState.GoneBack(CommitPosition missing) -> {
+        goneBack.putIfAbsent(server, missing);
+        // Each side may lack the other's work, so say who is on which.
+        report.getPartedMap().keySet().forEach(other -> noteParted(server, other));
+      }
       case RecoveryState.Parted(List<String> from) ->
-          parted.computeIfAbsent(server, _ -> new TreeSet<>()).addAll(from);
+          from.forEach(other -> noteParted(server, other));
       case RecoveryState.Outvoted _ -> note(outvoted, server, group);
     }
+  }
+
+  private void noteParted(String server, String other) {
+    parted.computeIfAbsent(server, _ -> new TreeSet<>()).add(other);
   }
 
   /** Whether the group needs, for a majority without the absent, a disk that cannot be trusted. */

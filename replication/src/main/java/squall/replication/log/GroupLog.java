@@ -170,25 +170,35 @@ public final class GroupLog {
 
   /** Of the last committed entry. Empty if the start of its term is not known. */
   public Optional<CommitPosition> committed() {
-    TermStart start = terms.at(commit);
-    if (start == null || start.getTerm() != termAt(commit)) {
+    return positionAt(commit);
+  }
+
+  /** The same, of any entry from the base on. */
+  public Optional<CommitPosition> positionAt(long index) {
+    TermStart start = terms.at(index);
+    if (start == null || start.getTerm() != termAt(index)) {
       return Optional.empty();
     }
     return Optional.of(
         CommitPosition.newBuilder()
             .setGroup(group)
-            .setEra(membershipAt(commit).getEra())
+            .setEra(membershipAt(index).getEra())
             .setTerm(start.getTerm())
-            .setIndex(commit)
+            .setIndex(index)
             .setTermId(start.getId())
             .setOverruledMs(start.getOverruledMs())
-            .setVotersIndex(votersIndexAt(commit))
+            .setVotersIndex(votersIndexAt(index))
             .build());
   }
 
   /** Whether a position is among the entries up to an index, or too old to tell. */
   public boolean includes(CommitPosition position, long through) {
     return position.getIndex() <= through && !terms.contradicts(position, through);
+  }
+
+  /** Whether it is certain that a position is among the entries up to an index. */
+  public boolean surelyIncludes(CommitPosition position, long through) {
+    return terms.at(position.getIndex()) != null && includes(position, through);
   }
 
   public StoredEntry entry(long index) {

@@ -77,13 +77,18 @@ public final class StoredEntry {
   }
 
   /** Null unless it is a leader's first. */
-  @Nullable TermStart termStart() {
+  public @Nullable TermStart termStart() {
+    return body == null ? null : termStart(kind, body);
+  }
+
+  /** The same, for an entry that is on its way. */
+  public static @Nullable TermStart termStart(EntryKind kind, ByteString body) {
     try {
-      return kind == EntryKind.ENTRY_KIND_EMPTY && size > 0
-          ? TermStart.parseFrom(requireNonNull(body))
+      return kind == EntryKind.ENTRY_KIND_EMPTY && !body.isEmpty()
+          ? TermStart.parseFrom(body)
           : null;
     } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("entry " + index + " is no start of a term", e);
+      throw new IllegalStateException("an empty entry is no start of a term", e);
     }
   }
 

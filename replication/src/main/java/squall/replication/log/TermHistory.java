@@ -11,7 +11,7 @@ import squall.replication.wire.TermStart;
  * compared long after their logs were trimmed, and even if they have used the same terms.
  */
 public final class TermHistory {
-  private static final int KEPT = 256;
+  private static final int KEPT = 4096;
 
   private final List<TermStart> starts = new ArrayList<>();
 
@@ -41,6 +41,16 @@ public final class TermHistory {
     }
     boolean same = own.getTerm() == other.getTerm() && own.getId() == other.getTermId();
     return !same && (other.getIndex() <= through || other.getTerm() <= own.getTerm());
+  }
+
+  /** Where this log began a term, if another leader than the one with this ID did so. */
+  public @Nullable TermStart rivalOf(int term, int id) {
+    for (int i = starts.size() - 1; i >= 0 && starts.get(i).getTerm() >= term; i--) {
+      if (starts.get(i).getTerm() == term && starts.get(i).getId() != id) {
+        return starts.get(i);
+      }
+    }
+    return null;
   }
 
   void reset(List<TermStart> saved) {

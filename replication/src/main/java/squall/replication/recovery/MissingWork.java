@@ -1,5 +1,6 @@
 package squall.replication.recovery;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,10 @@ final class MissingWork {
 
   boolean exists() {
     return proof != null;
+  }
+
+  Optional<CommitPosition> proof() {
+    return Optional.ofNullable(proof);
   }
 
   /** The term of the missing entry, or 0. */

@@ -31,7 +31,8 @@ import squall.replication.wire.Report;
  *   <li><b>May it take part?</b> {@link RestartPoll} decides, from the {@link SyncWatermark}, the
  *       {@link Incarnations} and any {@link Shortfall}, and sets the floor for its votes.
  *   <li><b>Has its group gone back in time?</b> {@link MissingWork} and {@link PartedPeers} find
- *       out from positions, and {@link DivergenceCheck} from hashes of the state.
+ *       out from positions, and {@link DivergenceCheck} from hashes of the state. {@link Detours}
+ *       let the latest disks return.
  *   <li><b>How do later leaders know of a doubt?</b> By {@link Continuities}, by eras, and by the
  *       skips of {@link TrustTerms} and {@link LossTerms}.
  * </ul>
@@ -51,6 +52,15 @@ public final class Recovery {
     /** The committed membership that made it delete its copy, if any. */
     Optional<Membership> leftAt();
 
+    /** Whether it has applied all that it knows to be committed. */
+    boolean appliedAll();
+
+    /** The last entry that did work, or is not past this index and looks as if it will. */
+    Optional<CommitPosition> workThrough(long index);
+
+    /** Deletes its copy, and goes on as if its disk had been empty. */
+    void startOver();
+
     void ask(String server, Poll.Builder poll);
 
     void takePart();
@@ -64,6 +74,7 @@ public final class Recovery {
   private final SyncWatermark mark;
   private final Incarnations incarnations;
   private final PartedPeers parted;
+  private final Detours detours;
   private final DivergenceCheck dissent;
   private final Owner owner;
   private Rank floor = Rank.NONE;
@@ -86,6 +97,7 @@ public final class Recovery {
     this.mark = seat.mark;
     this.incarnations = seat.incarnations;
     this.parted = new PartedPeers(seat);
+    this.detours = new Detours(seat);
     this.dissent = new DivergenceCheck(seat);
     this.owner = owner;
   }
@@ -96,6 +108,7 @@ public final class Recovery {
    */
   public boolean start(long lineage) {
     log.onDurable(this::keepMark);
+    detours.review();
     seat.shortfall.measure();
     dissent.begin(lineage);
     boolean behindMark = mark.isAheadOf(log);
@@ -221,6 +234,7 @@ public final class Recovery {
     }
     seat.missing.tick();
     parted.tick();
+    detours.keep();
     incarnations.validateMark();
   }
 
@@ -236,6 +250,11 @@ public final class Recovery {
   /** Whether that server's history has parted from this replica's, so that it is ignored. */
   public boolean partedFrom(String server) {
     return parted.contains(server);
+  }
+
+  /** Whether it would have shown by now, had that server's history parted from this replica's. */
+  public boolean comparedWith(String server) {
+    return parted.hasCompared(server);
   }
 
   public void compareState(ReplicatedStateMachine.@Nullable Fingerprint latest) {
@@ -267,7 +286,7 @@ public final class Recovery {
     dissent.begin(lineage);
   }
 
-  /** The replica is about to delete its copy, which has moved to others. */
+  /** The replica is about to delete its copy, since others hold all its work. */
   public void forget() {
     trusted = false;
     seat.missing.end();
@@ -363,6 +382,7 @@ public final class Recovery {
   private void keepMark() {
     if (incarnations.joined()) {
       mark.follow(log.syncedTerm(), log.syncedRank(), floor());
+      detours.keep();
       incarnations.validateMark();
     }
   }

@@ -21,7 +21,7 @@ final class RecoveryContext {
   final Incarnations incarnations;
   final Shortfall shortfall;
   final MissingWork missing;
-  private final Recovery.Owner owner;
+  final Recovery.Owner owner;
 
   /** The random ID of this start. */
   long start;

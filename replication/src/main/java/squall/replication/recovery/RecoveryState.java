@@ -60,6 +60,13 @@ public sealed interface RecoveryState {
     return roster.pulse(server).getReportsList().stream().map(RecoveryState::of);
   }
 
+  /** Whether any replica, as last heard, lacks acknowledged work. */
+  static boolean anyGoneBack(Roster roster) {
+    return roster.names().stream()
+        .flatMap(server -> roster.pulse(server).getReportsList().stream())
+        .anyMatch(Report::hasMissing);
+  }
+
   /** Whether no replica within reach needs an absent server or an operator. */
   static boolean allSound(Roster roster) {
     return roster.names().stream()

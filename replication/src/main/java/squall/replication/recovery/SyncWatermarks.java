@@ -11,8 +11,8 @@ import squall.replication.store.Storage;
 import squall.replication.wire.Identity;
 
 /**
- * A server's boot memory: a random ID of this boot, a {@link SyncWatermark} for each group, and
- * then what each has lost.
+ * A server's boot memory: a random ID of this boot, a {@link SyncWatermark} for each group, then
+ * what each has lost, and then its {@link Detours}.
  */
 public final class SyncWatermarks {
   private static final int FORMAT = 2;
@@ -24,7 +24,9 @@ public final class SyncWatermarks {
   private final List<SyncWatermark> marks;
   private final String place;
   private final boolean firstRun;
+  private final ByteBuffer detours;
   private volatile boolean moved;
+  private volatile boolean foundOut;
 
   /**
    * Blocks. If the disk last ran under another boot, it may have made promises there that the marks
@@ -33,8 +35,9 @@ public final class SyncWatermarks {
   public SyncWatermarks(Platform platform, Storage storage, int groups, RandomGenerator random)
       throws IOException {
     int lostAt = Long.BYTES + groups * SyncWatermark.BYTES;
-    ByteBuffer memory =
-        platform.bootMemory("marks-" + FORMAT, lostAt + groups * SyncWatermark.LOST_BYTES);
+    int detoursAt = lostAt + groups * SyncWatermark.LOST_BYTES;
+    ByteBuffer memory = platform.bootMemory("marks-" + FORMAT, detoursAt + groups * Detours.BYTES);
+    detours = memory.slice(detoursAt, groups * Detours.BYTES);
     marks =
         IntStream.range(0, groups)
             .mapToObj(
@@ -83,6 +86,19 @@ public final class SyncWatermarks {
       moved = false;
       notePlaces(List.of(place));
     }
+  }
+
+  /** Says whether any server's replica is known to lack acknowledged work. */
+  public void setFoundOut(boolean foundOut) {
+    this.foundOut = foundOut;
+  }
+
+  boolean foundOut() {
+    return foundOut;
+  }
+
+  ByteBuffer detourOf(int group) {
+    return detours.slice(group * Detours.BYTES, Detours.BYTES);
   }
 
   /** Whether the disk has never run before. */

@@ -2,6 +2,7 @@ package squall.replication.replica;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import squall.replication.log.StoredEntry;
 import squall.replication.store.BufferedKeyspace;
 import squall.replication.store.SharedStore;
 import squall.replication.store.StoreKeys;
+import squall.replication.wire.CommitPosition;
 import squall.replication.wire.EntryKind;
 import squall.replication.wire.Saved;
 
@@ -39,6 +41,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   private final SharedStore store;
   private final BufferedKeyspace keyspace;
   private final ReplicatedStateMachine machine;
+  private final LastWork work;
   private @Nullable Audience audience;
 
   /** The last save begun. */
@@ -64,6 +67,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     this.applied = saved.getIndex();
     this.keyspace = new BufferedKeyspace(store, new StoreKeys(seat.group, saved.getSlot()));
     this.machine = seat.site.machines.open(seat.group, seat.loop, keyspace, this);
+    this.work = new LastWork(log, machine, saved);
   }
 
   ReplicatedStateMachine machine() {
@@ -72,6 +76,16 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
 
   long applied() {
     return applied;
+  }
+
+  /** The last applied entry that did work. */
+  Optional<CommitPosition> work() {
+    return work.position();
+  }
+
+  /** The last entry up to an index that did work, or looks as if it will. */
+  Optional<CommitPosition> workThrough(long index) {
+    return work.through(index, applied);
   }
 
   long backlogBytes() {
@@ -198,6 +212,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
       answers = machine.apply(index, log.body(entry), wanted);
     }
     applied = index;
+    work.applied(entry);
     if (audience != null) {
       audience.applied(index, answers);
     }
@@ -248,8 +263,10 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
             .setIndex(applied)
             .setTerm(log.termAt(applied))
             .setMembership(log.membershipAt(applied))
+            .clearWork()
             .clearTerms()
             .addAllTerms(log.terms().through(applied));
+    work.position().ifPresent(next::setWork);
     if (releaseThrough > saved.getReleased()) {
       next.setReleased(releaseThrough).setReleasedTerm(log.termAt(releaseThrough));
     }

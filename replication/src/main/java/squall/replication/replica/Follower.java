@@ -4,10 +4,13 @@ import org.jspecify.annotations.Nullable;
 import squall.platform.Network.Traffic;
 import squall.replication.consensus.Consensus;
 import squall.replication.log.GroupLog;
+import squall.replication.log.StoredEntry;
 import squall.replication.wire.Ack;
 import squall.replication.wire.Append;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Reject;
+import squall.replication.wire.SentEntry;
+import squall.replication.wire.TermStart;
 
 /** Takes a leader's appends, and acknowledges entries only once they are synced. */
 final class Follower {
@@ -56,7 +59,12 @@ final class Follower {
 
   void append(String from, Envelope message) {
     Append append = message.getAppend();
-    boolean needsSnapshot = log.blank() || message.getEra() > log.era();
+    TermStart rival = message.getEra() == log.era() ? rivalIn(append) : null;
+    if (rival != null && rival.getIndex() <= log.commit()) {
+      // The histories have parted, as pulses are about to show.
+      return;
+    }
+    boolean needsSnapshot = log.blank() || message.getEra() > log.era() || rival != null;
     boolean onlyTerm = append.getPreviousIndex() == 0;
     if (onlyTerm || needsSnapshot || message.getTerm() < log.term()) {
       if (acceptLeader(from, message.getTerm()) && onlyTerm) {
@@ -118,6 +126,23 @@ final class Follower {
     } else if (goal != NO_GOAL && ageMs > 2 * KEEPING_UP_MS) {
       keepingUp = false;
     }
+  }
+
+  /**
+   * A copy of a disk that ran elsewhere may have used one of the leader's terms. Raft would take
+   * those entries for the leader's, and build on them.
+   */
+  private @Nullable TermStart rivalIn(Append append) {
+    TermStart rival =
+        append.hasPreviousTermId()
+            ? log.terms().rivalOf(append.getPreviousTerm(), append.getPreviousTermId())
+            : null;
+    for (int i = 0; rival == null && i < append.getEntriesCount(); i++) {
+      SentEntry sent = append.getEntries(i);
+      TermStart start = StoredEntry.termStart(sent.getKind(), sent.getBody());
+      rival = start == null ? null : log.terms().rivalOf(start.getTerm(), start.getId());
+    }
+    return rival;
   }
 
   private void follow(String from) {

@@ -13,6 +13,7 @@ import squall.replication.wire.Envelope;
 import squall.replication.wire.Reject;
 import squall.replication.wire.Report;
 import squall.replication.wire.SentEntry;
+import squall.replication.wire.TermStart;
 
 /**
  * Keeps one follower's log up with the leader's. Entries go out as they come, before the leader has
@@ -242,6 +243,10 @@ final class FollowerProgress {
             .setPreviousTerm(log.termAt(sent))
             .setCommit(log.commit())
             .setAttempt(attempt);
+    TermStart previous = log.terms().at(sent);
+    if (previous != null && previous.getTerm() == append.getPreviousTerm()) {
+      append.setPreviousTermId(previous.getId());
+    }
     while (sent < through) {
       StoredEntry entry = log.entry(++sent);
       append.addEntries(

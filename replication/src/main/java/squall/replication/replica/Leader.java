@@ -39,6 +39,7 @@ final class Leader implements Applier.Audience {
   private final Handover handover;
   private final Quorum quorum;
   private final Continuities continuities;
+  private final ClockWatch clock;
   private boolean ready;
   private boolean opening;
   private boolean due;
@@ -66,6 +67,7 @@ final class Leader implements Applier.Audience {
     handover = new Handover(seat, consensus, feeds);
     quorum = new Quorum(seat, consensus, feeds);
     continuities = seat.recovery.newContinuities();
+    clock = new ClockWatch(seat.loop);
     applier.setAudience(this);
     seat.site.elections.increment();
     seat.site.groupsLed.incrementAndGet();
@@ -235,6 +237,13 @@ final class Leader implements Applier.Audience {
   private void work() {
     due = false;
     if (closed) {
+      return;
+    }
+    if (clock.hasJumped()) {
+      // If this term has run before, what it adds now would pass for what it added then.
+      LOG.warn("The clock has jumped, so {} elects a leader anew.", seat);
+      consensus.observeTerm(term + 1);
+      changed.run();
       return;
     }
     boolean mayAnswer = ready && !steering.hearsAMinority() && !seat.recovery.outvoted();

@@ -112,8 +112,9 @@ public final class Replica {
     }
   }
 
-  public Optional<CommitPosition> committed() {
-    return log.committed();
+  /** What any history must have in which its answers so far are true. */
+  public Optional<CommitPosition> work() {
+    return applier == null ? Optional.empty() : applier.work();
   }
 
   /** Whether that server's history has parted from this replica's, so that it is ignored. */
@@ -163,17 +164,18 @@ public final class Replica {
   /** A server's pulse has come, and is in the roster. */
   public void heardPulse(String from) {
     Report theirs = seat.reportOf(from);
-    if (!recovery.heardPulse(from, theirs)) {
+    if (phase == Phase.SWITCHING || !recovery.heardPulse(from, theirs)) {
       return;
     }
     if (phase != Phase.DORMANT) {
       recovery.learnIncarnations(theirs.getIncarnationsMap());
     }
-    if ((phase == Phase.POLLING || phase == Phase.TAKING_PART) && unwanted(theirs)) {
+    if ((phase == Phase.POLLING || phase == Phase.TAKING_PART)
+        && unwanted(theirs)
+        && recovery.comparedWith(from)) {
       LOG.info("Deleting this server's copy of {}, which has moved to others.", seat);
-      recovery.forget();
       // What made it leave stays, so that it never answers a poll as if it knew nothing.
-      switchTo(Saved.newBuilder().setMembership(theirs.getMembership()), this::fallDormant);
+      deleteCopy(Saved.newBuilder().setMembership(theirs.getMembership()));
     } else if (participant != null) {
       participant.heardPulse(from, theirs);
     } else {
@@ -265,9 +267,14 @@ public final class Replica {
         && !Memberships.rank(leader.getMembership()).below(Memberships.rank(log.membership()));
   }
 
-  private void fallDormant() {
-    phase = Phase.DORMANT;
-    recovery.drawStart();
+  private void deleteCopy(Saved.Builder left) {
+    recovery.forget();
+    switchTo(
+        left,
+        () -> {
+          phase = Phase.DORMANT;
+          recovery.drawStart();
+        });
   }
 
   /** One flushed write replaces the state, and with its new lineage disowns the old log. */
@@ -362,6 +369,21 @@ public final class Replica {
     @Override
     public Optional<Membership> leftAt() {
       return origin.hasMembership() ? Optional.of(origin.getMembership()) : Optional.empty();
+    }
+
+    @Override
+    public boolean appliedAll() {
+      return applier != null && applier.applied() == log.commit();
+    }
+
+    @Override
+    public Optional<CommitPosition> workThrough(long index) {
+      return applier == null ? Optional.empty() : applier.workThrough(index);
+    }
+
+    @Override
+    public void startOver() {
+      deleteCopy(Saved.newBuilder());
     }
 
     @Override

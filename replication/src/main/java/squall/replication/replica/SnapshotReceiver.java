@@ -119,10 +119,13 @@ final class SnapshotReceiver {
   /** A log that has reached the snapshot meanwhile may hold later entries that it acknowledged. */
   private void finish(Saved snapshot, Runnable answer) {
     GroupLog log = seat.log;
+    boolean rivals =
+        snapshot.getTermsList().stream()
+            .anyMatch(start -> log.terms().rivalOf(start.getTerm(), start.getId()) != null);
     boolean reached =
         snapshot.getMembership().getEra() <= log.era()
             && (log.commit() >= snapshot.getIndex()
-                || log.holds(snapshot.getIndex(), snapshot.getTerm()));
+                || (log.holds(snapshot.getIndex(), snapshot.getTerm()) && !rivals));
     if (reached) {
       abandon();
       answer.run();

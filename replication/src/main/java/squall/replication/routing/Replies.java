@@ -17,9 +17,9 @@ final class Replies {
     return of(group, id, answer, Optional.empty());
   }
 
-  static Envelope of(int group, long id, Answer answer, Optional<CommitPosition> committed) {
+  static Envelope of(int group, long id, Answer answer, Optional<CommitPosition> work) {
     Reply.Builder reply = Reply.newBuilder().setId(id);
-    committed.ifPresent(reply::setCommitted);
+    work.ifPresent(reply::setWork);
     switch (answer) {
       case Answer.Value(var bytes) when bytes.size() > MAX_BYTES ->
           reply.setUnknown("An answer of " + bytes.size() + " bytes is too large to send.");

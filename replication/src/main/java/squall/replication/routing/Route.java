@@ -139,7 +139,7 @@ final class Route {
     if (Replies.isRedirect(reply)) {
       redirected(reply.getId());
     } else {
-      answered(reply.getId(), Replies.answer(reply), reply.getCommitted());
+      answered(reply.getId(), Replies.answer(reply), reply.getWork());
     }
   }
 
@@ -154,7 +154,7 @@ final class Route {
             loop.nowMs() + forward.getTimeoutMs(),
             witnessed ? new Request.Witness(from, message.getEra(), message.getTerm()) : null,
             answer ->
-                outbox.send(from, Traffic.DATA, Replies.of(group, id, answer, replica.committed())),
+                outbox.send(from, Traffic.DATA, Replies.of(group, id, answer, replica.work())),
             () -> outbox.send(from, Traffic.DATA, Replies.redirect(group, id))),
         forward.getRequiredList());
   }
@@ -205,14 +205,14 @@ final class Route {
   }
 
   private void answeredHere(long id, Answer answer) {
-    answered(id, answer, replica.committed().orElse(CommitPosition.getDefaultInstance()));
+    answered(id, answer, replica.work().orElse(CommitPosition.getDefaultInstance()));
   }
 
-  private void answered(long id, Answer answer, CommitPosition committed) {
+  private void answered(long id, Answer answer, CommitPosition work) {
     Call call = sent.remove(id);
     if (call != null) {
       if (answer instanceof Answer.Value) {
-        seen.answered(group, committed, call.required, loop.nowMs());
+        seen.answered(group, work, call.required, loop.nowMs());
       }
       finish(call, answer);
     }

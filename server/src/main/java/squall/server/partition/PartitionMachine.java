@@ -15,6 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.core.Partition;
 import squall.core.model.Codecs;
+import squall.core.model.EntryLayout;
+import squall.core.model.Upkeep;
 import squall.core.proto.Hints;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -115,6 +117,16 @@ public final class PartitionMachine implements ReplicatedStateMachine {
       ticker.wake();
     }
     return wantsAnswer ? replies.stream().map(this::encode).toList() : List.of();
+  }
+
+  @Override
+  public boolean didWork() {
+    return partition.didWork();
+  }
+
+  @Override
+  public boolean looksLikeWork(ByteString command) {
+    return !Upkeep.isAllOf(EntryLayout.decode(command));
   }
 
   private ByteString encode(Replies.Builder replies) {
