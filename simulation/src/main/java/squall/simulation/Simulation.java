@@ -119,9 +119,9 @@ public final class Simulation {
       if (overdue.getAsBoolean() || stage.nowMs() > endedMs + PATIENCE_MS) {
         giveUp(what);
       }
-      long unfinished = truth().unfinished();
+      long ended = truth().ended();
       runFor(POLL_MS);
-      endedMs = truth().unfinished() < unfinished ? stage.nowMs() : endedMs;
+      endedMs = truth().ended() > ended ? stage.nowMs() : endedMs;
     }
   }
 

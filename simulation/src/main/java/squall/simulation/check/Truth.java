@@ -152,7 +152,11 @@ public final class Truth {
   }
 
   public long unfinished() {
-    return submitted() - hints().mapToLong(hints -> hints.getTotals().getEnded()).sum();
+    return submitted() - ended();
+  }
+
+  public long ended() {
+    return hints().mapToLong(hints -> hints.getTotals().getEnded()).sum();
   }
 
   public long running() {
