@@ -1,14 +1,26 @@
 """A server that is resumed from a snapshot of its memory, with nobody left who saw more."""
 
 import signal
+from collections.abc import Callable
 
 from faults.case import FaultTest
 from faults.cluster import Cluster
 from faults.test_gone_back import snapshot
+from faults.test_lost_reruns import lease
+from faults.verdicts import KnownIssue
 
 
 class MemorySnapshotTest(FaultTest):
     def test_no_id_is_given_twice(self) -> None:
+        lost, later = self.in_both_histories(lambda it: it.submit({"command": ["true"]}))
+        self.assertNotEqual(later, lost, "two jobs have one ID")
+
+    @KnownIssue("ids-repeat-after-a-snapshot", "two leases have one epoch")
+    def test_no_epoch_is_given_twice(self) -> None:
+        lost, later = self.in_both_histories(lambda it: lease(it, 1)[0]["epoch"])
+        self.assertNotEqual(later, lost, "two leases have one epoch")
+
+    def in_both_histories(self, call: Callable[[Cluster], object]) -> tuple[object, object]:
         cluster = Cluster(self.host, "a", "--partitions", 1)
         memory = self.host.new_folder("memory")
         machine = {"RUNTIME_DIRECTORY": str(memory)}
@@ -17,11 +29,9 @@ class MemorySnapshotTest(FaultTest):
         cluster.stop("a", signal.SIGTERM)
         roll_back = snapshot(cluster, cluster.data("a"), memory)
         cluster.start("a", machine)
-        lost = cluster.submit({"command": ["echo", "lost"]})
+        lost = call(cluster)
 
         cluster.stop("a")
         roll_back()
         cluster.start("a", machine)
-
-        later = cluster.submit({"command": ["echo", "later"]})
-        self.assertNotEqual(later, lost, "two jobs have one ID")
+        return lost, call(cluster)

@@ -1,11 +1,13 @@
 # Putting the latest disks back does not end the wait
 
-log-3. Found by a model that tested replication. **Open.** Nothing is lost.
+log-3. Found by a model that tested replication. Nothing was lost.
 
 **How it shows.** All servers boot on old copies, and a note stops them. The operator puts the latest disks back, as the status says, with no reboot. They still wait. With a reboot at that step they serve.
 
-**Cause,** from reading. The second history raised each server's mark. `Shortfall` compares that with the first history's log by rank alone, so most voters seem to have forgotten entries.
+**Cause.** The second history raised each server's mark. `Shortfall` compared that with the first history's log by rank alone, so most voters seemed to have forgotten entries.
 
-**Left to try.** Keep in the mark that its history was shown to lack a position, and drop the mark for a disk that has it. Work that the second history acknowledged must still count as a loss. There was no time for it.
+**Fix.** While the cluster is known to have gone back, the boot's memory also names that history's last work (`Detours`). A disk that has this work drops the mark, and starts as after a reboot. If the old disks acknowledged work meanwhile, that is still a loss.
 
-**Test.** `GoneBackTest.theLatestDisksEndTheWaitWithNoReboot`, which is expected to fail.
+**Tests.** `GoneBackTest.theLatestDisksEndTheWaitWithNoReboot`, and the two after it.
+
+**Cost.** 192 bytes of the boot's memory for each partition.

@@ -6,10 +6,10 @@ inherited-4, open in part. Found by the model that designed the notes.
 
 **Cause.** A position is bounded by a frame of 1 KiB, and names a term and not an entry.
 
-**Fix.** The command asks for as many positions as name every partition, and keeps the newest for each. The rest is open.
+**Fix.** Workers, the Java client and the command get as many positions as name every partition. An HTTP reply has three, since proxies allow 4 KiB of headers. A leader whose clock is set forward ends its term, and a log remembers 4,096 terms.
 
-**What was set aside.** All positions for workers, as each of 40,000 shows its own every second. An entry's hash in the position: the leader would need the hash of an entry that it may have trimmed long ago, so it needs a stored chain of them, and a new format of the log.
+**Open.** A resumed leader whose clock is not set can still grow past a note. An entry's hash in the position would show that, but the leader would need a stored chain of hashes for entries that it trimmed long ago. And three positions name only 36 to 70 partitions.
 
-**Test.** `SignedPositionsTest`, in which `onePositionStillMissesSomeOfManyPartitions` is expected to fail. The simulator cannot resume a process from a snapshot, so nothing shows the second way.
+**Tests.** `SignedPositionsTest`, in which `threePositionsStillMissSomeOfManyPartitions` is expected to fail. `GoneBackTest.aLeaderWhoseClockIsSetForward…` and `aNoteShowsALossAfterHundredsOfTerms`.
 
-**Cost.** A server of over 30 partitions signs more for each command, within its 500 a second.
+**Cost.** A server of many partitions signs more for each caller, within its 500 a second.

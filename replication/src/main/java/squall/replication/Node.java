@@ -32,6 +32,7 @@ import squall.replication.log.SharedLog;
 import squall.replication.peers.Gossip;
 import squall.replication.peers.Roster;
 import squall.replication.recovery.RecoveryState;
+import squall.replication.recovery.ServiceWatch;
 import squall.replication.recovery.SyncWatermarks;
 import squall.replication.replica.NodeContext;
 import squall.replication.replica.Retention;
@@ -65,6 +66,7 @@ public final class Node implements Cluster {
   private final Network network;
   private final Gossip gossip;
   private final SyncWatermarks marks;
+  private final ServiceWatch service;
   private final NodeContext site;
   private final ReplicaGroups groups;
   private final Services services;
@@ -92,6 +94,7 @@ public final class Node implements Cluster {
     gossip = new Gossip(control, network, roster, new Self());
     // The control loop has run nothing yet, so its generator is free.
     marks = new SyncWatermarks(platform, storage, config.partitions() + 1, control.random());
+    service = new ServiceWatch(control, roster, storage);
     Loop reader = platform.newBackgroundLoop("snapshots");
     site =
         new NodeContext(
@@ -318,7 +321,8 @@ public final class Node implements Cluster {
     site.stopping.set(true);
     gossip.pulseSoon();
     long deadlineMs = control.nowMs() + timeoutMs;
-    control.execute(() -> awaitHandover(deadlineMs, () -> on.execute(done)));
+    control.execute(service::save);
+    control.execute(() -> awaitHandover(deadlineMs, () -> onceSaved(() -> on.execute(done))));
   }
 
   @Override
@@ -516,6 +520,7 @@ public final class Node implements Cluster {
           .setFit(site.fitToTakeOver(control.nowMs()))
           .setCaughtUp(caughtUp)
           .setMoved(marks.moved())
+          .setServedMs(service.servedMs())
           // An idle server has no write to fail.
           .setDiskFull(diskFull() || freeDiskBytes() < config.tuning().saveBytes())
           .setLogFailing(site.logFailing())

@@ -146,6 +146,14 @@ final class SimCluster {
     return cluster;
   }
 
+  /** The same founders in a world of their own, none of them started. */
+  SimCluster elsewhere() {
+    List<String> zones = founders.stream().map(Server::zone).toList();
+    SimCluster other = new SimCluster(2, zones, audits.size(), replicas, tuning);
+    other.commands = Integer.MAX_VALUE;
+    return other;
+  }
+
   /** A machine with an empty disk, which the cluster does not know yet. */
   Box newBox(String zone) {
     String name = String.valueOf((char) ('a' + boxes.size()));

@@ -23,6 +23,8 @@ import squall.replication.wire.TermStart;
  * synced and committed. It belongs to the replica's loop, and no call waits for a write.
  */
 public final class GroupLog {
+  private static final int SPELLS_IN_A_POSITION = 4;
+
   /** Synced entries that wait to be applied stay on the heap up to these limits. */
   private static final long CACHE_BYTES = 16 << 20;
 
@@ -179,7 +181,7 @@ public final class GroupLog {
     if (start == null || start.getTerm() != termAt(index)) {
       return Optional.empty();
     }
-    return Optional.of(
+    CommitPosition.Builder position =
         CommitPosition.newBuilder()
             .setGroup(group)
             .setEra(membershipAt(index).getEra())
@@ -188,7 +190,14 @@ public final class GroupLog {
             .setTermId(start.getId())
             .setOverruledMs(start.getOverruledMs())
             .setVotersIndex(votersIndexAt(index))
-            .build());
+            .setSpellMs(start.getSpellMs());
+    List<TermStart> spells = terms.spells(index, SPELLS_IN_A_POSITION);
+    for (int i = 1; i < spells.size(); i++) {
+      TermStart later = spells.get(i - 1);
+      position.addEarlierMs(later.getGapMs());
+      position.addEarlierMs(later.getSpellMs() - later.getGapMs() - spells.get(i).getSpellMs());
+    }
+    return Optional.of(position.build());
   }
 
   /** Whether a position is among the entries up to an index, or too old to tell. */

@@ -15,6 +15,9 @@ public final class TermHistory {
 
   private final List<TermStart> starts = new ArrayList<>();
 
+  /** The first known term of each spell. */
+  private final List<TermStart> spellStarts = new ArrayList<>();
+
   /** The terms that had begun by an entry, oldest first. */
   public List<TermStart> through(long index) {
     return starts.stream().filter(start -> start.getIndex() <= index).toList();
@@ -28,6 +31,17 @@ public final class TermHistory {
       }
     }
     return null;
+  }
+
+  /** A term of each of the latest spells of service that had begun by an entry, newest first. */
+  public List<TermStart> spells(long index, int most) {
+    List<TermStart> spells = new ArrayList<>();
+    for (int i = spellStarts.size() - 1; i >= 0 && spells.size() < most; i--) {
+      if (spellStarts.get(i).getIndex() <= index) {
+        spells.add(spellStarts.get(i));
+      }
+    }
+    return spells;
   }
 
   /**
@@ -55,21 +69,29 @@ public final class TermHistory {
 
   void reset(List<TermStart> saved) {
     starts.clear();
-    starts.addAll(saved);
+    spellStarts.clear();
+    saved.forEach(this::add);
   }
 
   void add(TermStart start) {
-    if (starts.isEmpty() || start.getIndex() > starts.getLast().getIndex()) {
-      starts.add(start);
-    }
-    if (starts.size() > KEPT) {
-      starts.removeFirst();
+    TermStart last = starts.isEmpty() ? TermStart.getDefaultInstance() : starts.getLast();
+    if (starts.isEmpty() || start.getIndex() > last.getIndex()) {
+      keep(start, starts);
+      if (start.getSpellMs() != last.getSpellMs()) {
+        keep(start, spellStarts);
+      }
     }
   }
 
   void dropFrom(long index) {
-    while (!starts.isEmpty() && starts.getLast().getIndex() >= index) {
-      starts.removeLast();
+    starts.removeIf(start -> start.getIndex() >= index);
+    spellStarts.removeIf(start -> start.getIndex() >= index);
+  }
+
+  private static void keep(TermStart start, List<TermStart> latest) {
+    latest.add(start);
+    if (latest.size() > KEPT) {
+      latest.removeFirst();
     }
   }
 }

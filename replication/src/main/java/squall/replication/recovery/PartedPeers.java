@@ -132,7 +132,7 @@ final class PartedPeers {
 
   private boolean holdsAllWork(String server) {
     CommitPosition confirmed = seat.reportOf(server).getHoldsWorkOfMap().get(seat.self);
-    return work().filter(own -> own.equals(confirmed)).isPresent();
+    return confirmed != null && work().equals(Optional.of(confirmed));
   }
 
   private boolean goesOn(String server) {

@@ -11,6 +11,7 @@ import squall.replication.Answer;
 import squall.replication.ReplicatedStateMachine;
 import squall.replication.consensus.Consensus;
 import squall.replication.log.GroupLog;
+import squall.replication.recovery.ClockWatch;
 import squall.replication.recovery.Continuities;
 import squall.replication.recovery.LossTerms;
 import squall.replication.recovery.TrustTerms;
@@ -44,6 +45,7 @@ final class Leader implements Applier.Audience {
   private boolean opening;
   private boolean due;
   private boolean closed;
+  private boolean clockJumped;
 
   /** {@code changed} follows up a step of consensus, and may close this leader. */
   Leader(
@@ -86,6 +88,11 @@ final class Leader implements Applier.Audience {
 
   boolean closed() {
     return closed;
+  }
+
+  /** Whether its term has ended for a reason that is none to wait for another leader. */
+  boolean standsAgain() {
+    return clockJumped;
   }
 
   Cut pause(long limitMs) {
@@ -242,6 +249,7 @@ final class Leader implements Applier.Audience {
     if (clock.hasJumped()) {
       // If this term has run before, what it adds now would pass for what it added then.
       LOG.warn("The clock has jumped, so {} elects a leader anew.", seat);
+      clockJumped = true;
       consensus.observeTerm(term + 1);
       changed.run();
       return;

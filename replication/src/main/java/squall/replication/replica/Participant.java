@@ -264,7 +264,9 @@ final class Participant implements Consensus.Owner {
     long wallMs = seat.loop.wallMs();
     // A declared loss skips more terms than a trust.
     boolean overruled = TrustTerms.skippedBetween(last.getTerm(), log.term());
-    return TermStart.newBuilder()
+    TermStart.Builder start = TermStart.newBuilder();
+    seat.recovery.stampSpell(last, start);
+    return start
         .setTerm(log.term())
         .setIndex(log.lastIndex() + 1)
         // A snapshot of the machine's memory holds the generator's state too.
@@ -386,6 +388,7 @@ final class Participant implements Consensus.Owner {
       leader = null;
       lastLeader = "";
       contactAtMs = nowMs();
+      skippedMs += ending.standsAgain() ? LEADER_TIMEOUT_MS + 1 : 0;
       follower.assumeKeepingUp(keepsUp(ending));
       owner.leadershipChanged();
       ending.close();

@@ -1,10 +1,12 @@
 package squall.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.replication.wire.CommitPosition;
 
@@ -50,6 +52,19 @@ class SignedPositionsTest {
 
     assertThat(all).allMatch(position -> position.length() < 1024);
     assertThat(required).isEqualTo(positions(1025));
+  }
+
+  /** An HTTP reply has no room for more. */
+  @Test
+  @Tag("known-issue")
+  void threePositionsStillMissSomeOfManyPartitions() {
+    SignedPositions server = server("secret", 257);
+
+    server.require(server.issue(3).orElseThrow());
+
+    assertThat(required).hasSizeGreaterThan(65);
+    assertThatThrownBy(() -> assertThat(required).as("those it shows").hasSize(257))
+        .hasMessageContaining("those it shows");
   }
 
   @Test

@@ -1,0 +1,60 @@
+"""A copy of a server's folder runs in a network of its own, and one user calls both."""
+
+import shutil
+import signal
+
+from driver.folders import server_command
+from driver.processes import SQUALL
+from driver.waiting import until
+
+from faults.case import FaultTest
+from faults.cluster import Cluster
+from faults.verdicts import KnownIssue
+
+
+class RehearsalTest(FaultTest):
+    def test_a_note_from_a_rehearsal_stops_no_cluster_that_served_meanwhile(self) -> None:
+        cluster = self.stopped_and_copied()
+        cluster.start("a")
+        cluster.await_health()
+
+        self.rehearse(cluster)
+
+        self.assert_serves(cluster)
+        cluster.stop("a", signal.SIGTERM)
+        cluster.start("a")
+        cluster.await_health()
+        self.assert_serves(cluster)
+
+    @KnownIssue("rehearsal-stops-the-cluster", "gone back in time")
+    def test_a_note_from_a_rehearsal_stops_no_cluster_that_was_down(self) -> None:
+        cluster = self.stopped_and_copied()
+
+        self.rehearse(cluster)
+
+        cluster.start("a")
+        cluster.await_health()
+        self.assert_serves(cluster)
+
+    def stopped_and_copied(self) -> Cluster:
+        cluster = self.cluster("a")
+        cluster.submitted("--", "true")
+        cluster.stop("a", signal.SIGTERM)
+        shutil.copytree(cluster.home / "a", cluster.home / "copy", symlinks=True)
+        return cluster
+
+    def rehearse(self, cluster: Cluster) -> None:
+        apart = ("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh")
+        machine = {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))}
+        server = server_command(cluster.home / "copy")
+        copy = self.host.spawn(*apart, *server, env=machine, name="copy")
+        until(lambda: "Leading" in copy.log, 60, "the copy runs")
+        there = ("nsenter", "--net", "--target", copy.pid, SQUALL)
+        self.host.run(*there, "list", env=cluster.env())
+        job = self.host.run(*there, "submit", "--", "true", env=cluster.env()).stdout.strip()
+        self.host.run(*there, "wait", job, "--timeout", "6s", env=cluster.env(), check=False)
+        copy.stop(signal.SIGTERM)
+
+    def assert_serves(self, cluster: Cluster) -> None:
+        listed = cluster.squall("list", check=False)
+        self.assertEqual(listed.returncode, 0, listed.stderr)
