@@ -1,11 +1,18 @@
 package squall.core;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import squall.core.proto.Act;
+import squall.api.Lease;
+import java.util.stream.IntStream;
+import java.util.function.IntSupplier;
+import java.util.Random;
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.TestPartition.spec;
 
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.Verb;
 import squall.core.model.JobId;
@@ -13,9 +20,7 @@ import squall.core.model.JobId;
 class AgeTest {
   private final TestPartition shard = new TestPartition();
 
-  /** See journal/bugs/released-job-loses-its-place.md. */
   @Test
-  @Tag("known-issue")
   void aJobThatIsReleasedStartsBeforeYoungerOnes() {
     JobId old = shard.submitOne(spec());
     JobId young = shard.submitOne(spec());
@@ -25,9 +30,74 @@ class AgeTest {
 
     shard.act(old, Verb.VERB_RELEASE);
 
-    List<JobId> order = shard.lease(2).stream().map(shard::id).toList();
-    assertThat(order).containsExactlyInAnyOrder(old, youngest);
-    assertThatThrownBy(() -> assertThat(order).as("by age").startsWith(old))
-        .hasMessageContaining("by age");
+    assertThat(leaseAll()).containsExactly(old, youngest);
+  }
+
+  @Test
+  void soDoesOneThatWaitedForAnother() {
+    JobId first = shard.submitOne(spec());
+    JobId dependant = shard.submitOne(spec().setAfter(first.toString()));
+    List<JobId> younger = submit(40, () -> 0);
+
+    shard.complete(shard.lease(), 0, "");
+    shard.advance(1_000);
+
+    assertThat(leaseAll()).startsWith(dependant).endsWith(younger.toArray(JobId[]::new));
+  }
+
+  @Test
+  void aRequeuedJobStillComesFirst() {
+    List<JobId> jobs = submit(3, () -> 0);
+    shard.act(jobs.get(0), Verb.VERB_HOLD);
+    Lease lease = shard.lease();
+    shard.act(jobs.get(0), Verb.VERB_RELEASE);
+
+    shard.release(lease);
+
+    assertThat(leaseAll()).containsExactly(jobs.get(1), jobs.get(0), jobs.get(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void jobsStartByAgeAfterAnyHoldsAndChangesOfPriority(int seed) {
+    Random random = new Random(seed);
+    List<JobId> jobs = submit(200, () -> random.nextInt(3));
+    for (int i = 0; i < 300; i++) {
+      Verb verb = random.nextBoolean() ? Verb.VERB_PRIORITIZE : Verb.VERB_HOLD;
+      shard.act(jobs.get(random.nextInt(jobs.size())).batch(), act(verb, random.nextInt(3)));
+    }
+    List<JobId> shuffled = new ArrayList<>(jobs);
+    Collections.shuffle(shuffled, random);
+    shuffled.forEach(job -> shard.act(job.batch(), act(Verb.VERB_RELEASE, 0)));
+
+    shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 1), 0);
+    shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 7), 0);
+
+    assertThat(leaseAll()).isEqualTo(jobs);
+  }
+
+  @Test
+  void noJobIsLostAmongMoreLinesThanALaneMerges() {
+    Random random = new Random(1);
+    List<JobId> jobs = submit(400, () -> random.nextInt(40));
+    jobs.forEach(job -> shard.act(job.batch(), act(Verb.VERB_PRIORITIZE, random.nextInt(40))));
+
+    shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 1), 0);
+
+    assertThat(leaseAll()).containsExactlyInAnyOrderElementsOf(jobs);
+  }
+
+  private static Act.Builder act(Verb verb, int priority) {
+    return Act.newBuilder().setVerb(verb).setPriority(priority);
+  }
+
+  private List<JobId> submit(int count, IntSupplier priority) {
+    return IntStream.range(0, count)
+        .mapToObj(_ -> shard.submitOne(spec().setPriority(priority.getAsInt())))
+        .toList();
+  }
+
+  private List<JobId> leaseAll() {
+    return shard.lease(1_000).stream().map(shard::id).toList();
   }
 }

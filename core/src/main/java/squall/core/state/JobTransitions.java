@@ -1,5 +1,6 @@
 package squall.core.state;
 
+import squall.core.state.Lane.Place;
 import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,7 +140,7 @@ public final class JobTransitions {
               ? rowGroups.split(batch, jobs)
               : Map.of(new Bucket.Kind(batch.spec().getPriority(), false, false, 0, 0), jobs);
       byKind.forEach(
-          (kind, alike) -> addToBucket(batch, kind.withAwaiting(awaiting), alike, false));
+          (kind, alike) -> addToBucket(batch, kind.withAwaiting(awaiting), alike, Place.BACK));
       batches.recount(batch);
     }
   }
@@ -150,7 +151,7 @@ public final class JobTransitions {
     countSubmitted(batch, 1);
     Bucket.Kind kind = new Bucket.Kind(batch.spec().getPriority(), false, false, 0, 0);
     kind = setupLanes.place(batch, job.index, kind, /* hasFailed= */ false);
-    addToBucket(batch, kind, RoaringBitmap.bitmapOf(job.index), false);
+    addToBucket(batch, kind, RoaringBitmap.bitmapOf(job.index), Place.BACK);
   }
 
   private void countSubmitted(Batch batch, int jobs) {
@@ -170,7 +171,7 @@ public final class JobTransitions {
       batch.blocked = false;
       batches.changed(batch);
       for (Bucket bucket : batch.buckets) {
-        joinLane(batch, bucket.kind(), bucket.jobs().getCardinality(), Lane.entry(batch), false);
+        joinLane(batch, bucket.kind(), bucket.jobs().getCardinality(), Lane.entry(batch), Place.BY_AGE);
         updateLength(batch, bucket);
       }
       queues.noteSetAside(batch, batch.hasSetAside());
@@ -356,7 +357,7 @@ public final class JobTransitions {
       Bucket.Kind kind = setupLanes.place(job.batch, job.index, job.bucketKind(), setupFailed);
       // At the head of its group's lane, it would bar each machine before the others had a turn.
       boolean atHead = !setupFailed || !kind.setupKey().equals(Shapes.setupGroup(kind.setupKey()));
-      addToBucket(job.batch, kind, RoaringBitmap.bitmapOf(job.index), atHead);
+      addToBucket(job.batch, kind, RoaringBitmap.bitmapOf(job.index), atHead ? Place.HEAD : Place.BACK);
     }
     if (job.review() != null) {
       timeReview(job);
@@ -426,7 +427,7 @@ public final class JobTransitions {
       if (!kind.equals(bucket.kind())) {
         RoaringBitmap moved = takeFromBucket(batch, bucket, chosen);
         changed += moved.getCardinality();
-        addToBucket(batch, kind, moved, false);
+        addToBucket(batch, kind, moved, Place.BY_AGE);
       }
     }
     // Only for such a job does its priority matter while it runs.
@@ -570,7 +571,7 @@ public final class JobTransitions {
       if (bucket.kind().placement() == null) {
         int jobs = bucket.jobs().getCardinality();
         joinLane(
-            batch, bucket.kind(), stops ? -jobs : jobs, stops ? null : Lane.entry(batch), true);
+            batch, bucket.kind(), stops ? -jobs : jobs, stops ? null : Lane.entry(batch), Place.HEAD);
         if (!stops) {
           updateLength(batch, bucket);
         }
@@ -582,7 +583,7 @@ public final class JobTransitions {
 
   private void updateRoom(Batch batch) {
     if (batch.cap() != 0) {
-      batch.buckets.forEach(bucket -> joinLane(batch, bucket.kind(), 0, null, false));
+      batch.buckets.forEach(bucket -> joinLane(batch, bucket.kind(), 0, null, Place.BACK));
     }
   }
 
@@ -604,13 +605,14 @@ public final class JobTransitions {
     }
   }
 
-  private void addToBucket(Batch batch, Bucket.Kind kind, RoaringBitmap jobs, boolean atHead) {
+  private void addToBucket(Batch batch, Bucket.Kind kind, RoaringBitmap jobs, Place place) {
     if (jobs.isEmpty()) {
       return;
     }
+    boolean atHead = place == Place.HEAD;
     Bucket bucket = batch.bucket(kind);
     joinLane(
-        batch, kind, jobs.getCardinality(), entryFor(batch, jobs, bucket == null, atHead), atHead);
+        batch, kind, jobs.getCardinality(), entryFor(batch, jobs, bucket == null, atHead), place);
     if (bucket == null) {
       bucket = new Bucket(kind, jobs);
       batch.addBucket(bucket);
@@ -632,7 +634,7 @@ public final class JobTransitions {
       if (bucket.jobs().isEmpty()) {
         batch.removeBucket(bucket);
       }
-      joinLane(batch, bucket.kind(), -taken.getCardinality(), null, false);
+      joinLane(batch, bucket.kind(), -taken.getCardinality(), null, Place.BACK);
       updateLength(batch, bucket);
       batches.changed(batch);
     }
@@ -654,7 +656,7 @@ public final class JobTransitions {
 
   /** Counts jobs into their lane, or out of it. */
   private void joinLane(
-      Batch batch, Bucket.Kind kind, int jobs, @Nullable LaneEntry entry, boolean atHead) {
+      Batch batch, Bucket.Kind kind, int jobs, @Nullable LaneEntry entry, Place place) {
     if (!batch.isStartable(kind)) {
       queues.noteSetAside(batch, jobs > 0 || batch.hasSetAside());
       return;
@@ -663,7 +665,7 @@ public final class JobTransitions {
     lane.waiting += jobs;
     lane.room = batch.cap() == 0 ? Integer.MAX_VALUE : Math.max(0, batch.cap() - batch.running);
     if (entry != null) {
-      lane.add(entry, atHead);
+      lane.add(entry, place);
     }
     queues.dropIfEmpty(lane);
   }

@@ -1,27 +1,34 @@
 package squall.core.state;
 
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import squall.core.model.Codecs;
 import squall.core.model.Store;
-import squall.core.proto.LaneBlock;
 import squall.core.proto.LaneEntry;
 import squall.core.proto.LaneHint;
 import squall.core.proto.LaneKey;
-import squall.core.proto.LaneStretch;
 import squall.core.proto.Shape;
 import squall.core.proto.StoredLane;
+import squall.core.proto.StoredLineByAge;
 
 /**
- * A line of batches whose startable jobs are alike. Its two ends are in memory and the rest in the
- * store, in blocks under consecutive numbers, so it is never scanned. An entry whose jobs have gone
- * elsewhere stays until it reaches the head, and is dropped there. Single jobs join with an entry
- * each, so that those of several batches keep their order.
+ * The batches whose startable jobs are alike. Requeued jobs come first, and then the oldest. Nearly
+ * all entries arrive in that order, and form its main line. Those that come late, as after a hold,
+ * wait in lines beside it. An entry whose jobs have gone elsewhere stays until it comes first, and
+ * is dropped then. Single jobs join with an entry each, so that those of several batches keep their
+ * order.
  */
 public final class Lane {
-  private static final int ENTRIES_IN_BLOCK = 16;
-  private static final int DELETED_ONE_BY_ONE = 64;
+  /** Of each kind of side line, so many are compared for the oldest entry. The rest wait behind. */
+  private static final int SIDE_LINES = 16;
+
+  /** Where an entry joins. */
+  enum Place {
+    HEAD,
+    BY_AGE,
+    BACK
+  }
 
   final long id;
   public final LaneKey key;
@@ -43,45 +50,48 @@ public final class Lane {
   private final long madeAt;
 
   private final Store store;
-  private final ArrayDeque<LaneEntry> near;
+  private final ApplyContext now;
+  private LineByArrival main;
 
-  /** Stored blocks that come before its own: what it has taken over from other lanes. */
-  private final ArrayDeque<LaneStretch> stretches;
+  /** How many of the main line's entries have joined at its head. */
+  private int atHead;
 
-  private long farFirst;
-  private long farEnd;
-  private final LaneBlock.Builder last;
+  /** No entry of the main line is younger. Null if that is not known. */
+  private @Nullable LaneEntry youngest;
 
-  Lane(Store store, StoredLane stored, long madeAt) {
-    this.madeAt = madeAt;
+  // The side lines, of which none is empty. Those by arrival were the main lines of other lanes.
+  private final List<LineByArrival> taken = new ArrayList<>(0);
+  private final List<LineByAge> late = new ArrayList<>(0);
+
+  Lane(Store store, ApplyContext now, StoredLane stored) {
     this.store = store;
+    this.now = now;
+    madeAt = now.index;
     id = stored.getId();
     key = stored.getKey();
     waiting = stored.getWaiting();
     room = stored.getRoom();
     length = stored.getLength();
     sliceTakers = stored.getSliceTakers();
-    near = new ArrayDeque<>(stored.getNearList());
-    stretches = new ArrayDeque<>(stored.getStretchesList());
-    farFirst = stored.getFarFirst();
-    farEnd = stored.getFarEnd();
-    last = stored.getLast().toBuilder();
+    main = new LineByArrival(store, stored);
+    atHead = stored.getAtHead();
+    youngest = stored.hasYoungest() ? stored.getYoungest() : null;
+    stored.getTakenList().forEach(line -> taken.add(new LineByArrival(store, line)));
+    stored.getLateList().forEach(line -> late.add(new LineByAge(store, line)));
   }
 
   StoredLane encode() {
-    return StoredLane.newBuilder()
-        .setId(id)
-        .setKey(key)
-        .setWaiting(waiting)
-        .setRoom(room)
-        .setLength(length)
-        .setSliceTakers(sliceTakers)
-        .addAllNear(near)
-        .addAllStretches(stretches)
-        .setFarFirst(farFirst)
-        .setFarEnd(farEnd)
-        .setLast(last)
-        .build();
+    StoredLane.Builder stored =
+        main.encode()
+            .setKey(key)
+            .setWaiting(waiting)
+            .setRoom(room)
+            .setLength(length)
+            .setSliceTakers(sliceTakers)
+            .setAtHead(atHead);
+    taken.forEach(line -> stored.addTaken(line.encode()));
+    late.forEach(line -> stored.addLate(line.encode()));
+    return (youngest == null ? stored : stored.setYoungest(youngest)).build();
   }
 
   public Bucket.Kind bucketKind(Batch batch) {
@@ -100,23 +110,44 @@ public final class Lane {
         .withStoredCheckpoint(shape.getStoredCheckpoint());
   }
 
-  void add(LaneEntry entry, boolean atHead) {
-    if (atHead) {
-      near.addFirst(entry);
+  void add(LaneEntry entry, Place place) {
+    boolean byAge = now.format >= 10;
+    boolean isYoungest =
+        main.first() == null || (youngest != null && LineByAge.ORDER.compare(entry, youngest) >= 0);
+    if (place == Place.HEAD) {
+      main.addFirst(entry);
+      atHead += byAge ? 1 : 0;
+    } else if (place == Place.BY_AGE && byAge && !isYoungest) {
+      ownLateLine().add(entry);
     } else {
-      addLast(entry);
+      main.addLast(entry);
     }
+    youngest = byAge && isYoungest ? entry : youngest;
   }
 
-  /** Moves all of another lane's jobs to the back of this one, without reading its tail. */
-  void takeOver(Lane other) {
-    other.near.forEach(this::addLast);
-    other.closeStretch();
-    if (!other.stretches.isEmpty()) {
-      closeStretch();
-      stretches.addAll(other.stretches);
-      other.stretches.clear();
+  private LineByAge ownLateLine() {
+    if (late.isEmpty() || late.getFirst().id != id) {
+      late.addFirst(new LineByAge(store, StoredLineByAge.newBuilder().setLane(id).build()));
     }
+    return late.getFirst();
+  }
+
+  /** Takes all of another lane's jobs, without reading them. That lane is then to be dropped. */
+  void takeOver(Lane other) {
+    other.taken.addFirst(other.main);
+    for (LineByArrival line : other.taken) {
+      if (now.format < 10) {
+        main.append(line);
+      } else if (taken.size() == SIDE_LINES) {
+        taken.getLast().append(line);
+      } else if (line.first() != null) {
+        taken.add(line);
+      }
+    }
+    late.addAll(other.late);
+    other.main = new LineByArrival(store, StoredLane.getDefaultInstance());
+    other.taken.clear();
+    other.late.clear();
     waiting += other.waiting;
     room = other.room;
     length = Math.max(length, other.length);
@@ -125,7 +156,7 @@ public final class Lane {
 
   /** A lane with jobs waiting always has one. */
   public long firstBatch() {
-    return near.getFirst().getBatch();
+    return first().getBatch();
   }
 
   /** The bucket of the first entry's batch, unless it has none of that entry's jobs left. */
@@ -135,26 +166,53 @@ public final class Lane {
   }
 
   boolean firstStandsForAny(Bucket bucket) {
-    int before = near.getFirst().getBefore();
+    int before = first().getBefore();
     return !bucket.jobs().isEmpty() && (before == 0 || bucket.jobs().first() < before);
   }
 
   public void removeFirst() {
-    near.removeFirst();
-    if (near.isEmpty()) {
-      refill();
+    EntryLine line = firstLine();
+    line.removeFirst();
+    if (line.equals(main)) {
+      atHead = Math.max(0, atHead - 1);
+    } else if (line.first() == null) {
+      taken.removeIf(line::equals);
+      late.removeIf(line::equals);
     }
+  }
+
+  private LaneEntry first() {
+    return Objects.requireNonNull(firstLine().first());
+  }
+
+  private EntryLine firstLine() {
+    return atHead > 0 ? main : oldest(oldest(main, taken), late);
+  }
+
+  private static EntryLine oldest(EntryLine one, List<? extends EntryLine> others) {
+    EntryLine oldest = one;
+    for (int i = 0; i < Math.min(others.size(), SIDE_LINES); i++) {
+      LaneEntry first = oldest.first();
+      if (first == null
+          || LineByAge.ORDER.compare(Objects.requireNonNull(others.get(i).first()), first) < 0) {
+        oldest = others.get(i);
+      }
+    }
+    return oldest;
   }
 
   /** Drops the entries that are left, once no jobs are. */
   void discard() {
-    closeStretch();
-    stretches.forEach(stretch -> delete(stretch.getLane(), stretch.getFirst(), stretch.getEnd()));
+    main.discard();
+    taken.forEach(EntryLine::discard);
+    late.forEach(EntryLine::discard);
+    taken.clear();
+    late.clear();
   }
 
   /** For a server that has the hints of that version, or with 0 none. */
   LaneHint hint(long since) {
-    LaneEntry first = near.peekFirst();
+    LaneEntry first = firstLine().first();
     LaneHint.Builder hint = LaneHint.newBuilder();
     if (room != Integer.MAX_VALUE) {
       hint.setSweepRoom(room);
@@ -169,76 +227,6 @@ public final class Lane {
         .setStartable(Math.min(waiting, room))
         .setOldestMs(first == null ? 0 : first.getSubmittedMs())
         .build();
-  }
-
-  private void addLast(LaneEntry entry) {
-    while (entry.getBefore() != 0 && last.getBeforeCount() <= last.getBatchesCount()) {
-      last.addBefore(last.getBeforeCount() == last.getBatchesCount() ? entry.getBefore() : 0);
-    }
-    last.addBatches(entry.getBatch()).addSubmittedMs(entry.getSubmittedMs());
-    if (near.isEmpty()) {
-      refill();
-    } else if (last.getBatchesCount() == ENTRIES_IN_BLOCK) {
-      storeLast();
-    }
-  }
-
-  private void storeLast() {
-    store.put(TableKeys.laneBlock(id, farEnd++), takeLast().toByteArray());
-  }
-
-  private void refill() {
-    LaneBlock block = takeNext();
-    for (int i = 0; i < block.getBatchesCount(); i++) {
-      // A stored LaneEntry leaves out a time of 0.
-      long submittedMs = i < block.getSubmittedMsCount() ? block.getSubmittedMs(i) : 0;
-      int before = i < block.getBeforeCount() ? block.getBefore(i) : 0;
-      near.add(entry(block.getBatches(i), submittedMs, before));
-    }
-  }
-
-  private LaneBlock takeNext() {
-    if (stretches.isEmpty()) {
-      return farFirst < farEnd ? takeStored(TableKeys.laneBlock(id, farFirst++)) : takeLast();
-    }
-    LaneStretch stretch = stretches.removeFirst();
-    if (stretch.getFirst() + 1 < stretch.getEnd()) {
-      stretches.addFirst(stretch.toBuilder().setFirst(stretch.getFirst() + 1).build());
-    }
-    return takeStored(TableKeys.laneBlock(stretch.getLane(), stretch.getFirst()));
-  }
-
-  private LaneBlock takeStored(byte[] key) {
-    LaneBlock block = Codecs.parse(LaneBlock.parser(), Objects.requireNonNull(store.get(key)));
-    store.delete(key);
-    return block;
-  }
-
-  private LaneBlock takeLast() {
-    LaneBlock block = last.build();
-    last.clear();
-    return block;
-  }
-
-  /** Turns its own entries behind the head, if any, into the last stretch. */
-  private void closeStretch() {
-    if (last.getBatchesCount() > 0) {
-      storeLast();
-    }
-    if (farFirst < farEnd) {
-      stretches.add(LaneStretch.newBuilder().setLane(id).setFirst(farFirst).setEnd(farEnd).build());
-      farFirst = farEnd;
-    }
-  }
-
-  private void delete(long lane, long first, long end) {
-    if (end - first > DELETED_ONE_BY_ONE) {
-      store.deleteRange(TableKeys.laneBlock(lane, first), TableKeys.laneBlock(lane, end));
-    } else {
-      for (long position = first; position < end; position++) {
-        store.delete(TableKeys.laneBlock(lane, position));
-      }
-    }
   }
 
   /** It stands for all of a batch's jobs. */

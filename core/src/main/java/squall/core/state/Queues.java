@@ -282,7 +282,7 @@ public final class Queues {
   }
 
   private Lane add(StoredLane stored) {
-    Lane lane = new Lane(store, stored, now.index);
+    Lane lane = new Lane(store, now, stored);
     lanes.put(lane.id, lane);
     lanesByKey.put(lane.key, lane);
     lanesByQueue.computeIfAbsent(lane.key.getQueue(), _ -> new SmallSet<>()).add(lane);

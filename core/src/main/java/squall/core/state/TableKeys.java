@@ -1,5 +1,6 @@
 package squall.core.state;
 
+import squall.core.proto.LaneEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -227,6 +228,19 @@ final class TableKeys {
 
   static byte[] laneBlock(long lane, long position) {
     return table('L', 16).putLong(lane).putLong(position).array();
+  }
+
+  static byte[] entriesByAge(long lane) {
+    return numbered('j', lane);
+  }
+
+  static byte[] entryByAge(long lane, LaneEntry entry) {
+    return table('j', 28)
+        .putLong(lane)
+        .putLong(entry.getSubmittedMs())
+        .putLong(entry.getBatch())
+        .putInt(entry.getBefore())
+        .array();
   }
 
   /** A block of the journal, named by the position after its last job. */
