@@ -9,7 +9,6 @@ from driver.processes import PROJECT, Process
 from driver.waiting import until
 
 from faults.images import PROGRAMS, Registry, build
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 NOBODY = ("setpriv", "--reuid", 65534, "--regid", 65534, "--clear-groups")
@@ -146,7 +145,6 @@ class ImagesTest(WorkerTest):
         self.worker()
         self.one.squall("wait", sweep)
 
-    @KnownIssue("failed-setup-holds-other-rows", "the sound row runs")
     def test_a_setup_that_fails_in_one_rows_image_holds_no_other_row(self) -> None:
         self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
         self.archive("good")

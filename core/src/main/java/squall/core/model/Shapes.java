@@ -42,6 +42,23 @@ public final class Shapes {
     return setupKey.substring(0, Math.min(2, setupKey.length()));
   }
 
+  /** What tells a sweep's images apart once a row is filled in. Empty if it has only one. */
+  public static String imageTemplate(JobSpec spec) {
+    String image = spec.getImage();
+    String template =
+        spec.getInputsList().stream()
+            .filter(input -> ImageName.isArchive(image, input.getName()))
+            .map(input -> image + "\0" + input.getJob() + "/" + input.getPath())
+            .findFirst()
+            .orElse("");
+    return template.contains("{") ? template : "";
+  }
+
+  /** For the rows of a sweep whose {@link #imageTemplate} gives this. */
+  public static String setupKey(String ofSweep, String image) {
+    return Hashing.sha256().hashString(ofSweep + image, UTF_8).toString().substring(0, 32);
+  }
+
   /** Jobs share one run of a setup script only if it would see the same inputs for each. */
   public static String setupKey(JobSpec spec) {
     if (!hasSetup(spec)) {

@@ -121,7 +121,7 @@ public final class JobViews {
       own.setSecondRun(true);
     }
     if (batch.holdsSingles()) {
-      own.setSetupKey(state.setupKey(batch, job.index));
+      own.setSetupKey(state.setupKey(job));
       ByteString spec = singleSpec(batch, job.index, job.priority(), /* withCommand= */ false);
       return Codecs.withField(own.build(), Lease.SPEC_FIELD_NUMBER, spec);
     }
@@ -169,7 +169,7 @@ public final class JobViews {
       Lease.Builder lease =
           Lease.newBuilder()
               .setSpec(settings(batch, job.index, job.priority(), params))
-              .setSetupKey(batch.settings().shape().getSetupKey());
+              .setSetupKey(state.setupKey(job));
       shared = new SharedPart(batch.id, job.priority(), lease.build().toByteString());
       recent[place] = shared;
     }
@@ -203,7 +203,8 @@ public final class JobViews {
         && part.priority == priority
         && batch.spec().getTimeoutColumn().isEmpty()
         && batch.spec().getPerJobEnvCount() == 0
-        && !batch.hasRowSettings();
+        && !batch.hasRowSettings()
+        && !batch.hasRowImages();
   }
 
   /** The batch must have that job. */

@@ -1,5 +1,6 @@
 package squall.core.state;
 
+import squall.core.model.Shapes;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
@@ -66,6 +67,7 @@ public final class Batch {
       long sliceMs,
       boolean rerun,
       boolean rowSettings,
+      boolean rowImages,
       String poolKey) {}
 
   public final long id;
@@ -166,6 +168,7 @@ public final class Batch {
                 spec.getSliceMs(),
                 header.getSweep().getRerunOf() != 0,
                 RowSetting.anyIn(header.getSweep().getOptions()),
+                header.hasSweep() && !Shapes.imageTemplate(spec).isEmpty(),
                 spec.getPool().isEmpty() ? "" : PoolKeys.of(spec.getPool())));
     holdsHeader = progress.hasHeader();
     total = progress.getTotal();
@@ -343,6 +346,11 @@ public final class Batch {
    */
   public boolean hasRowSettings() {
     return traits.rowSettings;
+  }
+
+  /** Its rows may each have another image. */
+  public boolean hasRowImages() {
+    return traits.rowImages;
   }
 
   /** Empty unless its jobs take permits from one of the cluster's pools. */

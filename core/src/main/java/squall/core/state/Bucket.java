@@ -16,7 +16,7 @@ public final class Bucket {
    * @param awaiting each waits for the job with its index in another sweep
    * @param placement only for jobs with a provisional failure
    * @param storedCheckpoint each has its checkpoint in the cluster's store
-   * @param setupKey only for single jobs with a setup: see {@link SetupLanes}
+   * @param setupKey only for jobs that have their own setups: see {@link SetupLanes}
    */
   public record Kind(
       int priority,
@@ -37,6 +37,7 @@ public final class Bucket {
             .thenComparing(Kind::suspect)
             .thenComparing(Kind::awaiting)
             .thenComparing(Kind::storedCheckpoint)
+            .thenComparing(Kind::setupKey)
             .thenComparing(kind -> kind.placement != null)
             .thenComparing(Kind::placementBytes, ByteString.unsignedLexicographicalComparator());
 

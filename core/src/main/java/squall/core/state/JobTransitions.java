@@ -16,7 +16,6 @@ import squall.api.Durations;
 import squall.api.Outcome;
 import squall.api.RunTime;
 import squall.core.model.FlatCheckpoints;
-import squall.core.model.Shapes;
 import squall.core.proto.Ended;
 import squall.core.proto.LaneEntry;
 import squall.core.proto.OpenFailure;
@@ -70,6 +69,7 @@ public final class JobTransitions {
       ApplyContext now,
       Batches batches,
       SingleJobs singles,
+      SetupLanes setupLanes,
       Queues queues,
       Timers timers,
       Records records,
@@ -91,7 +91,7 @@ public final class JobTransitions {
     clock = new AttemptClock(now);
     this.batches = batches;
     this.singles = singles;
-    setupLanes = new SetupLanes(singles, queues);
+    this.setupLanes = setupLanes;
     this.queues = queues;
     this.timers = timers;
     this.records = records;
@@ -150,7 +150,7 @@ public final class JobTransitions {
     batches.grow(batch);
     countSubmitted(batch, 1);
     Bucket.Kind kind = new Bucket.Kind(batch.spec().getPriority(), false, false, 0, 0);
-    kind = setupLanes.place(batch, job.index, kind, /* hasFailed= */ false);
+    kind = setupLanes.untried(batch, job.index, kind);
     addToBucket(batch, kind, RoaringBitmap.bitmapOf(job.index), Place.BACK);
   }
 
@@ -353,21 +353,12 @@ public final class JobTransitions {
       job.setPhase(Phase.PHASE_BACKING_OFF);
       timed++;
     } else {
-      boolean setupFailed = job.batch.holdsSingles() && hasFailedSetup(job);
-      Bucket.Kind kind = setupLanes.place(job.batch, job.index, job.bucketKind(), setupFailed);
-      // At the head of its group's lane, it would bar each machine before the others had a turn.
-      boolean atHead = !setupFailed || !kind.setupKey().equals(Shapes.setupGroup(kind.setupKey()));
-      addToBucket(job.batch, kind, RoaringBitmap.bitmapOf(job.index), atHead ? Place.HEAD : Place.BACK);
+      SetupLanes.Return to = setupLanes.after(job);
+      addToBucket(job.batch, to.kind(), RoaringBitmap.bitmapOf(job.index), to.place());
     }
     if (job.review() != null) {
       timeReview(job);
     }
-  }
-
-  private boolean hasFailedSetup(Started job) {
-    return Shapes.hasSetup(job.batch.spec())
-        && attempts.of(job).stream()
-            .anyMatch(it -> it.getOutcome() == Outcome.OUTCOME_SETUP_FAILED);
   }
 
   /** Records a running job's one result. A success with an exit code is a skip. */
@@ -609,10 +600,9 @@ public final class JobTransitions {
     if (jobs.isEmpty()) {
       return;
     }
-    boolean atHead = place == Place.HEAD;
     Bucket bucket = batch.bucket(kind);
     joinLane(
-        batch, kind, jobs.getCardinality(), entryFor(batch, jobs, bucket == null, atHead), place);
+        batch, kind, jobs.getCardinality(), entryFor(batch, jobs, bucket == null, place), place);
     if (bucket == null) {
       bucket = new Bucket(kind, jobs);
       batch.addBucket(bucket);
@@ -621,7 +611,7 @@ public final class JobTransitions {
     } else {
       bucket.jobs().add(jobs.first());
     }
-    StartOrder.joined(batch, bucket, jobs, atHead);
+    StartOrder.joined(batch, bucket, jobs, place == Place.HEAD);
     updateLength(batch, bucket);
     batches.changed(batch);
   }
@@ -643,15 +633,20 @@ public final class JobTransitions {
 
   /** Null for jobs that join a bucket whose entry stands for them too. */
   private @Nullable LaneEntry entryFor(
-      Batch batch, RoaringBitmap jobs, boolean inNewBucket, boolean atHead) {
-    if (batch.holdsSingles()) {
-      // At the head it may seem older than it is. Reading each one would triple a mass expiry's
-      // cost.
-      long submittedMs =
-          atHead ? batch.header().getSubmittedMs() : singles.get(batch, jobs.first()).submittedMs();
-      return Lane.entry(batch.id, submittedMs, jobs.last() + 1);
+      Batch batch, RoaringBitmap jobs, boolean inNewBucket, Place place) {
+    if (!batch.holdsSingles() && !inNewBucket) {
+      return null;
     }
-    return inNewBucket ? Lane.entry(batch) : null;
+    int before = batch.holdsSingles() ? jobs.last() + 1 : 0;
+    if (place == Place.AS_NEW) {
+      return Lane.entry(batch.id, now.wallMs, before);
+    }
+    // At the head it may seem older than it is. Reading each would triple a mass expiry's cost.
+    long submittedMs =
+        batch.holdsSingles() && place != Place.HEAD
+            ? singles.get(batch, jobs.first()).submittedMs()
+            : batch.header().getSubmittedMs();
+    return Lane.entry(batch.id, submittedMs, before);
   }
 
   /** Counts jobs into their lane, or out of it. */

@@ -27,7 +27,9 @@ public final class Lane {
   enum Place {
     HEAD,
     BY_AGE,
-    BACK
+    BACK,
+    /** At the back, and as if it had just been submitted. */
+    AS_NEW
   }
 
   final long id;
@@ -104,9 +106,13 @@ public final class Lane {
                 shape.getSuspect(),
                 shape.getSlots(),
                 shape.getMemoryMib())
-            : new Bucket.Kind(key.getPriority(), false, shape.getSuspect(), 0, 0)
-                .withSetupKey(batch.holdsSingles() ? shape.getSetupKey() : "");
-    return kind.withPlacement(shape.hasPlacement() ? shape.getPlacement() : null)
+            : new Bucket.Kind(key.getPriority(), false, shape.getSuspect(), 0, 0);
+    boolean ownSetup =
+        batch.holdsSingles()
+            || (batch.hasRowImages()
+                && !shape.getSetupKey().equals(batch.settings().shape().getSetupKey()));
+    return kind.withSetupKey(ownSetup ? shape.getSetupKey() : "")
+        .withPlacement(shape.hasPlacement() ? shape.getPlacement() : null)
         .withStoredCheckpoint(shape.getStoredCheckpoint());
   }
 

@@ -213,12 +213,12 @@ public final class PartitionView {
     return state.singles.get(batch, index);
   }
 
-  /** Likewise. */
-  public String setupKey(Batch batch, int index) {
-    return state.singles.setupKey(batch, index);
+  /** For its lease. */
+  public String setupKey(Started job) {
+    return state.setupLanes.keyInLease(job);
   }
 
-  /** Likewise, in order. */
+  /** The records of single jobs, in order. */
   public List<SingleJob> singles(Batch batch, RoaringBitmap indexes) {
     return state.singles.getAll(batch, indexes);
   }

@@ -54,6 +54,7 @@ public final class State {
   public final Prerequisites prerequisites;
   public final Dependants dependants;
   public final WebhookEvents webhookEvents;
+  final SetupLanes setupLanes;
   public final FailureLimits failureLimits;
   public final Policies policies;
   public final Repairs repairs;
@@ -114,11 +115,14 @@ public final class State {
     lengths = new LengthIndex(store);
     RowGroupIndex rowGroups = new RowGroupIndex(store);
     objects = new ObjectRecords(store, now);
+    rows = new Rows(store, now, singles, lengths, rowGroups);
+    setupLanes = new SetupLanes(now, singles, rows, queues, attempts);
     ledger =
         new JobTransitions(
             now,
             batches,
             singles,
+            setupLanes,
             queues,
             timers,
             records,
@@ -147,7 +151,6 @@ public final class State {
             image.getDueList());
     failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
     wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
-    rows = new Rows(store, now, singles, lengths, rowGroups);
     files = new StoredFiles(store);
     keys = new OrderKeys(store, now, batches);
     deletedKeys = new KeysOfDeletedJobs(store, keys);

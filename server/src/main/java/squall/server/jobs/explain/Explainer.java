@@ -1,5 +1,6 @@
 package squall.server.jobs.explain;
 
+import squall.api.Limits;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
@@ -103,6 +104,14 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
         .build();
   }
 
+  /** Its lane says which failed setups keep it from a machine, unless that is the lane of any. */
+  private static Shape shape(Job job, Place place) {
+    String key = place.getLane().getShape().getSetupKey();
+    return key.isEmpty() || key.equals(Limits.ANY_SETUP)
+        ? shape(job)
+        : shape(job).toBuilder().setSetupKey(key).build();
+  }
+
   private static ExplainReply running(Job job, String storeProblem) {
     if (!storeProblem.isEmpty()) {
       return because(
@@ -134,7 +143,7 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
                     new Waiting(
                         job.getId(),
                         job.getSpec(),
-                        List.of(shape(job)),
+                        List.of(shape(job, place)),
                         held,
                         place.getBlocked(),
                         place.getAwaiting() ? 1 : 0,

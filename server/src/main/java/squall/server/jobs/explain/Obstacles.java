@@ -115,8 +115,9 @@ public record Obstacles(FrontParts parts, Machines machines) {
             .toList();
     if (waiting.isEmpty() || !RowSetting.anyIn(sweep.header().getSweep().getOptions())) {
       boolean stored = !waiting.isEmpty() && waiting.stream().allMatch(Shape::getStoredCheckpoint);
-      return List.of(
-          Shapes.of(sweep.header().getSpec()).toBuilder().setStoredCheckpoint(stored).build());
+      Shape.Builder shape = Shapes.of(sweep.header().getSpec()).toBuilder();
+      waiting.stream().findFirst().ifPresent(lane -> shape.setSetupKey(lane.getSetupKey()));
+      return List.of(shape.setStoredCheckpoint(stored).build());
     }
     return Stream.of(
             Collections.max(waiting, comparingInt(Shape::getSlots)),
@@ -259,9 +260,9 @@ public record Obstacles(FrontParts parts, Machines machines) {
   private static Obstacle noFit(FitReply fit, Waiting jobs) {
     boolean forAll =
         jobs.shapes.stream()
-            .map(it -> it.toBuilder().clearStoredCheckpoint().build())
+            .map(it -> it.toBuilder().clearStoredCheckpoint().clearSetupKey().build())
             .toList()
-            .equals(List.of(Shapes.of(jobs.spec)));
+            .equals(List.of(Shapes.of(jobs.spec).toBuilder().clearSetupKey().build()));
     return fit.getMachines() == 0
         ? new Obstacle(
             "no_fit", "No worker is connected. `squall worker` starts one.", !jobs.othersRun)
