@@ -10,4 +10,4 @@ Found by the models that searched 0.2.0 for bugs.
 
 **Tests.** `ReportingTest.manyFailedSetups…`, `DispatchTest.aMachineThatTakesNoSetups…`.
 
-**Cost.** A status of up to about 30 KB more. Behind more than 1,000 failing setups, a job with a sound one still waits until those are cancelled.
+**Cost.** A status of up to about 30 KB more. [A sound setup behind more than 1,000](sound-setup-behind-failing-ones.md) was mended later.

@@ -1,11 +1,13 @@
-# `--preempt` does nothing at a team's limit
+# `--preempt` did nothing at a team's limit
 
-rules-3. Found by a model that tested the core's rules. **Open.**
+rules-3. Found by a model that tested the core's rules.
 
-**How it shows.** A team's own jobs of lower priority hold its whole `--max-slots`. Its urgent job waits until one of them ends. With no limit it starts in 0.6 s.
+**How it showed.** A team's own jobs of lower priority held its whole `--max-slots`. Its urgent job waited until one of them ended. With no limit it started in 0.6 s.
 
-**Cause,** from reading. `Preemptions` takes only lines that have permits, and a victim is chosen only after a grant.
+**Cause.** `Preemptions` takes only lines that have permits, and a victim was chosen only after a grant. A grant beyond the limit would break the limit's own promise.
 
-**Left to try.** Have a victim that holds such permits save first, and keep them for the urgent lane. A grant beyond the limit would break the limit's own promise. There was no time for it.
+**Fix.** Workers list their possible victims by queue. The servers rank the team's alike, and each tells its own workers to free its part (`TeamPreemptions`). Meanwhile those machines keep the room, and the team starts nothing less urgent, or a victim would take its own permit back. Nobody goes for a job that would still lack a machine or permits.
 
-**Test.** `PreemptionTest.aJobMakesWayThoughItsTeamIsAtItsLimit`, which is expected to fail.
+**Tests.** `PreemptionTest.aJobMakesWayThoughItsTeamIsAtItsLimit`, and the three after it.
+
+**Cost.** Two new fields of the workers' stream. If the victim's machine cannot run the urgent job and those that can are full, a second victim saves after the first. A queue's cap and a pool still cause no preemption.

@@ -1,12 +1,15 @@
-# A job that is released or freed starts behind younger ones (history-3)
+# A job that was released or freed started behind younger ones (history-3)
 
-Found by a model that checked records of requests against the promises. **It is open.**
+Found by a model that checked records of requests against the promises.
 
-**How it shows.** In one partition, queue and priority, an old sweep that was held, waited with `--after`, or had its priority changed starts after all that were submitted meanwhile.
+**How it showed.** In one partition, queue and priority, an old sweep that was held, waited with `--after`, or had its priority changed started after all that were submitted meanwhile.
 
-**Cause.** A lane is a line whose middle lies in the store, in consecutive blocks that are never scanned. A job can join only at an end, and goes to the back.
+**Cause.** A lane was one line whose middle lies in the store, in consecutive blocks that are never scanned. A job could join only at an end, and went to the back.
 
-**What was weighed.** The head is right only for the oldest job, and reverses several that are released in turn. A sorted list in memory beside the line is exact only up to a bound, and a million dependants may be freed at once.
-The fix is a second, stored line ordered by age, which a grant merges with the first and a whole queue's new priority carries along. That changes the path of every grant, and was not built.
+**Fix.** An entry that is older than the line's youngest goes to a second line, whose keys in the store are sorted by age. A grant takes requeued jobs, and then the oldest head. A queue's new priority keeps its other lanes as more such lines, so it still takes one step. All this holds from entry format 10.
 
-**Test.** `AgeTest`, which is expected to fail.
+**What was weighed.** The head is right only for the oldest job. A sorted list in memory is exact only up to a bound, and a million dependants may be freed at once.
+
+**Tests.** `AgeTest`. `WholeQueuesTest` had asserted that a queue which gets one priority keeps the order of its old ones, against the manual's order; it now asserts age.
+
+**Cost.** A late entry takes a write, a delete and a seek of its own, where sixteen shared one. Past 16 merged lanes the rest follow in turn. Single jobs of one batch that one action moves count as old as the first of them.

@@ -10,4 +10,4 @@ runner-1. Found by a model that tested the worker.
 
 **Test.** `test_each_rows_image_gets_its_own_setup` in `faults/test_images.py`.
 
-**Cost.** None. A failed fetch still bars the whole sweep from that worker for up to a minute.
+**Cost.** None.

@@ -2,7 +2,7 @@
 
 inherited-51. Found by a model that tried the known issues. **Open.**
 
-**How it shows.** A job fills the work disk outside its folder with `fallocate`, and fails. After 12 attempts it was still queued. By reading, so is one whose folder a cleaner takes in every run, one [behind 1,000 failing setups](fleet-6.md), and one [whose lease cannot be described](lead-undescribable-lease.md).
+**How it shows.** A job fills the work disk outside its folder with `fallocate`, and fails. After 12 attempts it was still queued. By reading, so is one whose folder a cleaner takes in every run, and one [whose lease cannot be described](lead-undescribable-lease.md).
 
 **Cause.** A failure on a full disk counts only against a job that [wrote much of it](worker-12.md), and reserved space is not written.
 

@@ -1,21 +1,21 @@
 package squall.core;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import squall.core.proto.Act;
-import squall.api.Lease;
-import java.util.stream.IntStream;
-import java.util.function.IntSupplier;
-import java.util.Random;
-import java.util.Collections;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.core.TestPartition.spec;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Lease;
 import squall.api.Verb;
 import squall.core.model.JobId;
+import squall.core.proto.Act;
 
 class AgeTest {
   private final TestPartition shard = new TestPartition();
@@ -40,7 +40,10 @@ class AgeTest {
     List<JobId> younger = submit(40, () -> 0);
 
     shard.complete(shard.lease(), 0, "");
-    shard.advance(1_000);
+    for (int round = 0; round < 3; round++) {
+      shard.advance(1_000);
+      var _ = shard.deliverParcel(shard);
+    }
 
     assertThat(leaseAll()).startsWith(dependant).endsWith(younger.toArray(JobId[]::new));
   }

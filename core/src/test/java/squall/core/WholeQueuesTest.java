@@ -44,7 +44,7 @@ class WholeQueuesTest {
   }
 
   @Test
-  void jobsKeepTheirOrderThroughChangesOfPriority() {
+  void jobsThatGetOnePriorityStartByAge() {
     List<Long> ordinary = submit(TestPartition.spec(), BATCHES);
     List<Long> urgent = submit(TestPartition.spec().setPriority(9), 10);
 
@@ -55,7 +55,7 @@ class WholeQueuesTest {
 
     assertThat(shard.jobs()).allMatch(job -> job.getSpec().getPriority() == 5);
     assertThat(leaseAll())
-        .isEqualTo(List.of(urgent, ordinary, later).stream().flatMap(List::stream).toList());
+        .isEqualTo(List.of(ordinary, urgent, later).stream().flatMap(List::stream).toList());
   }
 
   @Test

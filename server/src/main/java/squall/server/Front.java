@@ -21,6 +21,7 @@ import squall.server.fleet.Inquiries;
 import squall.server.fleet.Preemptions;
 import squall.server.fleet.QueueSettings;
 import squall.server.fleet.SurveyedMachines;
+import squall.server.fleet.WideFits;
 import squall.server.jobs.JobsService;
 import squall.server.lease.LeasesService;
 import squall.server.lease.Sessions;
@@ -57,7 +58,7 @@ public final class Front {
     OutboxRelay courier = new OutboxRelay(parts);
     sessions = new Sessions(parts);
     SurveyedMachines machines = new SurveyedMachines(parts, sessions);
-    new PermitBroker(parts, courier, sessions.dispatcher(), machines).start();
+    new PermitBroker(parts, courier, sessions.dispatcher(), new WideFits(parts, sessions)).start();
     webhooks = new WebhooksService(parts);
     new WorkerRedirector(parts, sessions).start();
     new Heaps(parts).start();

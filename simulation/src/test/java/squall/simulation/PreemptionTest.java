@@ -1,16 +1,15 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ExplainReply;
 import squall.api.JobRequest;
@@ -213,22 +212,73 @@ final class PreemptionTest {
     assertThat(victims()).hasSize(2);
   }
 
-  /** See journal/bugs/no-preemption-at-a-teams-limit.md. */
+  private void limitTeam(int slots) {
+    SetTeamRequest team =
+        SetTeamRequest.newBuilder().setName("o").setQueuePrefix("other").setMaxSlots(slots).build();
+    var _ = lab.sim.<Team>ask((front, caller) -> front.fleets().setTeam(team, caller)).value();
+  }
+
+  private List<String> urgentInTeam(int count, int slots) {
+    return submit(
+        count,
+        BRIEF,
+        job -> job.setQueue("other-urgent").setPriority(5).setSlots(slots).setPreempt(true));
+  }
+
   @Test
-  @Tag("known-issue")
   void aJobMakesWayThoughItsTeamIsAtItsLimit() {
     workers.add(lab.worker(4));
-    SetTeamRequest team =
-        SetTeamRequest.newBuilder().setName("o").setQueuePrefix("other").setMaxSlots(4).build();
-    var _ = lab.sim.<Team>ask((front, caller) -> front.fleets().setTeam(team, caller)).value();
+    limitTeam(4);
     runSavers(4, 0, 1);
 
-    long ms =
-        msUntilStarted(
-            submit(1, BRIEF, job -> job.setQueue("other-urgent").setPriority(5).setPreempt(true)));
+    assertThat(msUntilStarted(urgentInTeam(1, 1))).isLessThan(SAVE_MS + 2_000);
 
-    assertThatThrownBy(() -> assertThat(ms).as("its wait").isLessThan(SAVE_MS + 2_000))
-        .hasMessageContaining("its wait");
+    assertThat(victims()).hasSize(1);
+    lab.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, false", "1, 1, true", "7, 1, false", "7, 1, true", "2, 3, false"})
+  void justEnoughOfTheTeamsLeastUrgentJobsGo(int count, int slots, boolean fleetIsFull) {
+    workers.addAll(lab.workers(6, 4));
+    limitTeam(12);
+    runSavers(4, 1, 1);
+    List<String> least = runSavers(8, 0, 1);
+    submit(20, SAVER, PreemptionTest::signalled);
+    submit(fleetIsFull ? 40 : 1, SAVER, job -> job.setQueue("rival"));
+    lab.sim.runFor(3_000);
+
+    assertThat(msUntilStarted(urgentInTeam(count, slots))).isLessThan(SAVE_MS + 2_000);
+
+    assertThat(victims()).hasSize(count * slots).doesNotHaveDuplicates().isSubsetOf(least);
+  }
+
+  @Test
+  void aVictimInTheTeamThatDoesNotSaveIsTheOnlyOne() {
+    workers.addAll(lab.workers(3, 2));
+    limitTeam(4);
+    run(4, Script.lasting(60_000), PreemptionTest::signalled);
+
+    assertThat(msUntilStarted(urgentInTeam(1, 1))).isBetween((long) SAVE_MS, SAVE_MS + 2_000L);
+
+    assertThat(victims()).hasSize(1);
+  }
+
+  @Test
+  void nobodyInTheTeamMakesWayForAJobThatStillCouldNotStart() {
+    workers.add(lab.worker(8));
+    limitTeam(4);
+    runSavers(2, 0, 1);
+    runSavers(2, 5, 1);
+
+    String tooWide = urgentInTeam(1, 3).getFirst();
+    submit(
+        1,
+        BRIEF,
+        job -> job.setQueue("other").setPriority(5).setPreempt(true).putRequire("no", "such"));
+
+    assertThat(victims()).isEmpty();
+    assertThat(explain(tooWide)).contains("limit of 4 slots", "It may preempt only");
   }
 
   @Test

@@ -12,6 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import squall.api.MakeWay;
 import squall.api.Preemptible;
 
 /**
@@ -35,7 +38,7 @@ final class Evictions {
   /** The waiting jobs for which no victims have been chosen yet. */
   private final Set<HeldLease> unplanned = new LinkedHashSet<>();
 
-  /** The jobs that are making way, and for which. */
+  /** The jobs that are making way, and for which. One that does so for no job here names itself. */
   private final Map<HeldLease, HeldLease> victims = new LinkedHashMap<>();
 
   /** {@code claims} is a view of all, oldest first. */
@@ -104,8 +107,30 @@ final class Evictions {
     return true;
   }
 
+  /** Frees slots of a team, for a job that its limit keeps from having a lease. */
+  void makeWay(MakeWay order) {
+    Predicate<HeldLease> inTeam = claim -> claim.queue.startsWith(order.getQueuePrefix());
+    long lacking =
+        order.getSlots() - victims.keySet().stream().filter(inTeam).mapToLong(it -> it.slots).sum();
+    List<HeldLease> chosen = new ArrayList<>();
+    var candidates = candidates(order.getPriority()).filter(inTeam).iterator();
+    while (lacking > 0 && candidates.hasNext()) {
+      chosen.add(candidates.next());
+      lacking -= chosen.getLast().slots;
+    }
+    for (HeldLease claim : chosen.reversed()) {
+      if (lacking + claim.slots <= 0) {
+        lacking += claim.slots;
+      } else {
+        victims.put(claim, claim);
+        handBacks.requirePromptly(
+            claim, it -> it.setDetail("it made way for an urgent job of its team"));
+      }
+    }
+  }
+
   List<Preemptible> preemptible() {
-    TreeMap<Integer, ResourceSum> byPriority = null;
+    TreeMap<Integer, Preemptible.Builder> byPriority = null;
     for (HeldLease claim : claims) {
       if (claim.signalled
           && claim.run != null
@@ -113,25 +138,32 @@ final class Evictions {
           && (claim.isStaying() || victims.containsKey(claim))) {
         byPriority = byPriority == null ? new TreeMap<>() : byPriority;
         int priority = claim.isStaying() ? claim.priority : Integer.MIN_VALUE;
-        byPriority.computeIfAbsent(priority, _ -> new ResourceSum()).add(claim, 1);
+        add(
+            claim,
+            byPriority.computeIfAbsent(priority, it -> Preemptible.newBuilder().setPriority(it)));
       }
     }
     return byPriority == null
         ? List.of()
-        : byPriority.entrySet().stream()
+        : byPriority.values().stream()
             .limit(PRIORITIES_IN_STATUS)
-            .map(level -> describe(level.getKey(), level.getValue()))
+            .map(Preemptible.Builder::build)
             .toList();
   }
 
-  private static Preemptible describe(int priority, ResourceSum jobs) {
-    Preemptible.Builder level =
-        Preemptible.newBuilder()
-            .setPriority(priority)
-            .setSlots((int) jobs.slots)
-            .setMemoryMib(jobs.memoryMib);
-    jobs.resources.forEach((name, count) -> level.putResources(name, count.intValue()));
-    return level.build();
+  private static void add(HeldLease claim, Preemptible.Builder level) {
+    level
+        .setSlots(level.getSlots() + claim.slots)
+        .setMemoryMib(level.getMemoryMib() + claim.memoryMib)
+        .putSlotsByQueue(claim.queue, level.getSlotsByQueueOrDefault(claim.queue, 0) + claim.slots);
+    claim.use.forEach(
+        (name, count) -> level.putResources(name, level.getResourcesOrDefault(name, 0) + count));
+  }
+
+  private Stream<HeldLease> candidates(int belowPriority) {
+    return claims.stream()
+        .filter(it -> it.signalled && it.isStaying() && !it.vacated && it.priority < belowPriority)
+        .sorted(FIRST_TO_GO);
   }
 
   private void plan(HeldLease urgent) {
@@ -140,13 +172,7 @@ final class Evictions {
     victims.keySet().forEach(claim -> spare.add(claim, 1));
     unplanned.remove(urgent);
     List<HeldLease> chosen = new ArrayList<>();
-    var candidates =
-        claims.stream()
-            .filter(
-                it ->
-                    it.signalled && it.isStaying() && !it.vacated && it.priority < urgent.priority)
-            .sorted(FIRST_TO_GO)
-            .iterator();
+    var candidates = candidates(urgent.priority).iterator();
     while (!spare.covers(urgent) && candidates.hasNext()) {
       chosen.add(candidates.next());
       spare.add(chosen.getLast(), 1);

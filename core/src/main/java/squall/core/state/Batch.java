@@ -1,6 +1,5 @@
 package squall.core.state;
 
-import squall.core.model.Shapes;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
@@ -27,6 +26,7 @@ import squall.core.model.Codecs;
 import squall.core.model.Footprints;
 import squall.core.model.Lengths;
 import squall.core.model.PoolKeys;
+import squall.core.model.Shapes;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.BatchProgress;
 import squall.core.proto.Cancelled;

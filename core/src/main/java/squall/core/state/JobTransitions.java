@@ -1,6 +1,5 @@
 package squall.core.state;
 
-import squall.core.state.Lane.Place;
 import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +23,7 @@ import squall.core.proto.Review;
 import squall.core.proto.Shape;
 import squall.core.proto.Totals;
 import squall.core.proto.Verdict;
+import squall.core.state.Lane.Place;
 
 /**
  * Every move that a job can make, but for those that {@link WholeQueues} makes in bulk. Each keeps
@@ -171,7 +171,8 @@ public final class JobTransitions {
       batch.blocked = false;
       batches.changed(batch);
       for (Bucket bucket : batch.buckets) {
-        joinLane(batch, bucket.kind(), bucket.jobs().getCardinality(), Lane.entry(batch), Place.BY_AGE);
+        joinLane(
+            batch, bucket.kind(), bucket.jobs().getCardinality(), Lane.entry(batch), Place.BY_AGE);
         updateLength(batch, bucket);
       }
       queues.noteSetAside(batch, batch.hasSetAside());
@@ -562,7 +563,11 @@ public final class JobTransitions {
       if (bucket.kind().placement() == null) {
         int jobs = bucket.jobs().getCardinality();
         joinLane(
-            batch, bucket.kind(), stops ? -jobs : jobs, stops ? null : Lane.entry(batch), Place.HEAD);
+            batch,
+            bucket.kind(),
+            stops ? -jobs : jobs,
+            stops ? null : Lane.entry(batch),
+            Place.HEAD);
         if (!stops) {
           updateLength(batch, bucket);
         }

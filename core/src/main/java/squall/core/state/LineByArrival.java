@@ -11,8 +11,8 @@ import squall.core.proto.LaneStretch;
 import squall.core.proto.StoredLane;
 
 /**
- * Entries that join at either end. The ends are in memory and the rest in the store, in blocks under
- * consecutive numbers, so it is never scanned.
+ * Entries that join at either end. The ends are in memory and the rest in the store, in blocks
+ * under consecutive numbers, so it is never scanned.
  */
 final class LineByArrival implements EntryLine {
   private static final int ENTRIES_IN_BLOCK = 16;

@@ -1,6 +1,5 @@
 package squall.core.state;
 
-import squall.core.proto.LaneEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -8,6 +7,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import squall.core.proto.LaneEntry;
 import squall.core.proto.WebhookEvent;
 
 /** The keys of a partition's store. Each starts with its table's letter; numbers are big-endian. */

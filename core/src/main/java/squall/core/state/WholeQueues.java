@@ -156,7 +156,10 @@ public final class WholeQueues {
     return jobs;
   }
 
-  /** Lanes that are too many to merge by age follow in the order in which they would have been served. */
+  /**
+   * Lanes that are too many to merge by age follow in the order in which they would have been
+   * served.
+   */
   private long prioritizeRest(String queue, Act act) {
     List<Lane> others =
         queues.lanesOf(queue).stream()

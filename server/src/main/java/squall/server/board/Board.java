@@ -58,6 +58,7 @@ public final class Board implements HintListener {
   private final List<IntConsumer> partitionListeners = new ArrayList<>();
   private final SetMultimap<Long, Line> linesBySweep = LinkedHashMultimap.create();
   private final Set<Line> preempting = new LinkedHashSet<>();
+  private final Set<Line> standingBy = new LinkedHashSet<>();
   private Runnable preemptingListener = () -> {};
   private Consumer<Line> workListener = _ -> {};
   private Consumer<QueueView> cappedListener = _ -> {};
@@ -186,6 +187,23 @@ public final class Board implements HintListener {
     return Collections.unmodifiableSet(preempting);
   }
 
+  public @Nullable Line line(LaneKey key) {
+    return lines.get(key);
+  }
+
+  /** The lines for which a machine is to keep room before their teams keep permits for them. */
+  public Set<Line> standingBy() {
+    return Collections.unmodifiableSet(standingBy);
+  }
+
+  public void setStandingBy(Line line, boolean standsBy) {
+    if (standsBy) {
+      standingBy.add(line);
+    } else {
+      standingBy.remove(line);
+    }
+  }
+
   /** For a sweep that has lanes of its own. */
   public Set<Line> linesOf(long sweep) {
     return Collections.unmodifiableSet(linesBySweep.get(sweep));
@@ -228,9 +246,21 @@ public final class Board implements HintListener {
   public void saveFor(QueueView team, @Nullable LaneView wide) {
     if (!Objects.equals(wide, team.savingFor)) {
       team.savingFor = wide;
-      QueueView.markStale(team.roomWatchers);
-      team.contenders.forEach(contender -> contender.announce(PartitionHints.ALL, workListener));
+      rerankForRoom(team);
     }
+  }
+
+  /** Keeps a team's jobs below this priority from the permits that its victims give up. */
+  public void saveForUrgent(QueueView team, int priority) {
+    if (priority != team.leastPriority) {
+      team.leastPriority = priority;
+      rerankForRoom(team);
+    }
+  }
+
+  private void rerankForRoom(QueueView team) {
+    QueueView.markStale(team.roomWatchers);
+    team.contenders.forEach(contender -> contender.announce(PartitionHints.ALL, workListener));
   }
 
   public Totals totals(int partition) {
@@ -520,6 +550,7 @@ public final class Board implements HintListener {
     lines.remove(line.key);
     linesBySweep.remove(line.key.getSweep(), line);
     preempting.remove(line);
+    standingBy.remove(line);
     contender.forEachOwner(owner -> owner.lines.remove(line));
     contender.shapes.computeIfPresent(line.key.getShape(), (_, n) -> n > 1 ? n - 1 : null);
 

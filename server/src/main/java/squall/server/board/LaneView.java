@@ -125,6 +125,7 @@ public final class LaneView {
   }
 
   void noteServed(long nowMs) {
+    line.leftMs = nowMs;
     forEachPart(each -> each.noteServed(this, nowMs));
   }
 

@@ -80,6 +80,9 @@ public final class Line extends Ranking.Member<Line> {
   private long unfitUntilMs = Long.MIN_VALUE;
   private long offeredMs;
 
+  /** When a job last left it. */
+  long leftMs;
+
   /** 0 until it is first needed. */
   private int shapeHash;
 
@@ -91,6 +94,7 @@ public final class Line extends Ranking.Member<Line> {
     this.id = id;
     this.seenMs = seenMs;
     offeredMs = seenMs;
+    leftMs = Long.MIN_VALUE;
     this.seenGrants = seenGrants;
     priority = key.getPriority();
     memoryMib = Integer.toUnsignedLong(key.getShape().getMemoryMib());
@@ -247,7 +251,21 @@ public final class Line extends Ranking.Member<Line> {
     leaseBytes = Math.max(bytes, leaseBytes * 7 / 8);
   }
 
-  /** No connected machine can run its jobs, which is taken to be so until this time. */
+  public long leftMs() {
+    return leftMs;
+  }
+
+  /** How many of its jobs could start now, given machines and room under their team's limit. */
+  public long startableButForTeam() {
+    long jobs = 0;
+    for (LaneView lane : lanes) {
+      jobs += lane.partition.grants() ? lane.startable : 0;
+    }
+    long room = Math.min(jobs, queue().room());
+    return contender.pool == null ? room : Math.min(room, contender.pool.room());
+  }
+
+  /** No connected machine can take its jobs, which is taken to be so until this time. */
   public void noteUnfit(long untilMs) {
     unfitUntilMs = untilMs;
   }

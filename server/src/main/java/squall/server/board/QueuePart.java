@@ -189,6 +189,9 @@ public final class QueuePart {
 
   /** For a team: how many more of a lane's jobs this server may ask for. */
   long roomFor(LaneView lane) {
+    if (lane.priority() < owner.leastPriority) {
+      return 0;
+    }
     LaneView wide = owner.savingFor;
     boolean yields =
         wide != null

@@ -65,6 +65,9 @@ public final class QueueView {
   /** For a team: see {@link WideTurn}. */
   @Nullable LaneView savingFor;
 
+  /** For a team: see {@link Board#saveForUrgent}. */
+  int leastPriority = Integer.MIN_VALUE;
+
   final Map<Integer, QueuePart> parts = new SmallMap<>();
   final Set<Line> lines = new SmallSet<>();
   final Set<Contender> contenders = new SmallSet<>();
@@ -189,9 +192,9 @@ public final class QueueView {
     return policy.getMaxRunning() > 0 && slots > policy.getMaxRunning();
   }
 
-  /** For a team: how many slots it keeps from a job of this width, for a wider one. */
-  public int savedSlots(int slots) {
-    return savingFor != null && savingFor.slots() > slots ? savingFor.slots() : 0;
+  /** For a team: the lane for whose next job it keeps slots from one of this width. */
+  public @Nullable LaneView savingFor(int slots) {
+    return savingFor != null && savingFor.slots() > slots ? savingFor : null;
   }
 
   /** Whether its jobs that run, or that have only just ended, are about this wide. */

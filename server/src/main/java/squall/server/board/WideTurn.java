@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ public final class WideTurn {
 
   private WideTurn() {}
 
-  public static @Nullable LaneView of(QueueView team, long nowMs) {
+  public static @Nullable LaneView of(QueueView team, Set<Line> standingBy, long nowMs) {
     if (team.widest == 1 || team.policy().getMaxRunning() == 0) {
       return null;
     }
@@ -31,13 +32,26 @@ public final class WideTurn {
     double slotsPerWeight = (double) team.policy().getMaxRunning() / Math.max(1, weights);
     return next.stream()
         .filter(lane -> lane.slots() > 1)
-        .filter(lane -> lane.slots() == narrowest || isDue(lane, slotsPerWeight, nowMs))
+        .filter(
+            lane ->
+                lane.slots() == narrowest
+                    || standingBy.contains(lane.line)
+                    || isDue(lane, slotsPerWeight, nowMs))
         .min(
             comparingInt(LaneView::slots)
                 .reversed()
                 .thenComparing(QueuePart.FIRST_SERVED)
                 .thenComparingInt(LaneView::partition))
         .orElse(null);
+  }
+
+  /** Whether a line would have a turn, as far as its team goes, if a machine had room for it. */
+  public static boolean isInLine(Line line, long nowMs) {
+    QueueView team = line.sharer();
+    return team.isTeam()
+        && team.policy().getMaxRunning() >= line.key.getShape().getSlots()
+        && line.startableButForTeam() > 0
+        && nextLanes(team, nowMs).stream().noneMatch(it -> it.priority() > line.key.getPriority());
   }
 
   /** Each queue's, of the highest priority. */

@@ -22,7 +22,7 @@ import squall.server.board.QueueView;
 import squall.server.board.WideTurn;
 import squall.server.call.Calls;
 import squall.server.dispatch.Dispatcher;
-import squall.server.fleet.Machines;
+import squall.server.fleet.WideFits;
 
 /**
  * Moves the permits of pools, teams and capped queues to the partitions whose jobs should start
@@ -62,9 +62,8 @@ public final class PermitBroker {
   private final Set<QueueView> deferred = new HashSet<>();
   private boolean reviewPlanned;
 
-  public PermitBroker(
-      FrontParts parts, OutboxRelay courier, Dispatcher dispatcher, Machines machines) {
-    fits = new WideFits(parts.loop(), machines);
+  public PermitBroker(FrontParts parts, OutboxRelay courier, Dispatcher dispatcher, WideFits fits) {
+    this.fits = fits;
     this.parts = parts;
     this.courier = courier;
     calls = new PermitCalls(parts, dispatcher);
@@ -72,6 +71,7 @@ public final class PermitBroker {
 
   public void start() {
     parts.board().onCappedChange(this::reviewSoon);
+    fits.onChange(this::reviewSoon);
     parts.loop().schedule(TURN_MS, this::turn);
   }
 
@@ -148,10 +148,13 @@ public final class PermitBroker {
         lacking.add(lane);
       }
     }
-    LaneView wide = queue.isTeam() ? WideTurn.of(queue, parts.loop().nowMs()) : null;
+    LaneView wide =
+        queue.isTeam()
+            ? WideTurn.of(queue, parts.board().standingBy(), parts.loop().nowMs())
+            : null;
     parts.board().saveFor(queue, wide);
     if (wide != null) {
-      fits.check(wide.line());
+      fits.check(wide);
     }
     // Whose turn it is can change with time alone.
     boolean unsettled = queue.isTeam() && (wide != null || !lacking.isEmpty());

@@ -62,6 +62,17 @@ final class Chooser {
 
   /** Null if nothing fits, or if the pull is to keep its room for now. */
   @Nullable Choice choose(Pull pull) {
+    Line kept = pull.keptFor();
+    Choice best = chooseInAllRoom(pull);
+    if (kept == null || (best != null && pull.roomFor(best.line) > 0)) {
+      return best;
+    }
+    return kept.hasAvailable() && pull.wouldTake(kept) && !heldBack.test(kept.key().getShape())
+        ? new Choice(kept, 1)
+        : pull.besideKept(kept, () -> chooseInAllRoom(pull));
+  }
+
+  private @Nullable Choice chooseInAllRoom(Pull pull) {
     Rank fitting = null;
     Rank widest = null;
     Rank tooWide = null;
@@ -108,7 +119,7 @@ final class Chooser {
         && !pull.oneOff
         && shareAResource(chosen, shortOfResources)
         && reserve(pull, shortOfResources, chosen)) {
-      return choose(pull);
+      return chooseInAllRoom(pull);
     }
     return chosen == null
         ? null

@@ -60,6 +60,7 @@ public final class Dispatcher {
   private final Partitions partitions;
   private final StoreHealth store;
   private final Chooser chooser;
+  private final StandBys standBys;
   private final LanePicker picker;
   private final Function<String, @Nullable Pull> byName;
   private final Parking parking = new Parking();
@@ -106,6 +107,7 @@ public final class Dispatcher {
     chooser =
         new Chooser(
             board, loop, store::holdsBack, machines, () -> parts.cluster().members().size());
+    standBys = new StandBys(board);
     picker = new LanePicker(parts.cluster(), loop);
     store.serve(
         () -> board.hasShape(StoreHealth::needs),
@@ -136,6 +138,7 @@ public final class Dispatcher {
     pull.openUntilMs = 0;
     parking.remove(pull);
     chooser.unreserve(pull);
+    standBys.forget(pull);
   }
 
   /** While held it serves no pull. Each must be opened again afterwards. */
@@ -218,8 +221,7 @@ public final class Dispatcher {
     if (!shape.getPlacement().getOnlyOn().isEmpty()) {
       return wakeNamed(line);
     }
-    List<Pull> pulls =
-        parking.find(shape, pull -> couldTake(pull, shape) && pull.admits(line), wanted);
+    List<Pull> pulls = parking.find(shape, pull -> pull.wouldTake(line), wanted);
     int woken = 0;
     boolean progress = false;
     while (woken < pulls.size() && line.hasAvailable() && bytesInFlight < maxBytesInFlight) {
@@ -227,7 +229,7 @@ public final class Dispatcher {
       long slotsBefore = pull.slots;
       serve(pull);
       // Pulls that stay as they were would be found again, and decline again, without end.
-      progress |= pull.slots != slotsBefore || pull.parked == null || !couldTake(pull, shape);
+      progress |= pull.slots != slotsBefore || pull.parked == null || !pull.wouldTake(line);
     }
     if (progress && (pulls.size() == wanted || woken < pulls.size() || !line.hasAvailable())) {
       // When a hold or a cap lets many lines go, the board names only the first few.
@@ -270,6 +272,7 @@ public final class Dispatcher {
       parking.remove(pull);
     } else {
       kinds.note(pull, loop.nowMs());
+      standBys.review(pull);
       long roomAtFirst = pull.slots;
       Chooser.Choice choice;
       while (pull.slots > 0 && (choice = chooser.choose(pull)) != null) {
@@ -294,7 +297,7 @@ public final class Dispatcher {
             ? roomAtFirst
             : Math.max(roomAtFirst / (4 * rivals), line.queue().runningSlots() / RUNNING_PER_BITE);
     long wanted = Math.min(Math.max(1, biteSlots / shape.getSlots()), MAX_JOBS_IN_GRANT);
-    int jobs = (int) Math.min(wanted, Math.min(lane.available(), pull.roomFor(shape)));
+    int jobs = (int) Math.min(wanted, Math.min(lane.available(), pull.roomFor(line)));
     send(pull, line, lane, jobs, roomAtFirst);
   }
 

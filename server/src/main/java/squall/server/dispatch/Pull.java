@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Ability;
 import squall.api.Hello;
@@ -78,6 +79,11 @@ public final class Pull {
 
   /** The wide jobs for which it keeps its slots as they come free. */
   @Nullable ShapeGroup reservedFor;
+
+  /** The jobs for which it keeps room while they wait for their team's permits. */
+  private @Nullable Line keptFor;
+
+  private long keptJobs;
 
   /** The room under which it is parked. */
   Parking.@Nullable Room parked;
@@ -166,6 +172,16 @@ public final class Pull {
     return Math.max(0, shape.getSuspect() ? Math.min(jobs, suspects) : jobs);
   }
 
+  /** As for its shape, but without what it keeps from that line. */
+  long roomFor(Line line) {
+    Shape shape = line.key().getShape();
+    return keptFor == null
+            || keptFor.equals(line)
+            || line.key().getPriority() > keptFor.key().getPriority()
+        ? roomFor(shape)
+        : besideKept(keptFor, () -> roomFor(shape));
+  }
+
   /** How many such jobs its free resources are enough for. */
   public long resourcesFor(Shape shape) {
     long jobs = UNLIMITED;
@@ -194,7 +210,38 @@ public final class Pull {
   /** Whether it keeps its room for wide jobs of a higher priority. */
   public boolean isKeptAbove(int priority) {
     Rank awaited = awaited();
-    return awaited != null && awaited.priority() > priority;
+    return (awaited != null && awaited.priority() > priority)
+        || (keptFor != null && keptFor.key().getPriority() > priority);
+  }
+
+  /** Keeps room for so many of a line's jobs from all but more urgent ones. Null ends that. */
+  public void keepFor(@Nullable Line line, long jobs) {
+    keptFor = line;
+    keptJobs = jobs;
+  }
+
+  public @Nullable Line keptFor() {
+    return keptFor;
+  }
+
+  /** Looks at the room that is not kept. It keeps no slots for a job whose resources are in use. */
+  <T extends @Nullable Object> T besideKept(Line kept, Supplier<T> look) {
+    Shape whole = kept.key().getShape();
+    Shape shape =
+        resourcesFor(whole) > 0 ? whole : Shape.newBuilder().putAllUse(whole.getUseMap()).build();
+    long jobs = Math.min(keptJobs, kept.startableButForTeam());
+    occupy(shape, jobs);
+    T seen = look.get();
+    occupy(shape, -jobs);
+    return seen;
+  }
+
+  /** Whether it has room for a job of this line, and keeps that for no other. */
+  public boolean wouldTake(Line line) {
+    if (roomFor(line) == 0 || !suits(line.key().getShape()) || !admits(line)) {
+      return false;
+    }
+    return line.equals(keptFor) || awaited() == null;
   }
 
   Fit fitNow() {

@@ -33,7 +33,7 @@ public final class Preemptions {
   private static final int STEP_MS = 100;
 
   /** A server that has just frozen must not hold urgent work up. */
-  private static final int SURVEY_PATIENCE_MS = 300;
+  static final int SURVEY_PATIENCE_MS = 300;
 
   /** How many workers a step looks at, counting each once for every need, before it stops. */
   private static final int LOOKS_IN_STEP = 10_000;
@@ -49,13 +49,15 @@ public final class Preemptions {
   private final FrontParts parts;
   private final Sessions sessions;
   private final Survey<Need, Openings> survey;
-  private final ArrayDeque<Need> round = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> round = new ArrayDeque<>();
+  private final TeamPreemptions inTeams;
   private final Set<Need> surveyed = new HashSet<>();
   private boolean stepping;
 
   public Preemptions(FrontParts parts, Sessions sessions) {
     this.parts = parts;
     this.sessions = sessions;
+    inTeams = new TeamPreemptions(parts, sessions, this::countOpenings);
     survey =
         new Survey<>(
             parts,
@@ -78,19 +80,27 @@ public final class Preemptions {
 
   private void step() {
     stepping = false;
+    inTeams.expire();
     if (round.isEmpty()) {
-      parts.board().preempting().stream()
+      List<Line> lines =
+          parts.board().preempting().stream()
+              .filter(line -> !parts.store().health().holdsBack(line.key().getShape()))
+              .toList();
+      lines.stream()
           .filter(Line::hasAvailable)
-          .filter(line -> !parts.store().health().holdsBack(line.key().getShape()))
           .map(Preemptions::need)
           .distinct()
           .sorted(comparingInt(Need::getPriority).reversed())
-          .forEach(round::add);
+          .forEach(need -> round.add(() -> consider(need)));
+      lines.stream()
+          .filter(inTeams::concerns)
+          .sorted(comparing(Line::rank))
+          .forEach(line -> round.add(() -> inTeams.consider(line)));
     }
     int looks = 0;
     while (looks < LOOKS_IN_STEP && !round.isEmpty()) {
       looks += sessions.count() + parts.board().preempting().size();
-      consider(round.remove());
+      round.remove().run();
     }
     if (!parts.board().preempting().isEmpty()) {
       stepSoon(Math.clamp(looks / LOOKS_IN_STEP, 1, 3));
@@ -151,6 +161,13 @@ public final class Preemptions {
       }
     }
     return openings.build();
+  }
+
+  private long countOpenings(Line line) {
+    Need need = need(line);
+    List<Option> options = new ArrayList<>();
+    sessions.alive().filter(Session::takesJobs).forEach(it -> addOptions(it, need, options));
+    return options.stream().mapToLong(option -> option.opening.getJobs()).sum();
   }
 
   /** Cheapest first. None unless this server could ask for such a job now. */

@@ -146,7 +146,7 @@ public final class SurveyedMachines implements Machines {
     lacks.merge(key, machines, Integer::sum);
   }
 
-  private static @Nullable String lack(Session session, Shape shape) {
+  static @Nullable String lack(Session session, Shape shape) {
     Pull.Lack lack = session.pull().lack(shape);
     if (lack == null) {
       boolean quarantined = !session.status().getQuarantine().isEmpty();

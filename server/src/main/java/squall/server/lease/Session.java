@@ -12,6 +12,7 @@ import squall.api.FleetCounts;
 import squall.api.Hello;
 import squall.api.Inquiry;
 import squall.api.Limits;
+import squall.api.MakeWay;
 import squall.api.Offer;
 import squall.api.Order;
 import squall.api.ServerMessage;
@@ -272,6 +273,10 @@ public final class Session implements Pull.Taker, Credits.Asker {
       answers.soon().setOrder(order).setWhenMovable(false);
       updatePull();
     }
+  }
+
+  public void order(MakeWay order) {
+    answers.soon().addMakeWay(order);
   }
 
   /** Is shown the leases of its next renewal, if one comes. */

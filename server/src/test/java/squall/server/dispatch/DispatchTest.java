@@ -362,7 +362,8 @@ class DispatchTest {
   @Test
   void aSoundSetupIsTriedBehindAnyNumberOfFailingOnes() {
     JobSpec.Builder job = job("q", FOR_EVER_MS).setSetupScript("fetch");
-    fleet.submit(IntStream.range(0, 400).mapToObj(i -> job.putEnv("SEED", "" + i).build()).toList());
+    fleet.submit(
+        IntStream.range(0, 400).mapToObj(i -> job.putEnv("SEED", "" + i).build()).toList());
     cluster.advance(2_000);
     String sound = fleet.submit(job("q", FOR_EVER_MS).setSetupScript("true"), 1).getFirst();
     var leases = cluster.front(0).leases();
@@ -370,7 +371,8 @@ class DispatchTest {
 
     for (int round = 0; round < 4 && fleet.job(sound).getEpoch() == 0; round++) {
       for (Lease lease : cluster.call(leases::acquire, pull).getLeasesList()) {
-        var release = ReleaseRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
+        var release =
+            ReleaseRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
         cluster.call(leases::release, release.setOutcome(Outcome.OUTCOME_SETUP_FAILED).build());
       }
       cluster.advance(2_000);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -279,16 +280,57 @@ class TeamsTest {
     assertThat(meanSlots("a-", 20_000, 8)).isGreaterThan(7);
   }
 
-  /** See journal/bugs/wide-job-stops-its-team.md. */
   @Test
-  @Tag("known-issue")
   void aJobThatWaitsForABusyMachineDoesNotStopItsTeam() {
     assertThat(narrowJobsPassedBesideAWaitingWideOne("unlimited", 0)).isEqualTo(8);
+    assertThat(narrowJobsPassedBesideAWaitingWideOne("limited", 4)).isEqualTo(8);
+  }
 
-    long passed = narrowJobsPassedBesideAWaitingWideOne("limited", 4);
+  /** Another team always has a job for the bench, and its own always has narrow ones. */
+  @ParameterizedTest
+  @CsvSource({"8, 0", "4, 0", "1, 0", "1, 1"})
+  void itStillGetsThatMachineWhenItComesFree(int rivalSlots, int boards) {
+    set(team("a").setMaxSlots(4));
+    fleet.add(ToyMachine.hello("bench", 8).putLabels("bench", "b").putResources("board", 1));
+    fleet.add(2, 8);
+    UnaryOperator<JobSpec.Builder> onBench =
+        job -> boards == 0 ? job.putRequire("bench", "b") : job.putUse("board", boards);
+    for (int i = 0; i < 3; i++) {
+      fleet.submit(onBench.apply(job("other", 40_000 + 700 * i)).setSlots(rivalSlots), 3);
+    }
+    fleet.sweep(onBench.apply(job("other", 40_000)).setSlots(rivalSlots), 500);
+    cluster.advance(2_000);
+    String wide = fleet.submit(onBench.apply(job("a-wide", 100)).setSlots(4), 1).getFirst();
+    cluster.advance(1_000);
+    submitVaried("a-narrow", 5_000);
+    cluster.advance(5_000);
+    assertThat(meanSlots("a-narrow", 25_000, 4)).isGreaterThan(3.9);
 
-    assertThatThrownBy(() -> assertThat(passed).as("narrow jobs passed").isEqualTo(8))
-        .hasMessageContaining("narrow jobs passed");
+    var _ = meanSlots("a-", 25_000, 4);
+
+    assertThat(fleet.job(wide).getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    assertThat(meanSlots("a-narrow", 5_000, 4)).isGreaterThan(3.9);
+    assertThat(slots("other")).isEqualTo(boards == 0 ? 8 : 1);
+  }
+
+  @Test
+  void aMachineKeepsOnlyThatJobsRoomWhileItsTeamMakesWay() {
+    set(team("a").setMaxSlots(4));
+    fleet.add(ToyMachine.hello("bench", 16).putLabels("bench", "b"));
+    fleet.add(1, 4);
+    fleet.submit(job("other", 20_000).setSlots(16).putRequire("bench", "b"), 1);
+    cluster.advance(2_000);
+    fleet.submit(job("a-wide", 100).setSlots(4).putRequire("bench", "b"), 1);
+    cluster.advance(1_000);
+    fleet.submit(job("a-narrow", FOR_EVER_MS), 1);
+    fleet.sweep(job("other", FOR_EVER_MS).putRequire("bench", "b"), 50);
+    cluster.advance(25_000);
+    String later = fleet.submit(job("a-narrow", 100), 1).getFirst();
+    cluster.advance(1_000);
+
+    assertThat(slots("a-narrow")).isEqualTo(1);
+    assertThat(slots("other")).isEqualTo(12);
+    assertThat(explain(later).getText()).contains("a job of 4 slots in the queue 'a-wide'");
   }
 
   private long narrowJobsPassedBesideAWaitingWideOne(String name, int limit) {

@@ -176,7 +176,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       return;
     }
     boolean alone = needsOwnSetup();
-    // The lease's key is that of the whole sweep, whose rows may each have another image.
+    // The lease's key may be that of the whole sweep, whose rows may each have another image.
     String shared = lease.getSetupKey() + " " + (imageFetch == null ? "" : imageFetch.key());
     String key = alone ? lease.getJobId() + " " + lease.getEpoch() : shared;
     var script = new SetupScript(machine, lease.getSpec(), files, image);

@@ -1,6 +1,5 @@
 package squall.server.jobs.explain;
 
-import squall.api.Limits;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
@@ -22,6 +21,7 @@ import squall.api.ExplainReply;
 import squall.api.FitReply;
 import squall.api.Job;
 import squall.api.JobSpec;
+import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.RunTime;
 import squall.core.filter.Fold;

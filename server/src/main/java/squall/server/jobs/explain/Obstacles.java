@@ -26,6 +26,7 @@ import squall.core.proto.LaneRoom;
 import squall.core.proto.Part;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
+import squall.server.board.LaneView;
 import squall.server.board.QueueView;
 import squall.server.call.Calls;
 import squall.server.fleet.Machines;
@@ -209,7 +210,8 @@ public record Obstacles(FrontParts parts, Machines machines) {
     QueueView queue = parts.board().queue(jobs.spec.getQueue());
     QueueView team = queue == null ? null : queue.team();
     int slots = jobs.shapes.stream().mapToInt(Shape::getSlots).max().orElse(1);
-    if (team == null || team.room() - team.savedSlots(slots) >= slots) {
+    LaneView wide = team == null ? null : team.savingFor(slots);
+    if (team == null || team.room() - (wide == null ? 0 : wide.slots()) >= slots) {
       return;
     }
     String start =
@@ -220,7 +222,15 @@ public record Obstacles(FrontParts parts, Machines machines) {
     if (team.bars(slots)) {
       found.add(block("team", "%s, so no job of %d can start.%s".formatted(start, slots, end)));
     } else {
-      String rest = team.room() < slots ? "" : " The rest are kept for a wider job.";
+      String rest =
+          wide == null || team.room() < slots
+              ? ""
+              : " The rest are kept for a job of %d slots in the queue %s."
+                  .formatted(wide.slots(), quote(wide.queue().name()));
+      rest +=
+          jobs.spec.getPreempt()
+              ? " It may preempt only those of lower priority that have a checkpoint signal."
+              : "";
       found.add(
           limit(
               "team",
