@@ -4,6 +4,7 @@ import atexit
 import contextlib
 import os
 import signal
+import subprocess
 import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -39,6 +40,19 @@ class Cluster:
             f"--servers={self.urls[0]}",
             f"--token={self.token}",
         )
+
+    @contextlib.contextmanager
+    def worker(self, *options: str, **env: str) -> Iterator[None]:
+        settings = env | {"SQUALL_SERVERS": self.urls[0], "SQUALL_TOKEN": self.worker_token}
+        with tempfile.TemporaryDirectory() as folder:
+            command = [str(SQUALL), "worker", f"--work-dir={folder}", "--slots=1", *options]
+            with subprocess.Popen(
+                command, env=os.environ | settings, stderr=subprocess.DEVNULL
+            ) as worker:
+                try:
+                    yield
+                finally:
+                    worker.terminate()
 
     @contextlib.contextmanager
     def frozen(self, server: int) -> Iterator[None]:

@@ -146,6 +146,80 @@ if __name__ == "__main__":
     print(answer.result())
 """
 
+INDIRECT = """
+import os, subprocess, squall, urllib.request
+
+def by_copy():
+    return os.environ.copy().get("FW", "stable")
+
+def by_defaults():
+    return {"FW": "stable", **os.environ}["FW"]
+
+def by_shell():
+    return subprocess.getoutput("echo ${BOARD:-stable}")
+
+def told_shell():
+    urllib.request.getproxies()
+    return subprocess.call("test $BOARD = b2", shell=True, env={"BOARD": "b2"})
+
+if __name__ == "__main__":
+    with squall.Executor() as pool, squall.Executor(env={"FW": "new", "BOARD": "b2"}) as told:
+        for call in by_copy, by_defaults, by_shell:
+            print(type(pool.submit(call).exception()).__name__, told.submit(call).result())
+        print(pool.submit(told_shell).result())
+"""
+
+SUITE = """
+import squall, unittest
+
+class Boot(unittest.TestCase):
+    def test_cold(self):
+        self.fail()
+
+def failures():
+    return len(unittest.main(exit=False).result.failures)
+
+if __name__ == "__main__":
+    with squall.Executor() as pool:
+        print(pool.submit(failures).result())
+"""
+
+EDITED_EARLIER = """
+import importlib, pathlib
+from parts import sizes
+import squall
+
+def versions():
+    import later
+    return sizes.WIDEST, later.VERSION
+
+if __name__ == "__main__":
+    file = pathlib.Path(__file__).with_name("later.py")
+    file.write_text("VERSION = 1")
+    importlib.invalidate_caches()
+    import later
+    file.write_text("VERSION = 2")
+    pathlib.Path(sizes.__file__).write_text("WIDEST = 0")
+    with squall.Executor() as pool:
+        print(pool.submit(versions).result())
+"""
+
+INTERRUPTED_AT_ITS_END = """
+import os, signal, threading, time, squall
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with squall.Executor(queue="at-its-end") as pool:
+            pool.submit(time.sleep, 999)
+            pool.submit(abs, 1).result()
+            threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
+    except KeyboardInterrupt:
+        os._exit(0)
+"""
+
+LICENCE = "lic-7f3a9c1e55d2"
+
 
 class ExecutorTest(unittest.TestCase):
     cluster: Cluster
@@ -199,6 +273,15 @@ class ExecutorTest(unittest.TestCase):
         self.assertEqual(1, self.client.status(self.jobs).cancelled)
         self.assertRaises(RuntimeError, self.pool.submit, abs, 1)
 
+    def test_a_cancel_outlasts_an_outage(self) -> None:
+        client = mock.Mock(wraps=self.client)
+        client.cancel.side_effect = [UnavailableError("No answer."), mock.DEFAULT]
+        with self.assertLogs("squall"), Executor(client=client, queue=self.id()) as pool:
+            endless = pool.submit(time.sleep, 999)
+            pool.submit(abs, 1).result()
+            endless.cancel()
+        self.assertEqual(1, self.client.status(self.jobs).cancelled)
+
     def test_a_script_is_shipped_with_its_modules(self) -> None:
         done = self.run_script(SCRIPT.replace("GUARD", '__name__ == "__main__"'))
         self.assertEqual("True True\n", done.stdout, done.stderr)
@@ -232,6 +315,38 @@ class ExecutorTest(unittest.TestCase):
             done = self.run_script(INTERRUPTED, queue)
             self.assertEqual(code, done.returncode, done.stderr)
             self.assertEqual(2, self.client.status(Selection(queue=queue)).cancelled)
+
+    def test_ctrl_c_cancels_the_calls_that_the_end_of_a_block_waits_for(self) -> None:
+        done = self.run_script(INTERRUPTED_AT_ITS_END)
+        self.assertEqual(
+            1, self.client.status(Selection(queue="at-its-end")).cancelled, done.stderr
+        )
+
+    def test_no_variable_is_missed_in_silence_by_a_copy_or_a_shell(self) -> None:
+        done = self.run_script(INDIRECT, FW="new", BOARD="b2")
+        expected = ["RuntimeError new", "RuntimeError new", "RuntimeError b2", "0"]
+        self.assertEqual(expected, done.stdout.splitlines(), done.stderr)
+
+    def test_a_call_finds_its_scripts_tests_in_main(self) -> None:
+        done = self.run_script(SUITE)
+        self.assertEqual("1\n", done.stdout, done.stderr)
+
+    def test_a_script_may_be_a_module_of_a_package_with_no_init_file(self) -> None:
+        done = self.run_script(SUITE, as_module=True)
+        self.assertEqual("1\n", done.stdout, done.stderr)
+
+    def test_a_module_is_shipped_as_imported_though_it_changed_before_any_executor(self) -> None:
+        done = self.run_script(EDITED_EARLIER)
+        self.assertEqual("(64, 1)\n", done.stdout, done.stderr)
+
+    def test_no_answer_holds_a_secret(self) -> None:
+        fails = "import os, subprocess; subprocess.check_call(['false', os.environ['LICENCE']])"
+        with (
+            self.cluster.worker("--secret=LICENCE", "--label=licensed=yes", LICENCE=LICENCE),
+            Executor(client=self.client, secrets=["LICENCE"], require={"licensed": "yes"}) as pool,
+        ):
+            self.assertIn("['false', '***']", str(pool.submit(exec, fails).exception()))
+            self.assertEqual(b"***", pool.submit(os.getenvb, b"LICENCE").result())
 
     def test_a_forked_child_gives_no_answer_and_awaits_none(self) -> None:
         done = self.run_script(FORKING)
@@ -283,13 +398,22 @@ class ExecutorTest(unittest.TestCase):
             self.assertEqual(bytes(99_999), pool.submit(bytes, bytes(99_999)).result(120))
         self.assertEqual(1, self.client.status(self.jobs).total)
 
-    def run_script(self, text: str, *args: str, **env: str) -> subprocess.CompletedProcess[str]:
+    def run_script(
+        self, text: str, *args: str, as_module: bool = False, **env: str
+    ) -> subprocess.CompletedProcess[str]:
         with tempfile.TemporaryDirectory() as folder:
             Path(folder, "parts").mkdir()
             Path(folder, "parts", "sizes.py").write_text(SIZES)
-            Path(folder, "my-script.py").write_text(text)
-            command = [sys.executable, f"{folder}/my-script.py", *args]
+            script = Path(folder, "parts/run.py" if as_module else "my-script.py")
+            script.write_text(text)
+            command = [sys.executable, "-mparts.run" if as_module else str(script), *args]
             env |= os.environ | {"SQUALL_CLUSTER": str(self.cluster.folder)}
             return subprocess.run(
-                command, env=env, capture_output=True, text=True, check=False, timeout=300
+                command,
+                cwd=folder if as_module else None,
+                env=env,
+                capture_output=True,
+                text=True,
+                check=False,
+                timeout=300,
             )

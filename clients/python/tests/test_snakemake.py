@@ -69,3 +69,16 @@ class SnakemakeTest(unittest.TestCase):
                 snakemake._submit(client, self.job_script(rule, "FW='4.2'"))
             snakemake._submit(client, self.job_script('shell: "FW=1; run $FW $HOME $UNSET_HERE"'))
         self.assertEqual(4, client.submit.call_count)
+
+    def test_nor_by_another_way_to_read_it_or_beside_an_assignment_that_is_not_its_own(
+        self,
+    ) -> None:
+        for rules in (
+            'FULL = "FW" in os.environ',
+            'os.environ.setdefault("FW", "old")',
+            'rule a:\n shell: "FW=1; run"\nrule b:\n shell: "run $FW"',
+            'shell: "FW=1 make; run $FW"',
+            'shell: "run $FW; FW=1; run $FW"',
+        ):
+            with mock.patch.dict(os.environ, FW="4.2"), self.assertRaises(SystemExit, msg=rules):
+                snakemake._submit(mock.Mock(), self.job_script(rules))

@@ -50,6 +50,11 @@ class TlsTest(unittest.TestCase):
                     self.assertTrue(client.submit(JOB))
                     client.close()
 
+    def test_it_goes_on_to_a_listed_server_if_another_cluster_has_the_given_address(self) -> None:
+        with tls_server() as other, Client(other.urls, self.cluster.token) as client:
+            client._cluster.spares.hear(self.cluster.urls[0])
+            self.assertTrue(client.submit(JOB))
+
     def test_a_token_of_another_cluster_is_never_sent(self) -> None:
         with self.assertRaisesRegex(squall.DeniedError, "another cluster"):
             Client(self.cluster.urls, f"{self.secret}.{'A' * 43}").submit(JOB)

@@ -1,6 +1,7 @@
 """Writes a backup to a file, and begins again if a server dies with its share."""
 
 import base64
+import logging
 import os
 import tempfile
 from collections.abc import Callable
@@ -55,6 +56,8 @@ def _download(page_at: Callable[[str], Json], out: BinaryIO) -> None:
     cursor = ""
     while True:
         page = page_at(cursor)
+        if page.get("warning"):
+            logging.getLogger("squall").warning("%s", page["warning"])
         out.write(base64.b64decode(page["data"]))
         cursor = page.get("cursor", "")
         if not cursor:

@@ -9,6 +9,7 @@ import sys
 import traceback
 import zipimport
 import zlib
+from collections.abc import Iterable
 from typing import Any
 
 PROTOCOL = 5
@@ -18,6 +19,25 @@ CONTEXT_FILE = "squall-context.json"
 IMPORTING = "SQUALL_IMPORTING_MAIN"
 # In Base64, this fits a result's data.
 _SMALL_ANSWER_BYTES = 12_000
+_PROCESS_STARTS = {"subprocess.Popen", "os.system", "os.exec", "os.posix_spawn"}
+_COPIERS = {"os", "collections.abc", "copy"}
+
+
+class _MaskingPickler(pickle.Pickler):
+    """The worker would not know a secret in an answer, which is encoded."""
+
+    def __init__(self, file: io.BytesIO, secrets: Iterable[str]) -> None:
+        super().__init__(file, PROTOCOL)
+        self._secrets = sorted(secrets, key=len, reverse=True)
+
+    def persistent_id(self, value: object) -> object:
+        masked = value
+        for secret in self._secrets:
+            if isinstance(masked, str) and secret in masked:
+                masked = masked.replace(secret, "***")
+            elif isinstance(masked, bytes | bytearray) and os.fsencode(secret) in masked:
+                masked = masked.replace(os.fsencode(secret), b"***")
+        return None if masked is value else masked
 
 
 class Unpickler(pickle.Unpickler):
@@ -30,6 +50,9 @@ class Unpickler(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> object:
         return super().find_class(self._ours if module == self._theirs else module, name)
 
+    def persistent_load(self, masked: object) -> object:
+        return masked
+
 
 def _call(main: str, inline: str, folder: str, withheld: "_Withheld") -> object:
     os.environ[IMPORTING] = "1"
@@ -40,6 +63,8 @@ def _call(main: str, inline: str, folder: str, withheld: "_Withheld") -> object:
     ):
         function, args, kwargs = Unpickler(file, "__main__", main).load()
     os.environ.pop(IMPORTING, None)
+    # This is where unittest.main and doctest.testmod look for tests.
+    sys.modules["__main__"] = sys.modules.get(main, sys.modules["__main__"])
     withheld.check()
     try:
         return function(*args, **kwargs)
@@ -47,9 +72,14 @@ def _call(main: str, inline: str, folder: str, withheld: "_Withheld") -> object:
         withheld.check()
 
 
-def _answer(value: object, folder: str, result: str, has_store: bool) -> None:
+def _pickled(value: object, secrets: list[str]) -> bytes:
+    file = io.BytesIO()
+    (_MaskingPickler(file, secrets) if secrets else pickle.Pickler(file, PROTOCOL)).dump(value)
+    return file.getvalue()
+
+
+def _answer(data: bytes, folder: str, result: str, has_store: bool) -> None:
     """A job that passes must have every output that it declares, so the file is always made."""
-    data = pickle.dumps(value, PROTOCOL)
     small = len(data) <= _SMALL_ANSWER_BYTES
     if not small and not has_store:
         raise ValueError(f"An answer of {len(data):,} bytes needs a store: see 'squall store set'.")
@@ -68,13 +98,14 @@ class _Withheld:
     """With the default of a variable that its program has, a call would test something else.
 
     So it fails if it has missed one, unless its own default, or what it then set, is that value.
+    It misses one by looking it up, by copying the environment, or by a shell that may read it.
     """
 
-    def __init__(self, checksums: dict[str, int]) -> None:
+    def __init__(self, checksums: dict[str, int], for_shells: list[str], program: str) -> None:
         self._checksums = {name: it for name, it in checksums.items() if name not in os.environ}
         self._missed: set[str] = set()
         kind: Any = type(os.environ)
-        look_up, get = kind.__getitem__, kind.get
+        look_up, get, iterate = kind.__getitem__, kind.get, kind.__iter__
 
         def noting_look_up(environ: object, name: str) -> object:
             try:
@@ -90,8 +121,26 @@ class _Withheld:
                 self._missed.discard(key)
             return value
 
+        def noting_iterate(environ: object) -> object:
+            frame = sys._getframe(1)
+            while frame.f_back and frame.f_globals.get("__name__") in _COPIERS:
+                frame = frame.f_back
+            if frame.f_code.co_filename.startswith(program):
+                self._missed.update(self._checksums)
+            return iterate(environ)
+
+        def note_process(event: str, arguments: tuple[object, ...]) -> None:
+            if event in _PROCESS_STARTS:
+                own = arguments[-1] if isinstance(arguments[-1], dict) else os.environ
+                self._missed.update(
+                    it
+                    for it in self._checksums.keys() & for_shells
+                    if not self._is_as_in_program(it, own.get(it))
+                )
+
         if self._checksums:
-            kind.__getitem__, kind.get = noting_look_up, noting_get
+            kind.__getitem__, kind.get, kind.__iter__ = noting_look_up, noting_get, noting_iterate
+            sys.addaudithook(note_process)
 
     def _is_as_in_program(self, name: str, value: object) -> bool:
         return value is not None and checksum(str(value)) == self._checksums.get(name)
@@ -109,19 +158,21 @@ class _Withheld:
 def _main() -> int:
     main, store, inline = sys.argv[1:]
     context = json.loads(zipimport.zipimporter(sys.argv[0]).get_data(CONTEXT_FILE))
+    withheld = _Withheld(context["withheld"], context["for_shells"], sys.argv[0])
+    secrets = [it for name in context["secrets"] if (it := os.environ.get(name))]
     sys.argv[:] = context["argv"]
     where = os.environ["SQUALL_JOB_DIR"], os.environ["SQUALL_RESULT"], bool(store)
     # A child that the call forks may come back here too, and has no say.
     caller = os.getpid()
     try:
-        value = _call(main, inline, where[0], _Withheld(context["withheld"]))
+        value = _call(main, inline, where[0], withheld)
         if os.getpid() == caller:
-            _answer(value, *where)
+            _answer(_pickled(value, secrets), *where)
     except BaseException as error:
         if os.getpid() != caller:
             raise
         traceback.print_exc()
-        _answer(error, *where)
+        _answer(_pickled(error, secrets), *where)
         return 1
     return 0
 

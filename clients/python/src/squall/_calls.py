@@ -174,7 +174,8 @@ class _Call:
                 raise verdict
             return verdict
         self._may_be_saved |= isinstance(failure, Refusal) or failure.sent
-        if sum(map(is_untrusted, self._last_failures.values())) == len(self._cluster.servers):
+        untrusted = {it.url for it, last in self._last_failures.items() if is_untrusted(last)}
+        if untrusted >= self._cluster.spares.known_urls():
             return errors.DeniedError(f"No server can be trusted.\n{self._describe()}")
         return None
 

@@ -8,16 +8,20 @@ import sys
 import sysconfig
 import threading
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from importlib.machinery import PathFinder
 from pathlib import Path
+from types import ModuleType
 from typing import Any, NamedTuple
 
 from . import _call_runner
 
 _SCRIPT = "__squall_main__"
+_STDLIB = sysconfig.get_path("stdlib") + os.sep
 _INSTALLED = {"site-packages", "dist-packages"}
 
 _QUOTED_NAME = re.compile(rb"""["'](\w+)(?=["'])""")
+_SHELL_NAME = re.compile(rb"\$\{*(\w+)")
 _OF_A_PROCESS = re.compile(r"SQUALL_\w+|TERM|COLUMNS|LINES|SHELL|PWD|HOSTNAME|_")
 
 
@@ -37,18 +41,31 @@ class _Module(NamedTuple):
 
 # The code that this process runs, by module. A file is read once for each time that it is imported.
 _IMPORTED: dict[str, _Module] = {}
+# As an import found them, until that module is first packed.
+_FOUND: dict[Path, bytes] = {}
+
+
+class _ImportWatcher:
+    """Reads a module as it is imported, since a checkout may change it before it is packed."""
+
+    def find_spec(self, name: str, path: Sequence[str] | None, _target: object = None, /) -> None:
+        spec = PathFinder.find_spec(name, path)
+        if spec and spec.origin and _is_own(name, file := Path(spec.origin)):
+            _FOUND[file] = file.read_bytes()
 
 
 class Program:
     """What one executor ships: the imported modules, and the rest of their packages."""
 
-    def __init__(self) -> None:
+    def __init__(self, secrets: Sequence[str] = ()) -> None:
+        self._secrets = list(secrets)
         self._lock = threading.Lock()
         self._modules_seen = 0
         self._modules: dict[str, _Module] = {}
         self._parts: dict[str, dict[str, bytes]] = {}
         self._files: dict[str, bytes] = {}
         self._quoted: set[str] = set()
+        self._for_shells: set[str] = set()
         self._context: object = None
         self._archive = b""
 
@@ -59,9 +76,14 @@ class Program:
             # The values may be secret.
             withheld = {
                 name: _call_runner.checksum(os.environ.get(name, ""))
-                for name in sorted(self._quoted.intersection(os.environ))
+                for name in sorted((self._quoted | self._for_shells).intersection(os.environ))
             }
-            context = {"argv": list(sys.argv), "withheld": withheld}
+            context = {
+                "argv": list(sys.argv),
+                "withheld": withheld,
+                "for_shells": sorted(self._for_shells & withheld.keys()),
+                "secrets": self._secrets,
+            }
             if has_changed or context != self._context:
                 runner = {
                     "__main__.py": self._files[f"{__package__}/_call_runner.py"],
@@ -84,13 +106,14 @@ class Program:
                     self._parts[name] = _parts(name, module.file.parent)
                 files |= self._parts[name]
         for name, module in modules.items():
-            place = _SCRIPT if name == "__main__" else name.replace(".", "/")
+            place = (main_name() if name == "__main__" else name).replace(".", "/")
             ending = "/__init__.py" if module.file.name == "__init__.py" else ".py"
             files[place + ending] = module.source
         self._modules, self._modules_seen = modules, len(loaded)
         if files == self._files:
             return False
-        self._files, self._quoted = files, set(_quoted_names(files))
+        self._files, self._quoted = files, set(_names(_QUOTED_NAME, files))
+        self._for_shells = set(_names(_SHELL_NAME, files))
         return True
 
 
@@ -99,11 +122,16 @@ def _own(name: str, module: object) -> _Module | None:
     if known and known.spec is _spec(module):
         return known
     file = Path(_globals(module).get("__file__") or "")
-    is_own = name in ("__main__", __package__) or not _is_installed(file)
-    if file.suffix != ".py" or not is_own or not file.is_file():
+    if not _is_own(name, file):
         return None
-    _IMPORTED[name] = _Module(_spec(module), file, file.read_bytes())
+    source = _FOUND.pop(file) if file in _FOUND else file.read_bytes()
+    _IMPORTED[name] = _Module(_spec(module), file, source)
     return _IMPORTED[name]
+
+
+def _is_own(name: str, file: Path) -> bool:
+    is_shipped = name in ("__main__", __package__) or not _is_installed(file)
+    return file.suffix == ".py" and is_shipped and file.is_file()
 
 
 def _parts(package: str, folder: Path) -> dict[str, bytes]:
@@ -115,10 +143,10 @@ def _parts(package: str, folder: Path) -> dict[str, bytes]:
     }
 
 
-def _quoted_names(files: dict[str, bytes]) -> Iterator[str]:
+def _names(pattern: re.Pattern[bytes], files: dict[str, bytes]) -> Iterator[str]:
     for path, source in files.items():
         if not path.startswith(f"{__package__}/"):
-            names = map(bytes.decode, _QUOTED_NAME.findall(source))
+            names = map(bytes.decode, pattern.findall(source))
             yield from (name for name in names if not _OF_A_PROCESS.fullmatch(name))
 
 
@@ -127,7 +155,13 @@ def _spec(module: object) -> object:
 
 
 def _globals(module: object) -> dict[str, Any]:
-    return getattr(module, "__dict__", {})
+    """Asking a lazy module for any attribute would load it."""
+    is_module = issubclass(type(module), ModuleType)
+    return (
+        object.__getattribute__(module, "__dict__")
+        if is_module
+        else getattr(module, "__dict__", {})
+    )
 
 
 def _zipped(contents: dict[str, bytes]) -> bytes:
@@ -142,4 +176,13 @@ def _zipped(contents: dict[str, bytes]) -> bytes:
 
 
 def _is_installed(file: Path) -> bool:
-    return file.is_relative_to(sysconfig.get_path("stdlib")) or bool(_INSTALLED & set(file.parts))
+    return str(file).startswith(_STDLIB) or bool(_INSTALLED & set(file.parts))
+
+
+def _watch_imports() -> None:
+    for name, module in sys.modules.copy().items():
+        _own(name, module)
+    sys.meta_path.insert(0, _ImportWatcher())
+
+
+_watch_imports()

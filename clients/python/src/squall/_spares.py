@@ -44,6 +44,10 @@ class Spares:
             unlisted = [url for url in self._ever_listed if url not in urls]
             self._ever_listed = urls + unlisted[:_MOST_UNLISTED]
 
+    def known_urls(self) -> set[str]:
+        """Given or listed."""
+        return {*self._settings.urls, *self._ever_listed}
+
     def found(self) -> list[Server]:
         """The newest first."""
         return list(self._found.values())[::-1]

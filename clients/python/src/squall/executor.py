@@ -70,7 +70,7 @@ class Executor(concurrent.futures.Executor):
             raise RuntimeError('Each job imports the script. Use `if __name__ == "__main__":`.')
         own = {"executor": _keys.draw()}
         template = JobSpec([python], **settings | {"tags": {**(settings.get("tags") or {}), **own}})
-        self._program = _sources.Program()
+        self._program = _sources.Program(template.secrets)
         self._program.pack()  # Before the files can change.
         self._owns_client = client is None
         self._client = client or Client()
@@ -166,7 +166,11 @@ class Executor(concurrent.futures.Executor):
         traceback: TracebackType | None,
     ) -> None:
         """Ctrl-C reaches the processes of a pool, but not jobs."""
-        self.shutdown(cancel_futures=isinstance(error, KeyboardInterrupt))
+        try:
+            self.shutdown(cancel_futures=isinstance(error, KeyboardInterrupt))
+        except KeyboardInterrupt:
+            self.shutdown(cancel_futures=True)
+            raise
 
     def forget_parent(self) -> None:
         """A forked child has none of the threads, and leaves the calls to its parent."""
@@ -239,12 +243,17 @@ class Executor(concurrent.futures.Executor):
         return calls
 
     def _cancel(self, jobs: str | Selection) -> None:
-        try:
-            self._client.cancel(jobs)
-        except NotFoundError:
-            pass
-        except SquallError as error:
-            _LOG.warning("%s may run on: %s", jobs, error)
+        """Its future already says that it is cancelled, so this outlasts an outage."""
+        while True:
+            try:
+                with contextlib.suppress(NotFoundError):
+                    self._client.cancel(jobs)
+            except (UnavailableError, OverloadedError) as error:
+                _LOG.warning("Still cancelling %s. %s", jobs, error)
+                continue
+            except SquallError as error:
+                _LOG.warning("%s may run on: %s", jobs, error)
+            return
 
     def _submit(self, calls: list[_Call]) -> None:
         def send(key: str) -> list[str]:

@@ -6,7 +6,7 @@ import os
 import re
 import select
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -20,28 +20,42 @@ from .requests import File, JobSpec
 _CANCEL_WAIT_S = 1
 _CANCELS_AT_ONCE = 16
 
-# A variable of a rule's shell, whose braces are doubled, or of Python.
-_READ = re.compile(r"""\$\{*(\w+)|(?:environ(?:\.get\(|\[)|getenv\()\s*["'](\w+)""")
-_SET = re.compile(r"(?<![\w$])(\w+)=(?![^\s;]*\$\{*\1\b)")
+_PASSED = re.compile(r"(?<![\w$])(\w+)=")
+_USES_ENVIRONMENT = re.compile(r"\b(?:environ|getenv)")
+_QUOTED_NAME = re.compile(r"""["'](\w+)(?=["'])""")
+_RULE = re.compile(r"(?m)^[ \t]*(?:rule|checkpoint)\b")
+# A rule's braces are doubled.
+_SHELL_READ = re.compile(r"\$\{*(\w+)")
+# A whole statement. One that a command follows sets the variable for that command alone.
+_SHELL_SET = re.compile(
+    r"""(?<![\w$])(\w+)=(?:\([^)]*\)|"[^"]*"|'[^']*'|[^\s;&"'(])*[ \t]*(?:;|&&|\n)"""
+)
 _OF_A_JOB = re.compile(
     r"PATH|HOME|USER|LOGNAME|LANG|TZ|TMPDIR|PWD|OLDPWD|SHELL|HOSTNAME|_|SQUALL_.*"
 )
 _INCLUDE = re.compile(r"""(?m)^\s*(?:include|script|snakefile):\s*["']([^"'{}]+)["']""")
 
 
+def _read_in(text: str) -> Iterator[str]:
+    """The variables that a file of a workflow may take from its environment."""
+    if _USES_ENVIRONMENT.search(text):
+        yield from _QUOTED_NAME.findall(text)
+    for rule in _RULE.split(text):
+        for read in _SHELL_READ.finditer(rule):
+            if read[1] not in _SHELL_SET.findall(rule, 0, read.start()):
+                yield read[1]
+
+
 def _check_variables(script: str) -> None:
     """A rule that took the default of a variable which is set here would build something else."""
-    passed = set(_SET.findall(script))
+    passed = set(_PASSED.findall(script))
     files = [Path(it) for it in re.findall(r"--snakefile '([^']+)'", script)]
     for file in files:
         text = re.sub(r"(?m)^\s*#.*", "", file.read_text(errors="replace"))
         named = (Path(os.path.normpath(file.parent / it)) for it in _INCLUDE.findall(text))
         files += [it for it in named if it not in files and it.is_file()]
-        own = {*passed, *_SET.findall(text)}
-        for in_shell, in_python in _READ.findall(text):
-            name = in_shell or in_python
-            is_given = name in (own if in_shell else passed) or _OF_A_JOB.fullmatch(name)
-            if name in os.environ and not is_given:
+        for name in _read_in(text):
+            if name in os.environ and name not in passed and not _OF_A_JOB.fullmatch(name):
                 sys.exit(
                     f"{file} reads {name}, which is set here but would not reach its jobs."
                     f" Run snakemake with --envvars {name}, or unset it."
