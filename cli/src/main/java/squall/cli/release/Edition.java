@@ -15,9 +15,19 @@ enum Edition {
   private static final List<String> SERVER_MODULES =
       List.of("java.net.http", "java.sql", "jdk.jcmd", "jdk.jfr", "jdk.management", "jdk.net");
 
-  /** How the names begin of the jars that the client's commands need beyond the worker's. */
+  /**
+   * How the names begin of the jars that the client's commands need beyond the worker's. They read
+   * their notes of a cluster's position with the servers' own classes.
+   */
   private static final List<String> CLIENT_JARS =
-      List.of("squall.jar", "squall-core", "RoaringBitmap", "commons-", "re2j");
+      List.of(
+          "squall.jar",
+          "squall-core",
+          "squall-replication",
+          "squall-server",
+          "RoaringBitmap",
+          "commons-",
+          "re2j");
 
   /** On a worker's class path only for when the rig starts it. */
   private static final List<String> REHEARSAL_JARS = List.of("squall-rig", "fastutil");
