@@ -109,7 +109,7 @@ public final class Partition {
       state.timers.chargeLeases(commands.getUnledMs());
     }
     if (commands.hasTickMs()) {
-      overdue = leases.tick(commands.getTickMs(), commands.getGentleTick());
+      overdue = leases.tick(commands.getTickMs(), commands.getGentleTick(), commands.getGraceMs());
       state.meter.chargeRunning(state.ledger.running());
       state.wholeQueues.rewriteSome();
       state.pruner.pruneSome();

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import squall.platform.KeyValueStore;
 import squall.platform.Loop;
 import squall.replication.Cluster;
@@ -80,10 +81,14 @@ public final class Front {
         () -> new Front(loop, cluster, config, stores, poster), loop);
   }
 
-  /** The state machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
+  /** The state machines of a cluster's partitions. The suppliers are asked on their loops. */
   public static ReplicatedStateMachine.Factory machines(
-      int partitions, int leaseMs, BooleanSupplier diskShort, Comparisons comparisons) {
-    return PartitionMachine.factory(partitions, leaseMs, diskShort, comparisons);
+      int partitions,
+      int leaseMs,
+      BooleanSupplier diskShort,
+      LongSupplier workersWaitMs,
+      Comparisons comparisons) {
+    return PartitionMachine.factory(partitions, leaseMs, diskShort, workersWaitMs, comparisons);
   }
 
   /** Fills a founder's empty store from a backup. No lease outlives that. */

@@ -75,7 +75,11 @@ public final class TestCluster {
     world = new World(seed);
     ReplicatedStateMachine.Factory machines =
         Front.machines(
-            partitionCount, configs.apply(0).leaseMs(), () -> diskShort, new Divergences("only"));
+            partitionCount,
+            configs.apply(0).leaseMs(),
+            () -> diskShort,
+            () -> 0,
+            new Divergences("only"));
     for (int number = 0; number < partitionCount; number++) {
       partitions.add(new FakePartition(number, world.newLoop("partition " + number), machines));
     }

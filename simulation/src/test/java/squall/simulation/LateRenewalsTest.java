@@ -6,6 +6,7 @@ import static squall.simulation.Lab.LEASE_MS;
 import static squall.simulation.Lab.PROMISED_MS;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.Job;
@@ -22,6 +23,23 @@ final class LateRenewalsTest {
   @Test
   void aDeadServersWorkersKeepTheirLeasesIfTheyGetInElsewhereSoon() {
     assertThat(leasesLostAtAServersDeath(100)).isZero();
+  }
+
+  /** All are in after about 32 s. */
+  @Test
+  void aDeadServersWorkersKeepTheirLeasesThoughTheyWaitForOverALease() {
+    assertThat(leasesLostAtAServersDeath(600)).isZero();
+  }
+
+  @Test
+  void aVanishedMachinesJobIsRequeuedInTimeThoughWorkersWaitForEver() {
+    Lab lab = new Lab(3);
+    List<SimWorker> dead = lab.busyWorkers(1, 1);
+    lab.servers().forEach(server -> server.setHandshakeMs(3_000));
+    IntStream.range(0, WORKERS).forEach(_ -> lab.worker(1));
+    dead.getFirst().vanish();
+
+    assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) == 0)).isBetween(LEASE_MS + 2_000L, 45_000L);
   }
 
   /** See journal/bugs/workers-wait-to-get-in.md. All would be in after about 40 s. */

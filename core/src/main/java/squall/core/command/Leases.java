@@ -329,12 +329,12 @@ public final class Leases {
     }
   }
 
-  /** Advances the lease clock, and returns whether it left deadlines that have passed. */
-  public boolean tick(int elapsedMs, boolean gently) {
+  /** Advances the lease clock, and returns whether it left deadlines that are past the grace. */
+  public boolean tick(int elapsedMs, boolean gently, int graceMs) {
     ledger.advanceClock(elapsedMs);
     int most = Math.ceilDiv(EXPIRIES_IN_TICK, gently ? 4 : 1);
     for (int expired = 0; expired < most; expired++) {
-      Started job = timers.nextDue();
+      Started job = timers.nextDue(graceMs);
       if (job == null) {
         return false;
       }

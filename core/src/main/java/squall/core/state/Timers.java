@@ -62,14 +62,14 @@ public final class Timers {
         });
   }
 
-  /** The job whose deadline passed first, if any has. The caller must move it on. */
-  public @Nullable Started nextDue() {
+  /** The job whose deadline passed first, if that is this long ago. The caller must move it on. */
+  public @Nullable Started nextDue(int graceMs) {
     if (now.clockMs > horizonMs) {
       horizonMs = now.clockMs + lookAheadMs;
       soon.clear();
       started.forEachDueBy(horizonMs, this::note);
     }
-    while (!soon.isEmpty() && soon.firstKey() <= now.clockMs) {
+    while (!soon.isEmpty() && soon.firstKey() <= now.clockMs - graceMs) {
       var earliest = soon.firstEntry();
       Due first = earliest.getValue().element();
       Started job = started.find(first.batch, first.index);

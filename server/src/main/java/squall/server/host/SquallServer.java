@@ -40,6 +40,12 @@ public final class SquallServer {
   private static final Duration HAND_OVER = Duration.ofSeconds(3);
   private static final Duration LAST_CALLS = Duration.ofSeconds(2);
 
+  /**
+   * A busy processor is shared equally among threads. With fewer loops than this, a small server
+   * takes in a dead one's workers too slowly for their leases. With many more, its replicas starve.
+   */
+  private static final int LEAST_WORKER_LOOPS = 3;
+
   private final ServerConfig config;
   private final RealPlatform platform;
   private final Loop loop;
@@ -51,6 +57,7 @@ public final class SquallServer {
   /** Nothing is short of room until the node has measured it. */
   private volatile boolean diskLow;
 
+  private volatile long workersWaitMs;
   private volatile boolean stopping;
   private boolean announced;
   private String loggedOutside = "";
@@ -73,7 +80,11 @@ public final class SquallServer {
             platform,
             config.node(),
             Front.machines(
-                config.cluster().partitions(), frontConfig.leaseMs(), () -> diskLow, divergences));
+                config.cluster().partitions(),
+                frontConfig.leaseMs(),
+                () -> diskLow,
+                () -> workersWaitMs,
+                divergences));
     node.setDiskReserve(config.diskReserveBytes());
     platform.setDiskReserve(config.diskReserveBytes());
     loop = platform.newLoop("host");
@@ -182,6 +193,7 @@ public final class SquallServer {
     api.expelRevoked();
     api.advertise(node.members().stream().map(Cluster.Member::url).toList());
     api.setAvoided(shouldBeAvoided());
+    workersWaitMs = api.workersWaitMs();
     watchDisk();
     String outside = node.whyOutside().orElse("");
     if (!outside.isEmpty() && !outside.equals(loggedOutside)) {
@@ -235,10 +247,12 @@ public final class SquallServer {
 
   private static ApiServer.Options apiOptions(
       ServerConfig config, @Nullable TlsFiles tls, int cores) {
+    int loops = Math.clamp(cores / 2, 1, 8);
     return new ApiServer.Options(
         config.listen(),
         tls,
-        Math.clamp(cores / 2, 1, 8),
+        Math.max(LEAST_WORKER_LOOPS, loops),
+        loops,
         maxConnections(config),
         shareOfHeap(1 << 30) / 2,
         // Most of these wait outside the heap, where the JVM allows as much again.

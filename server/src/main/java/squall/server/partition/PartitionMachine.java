@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   private final int leaseMs;
   private final Loop loop;
   private final BooleanSupplier diskShort;
+  private final LongSupplier workersWaitMs;
   private final Comparisons comparisons;
   private final ReadSlices slices;
   private final ArrayDeque<Held> held = new ArrayDeque<>();
@@ -53,9 +55,13 @@ public final class PartitionMachine implements ReplicatedStateMachine {
 
   private record Held(Query query, Consumer<ByteString> answer, Loop.Timer timer) {}
 
-  /** Makes the machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
+  /** Makes the machines of a cluster's partitions. The suppliers are asked on their loops. */
   public static ReplicatedStateMachine.Factory factory(
-      int partitions, int leaseMs, BooleanSupplier diskShort, Comparisons comparisons) {
+      int partitions,
+      int leaseMs,
+      BooleanSupplier diskShort,
+      LongSupplier workersWaitMs,
+      Comparisons comparisons) {
     Map<Loop, ReadSlices> slices = new ConcurrentHashMap<>();
     return (number, loop, state, log) ->
         new PartitionMachine(
@@ -65,6 +71,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
             loop,
             slices.computeIfAbsent(loop, ReadSlices::new),
             diskShort,
+            workersWaitMs,
             comparisons);
   }
 
@@ -86,12 +93,14 @@ public final class PartitionMachine implements ReplicatedStateMachine {
       Loop loop,
       ReadSlices slices,
       BooleanSupplier diskShort,
+      LongSupplier workersWaitMs,
       Comparisons comparisons) {
     this.number = number;
     this.leaseMs = leaseMs;
     this.comparisons = comparisons;
     this.loop = loop;
     this.diskShort = diskShort;
+    this.workersWaitMs = workersWaitMs;
     this.partition = partition;
     this.slices = slices;
     partition.onLeaseFailure(PartitionMachine::replyFailed);
@@ -252,7 +261,7 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   @Override
   public void lead(Leadership leadership) {
     partition.setLossTerm(leadership.lossTerm());
-    ticker = new Ticker(partition, leadership, loop, comparisons.server(), leaseMs);
+    ticker = new Ticker(partition, leadership, loop, comparisons.server(), leaseMs, workersWaitMs);
     ticker.start();
     rollCaller = new RollCaller(leadership, loop, partition.calledInTerm());
     rollCaller.start();

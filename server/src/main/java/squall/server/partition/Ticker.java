@@ -1,6 +1,7 @@
 package squall.server.partition;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import squall.core.Partition;
 import squall.core.model.EntryLayout;
 import squall.core.proto.Commands;
@@ -23,6 +24,11 @@ final class Ticker {
   /** For this part of a lease, a mass expiry comes in small slices and takes half of the time. */
   private static final int GENTLE_PARTS_OF_LEASE = 4;
 
+  /** A worker that has waited this long to get in shows that the server is in a rush. */
+  private static final int RUSH_WAIT_MS = 1_000;
+
+  private static final int GRACE_PARTS_OF_LEASE = 3;
+
   private static final int TICKS_IN_CHECK = 5;
 
   private final Partition partition;
@@ -31,7 +37,9 @@ final class Ticker {
   private final String server;
   private final int leaseMs;
   private final int maxUnansweredMs;
+  private final LongSupplier workersWaitMs;
   private long ticks;
+  private long graceUntilMs = Long.MIN_VALUE;
   private boolean running;
   private boolean stopped;
   private long tickedAtMs;
@@ -41,12 +49,19 @@ final class Ticker {
   /** When a tick last left nothing overdue. */
   private long caughtUpMs = Long.MIN_VALUE / 2;
 
-  Ticker(Partition partition, Leadership leadership, Loop loop, String server, int leaseMs) {
+  Ticker(
+      Partition partition,
+      Leadership leadership,
+      Loop loop,
+      String server,
+      int leaseMs,
+      LongSupplier workersWaitMs) {
     this.partition = partition;
     this.leadership = leadership;
     this.loop = loop;
     this.server = server;
     this.leaseMs = leaseMs;
+    this.workersWaitMs = workersWaitMs;
     maxUnansweredMs = leaseMs / PARTS_OF_LEASE;
   }
 
@@ -94,7 +109,11 @@ final class Ticker {
     countedMs = majorityMs;
     tickedAtMs = loop.nowMs();
     if (running && !stopped && elapsedMs > 0) {
-      Commands.Builder tick = Commands.newBuilder().setTickMs(elapsedMs).setGentleTick(isGentle());
+      Commands.Builder tick =
+          Commands.newBuilder()
+              .setTickMs(elapsedMs)
+              .setGentleTick(isGentle())
+              .setGraceMs(graceMs());
       if (++ticks % TICKS_IN_CHECK == 0) {
         tick.setCheck(partition.nextCheck().setSeed(loop.random().nextLong()).setLeader(server));
       }
@@ -119,6 +138,18 @@ final class Ticker {
       boolean rests = isGentle() && partition.hasExpiredLeases();
       loop.schedule(Math.max(SLICE_PAUSE_MS, rests ? tookMs : 0), this::tick);
     }
+  }
+
+  /**
+   * Workers that wait to get in cannot renew, and those that gave up are soon back. They try every
+   * server in turn, so this one's line speaks for all.
+   */
+  private int graceMs() {
+    int graceMs = leaseMs / GRACE_PARTS_OF_LEASE;
+    if (workersWaitMs.getAsLong() >= RUSH_WAIT_MS) {
+      graceUntilMs = loop.nowMs() + graceMs;
+    }
+    return loop.nowMs() < graceUntilMs ? graceMs : 0;
   }
 
   private boolean isGentle() {

@@ -121,7 +121,8 @@ final class WholeServer {
         Node.start(
             platform,
             config,
-            Front.machines(PARTITIONS, TestCluster.DEFAULTS.leaseMs(), () -> false, divergences));
+            Front.machines(
+                PARTITIONS, TestCluster.DEFAULTS.leaseMs(), () -> false, () -> 0, divergences));
     CompletableFuture<Front> front =
         Front.start(
             platform.newLoop("front"),

@@ -43,6 +43,7 @@ public final class ServerProcess {
             setup.partitions(),
             setup.leaseMs(),
             this::isDiskShort,
+            server::workersWaitMs,
             stage.audit().comparisons(config.self()));
     node = Node.start(platform, config, stage.audit().watch(config.self(), machines));
     node.setDiskReserve(RESERVE_BYTES);

@@ -35,7 +35,7 @@ public final class SimServer {
   private int handshakeMs;
   private boolean isShakingHands;
 
-  private record Handshake(BooleanSupplier isAwaited, Runnable done) {}
+  private record Handshake(BooleanSupplier isAwaited, Runnable done, long cameMs) {}
 
   SimServer(Stage stage, NodeConfig config) {
     this.stage = stage;
@@ -110,10 +110,14 @@ public final class SimServer {
       done.run();
       return;
     }
-    line.push(new Handshake(isAwaited, done));
+    line.push(new Handshake(isAwaited, done, stage.nowMs()));
     if (!isShakingHands) {
       shakeNext();
     }
+  }
+
+  long workersWaitMs() {
+    return line.isEmpty() ? 0 : stage.nowMs() - line.getLast().cameMs;
   }
 
   private void shakeNext() {

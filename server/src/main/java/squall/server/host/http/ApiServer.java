@@ -2,6 +2,7 @@ package squall.server.host.http;
 
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.ServerServiceDefinition;
@@ -54,7 +55,6 @@ public final class ApiServer implements AutoCloseable {
   /**
    * Where to listen, and how much to take on.
    *
-   * @param threads event loops for workers, and as many for callers
    * @param callBytes memory for open calls and their requests, for each rank of call
    * @param unsentBytes memory for replies that workers have not taken, and as much for callers'
    * @param openMetrics whether /metrics needs no token
@@ -62,7 +62,8 @@ public final class ApiServer implements AutoCloseable {
   public record Options(
       HostAndPort listen,
       @Nullable TlsFiles tls,
-      int threads,
+      int workerLoops,
+      int callerLoops,
       int maxConnections,
       long callBytes,
       long unsentBytes,
@@ -89,13 +90,14 @@ public final class ApiServer implements AutoCloseable {
   private final CompletableFuture<Channel> listener = new CompletableFuture<>();
   private final ExecutorService scrapes =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("metrics").daemon().factory());
+  private volatile LongSupplier workersWaitMs = () -> 0;
 
   public ApiServer(
       Options options, Threads threads, TokenCheck tokens, PrometheusMeterRegistry metrics) {
     this.options = options;
     this.metrics = metrics;
-    workerLoops = loops(options.threads(), "workers");
-    callerLoops = loops(options.threads(), "callers");
+    workerLoops = loops(options.workerLoops(), "workers");
+    callerLoops = loops(options.callerLoops(), "callers");
     connections = new Connections(options.maxConnections());
     guard =
         new CallGuard(
@@ -103,7 +105,7 @@ public final class ApiServer implements AutoCloseable {
             threads.services(),
             threads.entryMs(),
             options.callBytes(),
-            options.unsentBytes() / options.threads());
+            loop -> options.unsentBytes() / Iterables.size(loop.parent()));
     largeReplies = threads.background();
     gauge("squall.connections", "Clients' connections.", connections::open);
     gauge(
@@ -122,7 +124,7 @@ public final class ApiServer implements AutoCloseable {
     var scraped = new Pages.Metrics(metrics::scrape, scrapes, options.openMetrics());
     var routes =
         new HttpRoutes(endpoints.values(), new Pages(guard, healthy, scraped), largeReplies);
-    listen(
+    var acceptor =
         new Acceptor(
             connections,
             guard,
@@ -132,8 +134,10 @@ public final class ApiServer implements AutoCloseable {
                 tls(ApiServer::forHttp),
                 (channel, connection) -> HttpVersions.serve(channel, connection, routes)),
             acceptingLoop.next(),
-            new Acceptor.Loops(workerLoops, options.threads()),
-            new Acceptor.Loops(callerLoops, options.threads())));
+            new Acceptor.Loops(workerLoops, options.workerLoops()),
+            new Acceptor.Loops(callerLoops, options.callerLoops()));
+    workersWaitMs = acceptor::workersWaitMs;
+    listen(acceptor);
   }
 
   private void listen(Acceptor acceptor) throws IOException {
@@ -199,6 +203,11 @@ public final class ApiServer implements AutoCloseable {
 
   int port() {
     return ((InetSocketAddress) listener.join().localAddress()).getPort();
+  }
+
+  /** How long the first worker in line has waited for its handshake. */
+  public long workersWaitMs() {
+    return workersWaitMs.getAsLong();
   }
 
   public int workers() {

@@ -44,7 +44,7 @@ public final class LoopbackServer implements AutoCloseable {
     HostAndPort anyPort = HostAndPort.fromParts("127.0.0.1", 0);
     api =
         new ApiServer(
-            new ApiServer.Options(anyPort, tls, 1, CONNECTIONS, BYTES, BYTES, false),
+            new ApiServer.Options(anyPort, tls, 1, 1, CONNECTIONS, BYTES, BYTES, false),
             new ApiServer.Threads(List.of(executor), executor, () -> 0),
             new AnyToken(),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));

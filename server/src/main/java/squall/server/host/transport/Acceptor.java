@@ -99,6 +99,11 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
             new HandshakeLine(thread, callers.count, CALLERS_AT_ONCE_PER_LOOP, CALLERS_REST));
   }
 
+  /** Any thread may ask. */
+  public long workersWaitMs() {
+    return workers.handshakes.longestWaitMs();
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext listener, Object accepted) {
     Channel channel = (Channel) accepted;

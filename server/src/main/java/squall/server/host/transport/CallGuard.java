@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.server.call.Refusal;
@@ -36,7 +37,7 @@ public final class CallGuard {
   final LongAdder openCalls = new LongAdder();
   final AtomicInteger openStreams = new AtomicInteger();
   private final List<Budget> budgets;
-  private final long unsentBytesPerLoop;
+  private final ToLongFunction<EventLoop> unsentBytesPerLoop;
   private final Map<EventLoop, CallLoop> loops = new ConcurrentHashMap<>();
   private volatile boolean starting = true;
   private volatile boolean shut;
@@ -55,7 +56,7 @@ public final class CallGuard {
       List<? extends Executor> serviceLoops,
       LongSupplier entryMs,
       long callBytes,
-      long unsentBytesPerLoop) {
+      ToLongFunction<EventLoop> unsentBytesPerLoop) {
     this.tokens = tokens;
     load = new Load(serviceLoops, entryMs);
     this.unsentBytesPerLoop = unsentBytesPerLoop;
@@ -163,7 +164,8 @@ public final class CallGuard {
   }
 
   private CallLoop loopOf(EventLoop thread) {
-    return loops.computeIfAbsent(thread, _ -> new CallLoop(thread, this, unsentBytesPerLoop));
+    return loops.computeIfAbsent(
+        thread, _ -> new CallLoop(thread, this, unsentBytesPerLoop.applyAsLong(thread)));
   }
 
   static Refusal cutOff() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections that wait for a handshake on one group of loops. Only so many are under way at
@@ -31,6 +32,7 @@ final class HandshakeLine {
   private final int rest;
   private int free;
   private int onTheirWay;
+  private volatile @Nullable Long firstCameNanos;
 
   /** A handshake is followed by {@code rest} times as long for its loop's other work. */
   HandshakeLine(EventExecutor thread, int loops, int atOncePerLoop, int rest) {
@@ -43,12 +45,25 @@ final class HandshakeLine {
 
   void add(Entrant entrant) {
     waiting.put(entrant, nowNanos());
+    noteFirst();
     thread.execute(this::advance);
   }
 
   /** Returns whether it was still waiting. */
   boolean remove(Entrant entrant) {
-    return waiting.remove(entrant) != null;
+    boolean waited = waiting.remove(entrant) != null;
+    noteFirst();
+    return waited;
+  }
+
+  /** Of those that wait now. Any thread may ask. */
+  long longestWaitMs() {
+    Long cameNanos = firstCameNanos;
+    return cameNanos == null ? 0 : NANOSECONDS.toMillis(nowNanos() - cameNanos);
+  }
+
+  private void noteFirst() {
+    firstCameNanos = waiting.isEmpty() ? null : waiting.firstEntry().getValue();
   }
 
   /** A loop has just taken one, so it is sent as many as there are places for. */
@@ -86,6 +101,7 @@ final class HandshakeLine {
       onTheirWay++;
       boolean rush = nowNanos() - waiting.firstEntry().getValue() > RUSH_NANOS;
       (rush ? waiting.pollLastEntry() : waiting.pollFirstEntry()).getKey().handOver();
+      noteFirst();
     }
   }
 

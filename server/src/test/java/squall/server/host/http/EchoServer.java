@@ -96,7 +96,14 @@ final class EchoServer implements AutoCloseable {
     }
     var options =
         new ApiServer.Options(
-            HostAndPort.fromParts("127.0.0.1", port), null, 1, maxConnections, 0, 32 << 20, false);
+            HostAndPort.fromParts("127.0.0.1", port),
+            null,
+            1,
+            1,
+            maxConnections,
+            0,
+            32 << 20,
+            false);
     api =
         new ApiServer(
             options,

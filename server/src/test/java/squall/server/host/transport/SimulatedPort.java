@@ -64,7 +64,7 @@ final class SimulatedPort {
     microsPerCall = 1_000_000 / callsPerSecond;
     List<Executor> services = List.of(Runnable::run);
     var guard =
-        new CallGuard(new AnyToken(), services, () -> entryMs + electionMs, 1 << 30, 1 << 30);
+        new CallGuard(new AnyToken(), services, () -> entryMs + electionMs, 1 << 30, _ -> 1 << 30);
     loop = guard.attachTo(thread).loop;
   }
 
