@@ -94,9 +94,9 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     jobs = new JobReads(finder, machines);
     sweeps = new SweepReads(loop, finder, obstacles);
     sweepListing = new SweepListing(loop, finder, sweeps);
-    new WebhookRelay(parts, new Deliveries(parts, finder, sweeps, poster)).start();
-    listing = new Listing(finder);
     counting = new Counting(loop, finder);
+    new WebhookRelay(parts, new Deliveries(parts, finder, sweeps, counting, poster)).start();
+    listing = new Listing(finder);
     following = new Following(parts, finder);
     failures = new Failures(parts, finder);
     explainer = new Explainer(parts, finder, obstacles);

@@ -12,9 +12,11 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.api.GetSweepRequest;
+import squall.api.JobCounts;
 import squall.api.JobRequest;
 import squall.api.JobSpec;
 import squall.api.Pace;
+import squall.api.Selector;
 import squall.api.Sweep;
 import squall.api.Webhook;
 import squall.api.json.JsonPrinter;
@@ -26,10 +28,12 @@ import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.jobs.find.Finder;
+import squall.server.jobs.read.Counting;
 import squall.server.jobs.read.SweepReads;
 
 /** Tries one event, and says what is to become of it. It runs on the front's loop. */
-public record Deliveries(FrontParts parts, Finder finder, SweepReads sweeps, Poster poster) {
+public record Deliveries(
+    FrontParts parts, Finder finder, SweepReads sweeps, Counting counting, Poster poster) {
   private static final Logger LOG = LoggerFactory.getLogger(Deliveries.class);
   private static final long FORECAST_EVERY_MS = 10_000;
   private static final long SHORTEST_PAUSE_MS = 1_000;
@@ -54,17 +58,33 @@ public record Deliveries(FrontParts parts, Finder finder, SweepReads sweeps, Pos
 
   private CompletableFuture<Optional<WebhookEvent>> forecast(WebhookEvent watch) {
     return unlessDeleted(sweep(watch.getId(), true), Sweep.getDefaultInstance())
-        .thenApply(
+        .thenCompose(
             sweep -> {
               long nowMs = parts.loop().wallMs();
               WebhookEvent.Builder next = watch.toBuilder().clearProblem().setAtMs(nowMs);
               if (LATE.contains(sweep.getOutlook().getPace())) {
-                return Optional.of(next.setKind(Kind.KIND_LATE).setDueMs(nowMs).build());
+                next.setKind(Kind.KIND_LATE).setDueMs(nowMs);
+                return hasPassed(watch.getId())
+                    .thenApply(passed -> Optional.of(next.setPassed(passed).build()));
               }
-              return sweep.getQueued() + sweep.getRunning() == 0
-                  ? Optional.empty()
-                  : Optional.of(next.setDueMs(nowMs + FORECAST_EVERY_MS).build());
+              return completedFuture(
+                  sweep.getQueued() + sweep.getRunning() == 0
+                      ? Optional.empty()
+                      : Optional.of(next.setDueMs(nowMs + FORECAST_EVERY_MS).build()));
             });
+  }
+
+  /** After a loss, a count that would pass is refused. */
+  private CompletableFuture<Boolean> hasPassed(String sweep) {
+    return counting
+        .count(Selector.newBuilder().setId(sweep).setWithReruns(true).build())
+        .get()
+        .thenApply(JobCounts::allSucceeded)
+        .exceptionallyCompose(
+            failure ->
+                Refusal.Kind.CONFLICT.explains(failure)
+                    ? completedFuture(false)
+                    : failedFuture(failure));
   }
 
   private CompletableFuture<Optional<WebhookEvent>> deliver(WebhookEvent event) {

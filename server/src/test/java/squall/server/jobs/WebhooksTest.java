@@ -131,6 +131,24 @@ class WebhooksTest {
     assertThat(posted.keys()).containsExactlyInAnyOrder(prompt + "_ended", late + "_late");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSweepThatHasEndedLateIsLateWithItsVerdict(int exitCode) {
+    SubmitSweepRequest.Builder request = notifying("1");
+    request
+        .getOptionsBuilder()
+        .setDeadlineMs(desk.get(desk.submit(job("true"))).getSubmittedMs() + 3_000);
+    String sweep = desk.submit(request);
+    cluster.advance(4_000);
+    desk.run(_ -> exitCode);
+    cluster.advance(30_000);
+
+    assertThat(posted.get(sweep + "_late"))
+        .singleElement()
+        .asString()
+        .contains("\"passed\":" + (exitCode == 0));
+  }
+
   @Test
   void aJobCanNameOnlyAWebhookThatExists() {
     assertRefused(400, () -> desk.submit(job("true").setNotify("http://localhost/")))
