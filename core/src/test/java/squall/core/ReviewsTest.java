@@ -30,6 +30,7 @@ import squall.core.proto.Finish;
 import squall.core.proto.Inquire;
 import squall.core.proto.Order;
 import squall.core.proto.Query;
+import squall.core.proto.ReviewStatus;
 import squall.core.proto.Ruling;
 import squall.core.proto.SweepDefinition;
 import squall.core.proto.Verdict;
@@ -198,13 +199,35 @@ class ReviewsTest {
   }
 
   @Test
+  void aSkipElsewhereRefutesNothingAndHoldsTheFailureForAtMostAnHour() {
+    var two = SweepDefinition.newBuilder().setIndexes("1-2");
+    shard.submit(TestPartition.sweep(spec().addCommand("test").addSkipOn(77), two));
+    shard.complete(shard.lease(), 77, "no device");
+    Lease first = run("a", 1);
+    run("b", 77);
+
+    assertThat(status(first, Step.STEP_RETURN))
+        .returns(Stage.STAGE_WAITING, ReviewStatus::getStage)
+        .returns(false, ReviewStatus::getRefuted)
+        .returns(false, ReviewStatus::getLikeWorkPassed);
+    assertThat(shard.lease(1)).isEmpty();
+    for (int ms = 0; ms <= 3_600_000; ms += 50_000) {
+      inquire(first, Step.STEP_UNSPECIFIED);
+      shard.advance(50_000);
+    }
+    assertThat(record().getResult().getOutput()).isEqualTo("on a");
+  }
+
+  @Test
   void aSkipStandsAfterAnErasedFailure() {
-    shard.submitOne(spec().addSkipOn(77));
+    JobId job = shard.submitOne(spec().addSkipOn(77));
     Lease first = run("a", 1);
     run("b", 77);
     inquire(first, Step.STEP_ERASE);
 
-    assertThat(record().getResult().getSkipped()).isTrue();
+    shard.complete(shard.lease(), 77, "no device");
+
+    assertThat(shard.job(job).getResult().getSkipped()).isTrue();
   }
 
   @Test
@@ -525,10 +548,14 @@ class ReviewsTest {
   }
 
   private Stage inquire(Lease lease, Step step) {
+    return status(lease, step).getStage();
+  }
+
+  private ReviewStatus status(Lease lease, Step step) {
     JobId id = shard.id(lease);
     Inquire.Builder inquire = Inquire.newBuilder().setBatch(id.batch()).setIndex(id.index());
     inquire.setEpoch(lease.getEpoch()).setStep(step);
-    return shard.order(Order.newBuilder().setInquire(inquire)).getReview().getStage();
+    return shard.order(Order.newBuilder().setInquire(inquire)).getReview();
   }
 
   private Job record() {

@@ -20,6 +20,7 @@ import squall.core.proto.Verdict;
 import squall.core.proto.WithheldSave;
 import squall.core.state.ApplyContext;
 import squall.core.state.Batches;
+import squall.core.state.Exits;
 import squall.core.state.JobTransitions;
 import squall.core.state.ReviewTable;
 import squall.core.state.Started;
@@ -35,6 +36,9 @@ import squall.core.state.WithheldSaves;
 final class Reviews {
   /** A worker asks after each of its failures at least three times in this. */
   private static final long SILENCE_MS = 60_000;
+
+  /** For how long other jobs may yet show that the machine of a skipped job's failure is broken. */
+  private static final long AFTER_SKIP_MS = 3_000_000;
 
   private final ApplyContext now;
   private final Batches batches;
@@ -143,7 +147,10 @@ final class Reviews {
     return kept.build();
   }
 
-  /** A second run has passed. On a machine that had failed the job, that shows it to be flaky. */
+  /**
+   * A second run has passed. On a machine that had failed the job, that shows it to be flaky. A
+   * skip refutes nothing, since its machine may only lack the device.
+   */
   void onPass(Started job, String machine, Verdict verdict) {
     failureOn(job, machine).ifPresent(own -> stand(job, own, machine));
     if (now.format() >= 10) {
@@ -154,6 +161,11 @@ final class Reviews {
     }
     if (of(job).getFailuresCount() == 0) {
       decide(job, verdict, machine);
+    } else if (now.format() >= 10 && Exits.testedNothing(verdict)) {
+      // One that has passed before counts against its machine, and would hold up its other
+      // failures.
+      long untilMs = now.clockMs() + (of(job).getPassedEpoch() == 0 ? AFTER_SKIP_MS : SILENCE_MS);
+      ledger.setReview(job, of(job).toBuilder().setSkippedUntilMs(untilMs).build());
     } else {
       table.keepVerdict(job, verdict);
       Review.Builder review = of(job).toBuilder().setEndedSequence(job.checkpointSequence());
@@ -236,10 +248,10 @@ final class Reviews {
           .getFailuresList()
           .forEach(failure -> status.addFailedOn(failure.getWorker()));
     }
-    boolean sweepPasses =
-        BatchIds.isSweep(job.batch.id) && job.batch.counts(true).getSucceeded() > 0;
+    boolean sweepPasses = BatchIds.isSweep(job.batch.id) && job.batch.passes() > 0;
     return status
         .setLikeWorkPassed(sweepPasses || of(job).getPassedEpoch() != 0)
+        .setSkipped(of(job).getSkippedUntilMs() != 0)
         .setShape(ledger.shape(job))
         .setQueue(job.batch.queue());
   }
@@ -273,6 +285,9 @@ final class Reviews {
     } else {
       countRetry(job, failure, verdict);
       drop(job, failure.getWorker());
+      if (now.format() >= 10 && !usesRetry(job, verdict)) {
+        find(job, Repeats::stands).ifPresent(stood -> endTry(job, stood));
+      }
     }
   }
 
@@ -311,7 +326,7 @@ final class Reviews {
       case STEP_ERASE -> erase(job, failure.getWorker());
       case STEP_RETURN -> {
         keepOpen(job, failure);
-        if (job.isParked()) {
+        if (isRefuted(job)) {
           Review returning = of(job).toBuilder().setNextOn(failure.getWorker()).build();
           ledger.reroute(job, () -> ledger.setReview(job, returning));
         }
@@ -322,9 +337,10 @@ final class Reviews {
 
   private void keepOpen(Started job, OpenFailure failure) {
     Review.Builder review = of(job).toBuilder();
+    long latestMs = review.getSkippedUntilMs() == 0 ? Long.MAX_VALUE : review.getSkippedUntilMs();
     review
         .getFailuresBuilder(of(job).getFailuresList().indexOf(failure))
-        .setStandsAtMs(now.clockMs() + SILENCE_MS);
+        .setStandsAtMs(Math.min(latestMs, now.clockMs() + SILENCE_MS));
     ledger.setReview(job, review.build());
     if (job.waitsOnReview()) {
       ledger.timeReview(job);
@@ -351,7 +367,11 @@ final class Reviews {
     if (job.isRunning()) {
       return Stage.STAGE_RUNNING;
     }
-    return job.isParked() ? Stage.STAGE_PASSED : Stage.STAGE_WAITING;
+    return isRefuted(job) ? Stage.STAGE_PASSED : Stage.STAGE_WAITING;
+  }
+
+  private static boolean isRefuted(Started job) {
+    return job.isParked() && of(job).getSkippedUntilMs() == 0;
   }
 
   private static Optional<OpenFailure> failureOn(Started job, String machine) {

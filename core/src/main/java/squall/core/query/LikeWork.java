@@ -34,7 +34,7 @@ final class LikeWork {
   /** Only a sweep keeps such a count. */
   static long passes(PartitionView state, LikeWorkQuery query) {
     Batch sweep = query.getSweep() == 0 ? null : state.batch(query.getSweep());
-    return sweep == null ? 0 : sweep.counts(true).getSucceeded();
+    return sweep == null ? 0 : sweep.passes();
   }
 
   private boolean search() {

@@ -772,6 +772,11 @@ public final class Batch {
     return List.copyOf(buckets);
   }
 
+  /** Without skips. */
+  public int passes() {
+    return succeeded.getCardinality() - skipped.getCardinality();
+  }
+
   public RoaringBitmap succeeded() {
     return succeeded;
   }

@@ -9,7 +9,6 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Attempt;
-import squall.api.CaseCounts;
 import squall.api.Cause;
 import squall.api.Durations;
 import squall.api.Outcome;
@@ -367,10 +366,7 @@ public final class JobTransitions {
     Batch batch = job.batch;
     boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
     if (succeeded) {
-      CaseCounts cases = verdict.getStored().getReport().getCounts();
-      boolean skipped =
-          verdict.getExitCode() != 0 || (cases.getTotal() > 0 && cases.getPassed() == 0);
-      batch.addSucceeded(job.index, hasFailedBefore(job), skipped);
+      batch.addSucceeded(job.index, hasFailedBefore(job), Exits.testedNothing(verdict));
     } else {
       batch.addFailed(job.index);
     }

@@ -311,7 +311,8 @@ public final class Started {
         && !isRunning()
         && !hasProvisionalResult()
         && review.getNextOn().isEmpty()
-        && review.getFailuresList().stream().allMatch(OpenFailure::getRefuted);
+        && (review.getSkippedUntilMs() != 0
+            || review.getFailuresList().stream().allMatch(OpenFailure::getRefuted));
   }
 
   /** Whether its deadline is its review's, and not that of a lease or of a pause before a retry. */

@@ -51,8 +51,11 @@ final class Eligibility implements Predicate<Line> {
   }
 
   boolean isAmong(Placement placement) {
-    return (!oneOff || placement.getRecords())
-        && (placement.getRecords() || knowsSecondRuns)
+    // Once all its failures stand, a run judges no machine.
+    boolean judges =
+        !placement.getRecords()
+            && (placement.getNotOnCount() > 0 || !placement.getOnlyOn().isEmpty());
+    return (!judges || (knowsSecondRuns && !oneOff))
         && !placement.getNotOnList().contains(worker)
         && (placement.getOnlyOn().isEmpty() || placement.getOnlyOn().equals(worker));
   }

@@ -40,6 +40,9 @@ public final class Inquiries {
   /** Among so many machines at one server, the few that have failed a job do not show. */
   private static final int CROWD = 100;
 
+  /** After so many machines a worker waits for no other, but only for news of other jobs. */
+  private static final int ENOUGH_TRIES = 3;
+
   private final FrontParts parts;
   private final Sessions sessions;
   private final SurveyedMachines machines;
@@ -79,7 +82,7 @@ public final class Inquiries {
         .setStage(status.getStage())
         .setRefuted(status.getRefuted())
         .setLikeWorkPassed(status.getLikeWorkPassed())
-        .setFailedOn(status.getFailedOnCount());
+        .setFailedOn(Math.max(status.getFailedOnCount(), status.getSkipped() ? ENOUGH_TRIES : 0));
     if (status.getStage() != Stage.STAGE_HELD && status.getStage() != Stage.STAGE_WAITING) {
       return completedFuture(finding.build());
     }

@@ -445,4 +445,19 @@ class GateTest {
         .returns(3, Result::getExitCode)
         .returns("miscompare", Result::getOutput);
   }
+
+  @Test
+  void aPlainWorkerRunsTheRetryOfAFailureWhoseSaveWasWithheld() {
+    String id = desk.submit(job("test").setRetries(1));
+    Lease first = desk.lease(1).getFirst();
+    var release = ReleaseRequest.newBuilder().setId(id).setEpoch(first.getEpoch());
+    release.setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT).setExitCode(3);
+    release.getProvisionalBuilder().setExitCode(3).getWithheldSaveBuilder().setSequence(1);
+    desk.cluster.call(desk.cluster.front(0).leases()::release, release.build());
+    desk.cluster.advance(70_000);
+
+    desk.run(_ -> 0);
+
+    assertThat(desk.get(id).getFlaky()).isTrue();
+  }
 }

@@ -47,7 +47,7 @@ final class ProvisionalFailures {
       return "It failed on %s, and that stands. It waits for a free slot to repeat that try, since a retry needs its last save."
           .formatted(failedOn(job));
     }
-    return "It failed on %s and then passed elsewhere. The failure stands if that machine passes like work, and is erased if it is found broken."
+    return "It failed on %s and then passed elsewhere, or was skipped. The failure stands if that machine passes like work, and is erased if it is found broken."
         .formatted(failedOn(job));
   }
 
