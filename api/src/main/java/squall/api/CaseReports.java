@@ -1,5 +1,8 @@
 package squall.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import java.util.Set;
 
 /** What workers, servers and clients all know of a job's test cases. */
@@ -7,7 +10,18 @@ public final class CaseReports {
   /** The exit codes for ILL, ABRT, BUS, FPE, KILL and SEGV. No failed case accounts for those. */
   private static final Set<Integer> CRASHES = Set.of(132, 134, 135, 136, 137, 139);
 
+  /** In a key of {@link SavedFailures}: the name for a report that had not ended. */
+  public static final String UNFINISHED = "(unfinished)";
+
+  private static final int UNFINISHED_HASH =
+      Hashing.murmur3_32_fixed().hashString(UNFINISHED, UTF_8).asInt();
+
   private CaseReports() {}
+
+  /** Whether a key of {@link SavedFailures} is of a case that has failed. */
+  public static boolean isFailure(long key) {
+    return (int) (key >>> Integer.SIZE) != UNFINISHED_HASH;
+  }
 
   /** Whether it fails its job, whatever the exit code. */
   public static boolean fails(CaseReport report) {

@@ -5,11 +5,12 @@ import java.util.Optional;
 import squall.api.Attempt;
 import squall.api.Case;
 import squall.api.CaseReport;
+import squall.api.CaseReports;
 import squall.api.FailedCases;
 import squall.api.FailureBeforeCancel;
-import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.Retries;
+import squall.api.SavedFailures;
 
 /**
  * The failures that a partition knows of a job that has not ended. Each counts until a pass or a
@@ -23,7 +24,15 @@ record HeardFailures(Attempts attempts, ProvisionalResults provisionals, Checkpo
   }
 
   Optional<FailureBeforeCancel> last(Started job) {
-    return provisional(job).or(() -> saved(job)).or(() -> ofAttempts(job));
+    Optional<FailureBeforeCancel> saved = saved(job);
+    return provisional(job)
+        .map(
+            end ->
+                end.hasFailedCases() || saved.isEmpty()
+                    ? end
+                    : end.toBuilder().setFailedCases(saved.get().getFailedCases()).build())
+        .or(() -> saved)
+        .or(() -> ofAttempts(job));
   }
 
   private Optional<FailureBeforeCancel> provisional(Started job) {
@@ -48,14 +57,35 @@ record HeardFailures(Attempts attempts, ProvisionalResults provisionals, Checkpo
     if (job.checkpointSequence() == 0 || !job.checkpointWrapped()) {
       return Optional.empty();
     }
-    FailedCases cases = FailedCases.getDefaultInstance();
-    for (Case one : checkpoints.read(job).getFailures().getCasesList()) {
-      FailedCases more = cases.toBuilder().addNames(one.getName()).build();
-      if (!one.getFixture() && more.getSerializedSize() <= Limits.FAILED_CASES_BYTES) {
-        cases = more;
+    SavedFailures saved = checkpoints.read(job).getFailures();
+    FailedCases cases = owed(saved);
+    return cases.getSerializedSize() > 0 || saved.getTooMany()
+        ? Optional.of(failure(Outcome.OUTCOME_FAILED, 0).setFailedCases(cases).build())
+        : Optional.empty();
+  }
+
+  /** What a rerun must pass. Those that had no room for their names go by their keys. */
+  private static FailedCases owed(SavedFailures saved) {
+    FailedCases.Builder owed = FailedCases.newBuilder();
+    for (int i = 0; i < saved.getKeysCount(); i++) {
+      if (!CaseReports.isFailure(saved.getKeys(i))) {
+        continue;
+      }
+      if (i >= saved.getCasesCount()) {
+        owed.getShownBuilder().addKeys(saved.getKeys(i));
+      } else if (saved.getCases(i).getFixture()) {
+        owed.addCases(standIn(saved.getCases(i)));
+      } else {
+        owed.addNames(saved.getCases(i).getName());
       }
     }
-    return Optional.of(failure(Outcome.OUTCOME_FAILED, 0).setFailedCases(cases).build());
+    return owed.build();
+  }
+
+  /** If nothing tells which cases it stands for, any skip may be one of them. */
+  private static Case.Builder standIn(Case failed) {
+    Case.Builder brief = failed.toBuilder().clearMessage();
+    return failed.hasScope() && failed.getScope().isEmpty() ? brief.setMostSkipped(0) : brief;
   }
 
   private Optional<FailureBeforeCancel> ofAttempts(Started job) {

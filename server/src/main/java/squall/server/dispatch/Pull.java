@@ -313,7 +313,10 @@ public final class Pull {
     if (shape.getImage() && !machine.getAbilitiesList().contains(Ability.ABILITY_IMAGES)) {
       return Lack.IMAGES;
     }
-    if (shape.getReports() && !machine.getAbilitiesList().contains(Ability.ABILITY_REPORTS)) {
+    if (shape.getReports()
+        && !machine
+            .getAbilitiesList()
+            .containsAll(List.of(Ability.ABILITY_REPORTS, Ability.ABILITY_FAILED_CASES))) {
       return Lack.REPORTS;
     }
     return Fit.bars(failedSetups, shape.getSetupKey()) ? Lack.SETUP : null;

@@ -164,7 +164,7 @@ public final class SurveyedMachines implements Machines {
       case RESOURCES -> "lack the resource " + CountedThings.describe(shape.getUseMap());
       case FILES -> "run a worker that cannot use the store, and need an upgrade";
       case IMAGES -> "cannot run images";
-      case REPORTS -> "cannot read reports of test cases";
+      case REPORTS -> "cannot read reports of test cases without an upgrade";
       case PLACEMENT -> "may not give it a second run";
       case SETUP ->
           session.status().getFailedSetupsList().stream()

@@ -1,12 +1,15 @@
 package squall.server.objects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.job;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,9 @@ class CaseReportsTest {
     depot.abilities = List.of(Ability.ABILITY_FILES);
     assertThat(depot.leaseAll()).isEmpty();
     depot.abilities = List.of(Ability.ABILITY_REPORTS);
+    assertThat(depot.leaseAll()).as("as a worker of 0.4.0").isEmpty();
+
+    depot.abilities = List.of(Ability.ABILITY_REPORTS, Ability.ABILITY_FAILED_CASES);
     assertThat(depot.leaseAll()).hasSize(5);
   }
 
@@ -195,17 +201,47 @@ class CaseReportsTest {
 
   @Test
   void aCancelKeepsTheFailedCasesOfACheckpoint() {
+    var saved = SavedFailures.newBuilder().addKeys(1).addCases(Case.newBuilder().setName("crc"));
+
+    assertThat(owedAfterACancel(saved))
+        .containsExactly(FailedCases.newBuilder().addNames("crc").build());
+  }
+
+  @Test
+  void itKeepsAFailedImportAndCasesWhoseNamesDidNotFit() {
+    Case module = Case.newBuilder().setName("usb").setScope("usb").setFixture(true).build();
+
+    assertThat(owedAfterACancel(SavedFailures.newBuilder().addKeys(1).addCases(module).addKeys(2)))
+        .singleElement()
+        .returns(List.of(module), FailedCases::getCasesList)
+        .returns(List.of(2L), it -> it.getShown().getKeysList());
+  }
+
+  @Test
+  void aSaveWhoseReportWasOnlyUnfinishedIsNoFailure() {
+    long name = Hashing.murmur3_32_fixed().hashString("(unfinished)", UTF_8).padToLong();
+    var saved = SavedFailures.newBuilder().addKeys(name << Integer.SIZE | 7);
+    saved.addCasesBuilder().setName("a.tap").setScope("").setFixture(true);
+
+    assertThat(owedAfterACancel(saved)).isEmpty();
+  }
+
+  @Test
+  void norIsOneThatHasAnsweredAllEarlierFailures() {
+    assertThat(owedAfterACancel(SavedFailures.newBuilder().setFromEpoch(1))).isEmpty();
+  }
+
+  private Collection<FailedCases> owedAfterACancel(SavedFailures.Builder saved) {
     String sweep = desk.submit(array("1").setJob(suite));
     Lease lease = depot.lease();
     var save = CheckpointRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
-    save.setSequence(1).getFailuresBuilder().addKeys(1).addCasesBuilder().setName("crc");
+    save.setSequence(1).setFailures(saved);
     depot.cluster.call(depot.cluster.front(0).leases()::saveCheckpoint, save.build());
 
     desk.act(Verb.VERB_CANCEL, Desk.id(sweep));
     desk.rerun(Desk.id(sweep).putWhere("state", "cancelled"));
 
-    assertThat(depot.lease().getFailedRunsMap())
-        .containsValue(FailedCases.newBuilder().addNames("crc").build());
+    return depot.lease().getFailedRunsMap().values();
   }
 
   @Test

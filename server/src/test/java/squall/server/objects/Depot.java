@@ -50,7 +50,8 @@ final class Depot {
   final Desk desk;
   final TestCluster cluster;
   final SimBucket bucket;
-  List<Ability> abilities = List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS);
+  List<Ability> abilities =
+      List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS, Ability.ABILITY_FAILED_CASES);
   private SimBucket current;
   private int calls;
 

@@ -84,8 +84,12 @@ public final class ProcessRunner implements Runner {
   @Override
   public List<Ability> abilities() {
     return imageObstacle().isEmpty()
-        ? List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS, Ability.ABILITY_IMAGES)
-        : List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS);
+        ? List.of(
+            Ability.ABILITY_FILES,
+            Ability.ABILITY_REPORTS,
+            Ability.ABILITY_FAILED_CASES,
+            Ability.ABILITY_IMAGES)
+        : List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS, Ability.ABILITY_FAILED_CASES);
   }
 
   @Override

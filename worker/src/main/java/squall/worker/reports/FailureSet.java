@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import squall.api.Case;
 import squall.api.CaseNames;
+import squall.api.CaseReports;
 import squall.api.Limits;
 import squall.api.SavedFailures;
 
@@ -20,9 +21,6 @@ import squall.api.SavedFailures;
 final class FailureSet {
   /** The key's name for the scope that has every case of a report. */
   private static final String WHOLE_REPORT = "(report)";
-
-  /** The same for a report that had not ended. */
-  private static final String UNFINISHED = "(unfinished)";
 
   private static final String UNSCOPED = "(unscoped)";
 
@@ -86,7 +84,9 @@ final class FailureSet {
   }
 
   private static long keyOfUnfinished(String path) {
-    return key(UNFINISHED, CasePlaces.steady(DRAFT.matcher(path).replaceAll(""), DIGITS_OF_TIME));
+    return key(
+        CaseReports.UNFINISHED,
+        CasePlaces.steady(DRAFT.matcher(path).replaceAll(""), DIGITS_OF_TIME));
   }
 
   private static String idOfScope(String scope) {
@@ -135,8 +135,7 @@ final class FailureSet {
     set.tooMany = tooMany && !other.tooMany;
     byKey.forEach(
         (key, failed) -> {
-          if (!other.byKey.containsKey(key)
-              && (key & NAME_BITS) != (key(UNFINISHED, "") & NAME_BITS)) {
+          if (!other.byKey.containsKey(key) && CaseReports.isFailure(key)) {
             set.put(key, failed);
           }
         });
