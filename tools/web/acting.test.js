@@ -114,6 +114,19 @@ test("a waiver shows the rerun's failure that it covers too", async () => {
   await sees(dialog(), `broken in ${rerun}:1`);
 });
 
+test("a waiver leaves out a rerun's failure of a test that it shows as passed", async () => {
+  const mark = `${cluster.work}/ran-once`;
+  const sweep = cluster.run(`[ {index} = 1 ] && mkdir ${mark}`, "--array=1-2");
+  const rerun = cluster.squall("rerun", sweep, "--state=succeeded");
+  assert.throws(() => cluster.squall("wait", rerun, "--timeout=1m"), { status: 1 });
+  await onDuty(`list/jobs?id=${sweep}`);
+
+  await begin("Waive", "1 job");
+
+  await finish("Waive", "Waived 1 job.");
+  assert.ok(!status(rerun).waived);
+});
+
 test("holds are counted as lists show them", async () => {
   const script = `until [ -e ${cluster.work}/go-on ]; do sleep 0.1; done`;
   const sweep = cluster.submit(script, "--array=1-8", "--slots=4", "--queue=holds");

@@ -4,7 +4,7 @@ import { call, withQuery } from "./api.js";
 import { confirmation } from "./confirmation.js";
 import { element, link } from "./dom.js";
 import { count, counted, number } from "./format.js";
-import { inAnyState, isByState, otherFailedRuns, pin, rerunsOf } from "./reach.js";
+import { inAnyState, isByState, onlyFailed, otherFailedRuns, pin, rerunsOf } from "./reach.js";
 import { plain } from "./terminal.js";
 import { mayActOn } from "./viewer.js";
 
@@ -170,6 +170,8 @@ const ACTIONS = [
       const others = await otherFailedRuns(selector);
       return {
         jobs: number(failed) - number(waived),
+        // A job that passed would stand for its reruns' failures, which are not shown.
+        parts: [onlyFailed(selector)],
         effect: [
           "They stay failed, but pass the gate. Reports give your name and reason. It cannot be undone.",
           ...alsoWaived(others),

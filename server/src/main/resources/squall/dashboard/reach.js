@@ -86,9 +86,7 @@ export async function otherFailedRuns(selector) {
   if (reruns.length === 0) {
     return id ? [] : undefined;
   }
-  const unwanted = ["queued", "running", "succeeded", "cancelled"].join();
-  const whereNot = [...(selector.whereNot ?? []), { key: "state", value: unwanted }];
-  const chosen = await list({ ...selector, whereNot }, MOST_FAILURES, false);
+  const chosen = await list(onlyFailed(selector), MOST_FAILURES, false);
   if (!chosen?.length) {
     return chosen;
   }
@@ -107,6 +105,12 @@ export async function otherFailedRuns(selector) {
   return runs.includes(undefined)
     ? undefined
     : runs.flatMap((jobs = []) => jobs.filter((job) => tests.has(test(job)) && !ids.has(job.id)));
+}
+
+/** @param {Selector} selector @returns {Selector} */
+export function onlyFailed(selector) {
+  const value = ["queued", "running", "succeeded", "cancelled"].join();
+  return { ...selector, whereNot: [...(selector.whereNot ?? []), { key: "state", value }] };
 }
 
 /** Nothing if they are more. @param {Selector} selector @param {number} most @param {boolean} brief */

@@ -241,7 +241,11 @@ final class Actions {
   private long waive(Act act, Batch batch, RoaringBitmap among, Selection selection) {
     Waiver waiver = act.getWaiver().toBuilder().setAtMs(state.now.wallMs()).build();
     Family family = new Family(state.families.members(batch));
-    return family.failedRuns(among, selection, act.getWithReruns()).entrySet().stream()
+    boolean onlyIfFailed = act.getWithReruns() || state.now.format() < 10;
+    return family
+        .failedRuns(among, selection, act.getWithReruns(), onlyIfFailed)
+        .entrySet()
+        .stream()
         .mapToLong(runs -> state.batches.waive(runs.getKey(), runs.getValue(), waiver))
         .sum();
   }

@@ -253,7 +253,8 @@ final class BatchCommands {
     state.objects.created(batch);
     Batch original = state.families.original(batch);
     if (original != null
-        && (now.format() >= 10 || Families.runSameTests(batch.header(), original.header()))) {
+        && (now.format() >= 10
+            || Families.runSameTests(batch.header(), original.header(), now.format()))) {
       state.objects.standsFor(batch, original);
     }
     state.ledger.admit(batch, jobs);

@@ -109,10 +109,15 @@ public final class Fold {
 
   /** Those of some indexes at which two members have the same parameters and inputs. */
   public static RoaringBitmap sameTests(JobSet one, JobSet other, RoaringBitmap among) {
-    if (among.isEmpty() || !haveSameInputs(one.spec(), other.spec())) {
-      return new RoaringBitmap();
-    }
-    var overrides = Maps.difference(one.overrides(), other.overrides());
+    return among.isEmpty() || !one.materials().equals(other.materials())
+        ? new RoaringBitmap()
+        : sameParameters(one, one.overrides(), other, among);
+  }
+
+  /** The same for parameters alone, if the first had these overrides, which cover its own. */
+  public static RoaringBitmap sameParameters(
+      JobSet one, Map<String, String> set, JobSet other, RoaringBitmap among) {
+    var overrides = Maps.difference(set, other.overrides());
     if (!overrides.entriesDiffering().isEmpty()) {
       return new RoaringBitmap();
     }

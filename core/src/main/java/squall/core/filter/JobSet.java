@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpec;
+import squall.core.model.Materials;
 
 /** Jobs that were submitted together, known by their indexes. All that a filter asks of them. */
 public interface JobSet {
@@ -13,6 +14,10 @@ public interface JobSet {
 
   /** What they share. */
   JobSpec spec();
+
+  default Materials materials() {
+    return Materials.of(spec());
+  }
 
   /** Those whose name and tags pass a test. Callers must not change the result. */
   default RoaringBitmap withLabels(Predicate<JobSpec> test, RoaringBitmap among) {

@@ -10,6 +10,7 @@ import squall.api.Retries;
 import squall.core.filter.Fold;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
+import squall.core.model.Materials;
 import squall.core.model.Parameters;
 import squall.core.proto.Ended;
 import squall.core.state.Batch;
@@ -25,9 +26,13 @@ public final class FailedRuns {
     if (!job.batch.settings().shape().getReports()) {
       return Map.of();
     }
+    int format = state.now().format();
     List<Batch> failed =
         state.failedAt(job.batch, job.index).stream()
-            .filter(other -> Fold.haveSameInputs(other.spec(), job.batch.spec()))
+            .filter(
+                other ->
+                    Materials.of(other.spec(), format)
+                        .equals(Materials.of(job.batch.spec(), format)))
             .filter(
                 other ->
                     params(state, other, job.index).equals(params(state, job.batch, job.index)))

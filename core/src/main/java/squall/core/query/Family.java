@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.filter.Fold;
 import squall.core.model.Codecs;
+import squall.core.model.EntryLayout;
 import squall.core.proto.Succession;
 import squall.core.state.Batch;
 import squall.core.state.Families;
@@ -61,7 +62,8 @@ public record Family(List<Batch> members) {
   /** Whether an index may have several tests, so that folding looks at each job's parameters. */
   boolean comparesParameters() {
     return members.stream()
-        .anyMatch(it -> !Families.runSameTests(it.header(), original().header()));
+        .anyMatch(
+            it -> !Families.runSameTests(it.header(), original().header(), EntryLayout.FORMAT));
   }
 
   /** Which runs have stood for the original's tests at some indexes, of those that have ended. */
@@ -104,17 +106,19 @@ public record Family(List<Batch> members) {
   }
 
   /**
-   * By member: every failed run of the tests whose failures a filter selects, either among the
-   * original's jobs or among those that stand.
+   * By member: every failed run of the tests that a filter selects, either among the original's
+   * jobs or among those that stand.
+   *
+   * @param onlyIfFailed leaves out a test unless the very job that is selected has failed
    */
   public Map<Long, RoaringBitmap> failedRuns(
-      RoaringBitmap among, Selection selection, boolean amongStanding) {
+      RoaringBitmap among, Selection selection, boolean amongStanding, boolean onlyIfFailed) {
     Family chosenFrom = amongStanding ? this : new Family(List.of(original()));
     RoaringBitmap anyFailed = new RoaringBitmap();
-    chosenFrom.members.forEach(member -> anyFailed.or(RoaringBitmap.and(among, member.failed())));
+    members.forEach(member -> anyFailed.or(RoaringBitmap.and(among, member.failed())));
     Map<Long, RoaringBitmap> runs = new TreeMap<>();
     for (Share share : chosenFrom.pick(anyFailed, selection)) {
-      RoaringBitmap chosen = selection.failed(share.batch, share.jobs);
+      RoaringBitmap chosen = onlyIfFailed ? selection.failed(share.batch, share.jobs) : share.jobs;
       for (Batch member : members) {
         if (!RoaringBitmap.intersects(chosen, member.failed())) {
           continue;

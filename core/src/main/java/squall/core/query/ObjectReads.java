@@ -54,7 +54,7 @@ final class ObjectReads {
               .originalsOf(query.getOriginals())
               .forEach(original -> reply.addSources(ObjectName.outputsOf(original)));
       case OUTPUTS -> sources.outputs(query.getOutputs(), reply);
-      case INHERITED -> reply.addAllSourceRuns(sources.inherited(query.getInherited()));
+      case INHERITED -> sources.inherited(query.getInherited(), reply);
       case SUCCESSOR -> reply.setSuccessor(sources.successor(query.getSuccessor()));
       case CHORES -> chores(query.getChores(), reply);
       case BRANCHED ->

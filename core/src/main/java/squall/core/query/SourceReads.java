@@ -1,13 +1,20 @@
 package squall.core.query;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.Input;
 import squall.core.filter.Fold;
+import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.InputRuns;
+import squall.core.model.JobId;
+import squall.core.model.Materials;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Filter;
 import squall.core.proto.ObjectsReply;
@@ -73,14 +80,63 @@ public final class SourceReads {
   }
 
   /** What the runs of the same tests as a new rerun have settled, and it would go by. */
-  List<SourceRuns> inherited(BatchHeader rerun) {
+  void inherited(BatchHeader rerun, ObjectsReply.Builder reply) {
     Batch original = state.batch(rerun.getSweep().getRerunOf());
-    return original == null
-        ? List.of()
-        : state.runningTheSameTests(original, rerun).stream()
-            .flatMap(member -> member.sources().stream())
-            .distinct()
-            .toList();
+    if (original == null) {
+      return;
+    }
+    RoaringBitmap indexes = Codecs.bitmap(rerun.getSweep().getIndexBitmap());
+    Map<String, String> set = rerun.getSweep().getOverridesMap();
+    Materials materials = Materials.of(rerun.getSpec());
+    Set<SourceRuns> settled = new LinkedHashSet<>();
+    for (Batch member : state.relatives(original)) {
+      if (!Materials.of(member.spec()).equals(materials)) {
+        continue;
+      }
+      StoredJobs jobs = everything().jobsOf(member);
+      RoaringBitmap tests =
+          Fold.sameParameters(
+              everything().jobsOf(original), set, jobs, RoaringBitmap.and(indexes, member.all()));
+      if (jobs.overrides().equals(set)) {
+        settled.addAll(member.sources());
+      } else if (!tests.isEmpty()) {
+        settled.addAll(member.sources());
+        reply.addSharesTestsWith(member.id);
+      }
+      noteUnrecorded(member, tests, reply);
+    }
+    reply.addAllSourceRuns(settled);
+  }
+
+  /** Members come oldest first. */
+  private void noteUnrecorded(Batch member, RoaringBitmap tests, ObjectsReply.Builder reply) {
+    RoaringBitmap ran =
+        RoaringBitmap.or(
+            member.succeeded(),
+            member.failed(),
+            member.cancelledAfterFailure(),
+            member.startedIndexes());
+    ran.and(tests);
+    for (Input input : member.spec().getInputsList()) {
+      JobId job = JobId.parse(input.getJob(), state.now().partitions);
+      long source =
+          job != null
+              ? job.batch()
+              : BatchIds.parseSweep(input.getJob(), state.now().partitions).orElse(0);
+      RoaringBitmap unrecorded = ran.clone();
+      member.sources().stream()
+          .filter(runs -> runs.getSweep() == source && runs.getThrough() != 0)
+          .forEach(
+              runs ->
+                  unrecorded.andNot(
+                      runs.getEvent() == InputRuns.EACH ? Codecs.bitmap(runs.getJobs()) : ran));
+      if (source != 0
+          && BatchIds.isSweep(source)
+          && !unrecorded.isEmpty()
+          && !reply.containsUnrecordedSinceMs(source)) {
+        reply.putUnrecordedSinceMs(source, member.header().getSubmittedMs());
+      }
+    }
   }
 
   long successor(SuccessorQuery query) {
@@ -97,7 +153,10 @@ public final class SourceReads {
     while (place > 0 && stood.get(place).isEmpty()) {
       place--;
     }
-    return members.get(place).id > query.getThrough() ? members.get(place).id : 0;
+    Batch newest = members.get(place);
+    return newest.id > query.getThrough() && newest.header().getSubmittedMs() >= query.getSinceMs()
+        ? newest.id
+        : 0;
   }
 
   /** One more than a page. */

@@ -344,8 +344,10 @@ public final class Dependants {
     }
     batches.changed(dependant);
     Sources own = dependant.changeSources();
-    for (Batch relative : families.runningTheSameTests(dependant, dependant.header())) {
-      if (relative.id != dependant.id && relative.sources != null) {
+    for (Batch relative : families.relatives(dependant)) {
+      if (relative.id != dependant.id
+          && relative.sources != null
+          && Families.shareSources(dependant, relative)) {
         own.inherit(relative.sources, sweep, event, jobs);
       }
     }

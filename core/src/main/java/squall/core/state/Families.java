@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.BatchIds;
+import squall.core.model.EntryLayout;
 import squall.core.model.Materials;
 import squall.core.model.Store;
 import squall.core.proto.BatchHeader;
@@ -59,14 +60,21 @@ public final class Families {
     return members;
   }
 
-  /** The members of a sweep's family that run the same tests as a sweep with this header. */
-  List<Batch> runningTheSameTests(Batch sweep, BatchHeader header) {
-    return members(eldest(sweep)).stream().filter(it -> runSameTests(it.header(), header)).toList();
+  /** All of a sweep's family, itself included. */
+  List<Batch> relatives(Batch sweep) {
+    return members(eldest(sweep));
+  }
+
+  /** Whether two members must get the same runs of their sources. */
+  static boolean shareSources(Batch one, Batch other) {
+    return runSameTests(one.header(), other.header(), EntryLayout.FORMAT)
+        || one.header().getSweep().getSharesTestsWithList().contains(other.id)
+        || other.header().getSweep().getSharesTestsWithList().contains(one.id);
   }
 
   /** Whether two members do so at every index that they share, whatever its row. */
-  public static boolean runSameTests(BatchHeader one, BatchHeader other) {
-    return Materials.of(one.getSpec()).equals(Materials.of(other.getSpec()))
+  public static boolean runSameTests(BatchHeader one, BatchHeader other, int format) {
+    return Materials.of(one.getSpec(), format).equals(Materials.of(other.getSpec(), format))
         && one.getSweep().getOverridesMap().equals(other.getSweep().getOverridesMap());
   }
 

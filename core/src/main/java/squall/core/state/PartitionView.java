@@ -61,8 +61,8 @@ public final class PartitionView {
   }
 
   /** The members of a sweep's family that run the same tests as a sweep with this header. */
-  public List<Batch> runningTheSameTests(Batch sweep, BatchHeader header) {
-    return state.families.runningTheSameTests(sweep, header);
+  public List<Batch> relatives(Batch sweep) {
+    return state.families.relatives(sweep);
   }
 
   /** Rises with each delete in a queue, or with an empty name in any. */

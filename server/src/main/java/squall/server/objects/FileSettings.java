@@ -7,7 +7,6 @@ import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.stream.Stream;
 import squall.api.After;
-import squall.api.FileSet;
 import squall.api.FileTimes;
 import squall.api.ImageName;
 import squall.api.Input;
@@ -17,6 +16,7 @@ import squall.api.Limits;
 import squall.api.ReportSource;
 import squall.api.RerunRequest;
 import squall.api.StoreNeeds;
+import squall.core.model.Materials;
 import squall.core.model.ObjectName;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.SubmittedFiles;
@@ -98,8 +98,7 @@ public final class FileSettings {
   public static JobSpec.Builder awaitSources(JobSpec.Builder job, List<Input> inputs) {
     for (Input input : inputs) {
       String source = input.getJob();
-      boolean isPartners =
-          source.equals(job.getAfterEach()) && (input.getPath() + "/").startsWith("{index}/");
+      boolean isPartners = source.equals(job.getAfterEach()) && isByIndex(input);
       if (!source.isEmpty()
           && !isPartners
           && After.of(job).stream().noneMatch(it -> it.id().equals(source))) {
@@ -109,11 +108,19 @@ public final class FileSettings {
     return job;
   }
 
+  /** Whether each job reads only what the source's job with its own index has left. */
+  public static boolean isByIndex(Input input) {
+    return (input.getPath() + "/").startsWith("{index}/");
+  }
+
   /** A repeat of a submission may have uploaded the same inputs anew. */
   public static JobSpec asRepeated(JobSpec job) {
     return job.getInputsCount() == 0
         ? job
-        : job.toBuilder().clearInputs().addAllInputs(byContent(job.getInputsList())).build();
+        : job.toBuilder()
+            .clearInputs()
+            .addAllInputs(Materials.byContent(job.getInputsList()))
+            .build();
   }
 
   public static RerunRequest asRepeated(RerunRequest request) {
@@ -124,18 +131,8 @@ public final class FileSettings {
     return plain
         .clearCallId()
         .clearInputs()
-        .addAllInputs(byContent(request.getInputsList()))
+        .addAllInputs(Materials.byContent(request.getInputsList()))
         .build();
-  }
-
-  private static List<Input> byContent(List<Input> inputs) {
-    return inputs.stream()
-        .map(
-            input ->
-                input.toBuilder()
-                    .setFiles(FileSet.newBuilder().setSha256(input.getFiles().getSha256()))
-                    .build())
-        .toList();
   }
 
   private static void check(Input input) {

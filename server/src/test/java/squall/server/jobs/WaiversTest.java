@@ -182,6 +182,23 @@ class WaiversTest {
         .containsExactly(91L, 79L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1_500})
+  void aWaiverOfATestCoversAFailureThatOnlyARerunHad(int seeds) {
+    String sweep = desk.submit(product(seeds, 1));
+    desk.run(_ -> 0);
+    desk.rerun(id(sweep).setIndexes("70-71").putWhere("state", "succeeded"));
+    desk.run(_ -> 1);
+    String seed = desk.get(sweep + ":70").getParamsOrThrow("seed");
+
+    assertThat(desk.waive(id(sweep).putWhere("state", "failed"), "its own")).isZero();
+    assertThat(desk.waive(id(sweep).putWhere("seed", seed), "known")).isOne();
+
+    assertThat(counts(id(sweep).setWithReruns(true)))
+        .extracting(Counts::getFailed, Counts::getWaived)
+        .containsExactly(2L, 1L);
+  }
+
   @Test
   void aCursorIsOnlyForAWaiverAndMustBeOne() {
     Selector.Builder job = id(desk.submit(job("test")));

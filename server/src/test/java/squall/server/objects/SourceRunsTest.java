@@ -7,6 +7,7 @@ import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
 
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Input;
 import squall.api.JobSpec;
@@ -102,6 +104,117 @@ class SourceRunsTest {
     rerun(again(tests).putSet("firmware", "new").setReuse(true));
 
     assertThat(depot.resolve(depot.lease(), build)).containsValue(second);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_100})
+  void aValueThatATestAlreadyHadGetsItNoNewBuild(int size) {
+    String build = build("1");
+    String first = depot.finish(depot.lease(), 0);
+    String tests = failedOn(build, size);
+    rerun(again(build));
+    depot.finish(depot.lease(), 0);
+
+    rerun(withFirmware(tests, "" + size, "fw" + size));
+
+    assertThat(depot.resolve(depot.lease(), build)).containsValue(first);
+  }
+
+  @Test
+  void testsThatFailedOnTwoBuildsAreRerunApart() {
+    String build = build("1");
+    depot.finish(depot.lease(), 0);
+    String tests = failedOn(build, 2);
+    rerun(again(build));
+    String second = depot.finish(depot.lease(), 0);
+    rerun(withFirmware(tests, "1", "fw2"));
+    depot.complete(depot.lease(), 1, Stored.newBuilder());
+
+    assertRefused(400, () -> rerun(withFirmware(tests, "1-2", "fw2"))).contains("which runs");
+
+    rerun(withFirmware(tests, "1", "fw2"));
+    assertThat(depot.resolve(depot.lease(), build)).containsValue(second);
+  }
+
+  @Test
+  void aStepForEachTestWaitsForTheNewSourceInPlaceOfTheOld() {
+    String old = build("1-2");
+    String post = desk.submit(array("1-2").setJob(testOf(old, "{index}").setAfterEach(old)));
+    depot.leaseAll().forEach(lease -> depot.finish(lease, 1));
+    String tooSmall = build("1");
+    depot.finish(depot.lease(), 0);
+    String anew = build("1-2");
+    List<Lease> leases = depot.leaseAll();
+    String files = depot.finish(leases.get(0), 0);
+    depot.finish(leases.get(1), 1);
+    Input.Builder input = Depot.from(tooSmall).toBuilder().setPath("{index}");
+
+    assertRefused(400, () -> rerun(again(post).addInputs(input))).contains("lacks 1");
+    rerun(again(post).addInputs(input.setJob(anew)));
+
+    assertThat(depot.leaseAll())
+        .flatMap(lease -> depot.resolve(lease, anew + ":" + lease.getIndex()).values())
+        .containsExactly(files);
+    rerun(again(post).addInputs(depot.input("uploaded")));
+    assertThat(depot.leaseAll()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4.2, 0", "4.3, 1"})
+  void theSameBytesAreTheSameTestWhereverTheyAreStored(String bytes, int failed) {
+    String tests = desk.submit(array("1").setJob(job("test").addInputs(depot.input("4.2"))));
+    depot.complete(depot.lease(), 1, Stored.newBuilder());
+
+    rerun(again(tests).addInputs(depot.input(bytes)));
+    depot.complete(depot.lease(), 0, Stored.newBuilder());
+
+    assertThat(desk.call(JobsService::count, id(tests).setWithReruns(true).build()).getFailed())
+        .isEqualTo(failed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4.2, 0", "4.3, 1"})
+  void soIsALoneFileWhateverItWasCalled(String bytes, int failed) {
+    String tests = desk.submit(array("1").setJob(job("test").addInputs(loneFile("a.bin", "4.2"))));
+    depot.complete(depot.lease(), 1, Stored.newBuilder());
+
+    rerun(again(tests).addInputs(loneFile("b.bin", bytes)));
+    depot.complete(depot.lease(), 0, Stored.newBuilder());
+
+    assertThat(desk.count(id(tests).setWithReruns(true).putWhere("state", "failed")))
+        .isEqualTo(failed);
+  }
+
+  @Test
+  void aRerunClosesNoCircleByItsAfterEach() {
+    String seeds = desk.submit(array("1-2").setJob(job("seed").addInputs(depot.input("corpus"))));
+    String fuzz =
+        desk.submit(array("1-2").setJob(job("fuzz").addOutputs("out").setAfterEach(seeds)));
+    depot.leaseAll().forEach(lease -> depot.complete(lease, 0, Stored.newBuilder()));
+    depot.finish(depot.leaseAll().getFirst(), 1);
+    rerun(again(seeds).addInputs(Depot.from(fuzz)));
+
+    assertRefused(400, () -> desk.rerun(id(fuzz))).contains("wait for itself");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void testsThatRanBeforeAnUpgradeGetNoBuildThatCameAfterThem(boolean reuse) {
+    IntStream.range(0, 4).forEach(p -> depot.cluster.partition(p).setEntryFormat(9));
+    String build = build("1");
+    depot.finish(depot.lease(), 1);
+    rerun(again(build));
+    String mended = depot.finish(depot.lease(), 0);
+    depot.pass(1_000);
+    String tests = failedOn(build, 1);
+    String others = failedOn(build, 1);
+    IntStream.range(0, 4).forEach(p -> depot.cluster.partition(p).setEntryFormat(10));
+    rerun(again(others).setReuse(reuse));
+    assertThat(depot.resolve(depot.lease(), build)).containsValue(mended);
+
+    String rebuild = rerun(again(build));
+
+    assertRefused(400, () -> rerun(again(tests).setReuse(reuse))).contains(rebuild, "upgrade");
   }
 
   @Test
@@ -217,6 +330,29 @@ class SourceRunsTest {
     }
 
     assertRefused(404, () -> depot.resolve(merge, tests)).contains("no longer stand");
+  }
+
+  private String failedOn(String build, int size) {
+    var sweep = array("").setJob(testOf(build, "1/out"));
+    var firmware = sweep.addProductBuilder().setName("firmware");
+    IntStream.rangeClosed(1, size).forEach(index -> firmware.addValues("fw" + index));
+    String tests = desk.submit(sweep);
+    depot.leaseAll().forEach(lease -> depot.complete(lease, 1, Stored.newBuilder()));
+    return tests;
+  }
+
+  private static RerunRequest.Builder withFirmware(String sweep, String indexes, String value) {
+    return again(sweep)
+        .setSelector(id(sweep).setIndexes(indexes))
+        .putSet("firmware", value)
+        .setReuse(true);
+  }
+
+  private Input.Builder loneFile(String path, String bytes) {
+    Input.Builder input = depot.input(bytes).toBuilder().setPath(path);
+    input.getFilesBuilder().setSha256(Hashing.sha256().hashUnencodedChars(path + bytes).toString());
+    input.getFilesBuilder().getFilesBuilder(0).setPath(path);
+    return input;
   }
 
   private String build(String indexes) {

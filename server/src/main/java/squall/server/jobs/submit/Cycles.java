@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.After;
 import squall.api.JobSpec;
@@ -39,7 +40,10 @@ final class Cycles {
 
   static CompletableFuture<Boolean> check(
       Finder finder, long original, JobSpec rerun, RoaringBitmap indexes) {
-    List<String> awaited = After.of(rerun).stream().map(After::id).toList();
+    List<String> awaited =
+        Stream.concat(After.of(rerun).stream().map(After::id), Stream.of(rerun.getAfterEach()))
+            .filter(id -> !id.isEmpty())
+            .toList();
     if (awaited.isEmpty()) {
       return completedFuture(true);
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.After;
 import squall.api.Input;
@@ -126,14 +127,18 @@ record Dependencies(Finder finder) {
       return completedFuture(true);
     }
     SweepDefinition sweep = header.getSweep();
-    RoaringBitmap lacking =
+    RoaringBitmap own =
         sweep.getIndexes().isEmpty()
             ? Codecs.bitmap(sweep.getIndexBitmap())
             : IndexRanges.parse(sweep.getIndexes());
+    return checkIndexes(other, own);
+  }
+
+  private CompletableFuture<?> checkIndexes(String other, RoaringBitmap own) {
     return Indexes.select(finder, Target.of(other, finder.partitionCount()))
         .thenAccept(
             theirs -> {
-              lacking.andNot(theirs);
+              RoaringBitmap lacking = RoaringBitmap.andNot(own, theirs);
               if (!lacking.isEmpty()) {
                 throw INVALID.because(
                     ("Each job is to run after the one with its index in %s, which lacks %d of"
@@ -147,7 +152,7 @@ record Dependencies(Finder finder) {
    * A rerun's settings. It waits for all that its original did, so that it starts only if that has
    * passed by now, but for the sources of inputs that it has replaced.
    */
-  CompletableFuture<JobSpec> forRerun(JobSpec original, JobSpec rerun) {
+  CompletableFuture<JobSpec> forRerun(JobSpec original, JobSpec rerun, RoaringBitmap indexes) {
     Set<String> replaced = Sets.difference(sources(original), sources(rerun));
     JobSpec.Builder job =
         rerun.toBuilder().clearAfter().clearAfterAny().clearAfterAll().clearAfterEnded();
@@ -161,8 +166,29 @@ record Dependencies(Finder finder) {
         job.addAfterAll(after.id());
       }
     }
+    if (replaced.contains(original.getAfterEach())) {
+      job.setAfterEach(newPartner(original, rerun));
+    }
+    String partner = job.getAfterEach();
     return checkExist(List.copyOf(Sets.difference(sources(rerun), sources(original))))
+        .thenCompose(
+            _ ->
+                partner.isEmpty() || partner.equals(original.getAfterEach())
+                    ? completedFuture(true)
+                    : checkIndexes(partner, indexes).thenApply(_ -> true))
         .thenApply(_ -> FileSettings.awaitSources(job, rerun.getInputsList()).build());
+  }
+
+  /** The sweep that is read index by index in place of the original's {@code after_each}, or "". */
+  private String newPartner(JobSpec original, JobSpec rerun) {
+    return IntStream.range(0, original.getInputsCount())
+        .filter(place -> original.getInputs(place).getJob().equals(original.getAfterEach()))
+        .mapToObj(rerun::getInputs)
+        .filter(FileSettings::isByIndex)
+        .map(Input::getJob)
+        .filter(source -> BatchIds.parseSweep(source, finder.partitionCount()).isPresent())
+        .findFirst()
+        .orElse("");
   }
 
   private static Set<String> sources(JobSpec job) {

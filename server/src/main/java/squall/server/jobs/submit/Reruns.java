@@ -99,16 +99,16 @@ record Reruns(Finder finder, Intake intake) {
                 checkKept(rerun, original, request, target, indexes)
                     .thenCompose(
                         _ ->
-                            request.getReuse()
-                                ? completedFuture(true)
-                                : new KeptSources(finder, rerun, indexes).check())
-                    .thenCompose(
-                        _ -> new Dependencies(finder).forRerun(original.getSpec(), rerun.getSpec()))
+                            new Dependencies(finder)
+                                .forRerun(original.getSpec(), rerun.getSpec(), indexes))
                     .thenCompose(
                         spec ->
                             Cycles.check(finder, target.batch(), spec, indexes)
                                 .thenApply(_ -> spec))
                     .thenApply(spec -> rerun.toBuilder().setSpec(spec).build())
+                    .thenCompose(
+                        header ->
+                            new KeptSources(finder, header, indexes, request.getReuse()).check())
                     .thenApply(header -> submit(header, files, target, indexes)));
   }
 
@@ -192,7 +192,8 @@ record Reruns(Finder finder, Intake intake) {
       Target target,
       Token token) {
     JobSpec.Builder spec = original.getSpec().toBuilder();
-    SweepDefinition.Builder sweep = original.getSweep().toBuilder().setRerunOf(target.batch());
+    SweepDefinition.Builder sweep =
+        original.getSweep().toBuilder().setRerunOf(target.batch()).clearSharesTestsWith();
     replaceSettings(request, spec, sweep);
     if (request.hasSetupScript()) {
       spec.setSetupScript(request.getSetupScript());
