@@ -79,8 +79,12 @@ public final class JobViews {
   }
 
   private long failedCasesBytesAtMost(Started job) {
-    int runs = job.attemptCount() + FailedRuns.of(state, job).size();
-    return (Limits.FAILED_CASES_BYTES + 64L) * runs;
+    long ofRuns =
+        FailedRuns.of(state, job).values().stream()
+            .mapToLong(
+                cases -> Math.max(Limits.FAILED_CASES_BYTES, cases.getSerializedSize()) + 64L)
+            .sum();
+    return (Limits.FAILED_CASES_BYTES + 64L) * job.attemptCount() + ofRuns;
   }
 
   private int resultBytesAtMost() {

@@ -181,7 +181,7 @@ class SourceRunsTest {
     rerun(again(tests).addInputs(loneFile("b.bin", bytes)));
     depot.complete(depot.lease(), 0, Stored.newBuilder());
 
-    assertThat(desk.count(id(tests).setWithReruns(true).putWhere("state", "failed")))
+    assertThat(desk.call(JobsService::count, id(tests).setWithReruns(true).build()).getFailed())
         .isEqualTo(failed);
   }
 
