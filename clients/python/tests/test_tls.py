@@ -53,7 +53,7 @@ class TlsTest(unittest.TestCase):
     def test_it_goes_on_to_a_listed_server_if_another_cluster_has_the_given_address(self) -> None:
         with tls_server() as other, Client(other.urls, self.cluster.token) as client:
             client._cluster.spares.hear(self.cluster.urls[0])
-            self.assertTrue(client.submit(JOB))
+            self.assertIn("servers", client.call("/v1/cluster"))
 
     def test_a_token_of_another_cluster_is_never_sent(self) -> None:
         with self.assertRaisesRegex(squall.DeniedError, "another cluster"):
