@@ -1,20 +1,30 @@
-# Past capacity, a dead server's workers lose their leases
+# Past capacity, a dead server's workers lost their leases
 
-overload-1 and inherited-54, found by a model that tested overload. **Open.**
+overload-1 and inherited-54, found by a model that tested overload. Mended at both measured sizes. **It is open for a longer line.**
 
-**How it shows.** `release-day-short.toml` with TLS at scale 0.6, on three servers of one core, of which one is killed. Tens of thousands of healthy machines' leases run out.
+**How it showed.** `release-day-short.toml` with TLS at scale 0.6, on three servers of one core, of which one is killed. Tens of thousands of healthy machines' leases ran out.
 
-**Cause.** The survivors take in about 250 workers a second, so the last wait for longer than their leases have left. Their handshakes share the core with callers, saves and compilers, and the lease clock does not know of the line.
+**Cause.** The survivors took in about 250 workers a second, so the last waited for longer than their leases had left. A busy core is shared equally among threads. The one loop for workers got about 15% of it, as did the compiler, the callers and the replicas, and its usual traffic needed 10 to 12%. Nor did expiry know of the line.
 
-**Tried, and not kept.** Once the workers' line had been backed up for 5 s while workers were changing servers, that server began no submission or small read, and all leaders stopped their lease clocks for up to 12 s. Three runs each, in turn, on a quiet host of 32 cores:
+**Fix.** A server has at least three loops for workers. And for 10 s after a worker has waited a second for its handshake, that server's ticks carry a grace of a third of a lease. Unlike a clock that stands still, a grace cannot add up over leaders, and delays no requeue once the rush is over.
 
-| | Healthy leases lost, one core at 0.6 | Two cores at 1.5 | Longest requeue that the rig saw, s | Runs with violations, of six |
-|---|---|---|---|---|
-| 7a0e92a5 | 27,136; 35,633; 29,927 | 0; 0; 0 | 74 to 78 | 1 |
-| With that change | 11,765; 189; 29,621 | 0; 0; 0 | 63 to 74 | 2 |
+Healthy leases lost in three runs each, on quiet hosts of 32 cores, with two or three clusters side by side:
 
-So it may help, and does not mend it. The violations were probably requeues that the rig saw late, as its reads fail there (overload-2), but those runs did not keep their text. A clock that stands still could also make them true, and promise 5 comes first. So the rig must judge requeues soundly before this is tried again.
+| Change | One core at 0.6 | Two cores at 1.5 |
+|---|---|---|
+| None: 7a0e92a5 | 27,136; 35,633; 29,927 | 0; 0; 0 |
+| After 5 s of a rush, refuse callers and stop the clock for 12 s | 11,765; 189; 29,621 | 0; 0; 0 |
+| Three loops | 37; 0; 0 | |
+| Four loops | 12,595; 0; 0 | |
+| Five loops | 83; 199; 31 | |
+| Two, three or four loops, and the clock stopped for 10 s | 0 in all nine | |
+| Two loops and the grace | 0; 0; 0 | 0; 0; 0 |
+| **Three loops and the grace: b5d15184** | **0; 0; 0** | **0; 0; 0** |
 
-**Test.** `LateRenewalsTest.aDeadServersWorkersKeepTheirLeasesWhileTheyWaitForHandshakes`, which is expected to fail. Its line of handshakes is a model of the real one.
+**Wrong guesses.** Refusing callers frees little, as a refusal costs their loop about as much. More loops are not better: with eight, in one run, the replicas starved and requeues took 98 s. Lowering the priority of callers and compilers lost no lease in one run, but starved the workers that make plain calls, and only root can raise it again.
 
-**Left to try.** Find where the core goes once callers are refused. Refuse at once, not after 5 s. Take first the workers whose leases are nearest their end. Lower the priority of the callers' threads.
+**Cost.** In those last six runs no promise broke, and the rig had proof of every requeue within 60 s. Its reads lag there, so its figures are upper bounds: 28 to 39 s at the median. At one core about 450,000 jobs were refused at least once, and the median submission took 28 to 37 s. With two loops it took 15 to 26 s; the third is slack for leases. In a rush, a requeue or a retry may come 10 s later.
+
+**Tests.** `LateRenewalsTest`: `aDeadServersWorkersKeepTheirLeasesThoughTheyWaitForOverALease` and `aVanishedMachinesJobIsRequeuedInTimeThoughWorkersWaitForEver`. Only the rig shows what the loops gain.
+
+**Still open.** A worker that waits past its lease and the grace loses its jobs: `aDeadServersWorkersKeepTheirLeasesWhileTheyWaitForHandshakes` is expected to fail. A longer grace would break promise 5. Before its handshake, nothing shows which leases a connection holds.
