@@ -52,6 +52,8 @@ class TlsTest(unittest.TestCase):
 
     def test_it_goes_on_to_a_listed_server_if_another_cluster_has_the_given_address(self) -> None:
         with tls_server() as other, Client(other.urls, self.cluster.token) as client:
+            with other.client() as its_own:
+                its_own.submit(JOB)
             client._cluster.spares.hear(self.cluster.urls[0])
             self.assertIn("servers", client.call("/v1/cluster"))
 
