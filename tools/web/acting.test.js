@@ -122,6 +122,7 @@ test("a waiver leaves out a rerun's failure of a test that it shows as passed", 
   await onDuty(`list/jobs?id=${sweep}`);
 
   await begin("Waive", "1 job");
+  await page.getByLabel("Reason").fill("known");
 
   await finish("Waive", "Waived 1 job.");
   assert.ok(!status(rerun).waived);
