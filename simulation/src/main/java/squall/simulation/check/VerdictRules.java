@@ -37,5 +37,18 @@ public final class VerdictRules {
           job.getId(),
           attempt.getWorker());
     }
+    if (job.getState() == JobState.JOB_STATE_CANCELLED
+        && job.getAttemptsList().stream().anyMatch(VerdictRules::hasFailed)) {
+      trace.count("jobs cancelled after a failure", 1);
+      trace.require(
+          job.hasFailureBeforeCancel(),
+          Check.VERDICTS,
+          "A cancel hid a failure of %s.",
+          job.getId());
+    }
+  }
+
+  private static boolean hasFailed(Attempt attempt) {
+    return attempt.getOutcome() == Outcome.OUTCOME_FAILED || attempt.getFailedInDoubt();
   }
 }
