@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.platform.sim.Host.BootMemory;
 import squall.platform.sim.SimDisk;
 import squall.replication.SimCluster.Box;
@@ -291,9 +293,10 @@ class GoneBackTest {
     assertServes("a");
   }
 
-  @Test
-  void theLatestDisksEndTheWaitWithNoReboot() {
-    bootOn(findOutOldDisks(0).latest());
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void theLatestDisksEndTheWaitWithNoReboot(int moreLost) {
+    bootOn(findOutOldDisks(moreLost, 0).latest());
 
     assertServes("a");
     cluster.settle();
@@ -302,7 +305,7 @@ class GoneBackTest {
 
   @Test
   void butNotIfTheOldOnesAcknowledgedWorkMeanwhile() {
-    bootOn(findOutOldDisks(1).latest());
+    bootOn(findOutOldDisks(0, 1).latest());
 
     assertThat(cluster.query(box("a"), 0)).isNotInstanceOf(Answer.Value.class);
     assertThat(box("a").view().problems()).anyMatch(it -> it.contains("--accept-loss"));
@@ -310,7 +313,7 @@ class GoneBackTest {
 
   @Test
   void norDoTheOldOnesIfTheyArePutBackAgain() {
-    bootOn(findOutOldDisks(0).old());
+    bootOn(findOutOldDisks(0, 0).old());
 
     assertWaits("a");
   }
@@ -325,12 +328,14 @@ class GoneBackTest {
   private record Disks(List<SimDisk.Backup> old, List<SimDisk.Backup> latest) {}
 
   /**
-   * Only partition 0 loses work. The old disks get further than the latest, and are then killed.
+   * Partition 0 loses a command, and each this many more. The old disks get further than the
+   * latest, and are then killed.
    */
-  private Disks findOutOldDisks(int commandsOnOld) {
+  private Disks findOutOldDisks(int moreLost, int commandsOnOld) {
     List<SimDisk.Backup> old = powerDownAndCopy();
     start("a", "b", "c");
     assertThat(cluster.propose(box("a"), 0)).isInstanceOf(Answer.Value.class);
+    cluster.write(box("a"), moreLost);
     List<CommitPosition> seen = box("a").node().seenPositions();
     List<SimDisk.Backup> latest = powerDownAndCopy();
     bootOn(old);
