@@ -12,6 +12,7 @@ import squall.simulation.check.Check;
 import squall.simulation.check.History;
 import squall.simulation.client.Archivist;
 import squall.simulation.client.Campaign;
+import squall.simulation.client.Fate;
 import squall.simulation.client.Flooder;
 import squall.simulation.client.Follower;
 import squall.simulation.client.Pipeline;
@@ -265,11 +266,14 @@ final class Trial {
     }
     if (plan.brokenMachine()) {
       workers.add(new SimWorker(stage, simulation.servers(), stage.between(2, 8)));
+      int failMs = stage.anyScale(5, 2_000);
       workers
           .getLast()
           .breakFor(
               lease -> Campaign.QUEUES.contains(lease.getSpec().getQueue()),
-              stage.anyScale(5, 2_000));
+              lease ->
+                  new Fate(
+                      failMs, 127, lease.getSpec().getRetries() > 0 && lease.getIndex() % 2 == 0));
     }
     for (int i = 0; i < plan.unrulyWorkers(); i++) {
       unruly.add(new UnrulyWorker(stage, simulation.servers(), plan.mishapChance()));

@@ -77,9 +77,14 @@ public final class SimWorker {
 
   /** From now on it fails every such job after so long. */
   public void breakFor(Predicate<Lease> victims, int afterMs) {
+    breakFor(victims, _ -> new Fate(afterMs, 127));
+  }
+
+  /** The same, with a failure of its own for each. */
+  public void breakFor(Predicate<Lease> victims, Function<Lease, Fate> failure) {
     stage.audit().verdicts().noteBroken(name());
     Function<Lease, @Nullable Fate> before = runner.fates;
-    decideFates(lease -> victims.test(lease) ? new Fate(afterMs, 127) : before.apply(lease));
+    decideFates(lease -> victims.test(lease) ? failure.apply(lease) : before.apply(lease));
   }
 
   public SimLink link() {
