@@ -18,7 +18,7 @@ final class Probes {
 
   private static final long LONGEST_MS = 1_000;
   private static final int TICKS_IN_SECOND = 10;
-  private static final int SECONDS = 10;
+  static final int SECONDS = 10;
 
   /** One pause of a server spoils fewer, since it then stops being probed. */
   private static final int BAD_SECONDS = 4;

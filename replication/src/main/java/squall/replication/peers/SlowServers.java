@@ -43,6 +43,9 @@ final class SlowServers {
 
   private static final long LONGEST_PROBATION_MS = 320_000;
 
+  /** The most after a cut, which says nothing of whether a server is quick enough to lead. */
+  private static final long PROBATION_AFTER_A_CUT_MS = 40_000;
+
   private record Link(String one, String other) {}
 
   private record Worst(int delayMs, long atMs) {}
@@ -53,6 +56,7 @@ final class SlowServers {
   private final Map<Link, Worst> worst = new HashMap<>();
   private final Map<String, Probation> probations = new TreeMap<>();
   private final SortedSet<String> vote = new TreeSet<>();
+  private final Map<String, Long> cutAtMs = new HashMap<>();
   private Set<String> suspects = Set.of();
   private long evidenceMs;
   private long nowMs;
@@ -69,6 +73,7 @@ final class SlowServers {
   /** Weighs the delays between these servers, and returns those that most of them find slow. */
   Set<String> tick(SortedSet<String> servers) {
     nowMs += PULSE_MS;
+    rememberCuts();
     remember(servers);
     accuse(servers);
     reviewProbations(servers);
@@ -85,6 +90,13 @@ final class SlowServers {
 
   private boolean votesAgainst(String voter, String server) {
     return roster.pulse(voter).getSlowServersList().contains(server);
+  }
+
+  private void rememberCuts() {
+    cutAtMs.values().removeIf(atMs -> nowMs - atMs > 1_000L * Probes.SECONDS);
+    roster.names().stream()
+        .filter(server -> roster.apartMs(server) >= Roster.STALL_MS)
+        .forEach(server -> cutAtMs.put(server, nowMs));
   }
 
   private void remember(SortedSet<String> servers) {
@@ -130,7 +142,8 @@ final class SlowServers {
     if (vote.add(server)) {
       Probation last = probations.get(server);
       long lengthMs = last == null ? FIRST_PROBATION_MS : 2 * last.lengthMs();
-      restartProbation(server, Math.min(lengthMs, LONGEST_PROBATION_MS));
+      long mostMs = cutAtMs.containsKey(server) ? PROBATION_AFTER_A_CUT_MS : LONGEST_PROBATION_MS;
+      restartProbation(server, Math.min(lengthMs, mostMs));
     }
   }
 
