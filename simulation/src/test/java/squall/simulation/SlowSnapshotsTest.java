@@ -1,9 +1,7 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.platform.sim.Host;
 import squall.replication.Tuning;
@@ -18,11 +16,9 @@ final class SlowSnapshotsTest {
     rebuild(1 << 20);
   }
 
-  /** A known issue: journal/bugs/log-outruns-a-snapshot.md. */
   @Test
-  @Tag("known-issue")
   void aServerCatchesUpThoughTheLogOutgrowsItsCapMeanwhile() {
-    assertThatThrownBy(() -> rebuild(16 << 10)).hasMessageContaining("caught up");
+    rebuild(16 << 10);
   }
 
   private static void rebuild(long logCapBytes) {

@@ -69,6 +69,7 @@ public final class Retention {
     for (int group = turn; group < replicas.size(); group += CHECKS_IN_A_SURVEY) {
       replicas.get(group).measure();
     }
+    site.snapshotTraffic.setUrgent(lastSegmentPast(0, 0.4) >= pinnedSegment());
     // A round starts past the age and goes well below it, so that rounds are few. Near the cap
     // it takes little, since a checkpoint that is trimmed before the next comes is written twice.
     if (!trimming && lastSegmentPast(1.3, 0.85) > 0) {

@@ -78,8 +78,8 @@ final class SnapshotReceiver {
       finish(chunk.getSaved(), answer);
     } else {
       ack.setNext(expected);
-      int bytes = next ? chunk.getSerializedSize() : 0;
-      long pauseMs = seat.site.snapshotTraffic.pauseMs(bytes, seat.loop.nowMs());
+      Chunk taken = next ? chunk : Chunk.getDefaultInstance();
+      long pauseMs = seat.site.snapshotTraffic.pauseMs(taken, seat.loop.nowMs());
       seat.loop.schedule(pauseMs, () -> seat.site.store.then(seat.loop, answer));
     }
   }

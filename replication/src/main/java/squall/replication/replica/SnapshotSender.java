@@ -162,11 +162,12 @@ final class SnapshotSender {
     if (closed) {
       return;
     }
+    read.setUrgent(site.snapshotTraffic.urgent());
     Chunk chunk = read.setTransfer(transfer).setSequence(sequence++).build();
     unacknowledged.add(chunk);
     send(chunk);
     if (!chunk.hasSaved()) {
-      long pauseMs = site.snapshotTraffic.pauseMs(chunk.getSerializedSize(), seat.loop.nowMs());
+      long pauseMs = site.snapshotTraffic.pauseMs(chunk, seat.loop.nowMs());
       seat.loop.schedule(pauseMs, this::resume);
     }
   }
