@@ -524,6 +524,7 @@ public final class Node implements Cluster {
           // An idle server has no write to fail.
           .setDiskFull(diskFull() || freeDiskBytes() < config.tuning().saveBytes())
           .setLogFailing(site.logFailing())
+          .setLogHangs(storage.log().hangs())
           .setDiskFault(diskFault().orElse(""))
           .setBelowReserve(freeDiskBytes() < reserveBytes)
           .setBelowHalfReserve(freeDiskBytes() < reserveBytes / 2)

@@ -32,6 +32,7 @@ public final class SharedLog {
   private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
   private static final int FRAME_BYTES = 16 << 20;
   private static final long RETRY_MS = 250;
+  private static final long HANG_MS = 500;
 
   private record Write(
       List<LogRecord> records,
@@ -56,6 +57,9 @@ public final class SharedLog {
 
   private volatile ImmutableList<Segment> segments = ImmutableList.of();
   private volatile @Nullable String failure;
+
+  /** The longest wait of a write, which fades with each later one. */
+  private volatile long usualWaitMs;
 
   /** Of the last segment. Null once it is written, or if there is no segment. */
   private @Nullable Summary summary;
@@ -135,6 +139,11 @@ public final class SharedLog {
     return oldest == null ? 0 : loop.nowMs() - oldest.queuedAtMs();
   }
 
+  /** Whether a write has waited far longer than usual. A disk that is always slow works. */
+  public boolean hangs() {
+    return waitingMs() >= Math.max(HANG_MS, 2 * usualWaitMs);
+  }
+
   /** Whether the last write failed. It is tried again until it works. */
   public boolean failing() {
     return failure != null;
@@ -194,6 +203,9 @@ public final class SharedLog {
       return;
     }
     setFailure(null);
+    if (!records.isEmpty()) {
+      usualWaitMs = Math.max(waitingMs(), usualWaitMs * 7 / 8);
+    }
     waitingBytes.addAndGet(-LogRecord.sizeOnDisk(records));
     int from = 0;
     for (Write write : batch) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import squall.replication.consensus.Consensus;
 import squall.replication.peers.Memberships;
+import squall.replication.wire.Pulse;
 
 /**
  * Tells the library which voters stand behind this leader, who steps down without a majority. Where
@@ -87,13 +88,14 @@ final class Quorum {
 
   /** Voters that cannot write are as good as away: no renewal could be committed with them. */
   private boolean hearsMajority() {
-    long own = seat.site.logFailing() ? 0 : 1;
+    long own = seat.site.logFailing() || seat.site.log.hangs() ? 0 : 1;
     return feeds.majority(own, feed -> followsNow(feed.server()) && writes(feed.server()) ? 1 : 0)
         == 1;
   }
 
   private boolean writes(String voter) {
-    return !seat.site.roster.pulse(voter).getLogFailing();
+    Pulse pulse = seat.site.roster.pulse(voter);
+    return !pulse.getLogFailing() && !pulse.getLogHangs();
   }
 
   private boolean followsNow(String voter) {
