@@ -12,7 +12,6 @@ from driver.waiting import until
 
 from faults.case import FaultTest
 from faults.cluster import Cluster
-from faults.verdicts import KnownIssue
 
 QUICK = {"SQUALL_SERVER_REPLACE_AFTER": "4s"}
 RESERVE_MIB = 1536
@@ -125,7 +124,6 @@ class JoiningTest(FaultTest):
 
         becomes(cluster, "abd")
 
-    @KnownIssue("replaced-server-knows-nobody", "it becomes a spare")
     def test_a_replaced_server_whose_peers_are_all_gone_is_the_next_spare(self) -> None:
         cluster = self.quick_cluster()
         token = cluster.join_token()
@@ -153,7 +151,6 @@ class JoiningTest(FaultTest):
         self.host.run("mount", "-o", "remount,size=4g", disk)
         awaits_vacancy(short)
 
-    @KnownIssue("short-spare-keeps-a-vacancy", "the sound spare is admitted")
     def test_a_spare_with_no_room_for_its_replicas_leaves_the_vacancy_to_another(self) -> None:
         cluster = self.quick_cluster("ab")
         for _ in range(128):
@@ -167,9 +164,41 @@ class JoiningTest(FaultTest):
         cluster.join("c", token, env=QUICK)
         until(lambda: cluster.listed() == "abc", 90, "the short spare is admitted")
 
-        awaits_vacancy(cluster.join("d", token, env=QUICK))
+        sound = cluster.join("d", token, env=QUICK)
+        until(lambda: "no vacancy" in sound.log or "Joined" in sound.log, 90, "it has asked")
 
         until(lambda: cluster.listed() == "abd", 20, "the sound spare is admitted")
+
+    def test_a_zone_that_returns_gets_its_place_back(self) -> None:
+        cluster = self.quick_cluster("a", "--replicas", 3)
+        token = cluster.join_token("--max-servers", 3)
+        cluster.join("b", token, "--zone", "y", env=QUICK)
+        cluster.join("c", token, "--zone", "z", env=QUICK)
+        becomes(cluster, "abc")
+        cluster.join("d", token, "--zone", "y", env=QUICK)
+        cluster.stop("c")
+        becomes(cluster, "abd")
+
+        cluster.join("e", token, "--zone", "z", env=QUICK)
+
+        becomes(cluster, "abe")
+        until(lambda: not (cluster.home / "d/data").exists(), 60, "d is a spare again")
+
+    def test_a_joined_server_that_is_only_cut_off_keeps_its_data(self) -> None:
+        cluster = self.quick_cluster("ab")
+        token = cluster.join_token("--max-servers", 3)
+        joined = cluster.join("c", token, env=QUICK)
+        becomes(cluster, "abc")
+
+        cluster.cut("c", "ab")
+        cluster.ok("/v1/tokens", {"name": "news", "role": "ROLE_ADMIN"}, via="ab")
+        time.sleep(6)
+        token.unlink()
+        time.sleep(3)
+        cluster.heal()
+
+        becomes(cluster, "abc")
+        self.assertNotIn("took this server's place", joined.log)
 
     def test_a_blank_disk_at_a_dead_servers_address_takes_its_name(self) -> None:
         cluster = self.quick_cluster("abc", "--tls")

@@ -8,5 +8,9 @@ Found by a tester, a model, who started a spare whose disk was below its reserve
 
 **Test.** `test_joining`: `test_a_spare_with_a_short_disk_leaves_the_vacancy_to_another`.
 
-**Open,** as inherited-48. A spare does not know how large its replicas will be. One with its reserve, but no room for them, is still admitted, and waits for `cluster remove`.
-It could send its free space when it asks, or a vacancy that makes no progress could open again. `test_a_spare_with_no_room_for_its_replicas_leaves_the_vacancy_to_another` is expected to fail.
+**No room for its replicas,** inherited-48. A spare with its reserve, but no more, was admitted too, and kept the place until `cluster remove`. It is still admitted, since some replicas are better than none.
+But a spare now says how much room it has, and one with room for all takes the place of a joined server that leaves a partition short (`Vacancies`). Without that figure two short spares would replace each other for ever.
+
+**Tests.** `HealingTest.aSpareWithNoRoomGivesWayToOneThatHasIt`, and `test_a_spare_with_no_room_for_its_replicas_leaves_the_vacancy_to_another`.
+
+**Cost.** A join token finds a vacancy for as long as that partition is short.

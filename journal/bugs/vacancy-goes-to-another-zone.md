@@ -1,13 +1,15 @@
 # A dead server's place went to a spare of another zone
 
-admin-5, found by a model that tested the operator's tools. **Partly open.**
+admin-5, found by a model that tested the operator's tools.
 
 **How it showed.** A spare waited in each of three zones, and the first to ask won. Two times in three one zone then had most copies, and its loss stopped the cluster.
 
 **Fix.** A spare whose zone already has another server waits 5 s longer for a vacancy.
 
-**What is left.** If the whole zone is down, another's spare is rightly taken, and nothing moves the copy back when the zone returns. To admit a spare for its zone alone would let any join token in without a vacancy, by naming a new zone. `cluster remove` of a server in the crowded zone, after `cluster add` in the other, mends it.
+If the whole zone was down, another's spare was rightly taken, but nothing moved the copy back when the zone returned. The directory now notes for which zone such a server stands in. It gives way to a spare of that zone which has room, if that evens the zones (`Vacancies`).
 
-**Cost.** Healing across zones starts 5 s later.
+**Set aside.** To admit any spare whose zone would even the zones. A join token could then always get in, by naming a new one.
 
-**Tests.** `HealingTest.aVacancyGoesToItsOwnZoneIfASpareWaitsThere`, and one there that is expected to fail.
+**Cost.** Healing across zones starts 5 s later. A zone's vacancy stays open to join tokens until a spare of that zone has filled it.
+
+**Tests.** `HealingTest.aVacancyGoesToItsOwnZoneIfASpareWaitsThere` and `aZoneThatReturnsGetsItsCopiesBack`, and `test_a_zone_that_returns_gets_its_place_back`.

@@ -243,10 +243,9 @@ public final class Node implements Cluster {
    * be. At a silent server's address, it gets that one's name. A repeat, which has the same {@code
    * proof}, changes nothing.
    */
-  public void admitSpare(
-      Server spare, String key, String proof, int size, Executor on, Consumer<Answer> callback) {
+  public void admitSpare(Applicant spare, int size, Executor on, Consumer<Answer> callback) {
     long silentMs = config.tuning().vacantMs();
-    control.execute(() -> directory.join(spare, key, proof, size, silentMs, via(on, callback)));
+    control.execute(() -> directory.join(spare, size, silentMs, via(on, callback)));
   }
 
   /** Every server in the directory, as last heard. */
@@ -267,6 +266,15 @@ public final class Node implements Cluster {
   /** Whether a spare has taken this server's place, and others hold all that it had. */
   public boolean superseded() {
     return roster.superseded();
+  }
+
+  /** The same of another server, which last heard this version of the directory. */
+  public boolean superseded(String name, long itsVersion) {
+    return directoryVersion() > itsVersion && roster.superseded(name);
+  }
+
+  public long directoryVersion() {
+    return roster.directory().getVersion();
   }
 
   /** Answers once the server is leaving, or is known lost. It stays listed until it is empty. */

@@ -1,10 +1,8 @@
 package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,9 +67,7 @@ class HealingTest {
     assertThat(names(a)).contains(oneWaits ? own.name : other.name).hasSize(4);
   }
 
-  /** A known issue: journal/bugs/vacancy-goes-to-another-zone.md. */
   @Test
-  @Tag("known-issue")
   void aZoneThatReturnsGetsItsCopiesBack() {
     SimCluster cluster = new SimCluster(1, List.of("x", "y", "z"), 2, 3, Tuning.TINY);
     cluster.boxes().forEach(Box::start);
@@ -84,10 +80,39 @@ class HealingTest {
     other.start();
     cluster.within(20_000, () -> names(a).equals(List.of("a", "b", other.name)));
 
-    Answer answer = cluster.admit(a, cluster.newBox("z"), 3);
+    assertThat(admitted(cluster, a, cluster.newBox("new"), 3)).as("of another zone").isFalse();
+    Box own = cluster.newBox("z");
+    assertThat(admitted(cluster, a, own, 3)).isTrue();
+    own.start();
 
-    assertThatThrownBy(() -> assertThat(answer).isInstanceOf(Answer.Value.class))
-        .hasMessageContaining("no vacancy");
+    cluster.within(20_000, () -> names(a).equals(List.of("a", "b", own.name)));
+    cluster.within(5_000, other.node()::superseded);
+    assertThat(admitted(cluster, a, cluster.newBox("z"), 3)).as("a second").isFalse();
+  }
+
+  @Test
+  void aSpareWithNoRoomGivesWayToOneThatHasIt() {
+    SimCluster cluster = SimCluster.of(3, 2, 3);
+    Box a = cluster.box("a");
+    cluster.write(a, 100);
+    cluster.box("c").losePower();
+    cluster.world.runFor(SILENCE_MS + 1_000);
+    Box small = cluster.newBox("");
+    assertThat(admitted(cluster, a, small, 3)).isTrue();
+    small.start();
+    small.node().setDiskReserve(small.host.disk().freeBytes() - 1_000);
+    cluster.world.runFor(10_000);
+
+    Box asSmall = cluster.newBox("");
+    asSmall.host.disk().setCapacity(1_000);
+    assertThat(admitted(cluster, a, asSmall, 3)).isFalse();
+    Box sound = cluster.newBox("");
+    assertThat(admitted(cluster, a, sound, 3)).isTrue();
+    sound.start();
+
+    Box next = cluster.newBox("");
+    cluster.within(20_000, () -> admitted(cluster, a, next, 3) || names(a).size() == 3);
+    assertThat(names(a)).containsExactly("a", "b", sound.name);
   }
 
   @Test
@@ -120,7 +145,12 @@ class HealingTest {
     Answer answer =
         cluster.await(
             done ->
-                a.node().admitSpare(spare.server, spare.name, "a guess", 4, cluster.clients, done));
+                a.node()
+                    .admitSpare(
+                        new Applicant(spare.server, spare.name, "a guess", 0),
+                        4,
+                        cluster.clients,
+                        done));
 
     assertThat(answer).isInstanceOf(Answer.Refused.class);
     assertThat(admitted(cluster, a, spare, 4)).as("its own repeat").isTrue();
@@ -192,7 +222,9 @@ class HealingTest {
     cluster.world.runFor(SILENCE_MS + 1_000);
 
     Answer answer =
-        cluster.await(done -> a.node().admitSpare(spare, "k", "p", 3, cluster.clients, done));
+        cluster.await(
+            done ->
+                a.node().admitSpare(new Applicant(spare, "k", "p", 0), 3, cluster.clients, done));
     assertThat(answer).isInstanceOf(Answer.Value.class);
     c.restartEmpty();
     assertThat(cluster.settle().servers())

@@ -227,8 +227,9 @@ final class SimCluster {
 
   /** The spare's key and proof are its name. */
   Answer admit(Box via, Box spare, int size) {
-    return await(
-        done -> via.node().admitSpare(spare.server, spare.name, spare.name, size, clients, done));
+    Applicant asking =
+        new Applicant(spare.server, spare.name, spare.name, spare.host.disk().freeBytes());
+    return await(done -> via.node().admitSpare(asking, size, clients, done));
   }
 
   Answer remove(Box via, Box box, boolean lost) {

@@ -66,10 +66,11 @@ final class ServerCommand implements Callable<Integer> {
   private void serveOrStandBy() throws IOException, InterruptedException {
     SpareFolder folder =
         new SpareFolder(options.given("data").map(Path::of).orElseGet(terminal::joinedServerDir));
-    SquallServer server = start(new Spare(join, options, folder).becomeServer());
-    while (!server.superseded()) {
+    Spare spare = new Spare(join, options, folder);
+    SquallServer server = start(spare.becomeServer());
+    do {
       Thread.sleep(WATCH);
-    }
+    } while (!server.superseded() && server.question().filter(spare::wasSuperseded).isEmpty());
     folder.supersede(server.othersUrls());
     server.restart("A spare took this server's place while it was silent");
   }

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 import squall.api.AdminGrpc;
 import squall.api.JoinReply;
 import squall.api.JoinRequest;
+import squall.api.MemberQuestion;
 import squall.cli.CliException;
 import squall.client.ClientOptions;
 import squall.client.ConnectionSettings;
@@ -74,8 +75,7 @@ final class Spare {
                 folder.root().resolve(".lock"),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.WRITE);
-        SquallClient client =
-            SquallClient.connect(connection, ClientOptions.defaults().withGiveUpAfter(PATIENCE))) {
+        SquallClient client = connect(connection)) {
       if (lock.tryLock() == null) {
         throw CliException.usage("Another spare is using %s. Stop that one first.", folder.root());
       }
@@ -84,6 +84,22 @@ final class Spare {
       awaitVacancy(client, self, trial, connection.token().secret());
     }
     return options.over(folder.settings(), folder.root());
+  }
+
+  /** Asks at the URLs of --join, which may outlive all the peers that its folder knows. */
+  boolean wasSuperseded(MemberQuestion member) {
+    try (SquallClient client = connect(join.connection(List.of()))) {
+      JoinRequest request = JoinRequest.newBuilder().setMember(member).build();
+      return client.call(AdminGrpc.getJoinMethod(), request).getSuperseded();
+    } catch (IOException | RuntimeException e) {
+      // A member needs no token, so none that is missing, garbled or revoked may end it.
+      LoggerFactory.getLogger(Spare.class).debug("Cannot ask at the URLs of --join.", e);
+      return false;
+    }
+  }
+
+  private static SquallClient connect(ConnectionSettings connection) {
+    return SquallClient.connect(connection, ClientOptions.defaults().withGiveUpAfter(PATIENCE));
   }
 
   private void awaitVacancy(SquallClient client, Server self, ServerConfig trial, String secret)
@@ -98,7 +114,7 @@ final class Spare {
     String repeatKey = UUID.randomUUID().toString();
     String logged = "";
     while (true) {
-      awaitRoom(trial.diskReserveBytes(), log);
+      long roomBytes = awaitRoom(trial.diskReserveBytes(), log);
       JoinRequest request =
           JoinRequest.newBuilder()
               .setUrl(self.url())
@@ -107,6 +123,7 @@ final class Spare {
               .setMemberKey(Credentials.hash(brought.orElse(keys.getPublic())))
               .setHasCertificate(brought.isPresent())
               .setKey(repeatKey)
+              .setRoomBytes(roomBytes)
               .build();
       try {
         JoinReply reply = client.call(AdminGrpc.getJoinMethod(), request);
@@ -134,7 +151,7 @@ final class Spare {
   }
 
   /** Below its reserve it would take no replica, and keep the place from a spare that could. */
-  private void awaitRoom(long reserveBytes, Logger log) throws IOException, InterruptedException {
+  private long awaitRoom(long reserveBytes, Logger log) throws IOException, InterruptedException {
     FileStore disk = Files.getFileStore(folder.root());
     if (disk.getUsableSpace() < reserveBytes) {
       log.warn(
@@ -145,6 +162,7 @@ final class Spare {
     while (disk.getUsableSpace() < reserveBytes) {
       Thread.sleep(ASK_EVERY);
     }
+    return disk.getUsableSpace() - reserveBytes;
   }
 
   private Server describe() throws IOException {

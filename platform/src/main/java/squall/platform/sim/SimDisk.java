@@ -214,7 +214,7 @@ public final class SimDisk {
     return store.damageValue();
   }
 
-  long freeBytes() {
+  public long freeBytes() {
     return Math.max(0, capacity - usedBytes());
   }
 

@@ -1,7 +1,6 @@
 package squall.replication.directory;
 
 import com.google.protobuf.ByteString;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Loop;
 import squall.replication.Answer;
+import squall.replication.Applicant;
 import squall.replication.Receipt;
 import squall.replication.Server;
 import squall.replication.Tuning;
@@ -26,9 +26,6 @@ import squall.replication.wire.Listing;
  * that callers can tell which is worth trying again.
  */
 public final class DirectoryClient {
-  /** Spares ask once a second. */
-  private static final long OWN_ZONES_TURN_MS = 5_000;
-
   private static final long TIMEOUT_MS = 10_000;
   private static final long GREETING_MS = 1000;
   private static final long DROP_MS = 8000;
@@ -96,21 +93,14 @@ public final class DirectoryClient {
   }
 
   /**
-   * Admits a spare if fewer than {@code size} servers have not been absent for {@code silentMs}.
+   * Admits a spare if the cluster has fewer than {@code size} servers, less its {@link Vacancies}.
    */
-  public void join(
-      Server spare, String key, String proof, int size, long silentMs, Consumer<Answer> callback) {
-    List<String> silent =
-        roster.names().stream()
-            .filter(name -> roster.absentMs(name) >= silentMs + yieldsMs(spare, name))
-            .filter(name -> !roster.lost(name))
-            .sorted(Comparator.comparingLong(roster::absentMs).reversed())
-            .toList();
+  public void join(Applicant spare, int size, long silentMs, Consumer<Answer> callback) {
     DirectoryChange.Join.Builder join =
         DirectoryChange.Join.newBuilder()
-            .setServer(listing(spare, key).setJoinProof(proof))
+            .setServer(listing(spare.server(), spare.key()).setJoinProof(spare.proof()))
             .setSize(size)
-            .addAllSilent(silent);
+            .addAllSilent(new Vacancies(roster, spare.server(), spare.roomBytes()).after(silentMs));
     // A spare asks every second, and most often in vain. That should write nothing.
     try {
       Listings.join(roster.directory().toBuilder(), join.build());
@@ -118,17 +108,6 @@ public final class DirectoryClient {
     } catch (Refusal refusal) {
       callback.accept(new Answer.Refused(String.valueOf(refusal.getMessage())));
     }
-  }
-
-  /** A spare that would crowd its zone lets those of the silent server's zone go first. */
-  private long yieldsMs(Server spare, String silent) {
-    List<Listing> servers = roster.directory().getServersList();
-    List<String> ofItsZone =
-        servers.stream()
-            .filter(server -> !server.getLeaving() && server.getZone().equals(spare.zone()))
-            .map(Listing::getName)
-            .toList();
-    return ofItsZone.isEmpty() || ofItsZone.contains(silent) ? 0 : OWN_ZONES_TURN_MS;
   }
 
   private Listing.Builder listing(Server server, String key) {

@@ -105,7 +105,7 @@ final class DiskRoom {
     return leader != null && leader.getCrowdedOutList().contains(server);
   }
 
-  private long size(int group) {
+  long size(int group) {
     return sizes.computeIfAbsent(group, _ -> (long) (MARGIN * largestCopy(group)));
   }
 

@@ -126,10 +126,20 @@ final class Listings {
     if (staying(next) > Math.max(staying.size(), join.getSize())) {
       vacant.stream()
           .max(Comparator.comparing(server -> server.getZone().equals(spare.getZone())))
-          .ifPresent(server -> server.setLeaving(true).setSuperseded(true));
+          .ifPresent(server -> supersede(server, spare, next));
     }
     while (next.getRetiredCount() > 0 && staying(next) + next.getRetiredCount() > join.getSize()) {
       forgetRetired(next, next.getRetired(0)::equals, true);
+    }
+  }
+
+  private static void supersede(Listing.Builder server, Listing spare, Directory.Builder next) {
+    server.setLeaving(true).setSuperseded(true);
+    String zone = server.getStandsInFor().isEmpty() ? server.getZone() : server.getStandsInFor();
+    if (!spare.getJoinProof().isEmpty() && !zone.equals(spare.getZone())) {
+      next.getServersBuilderList().stream()
+          .filter(heir -> sameAddress(heir.build(), spare))
+          .forEach(heir -> heir.setStandsInFor(zone));
     }
   }
 

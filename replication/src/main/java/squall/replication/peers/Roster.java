@@ -182,13 +182,17 @@ public final class Roster {
 
   /** Whether a spare has taken this server's place, and others hold all that it had. */
   public boolean superseded() {
-    return standing == PeerGuard.Standing.SUPERSEDED
-        || (listing(self) == null
-            && retired(self) == null
-            && directory().getFormerList().reversed().stream()
-                .filter(former -> former.getName().equals(self))
-                .limit(1)
-                .anyMatch(FormerServer::getSuperseded));
+    return standing == PeerGuard.Standing.SUPERSEDED || superseded(self);
+  }
+
+  /** The same of any server, by the directory alone. */
+  public boolean superseded(String name) {
+    return listing(name) == null
+        && retired(name) == null
+        && directory().getFormerList().reversed().stream()
+            .filter(former -> former.getName().equals(name))
+            .limit(1)
+            .anyMatch(FormerServer::getSuperseded);
   }
 
   /** Listed and not lost. Only such servers' groups talk to each other. */

@@ -133,6 +133,9 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         loop,
         caller,
         () -> {
+          if (request.hasMember()) {
+            return () -> CompletableFuture.completedFuture(admissions.answer(request.getMember()));
+          }
           Server spare = admissions.checked(request);
           return () ->
               admissions

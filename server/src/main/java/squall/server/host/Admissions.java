@@ -10,10 +10,12 @@ import java.util.function.Consumer;
 import squall.api.AddServerRequest;
 import squall.api.JoinReply;
 import squall.api.JoinRequest;
+import squall.api.MemberQuestion;
 import squall.api.Role;
 import squall.api.Token;
 import squall.platform.Loop;
 import squall.replication.Answer;
+import squall.replication.Applicant;
 import squall.replication.Node;
 import squall.replication.NodeConfig;
 import squall.replication.Server;
@@ -86,17 +88,20 @@ final class Admissions {
                         + " create NAME --role join --dir D`, or with your own authority set"
                         + " tls_certificate and tls_key.");
               }
-              return change(
-                      done ->
-                          node.admitSpare(
-                              spare,
-                              request.getMemberKey(),
-                              proof(pass, request),
-                              size,
-                              loop,
-                              done))
+              Applicant asking =
+                  new Applicant(
+                      spare, request.getMemberKey(), proof(pass, request), request.getRoomBytes());
+              return change(done -> node.admitSpare(asking, size, loop, done))
                   .thenApply(_ -> welcome(spare).setSealedAuthority(sealed).build());
             });
+  }
+
+  JoinReply answer(MemberQuestion member) {
+    return JoinReply.newBuilder()
+        .setSuperseded(
+            member.getClusterId().equals(cluster.id())
+                && node.superseded(member.getName(), member.getVersion()))
+        .build();
   }
 
   /** The answer holds the cluster's secrets, so only the same token and `key` make a repeat. */

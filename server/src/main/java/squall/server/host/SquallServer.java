@@ -9,11 +9,13 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import squall.api.MemberQuestion;
 import squall.platform.Loop;
 import squall.platform.real.LibraryFolder;
 import squall.platform.real.RealPlatform;
@@ -154,6 +156,19 @@ public final class SquallServer {
   /** Whether a spare has taken this server's place, and others hold all that it had. */
   public boolean superseded() {
     return node.superseded();
+  }
+
+  /** What to ask the cluster while this server hears none of the peers that it knows. */
+  public Optional<MemberQuestion> question() {
+    int others = node.members().size() - 1;
+    return others == 0 || node.unreachableServers() < others
+        ? Optional.empty()
+        : Optional.of(
+            MemberQuestion.newBuilder()
+                .setClusterId(config.cluster().id())
+                .setName(node.self())
+                .setVersion(node.directoryVersion())
+                .build());
   }
 
   /** Of the other servers, as last heard. */

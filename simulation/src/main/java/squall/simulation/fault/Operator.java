@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import squall.platform.sim.Host;
 import squall.replication.Answer;
+import squall.replication.Applicant;
 import squall.replication.ClusterView;
 import squall.simulation.cluster.ServerProcess;
 import squall.simulation.cluster.Servers;
@@ -143,9 +144,7 @@ final class Operator {
       for (SimServer spare : spares) {
         at.node()
             .admitSpare(
-                Servers.listing(spare.name()),
-                spare.name(),
-                spare.name(),
+                new Applicant(Servers.listing(spare.name()), spare.name(), spare.name(), 0),
                 size,
                 at.loop(),
                 _ -> {});
