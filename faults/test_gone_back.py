@@ -26,6 +26,17 @@ while True:
     time.sleep(0.1)
 """
 
+RECEIVER = """
+from http.server import BaseHTTPRequestHandler, HTTPServer
+class Receiver(BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        print(self.headers["webhook-id"], flush=True)
+        self.send_response_only(204)
+        self.end_headers()
+HTTPServer(("127.0.0.1", 9200), Receiver).serve_forever()
+"""
+
 
 def snapshot(cluster: Cluster, *folders: Path) -> Callable[[], None]:
     """Returns what puts these folders back as they are now."""
@@ -275,3 +286,22 @@ class GoneBackTest(FaultTest):
         until(lambda: is_found_out(cluster, "a"), 60, "the status names the loss")
         self.assertIn("--accept-loss", cluster.squall("cluster", "status", check=False).stdout)
         self.assertTrue(waiting.running, waiting.log)
+
+    def test_a_job_that_ends_again_sends_an_event_of_its_own(self) -> None:
+        self.keep_no_notes_of_commands()
+        receiver = self.host.spawn(sys.executable, "-Pc", RECEIVER, name="receiver")
+        cluster = self.cluster("a")
+        cluster.squall("webhook", "add", "ci", "http://127.0.0.1:9200/")
+        job = cluster.submitted("--notify", "ci", "--", "true")
+        cluster.stop("a", signal.SIGTERM)
+        put_back = snapshot(cluster, cluster.data("a"))
+
+        def end_and_await(events: int) -> None:
+            put_back()
+            cluster.start("a", {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
+            cluster.ok(f"/v1/jobs/{job}/cancel", {})
+            until(lambda: len(set(receiver.log.split())) == events, 60, "its event has a new ID")
+            cluster.stop("a")
+
+        end_and_await(1)
+        end_and_await(2)

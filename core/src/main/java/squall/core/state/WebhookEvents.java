@@ -25,6 +25,7 @@ public final class WebhookEvents {
   }
 
   void add(WebhookEvent.Builder event) {
+    event.setBranchTag(now.format >= 10 ? Branches.tag(now.branch) : 0);
     put(event.setAtMs(now.wallMs).setDueMs(now.wallMs).build());
   }
 

@@ -146,7 +146,9 @@ public record Deliveries(
   }
 
   private static String eventId(WebhookEvent event) {
-    return event.getId() + "_" + word(event);
+    String branch =
+        event.getBranchTag() == 0 ? "" : "_" + Integer.toHexString(event.getBranchTag());
+    return event.getId() + branch + "_" + word(event);
   }
 
   /** IDs need no escaping. */

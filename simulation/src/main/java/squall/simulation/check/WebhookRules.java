@@ -12,6 +12,7 @@ public final class WebhookRules {
   private final Trace trace;
   private final Truth truth;
   private final Set<String> taken = new HashSet<>();
+  private final Set<String> ended = new HashSet<>();
 
   WebhookRules(Trace trace, Truth truth) {
     this.trace = trace;
@@ -23,13 +24,14 @@ public final class WebhookRules {
       return;
     }
     trace.count("ends told to a webhook", 1);
-    String id = eventId.substring(0, eventId.length() - ENDED.length());
+    String id = eventId.substring(0, eventId.indexOf('_'));
+    ended.add(id);
     Counts counts = truth.counts(id);
     boolean right = !body.contains("\"passed\":true") || truth.everPassed(id) == counts.getTotal();
     trace.require(JobCounts.allEnded(counts) && right, Check.WEBHOOKS, "It was told %s", body);
   }
 
   public boolean knowsEndOf(String id) {
-    return taken.contains(id + ENDED);
+    return ended.contains(id);
   }
 }
