@@ -227,6 +227,19 @@ class JoiningTest(FaultTest):
         cluster.start("c")
         cluster.await_health()
 
+    def test_nor_does_a_second_folder_of_it_that_never_ran(self) -> None:
+        cluster = self.cluster("abcd", "--tls", "--partitions", 3)
+        cluster.stop("d")
+        shutil.rmtree(cluster.home / "d")
+        again = f"--server=d={cluster.address('d')}"
+        cluster.squall("cluster", "add", "--dir", cluster.home, again)
+        cluster.names = "abc"
+        cluster.squall("cluster", "remove", "d", "--wait")
+
+        cluster.start("d")
+
+        until(lambda: "has left the cluster" in cluster.servers["d"].log, 60, "it is refused")
+
     def test_a_revoked_token_repairs_nothing_at_a_cut_off_server_not_even_the_oldest(self) -> None:
         cluster = self.cluster("abc", "--partitions", 3)
         cluster.cut("a", "bc")

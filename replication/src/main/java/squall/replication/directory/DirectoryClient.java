@@ -85,11 +85,29 @@ public final class DirectoryClient {
       callback.accept(new Answer.Refused("A server needs a name and a peer address."));
       return;
     }
+    Runnable add =
+        () -> list(Receipts.changeWith(receipt).setAdd(listing(server, key)), server, callback);
     awaitRoomFor(
-        server,
-        loop.nowMs() + DROP_MS,
-        callback,
-        () -> list(Receipts.changeWith(receipt).setAdd(listing(server, key)), server, callback));
+        server, loop.nowMs() + DROP_MS, callback, () -> noteKey(server, key, callback, add));
+  }
+
+  /**
+   * A listed server's new folder may never run, and its key must still be barred when it leaves.
+   */
+  private void noteKey(Server server, String key, Consumer<Answer> onFailure, Runnable then) {
+    if (key.isEmpty() || roster.listing(server.name()) == null) {
+      then.run();
+    } else {
+      change(
+          DirectoryChange.newBuilder().setReissue(listing(server, key)),
+          answer -> {
+            if (answer instanceof Answer.Value) {
+              then.run();
+            } else {
+              onFailure.accept(answer);
+            }
+          });
+    }
   }
 
   /**

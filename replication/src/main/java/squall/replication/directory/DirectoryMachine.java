@@ -112,6 +112,7 @@ public final class DirectoryMachine implements ReplicatedStateMachine {
     switch (change.getChangeCase()) {
       case SETTING -> set(next, change.getSetting());
       case ADD -> Listings.add(next, change.getAdd());
+      case REISSUE -> Listings.reissue(next, change.getReissue());
       case LEAVE -> Listings.leave(next, change.getLeave());
       case JOIN -> Listings.join(next, change.getJoin());
       case CHANGE_NOT_SET -> throw new Refusal(FOREIGN);

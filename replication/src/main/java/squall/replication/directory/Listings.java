@@ -19,6 +19,7 @@ import squall.replication.wire.Listing;
 /** The rules by which servers enter and leave a directory. */
 final class Listings {
   private static final int MAX_FORMER = 1_000;
+  private static final int MAX_ISSUED = 32;
 
   private Listings() {}
 
@@ -41,7 +42,10 @@ final class Listings {
   static FormerServer former(Listing server, boolean superseded) {
     return FormerServer.newBuilder()
         .setName(server.getName())
-        .addAllKeys(server.getKeysList())
+        .addAllKeys(
+            Stream.concat(server.getKeysList().stream(), server.getIssuedKeysList().stream())
+                .distinct()
+                .toList())
         .setSuperseded(superseded)
         .build();
   }
@@ -71,9 +75,25 @@ final class Listings {
     // A retired server that is added as it was keeps its keys.
     next.getRetiredList().stream()
         .filter(named.and(other -> sameAddress(other, server)))
-        .forEach(other -> added.addAllKeys(other.getKeysList()));
+        .forEach(
+            other ->
+                added.addAllKeys(other.getKeysList()).addAllIssuedKeys(other.getIssuedKeysList()));
     forgetRetired(next, named.or(other -> sameAddress(other, server)), false);
     next.addServers(added);
+  }
+
+  static void reissue(Directory.Builder next, Listing again) {
+    for (Listing.Builder server : next.getServersBuilderList()) {
+      if (server.getName().equals(again.getName())) {
+        List<String> keys =
+            Stream.concat(server.getIssuedKeysList().stream(), again.getKeysList().stream())
+                .distinct()
+                .toList();
+        server
+            .clearIssuedKeys()
+            .addAllIssuedKeys(keys.subList(Math.max(0, keys.size() - MAX_ISSUED), keys.size()));
+      }
+    }
   }
 
   /**

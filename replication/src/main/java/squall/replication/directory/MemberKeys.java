@@ -37,15 +37,23 @@ public final class MemberKeys implements PeerGuard {
     Optional<Listing> listed =
         Listings.all(directory).filter(it -> it.getPeerAddress().equals(address)).findFirst();
     Standing standing = Listings.standing(directory, credential.key());
-    if (standing != Standing.WELCOME || listed.isEmpty()) {
+    if (standing != Standing.WELCOME) {
       return standing;
-    } else if (!isFor(listed.get(), credential)) {
+    } else if (listed.isEmpty() ? hasLeft(credential.name()) : !isFor(listed.get(), credential)) {
       // With no leader to hear, it may be this server's list that is wrong.
       boolean current = roster.leaderReport(directory.getPartitions()) != null;
       return current ? Standing.MISPLACED : Standing.WELCOME;
     }
-    shown.put(address, credential);
+    listed.ifPresent(_ -> shown.put(address, credential));
     return Standing.WELCOME;
+  }
+
+  /** A folder that was written while there was no majority has no key on record. */
+  private boolean hasLeft(String name) {
+    return !name.isEmpty()
+        && roster.listing(name) == null
+        && roster.retired(name) == null
+        && roster.directory().getFormerList().stream().anyMatch(it -> it.getName().equals(name));
   }
 
   @Override

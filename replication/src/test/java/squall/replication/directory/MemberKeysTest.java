@@ -25,6 +25,20 @@ class MemberKeysTest {
   }
 
   @Test
+  void foldersThatNeverRanAreBarredWithTheirServerAndDisplaceNoKey() {
+    directory.addServers(server("d", "running"));
+    for (int i = 0; i <= MemberKeys.KEPT; i++) {
+      Listings.reissue(directory, server("d", "k" + i));
+    }
+    Listing listed = directory.getServers(0);
+    Listings.plan(directory, DirectoryChange.Plan.newBuilder().addServers(listed).build());
+    assertThat(Listings.standing(directory, "running")).isEqualTo(Standing.WELCOME);
+
+    directory.clearServers().addFormer(Listings.former(listed, false));
+    assertThat(Listings.standing(directory, "k0")).isEqualTo(Standing.REMOVED);
+  }
+
+  @Test
   void aKeyThatServersShareIsBarredOnlyWithTheLast() {
     directory
         .addServers(server("b", "shared"))
