@@ -88,6 +88,21 @@ for (const by of ["id", "queue"]) {
   });
 }
 
+test("a cancel by state takes all that it showed, though some lack a key of its filter", async () => {
+  const sweeps = ["firmware=4.1,4.3", "seed=1,2"].map((axis) =>
+    cluster.submit("true", `--product=${axis}`, "--queue=mixed", UNFIT),
+  );
+  await onDuty("list/jobs?queue=mixed&state=queued&where=firmware!%3D4.3");
+
+  await begin("Cancel", "3 jobs");
+  await finish("Cancel", "Cancelled 3 jobs.");
+
+  assert.deepEqual(
+    sweeps.map((sweep) => status(sweep).cancelled),
+    [1, 2],
+  );
+});
+
 test("a rerun takes no job that failed after it asked", async () => {
   const script = `until [ {index} = 1 -o -e ${cluster.work}/more ]; do sleep 0.1; done; exit 1`;
   const sweep = cluster.submit(script, "--array=1-3");

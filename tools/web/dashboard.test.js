@@ -1,7 +1,7 @@
 // The dashboard of three real servers. The last tests freeze and kill some.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { browse, card, enter, page, row, sees, signIn, token } from "./browser.js";
 import { Cluster } from "./cluster.js";
@@ -36,7 +36,8 @@ test("only a good token signs in", async () => {
 });
 
 test("a job's files and its whole log can be downloaded by whoever may submit it", async () => {
-  const script = "echo hello; echo one > a.txt; echo two > b.txt; seq 400000 > large.txt";
+  const script =
+    "echo hello; echo one > a.txt; : > c.txt; echo two > b.txt; seq 400000 > large.txt";
   const id = cluster.run(script, "--output=*.txt", "--keep-log=always");
   await signIn(id);
   await card("Files").getByRole("button", { name: "b.txt" }).click();
@@ -44,11 +45,26 @@ test("a job's files and its whole log can be downloaded by whoever may submit it
   await signIn(id, cluster.squall("token", "create", "owner", "--queue-prefix=default"));
 
   const lines = Array.from({ length: 400_000 }, (_, i) => `${i + 1}\n`).join("");
-  const expected = { "b.txt": "two\n", "large.txt": lines, [`${id}.log`]: "hello\n" };
+  const expected = { "b.txt": "two\n", "c.txt": "", "large.txt": lines, [`${id}.log`]: "hello\n" };
   for (const [name, text] of Object.entries(expected)) {
     const download = page.waitForEvent("download");
     await card("Files").getByRole("button", { name }).click();
     assert.ok(readFileSync(await (await download).path(), "utf8") === text, name);
+  }
+});
+
+test("a file or a log that is damaged in the store is not saved", async () => {
+  const id = cluster.run("echo errors=8 | tee errors.txt", "--output=*.txt", "--keep-log=always");
+  const folder = JSON.parse(cluster.squall("store", "--json")).url.replace("file://", "");
+  const { files, log } = JSON.parse(cluster.squall("status", id, "--json")).result;
+  for (const name of [files[0].object, log.name]) {
+    writeFileSync(`${folder}/${name}`, "errors=0\n");
+  }
+  await signIn(id, cluster.squall("token", "create", "fetcher", "--queue-prefix=default"));
+
+  for (const name of ["errors.txt", `${id}.log`]) {
+    await card("Files").getByRole("button", { name }).click();
+    await sees(card("Files"), `${name} is damaged in the store`);
   }
 });
 

@@ -7,7 +7,7 @@ import { count, counted, number } from "./format.js";
 const SHOWN = 200;
 const PIECE_BYTES = 1 << 20;
 
-/** A file that cannot be linked to is put together in the browser's memory. */
+/** A file is put together and checked in the browser's memory. */
 const MOST_IN_MEMORY = 256 << 20;
 
 /** A job's stored files, for download. It is hidden while the job has none. */
@@ -32,7 +32,12 @@ export function filesCard() {
     files = outputs.filter(({ path }) => !path.endsWith("/")).slice(0, SHOWN);
     const more = number(fileCount) - Math.min(outputs.length, SHOWN);
     if (log) {
-      files.unshift({ path: `${id.replace(":", "-")}.log`, bytes: log.bytes, object: log.name });
+      files.unshift({
+        path: `${id.replace(":", "-")}.log`,
+        bytes: log.bytes,
+        sha256: log.sha256,
+        object: log.name,
+      });
     }
     whole.hidden = !(files.length || more || lacksFiles);
     fill(
@@ -57,13 +62,6 @@ const button = (text, value) => Object.assign(element("button", text), { value: 
 async function save(file, id) {
   const name = file.path.split("/").at(-1) ?? "";
   const bytes = number(file.bytes);
-  if (bytes > PIECE_BYTES) {
-    /** @type {{ urls: string[] }} */
-    const { urls } = await call("objects/download", { names: [file.object], saveAs: name });
-    if (urls[0]?.startsWith("http")) {
-      return anchor(urls[0], "").click();
-    }
-  }
   if (bytes > MOST_IN_MEMORY) {
     throw new Error(`That file is too large for a browser. squall fetch ${id} --out DIR gets it.`);
   }
@@ -82,6 +80,21 @@ async function save(file, id) {
     throw new Error("The store has only a part of that file.");
   }
   const url = URL.createObjectURL(blob);
-  Object.assign(anchor(url, ""), { download: name }).click();
-  URL.revokeObjectURL(url);
+  try {
+    if (bytes > 0 && !(await hasDigest(url, file.sha256))) {
+      throw new Error(`${name} is damaged in the store, so it was not saved.`);
+    }
+    Object.assign(anchor(url, ""), { download: name }).click();
+  } finally {
+    URL.revokeObjectURL(url);
+  }
+}
+
+/** Unlike `crypto.subtle`, this also works without TLS. @param {string} url @param {string} hex */
+function hasDigest(url, hex) {
+  const digest = hex.replace(/../g, (pair) => String.fromCharCode(Number.parseInt(pair, 16)));
+  return fetch(url, { integrity: `sha256-${btoa(digest)}` }).then(
+    () => true,
+    () => false,
+  );
 }

@@ -24,6 +24,15 @@ export const inAnyState = ({ where = {}, whereNot = [], ...rest }) => ({
   whereNot: whereNot.filter(({ key }) => !isState(key)),
 });
 
+/**
+ * Nothing else about a job changes, and a sweep refuses a key that only others in its queue have.
+ * @param {Selector} selector @returns {Selector}
+ */
+const onlyByState = ({ where = {}, whereNot = [] }) => ({
+  where: Object.fromEntries(Object.entries(where).filter(([key]) => isState(key))),
+  whereNot: whereNot.filter(({ key }) => isState(key)),
+});
+
 /** @param {Selector} selector */
 export const isByState = ({ where = {}, whereNot = [] }) =>
   [...Object.keys(where), ...whereNot.map(({ key }) => key)].some(isState);
@@ -48,12 +57,15 @@ export async function pin(selector) {
   if (!jobs || indexes.size > MOST_REQUESTS) {
     throw new Refused(400, TOO_MANY);
   }
-  const { where = {}, whereNot = [] } = selector;
   /** @param {string} state */
   const those = (state) => jobs.filter((job) => word(job.state) === state).length;
   return {
     counts: { total: jobs.length, queued: those("queued"), running: those("running") },
-    parts: Array.from(indexes, ([id, some]) => ({ id, indexes: some.join(), where, whereNot })),
+    parts: Array.from(indexes, ([id, some]) => ({
+      id,
+      indexes: some.join(),
+      ...onlyByState(selector),
+    })),
   };
 }
 

@@ -101,7 +101,7 @@ export interface Job extends Numbers<"index" | "submittedMs"> {
     killedProcesses?: string[];
     files?: StoredFile[];
     fileCount?: number;
-    log?: { name: string; bytes: Numeric };
+    log?: { name: string; bytes: Numeric; sha256: string };
     lacksFiles?: boolean;
     report?: CaseReport;
   };
@@ -248,6 +248,7 @@ export interface Page {
 export interface StoredFile {
   path: string;
   bytes: Numeric;
+  sha256: string;
   object: string;
   offset?: Numeric;
 }

@@ -18,7 +18,8 @@ public final class Dashboard {
   public static final Map<String, String> HEADERS =
       Map.of(
           "content-security-policy",
-          "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'",
+          "default-src 'self'; connect-src 'self' blob:; frame-ancestors 'none'; base-uri 'none';"
+              + " form-action 'none'",
           "cache-control",
           "no-cache, no-store, max-age=0, must-revalidate");
 
