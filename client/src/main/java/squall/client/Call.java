@@ -166,7 +166,8 @@ final class Call<Q, R> {
     lastFailures.put(server.url().toString(), failure);
     caller.servers().demote(server);
     if (lastFailures.size() >= caller.servers().count()
-        && lastFailures.values().stream().allMatch(Failures::isUntrusted)) {
+        && lastFailures.values().stream().allMatch(Failures::isUntrusted)
+        && !caller.servers().mayTrustASpare()) {
       onVerdict(
           new SquallException(Status.Code.UNAUTHENTICATED, describeFailures(), null, failure));
     } else if (!waitingToRetry) {

@@ -91,6 +91,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
   private Consumer<List<ServerUrl>> onServers = servers -> {};
   private @Nullable Connection connection;
   private boolean closed;
+  private boolean untrusted;
 
   FrameChannel(
       Bootstrap bootstrap,
@@ -154,6 +155,11 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
   /** False also for a frozen server, whose kernel accepts connections. Only its loop may ask. */
   boolean isConnected() {
     return connection != null && connection.greeted;
+  }
+
+  /** Whether its last dial ended on a certificate that is not trusted. Only its loop may ask. */
+  boolean isUntrusted() {
+    return untrusted;
   }
 
   /** Whether its server would have callers use another. Only its loop may ask. */
@@ -394,6 +400,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       for (ByteBuf frame; (frame = (ByteBuf) super.decode(context, bytes)) != null; ) {
         try {
           greeted = true;
+          untrusted = false;
           onReady();
           FrameCall<?, ?> call = calls.get(frame.skipBytes(Integer.BYTES).readInt());
           byte kind = frame.readByte();
@@ -450,6 +457,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       if (addresses.size() > 1 && !greeted && !closed) {
         redial(addresses.subList(1, addresses.size()));
       } else {
+        untrusted = status.getCause() != null && Failures.isUntrusted(status.getCause());
         hangUp();
         List.copyOf(calls.values()).forEach(call -> call.end(status, new Metadata()));
       }

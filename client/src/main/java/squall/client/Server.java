@@ -63,6 +63,10 @@ final class Server {
     return channel != null && channel.isConnected();
   }
 
+  boolean isUntrusted() {
+    return channel != null && channel.isUntrusted();
+  }
+
   long answers() {
     return answers;
   }

@@ -74,6 +74,14 @@ final class Servers {
     return order.size();
   }
 
+  /** Whether the cluster lists a spare that has not been found untrusted. */
+  boolean mayTrustASpare() {
+    return wantedSpares().stream()
+        .filter(lists.listed::contains)
+        .map(spares::get)
+        .anyMatch(spare -> spare == null || !spare.isUntrusted());
+  }
+
   /** The best server that is not {@code busy}. */
   Optional<Server> best(Predicate<Server> busy) {
     return order.stream().filter(busy.negate()).findFirst();

@@ -328,7 +328,8 @@ public final class SquallClient implements AutoCloseable {
 
   /**
    * Saves the whole cluster, as of one instant, and gives the file's size. It needs an admin's
-   * token. The file is written whole or not at all, for its owner alone.
+   * token. The file is written whole or not at all, for its owner alone. It logs a warning if it
+   * could not pin objects in the store.
    */
   public long backUp(Path file) throws IOException {
     return backUp(file, written -> {});
@@ -336,7 +337,8 @@ public final class SquallClient implements AutoCloseable {
 
   /** The same, telling {@code progress} how many bytes are written: 0 again if it begins again. */
   public long backUp(Path file, LongConsumer progress) throws IOException {
-    return backUp(file, progress, warning -> {});
+    System.Logger log = System.getLogger(SquallClient.class.getName());
+    return backUp(file, progress, warning -> log.log(System.Logger.Level.WARNING, warning));
   }
 
   /** The same, telling {@code warnings} of objects in the store that it could not pin. */

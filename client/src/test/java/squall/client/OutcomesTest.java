@@ -12,15 +12,20 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import squall.api.ActReply;
 import squall.api.ActRequest;
 import squall.api.AdminGrpc;
+import squall.api.BackupPage;
 import squall.api.ClusterStatus;
 import squall.api.Done;
 import squall.api.FleetsGrpc;
@@ -218,6 +223,22 @@ class OutcomesTest {
       client.call(JobsGrpc.getActMethod(), delete);
       assertThat(first.received(ActRequest.class)).isNotEmpty();
     }
+  }
+
+  @Test
+  void aBackupLogsWhatItCouldNotPin(@TempDir Path folder) throws IOException {
+    first.on(
+        AdminGrpc.getBackupMethod(), _ -> BackupPage.newBuilder().setWarning("No pin.").build());
+    List<String> logged = new ArrayList<>();
+    Logger log = Logger.getLogger(SquallClient.class.getName());
+    log.setFilter(entry -> !logged.add(entry.getLevel() + " " + entry.getMessage()));
+    try (SquallClient client = client(IN_ORDER, first.url())) {
+      client.backUp(folder.resolve("backup"));
+    } finally {
+      log.setFilter(null);
+    }
+
+    assertThat(logged).containsExactly("WARNING No pin.");
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -76,6 +77,55 @@ class TlsTest {
         .withMessageContaining("https://");
   }
 
+  @Test
+  void aStrangerAtTheOnlyGivenAddressIsPassedOver() throws Exception {
+    assertThat(callOnceTheAddressIsReused(server(ca, "127.0.0.1"))).isEqualTo("j1-0");
+  }
+
+  @Test
+  void strangersAtEveryKnownAddressAreRefused() {
+    assertUntrusted(() -> callOnceTheAddressIsReused(server(otherCa, "127.0.0.1")));
+  }
+
+  /** The spare answers only after the stranger has. */
+  private String callOnceTheAddressIsReused(Identity ofSpare) throws Exception {
+    CountDownLatch metStranger = new CountDownLatch(1);
+    AttemptListener listener =
+        (_, _, failure) -> {
+          if (Failures.isUntrusted(failure)) {
+            metStranger.countDown();
+          }
+        };
+    try (FakeServer first = new FakeServer(tls(server(ca, "127.0.0.1")));
+        FakeServer second = new FakeServer(tls(ofSpare));
+        FakeServer stranger = new FakeServer(tls(server(otherCa, "127.0.0.1")));
+        MovingAddress given = new MovingAddress();
+        MovingAddress spare = new MovingAddress();
+        SquallClient client =
+            SquallClient.connect(
+                ConnectionSettings.of(given.url().toString(), pinnedToken()),
+                ClientOptions.defaults().withListener(listener))) {
+      for (FakeServer server : List.of(first, second)) {
+        server.advertise(given.url(), spare.url());
+        server.on(JobsGrpc.getGetJobMethod(), job -> Job.newBuilder().setId(job.getId()).build());
+      }
+      given.moveTo(first.url());
+      client.job("j1-0");
+      given.moveTo(stranger.url());
+      var job = client.jobAsync("j1-0");
+      metStranger.await();
+      spare.moveTo(second.url());
+      return SquallClient.await(job).getId();
+    }
+  }
+
+  private TlsFiles tls(Identity identity) {
+    return new TlsFiles(
+        List.of(identity.certificate(), ca.certificate()),
+        identity.keys().getPrivate(),
+        Instant.MAX);
+  }
+
   private static void assertUntrusted(ThrowingCallable call) {
     assertThatExceptionOfType(SquallException.class)
         .isThrownBy(call)
@@ -93,12 +143,7 @@ class TlsTest {
   }
 
   private String call(Identity identity, String token, @Nullable Path caFile) throws Exception {
-    var tls =
-        new TlsFiles(
-            List.of(identity.certificate(), ca.certificate()),
-            identity.keys().getPrivate(),
-            Instant.MAX);
-    try (FakeServer server = new FakeServer(tls);
+    try (FakeServer server = new FakeServer(tls(identity));
         SquallClient client =
             SquallClient.connect(
                 ConnectionSettings.of(server.url().toString(), token).withCaFile(caFile))) {
