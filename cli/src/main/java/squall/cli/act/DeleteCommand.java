@@ -85,7 +85,7 @@ final class DeleteCommand extends ActCommand {
       throw CliException.usage("--from takes no ID, queue, filter or age: the export decides.");
     }
     var status = ClusterStatusRequest.getDefaultInstance();
-    String cluster = client.call(AdminGrpc.getGetClusterMethod(), status).getClusterId();
+    var cluster = client.call(AdminGrpc.getGetClusterMethod(), status);
     ExportedSubmissions exported = ExportedSubmissions.read(export, cluster);
     OlderServers.refuseBelow(2, client, "delete reruns and waivers that the export lacks");
     // One sweep at a time, since a rerun can go only after its original.

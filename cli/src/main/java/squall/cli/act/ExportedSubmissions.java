@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import squall.api.ActRequest;
 import squall.api.CaseReports;
+import squall.api.ClusterStatus;
 import squall.api.Exported;
 import squall.api.Ids;
 import squall.api.Job;
@@ -36,17 +37,24 @@ final class ExportedSubmissions implements ExportFile.Visitor {
   private final SetMultimap<String, String> rerunsOf = LinkedHashMultimap.create();
   private final List<String> jobs = new ArrayList<>();
   private String cluster = "";
+  private int apiLevel;
   private long unfinished;
   private String lacksList = "";
 
   private ExportedSubmissions() {}
 
   /** Refuses an export that lacks a result of any of its sweeps or jobs. */
-  static ExportedSubmissions read(Path file, String cluster) throws IOException {
+  static ExportedSubmissions read(Path file, ClusterStatus cluster) throws IOException {
     ExportedSubmissions exported = new ExportedSubmissions();
     ExportFile.read(file, exported);
-    if (!exported.cluster.equals(cluster)) {
+    if (!exported.cluster.equals(cluster.getClusterId())) {
       throw CliException.usage("%s is an export of another cluster, so nothing was deleted.", file);
+    }
+    if (exported.apiLevel < cluster.getApiLevel()) {
+      throw CliException.usage(
+          "%s was written by an older command than the servers, which left out the fields that it"
+              + " did not know, so nothing was deleted. Export it again with their release.",
+          file);
     }
     for (Sweep sweep : exported.sweeps.values()) {
       if (exported.endedBySweep.count(sweep.getId()) < sweep.getTotal()) {
@@ -104,6 +112,11 @@ final class ExportedSubmissions implements ExportFile.Visitor {
   @Override
   public void cluster(String id) {
     cluster = id;
+  }
+
+  @Override
+  public void apiLevel(int level) {
+    apiLevel = level;
   }
 
   @Override

@@ -28,6 +28,7 @@ import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
+import squall.api.JobState;
 import squall.api.Selector;
 import squall.api.Sweep;
 import squall.cli.CliException;
@@ -53,6 +54,7 @@ final class Excerpt implements ExportFile.Visitor {
   private final Map<String, long[]> sortedPlaces = new HashMap<>();
   private final Map<String, RoaringBitmap> indexesBySweep = new HashMap<>();
   private final Multiset<String> jobsBySweep = HashMultiset.create();
+  private final Multiset<String> cancelledBySweep = HashMultiset.create();
 
   private Selector asked;
   private Selector exported = Selector.getDefaultInstance();
@@ -60,6 +62,7 @@ final class Excerpt implements ExportFile.Visitor {
   private long madeMs;
   private long unfinished;
   private boolean lacksFailedAfter;
+  private boolean lacksFailuresBeforeCancels;
 
   Excerpt(Selector asked, Spool spool, Predicate<FieldDescriptor> fields) {
     this.asked = asked;
@@ -86,6 +89,11 @@ final class Excerpt implements ExportFile.Visitor {
   }
 
   @Override
+  public void apiLevel(int level) {
+    lacksFailuresBeforeCancels = level < 2;
+  }
+
+  @Override
   public void sweep(Sweep sweep) {
     sweeps.put(sweep.getId(), sweep);
     family = null;
@@ -106,6 +114,7 @@ final class Excerpt implements ExportFile.Visitor {
       }
       if (job.hasIndex()) {
         jobsBySweep.add(sweep);
+        cancelledBySweep.add(sweep, job.getState() == JobState.JOB_STATE_CANCELLED ? 1 : 0);
       }
       unfinished += JobCounts.hasEnded(job) ? 0 : 1;
     }
@@ -145,6 +154,24 @@ final class Excerpt implements ExportFile.Visitor {
                         sweep.getId(),
                         Text.count(sweep.getTotal(), "job"),
                         Text.count(jobsBySweep.count(sweep.getId()))));
+  }
+
+  /**
+   * A sweep whose cancelled jobs may have failures that the file lacks, and that would stand over
+   * other runs. Its line tells of those, unless the cancel came after that was written.
+   */
+  Optional<String> lackingFailures() {
+    if (!lacksFailuresBeforeCancels || family().size() == 1) {
+      return Optional.empty();
+    }
+    return sweeps.values().stream()
+        .filter(
+            sweep ->
+                sweep.getNotesList().contains(Fold.CANCELLED_AFTER_FAILURE)
+                    || cancelledBySweep.count(sweep.getId()) > sweep.getCancelled())
+        .map(Sweep::getId)
+        .filter(family()::contains)
+        .findFirst();
   }
 
   /** With the export's own selector, if it named no ID or queue. */

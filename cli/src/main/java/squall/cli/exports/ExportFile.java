@@ -55,6 +55,9 @@ public final class ExportFile {
     /** The ID of the cluster that it came from. */
     default void cluster(String id) {}
 
+    /** Of the command that wrote it, which dropped any later fields. 0 up to release 0.4.0. */
+    default void apiLevel(int level) {}
+
     default void sweep(Sweep sweep) {}
 
     void job(Job job) throws IOException;
@@ -176,6 +179,7 @@ public final class ExportFile {
     }
     begun = true;
     Optional.ofNullable(header.cluster()).ifPresent(visitor::cluster);
+    visitor.apiLevel(header.apiLevel());
     visitor.header(header.exported(), header.madeMs());
   }
 

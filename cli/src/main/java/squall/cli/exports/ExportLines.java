@@ -13,7 +13,8 @@ final class ExportLines {
   /** What one line holds. */
   sealed interface Line {}
 
-  record Header(Selector exported, @Nullable String cluster, long madeMs) implements Line {}
+  record Header(Selector exported, @Nullable String cluster, long madeMs, int apiLevel)
+      implements Line {}
 
   record OfSweep(Sweep sweep) implements Line {}
 
@@ -68,6 +69,7 @@ final class ExportLines {
     Selector.Builder selector = Selector.newBuilder();
     String cluster = null;
     long madeMs = 0;
+    int apiLevel = 0;
     for (String name = nextField(); !name.isEmpty(); name = nextField()) {
       switch (name) {
         case "format" -> {
@@ -76,11 +78,12 @@ final class ExportLines {
           }
         }
         case "cluster" -> cluster = json.getText();
+        case "apiLevel" -> apiLevel = json.getIntValue();
         case "atMs" -> madeMs = json.getLongValue();
         default -> messages.readField(selector, name);
       }
     }
-    return new Header(selector.build(), cluster, madeMs);
+    return new Header(selector.build(), cluster, madeMs, apiLevel);
   }
 
   private End end() throws IOException {

@@ -65,6 +65,13 @@ public final class ExportedJobs implements JobSource, Closeable {
       if (gap.isPresent()) {
         throw ExportFile.notWhole(file, gap.get());
       }
+      Optional<String> doubted = excerpt.lackingFailures();
+      if (doubted.isPresent()) {
+        throw CliException.usage(
+            "%s was written by an older command, which left out which cancelled jobs of %s had"
+                + " failed. So it gives no verdict with reruns. Export it again with this command.",
+            file, doubted.get());
+      }
       spool.flush();
       ExportedJobs jobs = new ExportedJobs(file, spool, excerpt);
       var _ = jobs.scope(excerpt.asked());

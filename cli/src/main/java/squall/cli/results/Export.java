@@ -127,6 +127,7 @@ final class Export {
   private void header(JsonGenerator json, Selector selector) throws IOException {
     json.writeNumberField("format", ExportFile.FORMAT);
     json.writeStringField("squall", Release.VERSION);
+    json.writeNumberField("apiLevel", Release.API_LEVEL);
     json.writeStringField("cluster", clusterId());
     json.writeNumberField("atMs", System.currentTimeMillis());
     ProtoJson.writeFields(json, selector);

@@ -41,6 +41,23 @@ class OlderExportsTest {
     assertThat(gate(note, "", 3000).getFailed()).isEqualTo(1);
   }
 
+  @Test
+  void aCancelledRerunIsDoubtedOnlyIfItsSweepCouldNotTellOfAFailure() throws IOException {
+    String export =
+        """
+        {"export":{"format":1,"id":"s4qo"}}
+        {"sweep":{"id":"s4qo","total":1,"reruns":["s7wg"]}}
+        {"job":{"id":"s4qo:1","index":1,"state":"JOB_STATE_SUCCEEDED","result":{}}}
+        {"sweep":{"id":"s7wg","total":1,"rerunOf":"s4qo","cancelled":1}}
+        {"job":{"id":"s7wg:1","index":1,"state":"JOB_STATE_CANCELLED"}}
+        {"end":{"jobs":2}}
+        """;
+
+    assertThat(gate(export).getSucceeded()).isEqualTo(1);
+    assertThatThrownBy(() -> gate(export.replace("cancelled", "running")))
+        .hasMessageContaining("older command");
+  }
+
   private Counts gate(String inSweep, String inFailure, long failedMs) throws IOException {
     String export =
         """
@@ -54,6 +71,10 @@ class OlderExportsTest {
         {"end":{"jobs":2}}
         """
             .formatted(inSweep, inFailure, failedMs);
+    return gate(export);
+  }
+
+  private Counts gate(String export) throws IOException {
     Files.writeString(file, export);
     Selector selector = Selector.newBuilder().setId("s4qo").setWithReruns(true).build();
     try (ExportedJobs jobs = ExportedJobs.read(file, selector)) {

@@ -23,6 +23,10 @@ public final class Fold {
   /** Why such a job is cancelled. Stored data and exports have these very words. */
   public static final String LOST = "its record was lost with a server";
 
+  /** A sweep's note. Exports have these very words, also where a command dropped the failures. */
+  public static final String CANCELLED_AFTER_FAILURE =
+      "Some of its jobs had failed when they were cancelled.";
+
   /**
    * The jobs of one member that stand.
    *

@@ -68,6 +68,7 @@ final class PartsRead extends Read {
       return;
     }
     part.setAwaiting(batch.awaitingCount())
+        .setCancelledAfterFailure(!batch.cancelledAfterFailure().isEmpty())
         .setCancelsCount(
             !batch.cancelledFor(Fold.LOST).isEmpty() || !batch.cancelledAfterFailure().isEmpty());
     part.setMayLackRuns(state.mayLackRuns(batch)).setAwaitsWaiver(state.awaitsWaiver(batch));

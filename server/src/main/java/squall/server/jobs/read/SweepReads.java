@@ -97,6 +97,9 @@ public final class SweepReads {
     if (standing.mayLackRuns()) {
       sweep.addNotes(Fold.whyNoPass(sweep.getId()));
     }
+    if (standing.parts().stream().anyMatch(Part::getCancelledAfterFailure)) {
+      sweep.addNotes(Fold.CANCELLED_AFTER_FAILURE);
+    }
     return obstacles
         .of(standing)
         .thenApply(
