@@ -21,6 +21,7 @@ import squall.api.JobsGrpc;
 import squall.api.Release;
 import squall.api.Selector;
 import squall.api.SubmitRequest;
+import squall.api.SubmitSweepRequest;
 import squall.cli.select.Selectors;
 import squall.cli.testing.Launcher;
 import squall.cli.testing.TestCluster;
@@ -248,6 +249,62 @@ class CampaignTest {
       assertThat(cluster.squall("delete", "--from=" + desk.resolve(id)).ok())
           .endsWith(id.equals(job) ? "deleted 1 job" : "deleted 4 jobs");
     }
+  }
+
+  @Test
+  void anOlderCommandsExportHidesNoFailureAndDeletesNothing(@TempDir Path desk) throws IOException {
+    String script =
+        "[ $SQUALL_ATTEMPT = 2 ] && sleep 300; [ ! -e '%s' ]".formatted(desk.resolve("broken"));
+    String sweep =
+        cluster
+            .squall("submit", "--array=1-1", "--retries=1", "--wait", "--", "sh", "-c", script)
+            .ok();
+    Files.createFile(desk.resolve("broken"));
+    String rerun = cluster.squall("rerun", sweep, "--state=succeeded").ok();
+    try (SquallClient client = cluster.connect()) {
+      TestCluster.eventually(() -> client.job(rerun + ":1").getAttemptsCount() == 2);
+    }
+    cluster.squall("cancel", rerun).ok();
+    String whole = cluster.squall("export", sweep).ok();
+    Path file = desk.resolve("record.jsonl");
+    String[] gate = {"results", "--with-reruns", "--json", "--from=" + file};
+
+    Files.writeString(
+        file, whole.replaceAll(",\"(apiLevel\":\\d+|failureBeforeCancel\":\\{.*?})", ""));
+    assertThat(cluster.squall(gate).err()).contains("older command", rerun);
+    assertThat(cluster.squall("delete", "--from=" + file).err()).contains("older command");
+    cluster.squall("results", rerun, "--from=" + file).ok();
+
+    Files.writeString(file, whole);
+    assertThat(cluster.squall(gate).ok()).contains("failureBeforeCancel");
+    assertThat(cluster.squall("delete", "--from=" + file).ok()).endsWith("deleted 2 jobs");
+  }
+
+  @Test
+  void aKeyedSbatchOfAnotherReleaseGetsItsFirstId(@TempDir Path desk) throws IOException {
+    Path script =
+        Files.writeString(desk.resolve("s.sbatch"), "#!/bin/sh\n#SBATCH --array=1-2\ntrue\n");
+    String sbatch = "--sbatch=" + script;
+    String model = cluster.squall("submit", sbatch).ok();
+    String first;
+    try (SquallClient client = cluster.connect()) {
+      var older = SubmitSweepRequest.newBuilder().setKey("older").setIndexes("1-2");
+      older.setFiles(client.call(JobsGrpc.getGetFilesMethod(), Selectors.job(model + ":1")));
+      older.getFilesBuilder().getFilesBuilder(0).clearData();
+      JobSpec.Builder job = client.sweep(model).getJob().toBuilder().clearFilesDigest();
+      job.removeEnv("SLURM_TASKS_PER_NODE")
+          .setCommand(2, job.getCommand(2).replace("run end", "run"));
+      first = client.submitSweep(older.setJob(job).build());
+    }
+
+    assertThat(cluster.squall("submit", "--key=older", sbatch).ok()).isEqualTo(first);
+    for (String other :
+        List.of("--retries=1", "--env=SLURM_TASKS_PER_NODE=1", "--env=SLURM_PROCID=7", "word")) {
+      assertThat(cluster.squall("submit", "--key=older", sbatch, other).err())
+          .contains("used before, for " + first);
+    }
+    Files.writeString(script, Files.readString(script) + "false\n");
+    assertThat(cluster.squall("submit", "--key=older", sbatch).exitCode()).isEqualTo(2);
   }
 
   @Test

@@ -105,7 +105,7 @@ public final class SlurmScript {
       variables.setSubmitDir();
       start += variables.isRead("SLURM_SUBMIT_DIR") ? "need_submit_dir; " : "";
     }
-    start += "run %s %s \"$@\"".formatted(shown(job), translation.streams());
+    start += "run " + shown(job) + streamsAndArguments();
     String standIns = resource("job.sh").concat(resource("srun.sh")).toStringUtf8();
     return job.toBuilder()
         .clearEnv()
@@ -114,6 +114,10 @@ public final class SlurmScript {
         .addAllCommand(List.of("sh", "-c", start, "sbatch", "./" + name))
         .addAllCommand(job.getCommandList())
         .build();
+  }
+
+  String streamsAndArguments() {
+    return " " + translation.streams() + " \"$@\"";
   }
 
   /** How much of the files becomes the job's output. */

@@ -46,8 +46,8 @@ sealed interface Plan extends Closeable {
     return Stream.empty();
   }
 
-  /** Submits it with these settings, which have its inputs, and returns the ID. */
-  String submit(SquallClient client, JobSpec complete, String key, Terminal terminal)
+  /** Submits it with these settings, which have its inputs, and these files. Returns the ID. */
+  String submit(SquallClient client, JobSpec complete, Files shipped, String key, Terminal terminal)
       throws IOException;
 
   /** Reads what only a submission would otherwise read, to find what is wrong with it. */
@@ -75,17 +75,18 @@ sealed interface Plan extends Closeable {
   }
 
   /** One job. */
-  record Single(JobSpec job, Files files) implements Plan {
+  record Single(JobSpec job) implements Plan {
     @Override
     public Outline outline(int limit) {
       return new Outline(1, List.of());
     }
 
     @Override
-    public String submit(SquallClient client, JobSpec complete, String key, Terminal terminal) {
+    public String submit(
+        SquallClient client, JobSpec complete, Files shipped, String key, Terminal terminal) {
       var request = SubmitRequest.newBuilder().setKey(key).addJobs(complete);
-      if (!files.equals(Files.getDefaultInstance())) {
-        request.setFiles(files);
+      if (!shipped.equals(Files.getDefaultInstance())) {
+        request.setFiles(shipped);
       }
       return client.call(JobsGrpc.getSubmitMethod(), request.build()).getIds(0);
     }
@@ -101,9 +102,15 @@ sealed interface Plan extends Closeable {
     }
 
     @Override
-    default String submit(SquallClient client, JobSpec complete, String key, Terminal terminal)
+    default String submit(
+        SquallClient client, JobSpec complete, Files shipped, String key, Terminal terminal)
         throws IOException {
-      return client.submitSweep(request().toBuilder().setJob(complete).setKey(key).build());
+      return client.submitSweep(toSend(complete, shipped, key));
+    }
+
+    default SubmitSweepRequest toSend(JobSpec complete, Files shipped, String key) {
+      var request = request().toBuilder().setJob(complete).setKey(key);
+      return (request.hasFiles() ? request.setFiles(shipped) : request).build();
     }
   }
 
@@ -179,7 +186,8 @@ sealed interface Plan extends Closeable {
     }
 
     @Override
-    public String submit(SquallClient client, JobSpec complete, String key, Terminal terminal)
+    public String submit(
+        SquallClient client, JobSpec complete, Files shipped, String key, Terminal terminal)
         throws IOException {
       Optional<PastRuns> past = estimates.pastRuns(columns(), client);
       AtomicInteger unmatched = new AtomicInteger();
@@ -188,9 +196,7 @@ sealed interface Plan extends Closeable {
       try (ProgressLine line = new ProgressLine(terminal)) {
         id =
             client.submitSweep(
-                request.toBuilder().setJob(complete).setKey(key).build(),
-                rows,
-                sent -> line.show(() -> describe(sent)));
+                toSend(complete, shipped, key), rows, sent -> line.show(() -> describe(sent)));
       }
       if (unmatched.get() > 0) {
         terminal.warn(

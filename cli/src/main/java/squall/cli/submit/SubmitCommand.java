@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,7 @@ import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
+import squall.cli.slurm.FirstWrapper;
 import squall.cli.slurm.SbatchOption;
 import squall.cli.slurm.SlurmScript;
 import squall.client.SquallClient;
@@ -92,6 +94,8 @@ final class SubmitCommand implements Callable<Integer> {
             .setImage(image.resolve(inputs))
             .addAllInputs(inputs.draft())
             .build();
+    Set<String> ownVariables = spec.getEnvMap().keySet();
+    Optional<FirstWrapper> wrapper = script.map(it -> new FirstWrapper(it, ownVariables));
     if (script.isPresent()) {
       spec =
           script.get().wrap(spec, shipped, sweep.isChosen(), sweep.array(), terminal.environment());
@@ -114,19 +118,29 @@ final class SubmitCommand implements Callable<Integer> {
         return ExitCode.OK;
       }
       try (SquallClient client = connection.connect()) {
-        return submit(client, plan);
+        return submit(client, plan, shipped, wrapper);
       }
     }
   }
 
-  private int submit(SquallClient client, Plan plan) throws IOException, InterruptedException {
+  private int submit(SquallClient client, Plan plan, Files shipped, Optional<FirstWrapper> wrapper)
+      throws IOException, InterruptedException {
     JobSpec complete =
         plan.job().toBuilder().clearInputs().addAllInputs(inputs.upload(client, terminal)).build();
     CompletableFuture<Optional<String>> misfit =
         client
             .callAsync(FleetsGrpc.getFitMethod(), complete)
             .handle((fit, failure) -> failure == null ? Advice.fit(fit) : Optional.empty());
-    String id = submission.send(terminal, key -> plan.submit(client, complete, key, terminal));
+    String id =
+        submission.send(
+            terminal,
+            key -> {
+              FirstWrapper.Sender sender =
+                  (spec, sent) -> plan.submit(client, spec, sent, key, terminal);
+              return wrapper.isPresent()
+                  ? wrapper.get().submit(client, complete, shipped, sender)
+                  : sender.send(complete, shipped);
+            });
     inputs.close();
     misfit
         .completeOnTimeout(Optional.empty(), FIT_PATIENCE_MS, TimeUnit.MILLISECONDS)

@@ -116,7 +116,7 @@ final class SweepChoice {
         throw CliException.usage(
             "--max-running, --max-failures and --deadline need --array, --each or --product.");
       }
-      return new Plan.Single(job, files);
+      return new Plan.Single(job);
     }
     var request =
         SubmitSweepRequest.newBuilder().setJob(job).setOptions(options()).mergeOptions(byRow);

@@ -49,7 +49,11 @@ public final class OrderKeys {
           : null;
     }
     if (!record.getDigest().equals(order.getDigest())) {
-      return OrderReply.newBuilder().setRuling(Ruling.RULING_KEY_CONFLICT).build();
+      return OrderReply.newBuilder()
+          .setRuling(Ruling.RULING_KEY_CONFLICT)
+          .addAllBatches(Iterables.limit(record.getReply().getBatchesList(), 1))
+          .addAllFirstIndexes(Iterables.limit(record.getReply().getFirstIndexesList(), 1))
+          .build();
     }
     return record.getProvisionallyChanged() == 0 ? record.getReply() : null;
   }

@@ -7,7 +7,9 @@ import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.SubmitSweepReply;
+import squall.api.UsedKeys;
 import squall.core.model.BatchIds;
+import squall.core.model.JobId;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
@@ -105,9 +107,17 @@ final class Intake {
             });
   }
 
+  private static String firstId(OrderReply reply) {
+    long batch = reply.getBatches(0);
+    return BatchIds.isSweep(batch)
+        ? BatchIds.sweepText(batch)
+        : new JobId(batch, reply.getFirstIndexesCount() > 0 ? reply.getFirstIndexes(0) : 0)
+            .toString();
+  }
+
   private static OrderReply accepted(OrderReply reply) {
     if (reply.getRuling() == Ruling.RULING_KEY_CONFLICT) {
-      throw IdempotencyKeys.conflict();
+      throw Refusal.Kind.CONFLICT.because(UsedKeys.refusal(firstId(reply)));
     }
     if (reply.getRuling() == Ruling.RULING_ROWS_CHANGED) {
       throw Refusal.Kind.UNAVAILABLE.because(
