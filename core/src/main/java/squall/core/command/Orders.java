@@ -12,7 +12,7 @@ import squall.core.proto.OrderReply;
 import squall.core.proto.Parcel;
 import squall.core.proto.Ruling;
 import squall.core.proto.Watch;
-import squall.core.query.Family;
+import squall.core.query.FamilyGate;
 import squall.core.query.RowFilters;
 import squall.core.query.Selection;
 import squall.core.query.SourceReads;
@@ -35,7 +35,7 @@ public final class Orders {
     this.leases = leases;
     this.state = state;
     Selection all = rowFilters.selection(Filter.getDefaultInstance());
-    gate = (family, ended) -> new Family(family).notPassed(ended, all);
+    gate = new FamilyGate(all);
     submissions =
         new BatchCommands(state, gate, new SourceReads(new PartitionView(state), rowFilters));
     actions = new Actions(state, submissions, rowFilters);

@@ -133,12 +133,7 @@ public record Family(List<Batch> members) {
 
   /** Those of some indexes that would fail a gate, going by the runs that have ended. */
   public RoaringBitmap notPassed(RoaringBitmap indexes, Selection selection) {
-    RoaringBitmap inDoubt = new RoaringBitmap();
-    members.forEach(member -> inDoubt.or(notPassed(member, indexes)));
-    RoaringBitmap found = new RoaringBitmap();
-    Fold.of(members.stream().map(selection::jobsOf).map(StoredJobs::ended).toList(), inDoubt)
-        .forEach(standing -> found.or(notPassed(standing.member().batch(), standing.jobs())));
-    return found;
+    return indexes(failing(indexes, selection));
   }
 
   private static RoaringBitmap notPassed(Batch member, RoaringBitmap among) {
@@ -146,6 +141,25 @@ public record Family(List<Batch> members) {
     found.andNot(member.waived());
     found.or(member.cancelledAmong(among));
     return found;
+  }
+
+  /** Whether a member skipped a test that would fail a gate. */
+  boolean skippedFailure(Batch member, Selection selection) {
+    return !member.skipped().isEmpty()
+        && failing(member.skipped(), selection).stream()
+            .map(
+                run ->
+                    Fold.sameTests(selection.jobsOf(run.batch), selection.jobsOf(member), run.jobs))
+            .anyMatch(tests -> !tests.isEmpty());
+  }
+
+  private List<Share> failing(RoaringBitmap indexes, Selection selection) {
+    RoaringBitmap inDoubt = new RoaringBitmap();
+    members.forEach(member -> inDoubt.or(notPassed(member, indexes)));
+    var ended = members.stream().map(selection::jobsOf).map(StoredJobs::ended).toList();
+    return Fold.of(ended, inDoubt).stream()
+        .map(run -> new Share(run.member().batch(), notPassed(run.member().batch(), run.jobs())))
+        .toList();
   }
 
   static RoaringBitmap indexes(List<Share> shares) {

@@ -301,7 +301,8 @@ public final class Dependants {
       DueEvents.Builder events, int event, long id, Waiting how, BiConsumer<Batch, Act> act) {
     if (!how.getWebhook().isEmpty()) {
       store.delete(TableKeys.dependant(id, event, id));
-      boolean passed = events.getProblem().isEmpty() && !events.getUnjudged();
+      boolean passed =
+          events.getProblem().isEmpty() && !events.getUnjudged() && !events.getSkippedFailure();
       webhookEvents.add(news(how.getWebhook(), id, event).setPassed(passed));
       return;
     }

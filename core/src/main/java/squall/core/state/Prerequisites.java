@@ -31,6 +31,9 @@ public final class Prerequisites {
   public interface Gate {
     /** A new set of the indexes that do not pass, going by the runs that have ended. */
     RoaringBitmap notPassed(List<Batch> family, RoaringBitmap among);
+
+    /** Whether some members skipped a test that does not pass in their whole family. */
+    boolean skippedFailure(List<Batch> family, List<Batch> some);
   }
 
   private final Store store;
@@ -216,6 +219,12 @@ public final class Prerequisites {
       if (now.format >= 10 && BatchIds.isSweep(batch.id) && StoreNeeds.forResult(batch.spec())) {
         endings.setThrough(family.getLast().id);
       }
+      endings.setSkippedFailure(
+          now.format >= 10
+              && over.contains(ALL)
+              && batch.isRerun()
+              && !batch.spec().getNotify().isEmpty()
+              && gate.skippedFailure(families.relatives(batch), family));
       endings.setSending(
           now.format >= 10
               && members > 1

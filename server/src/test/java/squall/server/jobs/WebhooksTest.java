@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
+import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.queue;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -20,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.AddWebhookRequest;
 import squall.api.ListWebhooksRequest;
+import squall.api.Selector;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Verb;
@@ -28,6 +34,8 @@ import squall.platform.Loop;
 import squall.server.TestCluster;
 
 class WebhooksTest {
+  private static final int SKIP = 77;
+
   private final Desk desk = new Desk();
   private final TestCluster cluster = desk.cluster;
   private final ListMultimap<String, String> posted = ArrayListMultimap.create();
@@ -59,6 +67,51 @@ class WebhooksTest {
         .contains("\"passed\":false")
         .containsPattern("\"failed\": ?1")
         .doesNotContain("private");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1-3", "1-1100"})
+  void aRerunThatSkipsATestWhoseFailureStandsHasNotPassed(String indexes) {
+    SubmitSweepRequest.Builder request = notifying(indexes);
+    request.getJobBuilder().addSkipOn(SKIP);
+    String sweep = desk.submit(request);
+    desk.run(index -> index <= 2 ? 1 : 0);
+    Selector.Builder passes = id(sweep).setIndexes("3").putWhere("state", "succeeded");
+
+    assertThat(eventOfRerun(passes, _ -> SKIP)).contains("\"passed\":true");
+    assertThat(eventOfRerun(id(sweep), index -> index == 2 ? SKIP : 0))
+        .contains("\"passed\":false");
+    assertThat(eventOfRerun(id(sweep).setIndexes("1"), _ -> SKIP)).contains("\"passed\":true");
+    desk.waive(id(sweep + ":2"), "known");
+    assertThat(eventOfRerun(id(sweep), _ -> SKIP)).contains("\"passed\":true");
+  }
+
+  /** It takes ten events a second, in order, even those that nobody waits for any more. */
+  @Test
+  void aReceiverThatHungIsNotBuriedInRepeats() {
+    Loop receiver = cluster.world().newLoop("receiver");
+    AtomicLong busyUntilMs = new AtomicLong(receiver.nowMs() + 120_000);
+    Set<String> taken = new HashSet<>();
+    cluster.setPoster(
+        (_, eventId, _) -> {
+          long nowMs = receiver.nowMs();
+          long waitMs = busyUntilMs.updateAndGet(until -> Math.max(until, nowMs) + 100) - nowMs;
+          if (waitMs <= 10_000) {
+            taken.add(eventId);
+          }
+          CompletableFuture<String> answer = new CompletableFuture<>();
+          receiver.schedule(
+              Math.min(waitMs, 10_000), () -> answer.complete(waitMs <= 10_000 ? "" : "no answer"));
+          return answer;
+        });
+    var jobs = Collections.nCopies(1_000, job("true").setNotify("ci").build());
+    for (int call = 0; call < 2; call++) {
+      var _ = desk.submit(SubmitRequest.newBuilder().addAllJobs(jobs));
+    }
+    desk.act(Verb.VERB_CANCEL, queue("default"));
+    cluster.advance(900_000);
+
+    assertThat(taken).hasSize(2_000);
   }
 
   @Test
@@ -176,6 +229,13 @@ class WebhooksTest {
 
   private static SubmitSweepRequest.Builder notifying(String indexes) {
     return array(indexes).setJob(job("test").setNotify("ci").putEnv("KEY", "private"));
+  }
+
+  private String eventOfRerun(Selector.Builder jobs, IntUnaryOperator exitCode) {
+    String rerun = desk.rerun(jobs);
+    desk.run(exitCode);
+    cluster.advance(5_000);
+    return posted.get(rerun + "_ended").getFirst();
   }
 
   private void floodASilentReceiver() {
