@@ -64,7 +64,7 @@ public record Deliveries(
               WebhookEvent.Builder next = watch.toBuilder().clearProblem().setAtMs(nowMs);
               if (LATE.contains(sweep.getOutlook().getPace())) {
                 next.setKind(Kind.KIND_LATE).setDueMs(nowMs);
-                return hasPassed(watch.getId())
+                return hasPassed(sweep)
                     .thenApply(passed -> Optional.of(next.setPassed(passed).build()));
               }
               return completedFuture(
@@ -74,12 +74,22 @@ public record Deliveries(
             });
   }
 
-  /** After a loss, a count that would pass is refused. */
-  private CompletableFuture<Boolean> hasPassed(String sweep) {
+  /**
+   * A rerun may have skipped a failure, unless its original passes. After a loss, a count that
+   * would pass is refused.
+   */
+  private CompletableFuture<Boolean> hasPassed(Sweep sweep) {
     return counting
-        .count(Selector.newBuilder().setId(sweep).setWithReruns(true).build())
+        .count(Selector.newBuilder().setId(sweep.getId()).setWithReruns(true).build())
         .get()
-        .thenApply(JobCounts::allSucceeded)
+        .thenCompose(
+            counts ->
+                JobCounts.allSucceeded(counts)
+                        && counts.getSkipped() > 0
+                        && !sweep.getRerunOf().isEmpty()
+                    ? unlessDeleted(
+                        sweep(sweep.getRerunOf(), false).thenCompose(this::hasPassed), true)
+                    : completedFuture(JobCounts.allSucceeded(counts)))
         .exceptionallyCompose(
             failure ->
                 Refusal.Kind.CONFLICT.explains(failure)

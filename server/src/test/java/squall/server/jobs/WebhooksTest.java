@@ -203,6 +203,23 @@ class WebhooksTest {
   }
 
   @Test
+  void aLateRerunThatSkippedAFailureHasNotPassed() {
+    SubmitSweepRequest.Builder request = notifying("1");
+    request.getJobBuilder().addSkipOn(SKIP);
+    request
+        .getOptionsBuilder()
+        .setDeadlineMs(desk.get(desk.submit(job("true"))).getSubmittedMs() + 3_000);
+    String sweep = desk.submit(request);
+    desk.run(_ -> 1);
+    String rerun = desk.rerun(id(sweep));
+    cluster.advance(4_000);
+    desk.run(_ -> SKIP);
+    cluster.advance(30_000);
+
+    assertThat(posted.get(rerun + "_late").getFirst()).contains("\"passed\":false");
+  }
+
+  @Test
   void aJobCanNameOnlyAWebhookThatExists() {
     assertRefused(400, () -> desk.submit(job("true").setNotify("http://localhost/")))
         .contains("no webhook");
