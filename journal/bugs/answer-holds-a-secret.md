@@ -6,8 +6,10 @@ callers-1, found by a model that tested the clients and connectors.
 
 **Cause.** The runner pickles and encodes an answer, so the worker's mask could not see the value.
 
-**Fix.** The runner masks every string and bytes object as it is pickled. Masking the finished pickle was rejected: a short secret could match a number's bytes, and change the answer.
+**Fix.** An answer whose pickle holds a secret is withheld. The future raises an error that names the secret, or for an exception a `JobError` with the masked traceback.
+
+**A wrong first fix** masked each string as it was pickled. A model that tested it found that the secret `test` renamed the field of `Run(tests_failed=3)`, which then arrived as 0 (answers-1). It also missed a secret whose last newline the call had stripped (answers-2).
 
 **Test.** `test_executor.py`: `test_no_answer_holds_a_secret`.
 
-**Cost.** With secrets, pickling calls back into Python for each object.
+**Cost.** If a secret is a common word, calls whose answers have that word fail.

@@ -12,3 +12,5 @@ A sweep that an earlier release deleted has no such record, and goes by its newe
 **Test.** `SourceRunsTest.eachReportKeepsTheFiles…`, which draws results, skips and cancels.
 
 **Cost.** One record for a deleted sweep with outputs and reruns. The outputs of a deleted rerun with other parameters now also stay while its original's are in use.
+
+**Its case** reads the right runs, but still fails in its second half. There the one run that counts has no file, and the case expects an empty folder. The job is failed by name instead, as for any source with no outputs, since a step that is given nothing could pass on nothing.

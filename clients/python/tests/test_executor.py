@@ -218,7 +218,25 @@ if __name__ == "__main__":
         os._exit(0)
 """
 
-LICENCE = "lic-7f3a9c1e55d2"
+SOUND_COPIES = """
+import os, subprocess, squall
+# Usage: main.py $BUILD
+
+def call():
+    env = {**os.environ, "MODE": "plain"}
+    return subprocess.call("test $BOARD = b3", shell=True, env=dict(env, BOARD="b3"))
+
+def in_a_child():
+    if os.fork() == 0:
+        os._exit(os.getenv("TOKEN") is None)
+    os.wait()
+
+if __name__ == "__main__":
+    with squall.Executor() as pool:
+        print(pool.submit(call).result(), pool.submit(in_a_child).exception())
+"""
+
+LICENCE = "lic-7f3a9c1e55d2\n"
 
 
 class ExecutorTest(unittest.TestCase):
@@ -331,6 +349,15 @@ class ExecutorTest(unittest.TestCase):
         done = self.run_script(SUITE)
         self.assertEqual("1\n", done.stdout, done.stderr)
 
+    def test_so_does_a_call_that_lies_in_another_module(self) -> None:
+        count = "len(__import__('unittest').main(exit=False).result.failures)"
+        done = self.run_script(SUITE.replace("submit(failures)", f"submit(eval, {count!r})"))
+        self.assertEqual("1\n", done.stdout, done.stderr)
+
+    def test_a_variable_fails_only_the_calls_that_may_have_read_it(self) -> None:
+        done = self.run_script(SOUND_COPIES, BUILD="7", MODE="fancy", BOARD="b2", TOKEN="t")
+        self.assertRegex(done.stdout, "^0 TOKEN is set", done.stderr)
+
     def test_a_script_may_be_a_module_of_a_package_with_no_init_file(self) -> None:
         done = self.run_script(SUITE, as_module=True)
         self.assertEqual("1\n", done.stdout, done.stderr)
@@ -340,13 +367,15 @@ class ExecutorTest(unittest.TestCase):
         self.assertEqual("(64, 1)\n", done.stdout, done.stderr)
 
     def test_no_answer_holds_a_secret(self) -> None:
-        fails = "import os, subprocess; subprocess.check_call(['false', os.environ['LICENCE']])"
+        fails = "raise OSError(['false', __import__('os').environ['LICENCE'].strip()])"
         with (
             self.cluster.worker("--secret=LICENCE", "--label=licensed=yes", LICENCE=LICENCE),
             Executor(client=self.client, secrets=["LICENCE"], require={"licensed": "yes"}) as pool,
         ):
             self.assertIn("['false', '***']", str(pool.submit(exec, fails).exception()))
-            self.assertEqual(b"***", pool.submit(os.getenvb, b"LICENCE").result())
+            with self.assertRaisesRegex(ValueError, "holds the secret LICENCE"):
+                pool.submit(os.getenvb, b"LICENCE").result()
+            self.assertEqual(1, pool.submit(abs, -1).result())
 
     def test_a_forked_child_gives_no_answer_and_awaits_none(self) -> None:
         done = self.run_script(FORKING)

@@ -1,8 +1,10 @@
 """The program of an Executor's jobs. It imports nothing of Squall's, so that it starts quickly."""
 
 import base64
+import importlib
 import io
 import json
+import mmap
 import os
 import pickle
 import sys
@@ -10,6 +12,7 @@ import traceback
 import zipimport
 import zlib
 from collections.abc import Iterable
+from types import ModuleType
 from typing import Any
 
 PROTOCOL = 5
@@ -23,23 +26,6 @@ _PROCESS_STARTS = {"subprocess.Popen", "os.system", "os.exec", "os.posix_spawn"}
 _COPIERS = {"os", "collections.abc", "copy"}
 
 
-class _MaskingPickler(pickle.Pickler):
-    """The worker would not know a secret in an answer, which is encoded."""
-
-    def __init__(self, file: io.BytesIO, secrets: Iterable[str]) -> None:
-        super().__init__(file, PROTOCOL)
-        self._secrets = sorted(secrets, key=len, reverse=True)
-
-    def persistent_id(self, value: object) -> object:
-        masked = value
-        for secret in self._secrets:
-            if isinstance(masked, str) and secret in masked:
-                masked = masked.replace(secret, "***")
-            elif isinstance(masked, bytes | bytearray) and os.fsencode(secret) in masked:
-                masked = masked.replace(os.fsencode(secret), b"***")
-        return None if masked is value else masked
-
-
 class Unpickler(pickle.Unpickler):
     """Looks in one module for what was pickled from another: the script's name differs in a job."""
 
@@ -50,8 +36,24 @@ class Unpickler(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> object:
         return super().find_class(self._ours if module == self._theirs else module, name)
 
-    def persistent_load(self, masked: object) -> object:
-        return masked
+
+def _stand_in_for(script: str) -> ModuleType:
+    """Tests are looked for in __main__, but most calls that lie elsewhere never need the script."""
+
+    def imported() -> ModuleType:
+        os.environ[IMPORTING] = "1"
+        module = importlib.import_module(script)
+        del os.environ[IMPORTING]
+        return module
+
+    def attribute(name: str) -> object:
+        if name.startswith("__") and script not in sys.modules:
+            raise AttributeError(name)
+        return getattr(imported(), name)
+
+    stand_in = ModuleType("__main__")
+    vars(stand_in).update(__dir__=lambda: dir(imported()), __getattr__=attribute)
+    return stand_in
 
 
 def _call(main: str, inline: str, folder: str, withheld: "_Withheld") -> object:
@@ -63,8 +65,7 @@ def _call(main: str, inline: str, folder: str, withheld: "_Withheld") -> object:
     ):
         function, args, kwargs = Unpickler(file, "__main__", main).load()
     os.environ.pop(IMPORTING, None)
-    # This is where unittest.main and doctest.testmod look for tests.
-    sys.modules["__main__"] = sys.modules.get(main, sys.modules["__main__"])
+    sys.modules["__main__"] = sys.modules.get(main) or _stand_in_for(main)
     withheld.check()
     try:
         return function(*args, **kwargs)
@@ -73,9 +74,12 @@ def _call(main: str, inline: str, folder: str, withheld: "_Withheld") -> object:
 
 
 def _pickled(value: object, secrets: list[str]) -> bytes:
-    file = io.BytesIO()
-    (_MaskingPickler(file, secrets) if secrets else pickle.Pickler(file, PROTOCOL)).dump(value)
-    return file.getvalue()
+    """The worker would not know a secret in an encoded answer, and a mask could falsify it."""
+    data = pickle.dumps(value, PROTOCOL)
+    for name in secrets:
+        if (secret := os.environ.get(name, "").strip()) and os.fsencode(secret) in data:
+            raise ValueError(f"The call's answer is withheld, since it holds the secret {name}.")
+    return data
 
 
 def _answer(data: bytes, folder: str, result: str, has_store: bool) -> None:
@@ -101,53 +105,57 @@ class _Withheld:
     It misses one by looking it up, by copying the environment, or by a shell that may read it.
     """
 
-    def __init__(self, checksums: dict[str, int], for_shells: list[str], program: str) -> None:
-        self._checksums = {name: it for name, it in checksums.items() if name not in os.environ}
-        self._missed: set[str] = set()
+    def __init__(self, context: dict[str, Any], program: str) -> None:
+        withheld = context["withheld"]
+        self._checksums = {name: it for name, it in withheld.items() if name not in os.environ}
+        self._places = {name: place for place, name in enumerate(self._checksums)}
+        # A flag for each, which the call's forked children share.
+        self._missed = mmap.mmap(-1, 1 + len(self._places))
         kind: Any = type(os.environ)
-        look_up, get, iterate = kind.__getitem__, kind.get, kind.__iter__
+        look_up, iterate = kind.__getitem__, kind.__iter__
 
         def noting_look_up(environ: object, name: str) -> object:
             try:
                 return look_up(environ, name)
             except KeyError:
-                self._missed.update(self._checksums.keys() & {name})
+                self._miss([name])
                 raise
 
         def noting_get(environ: object, key: str, default: object = None) -> object:
-            was_missed = key in self._missed
-            value = get(environ, key, default)
-            if not was_missed and self._is_as_in_program(key, value):
-                self._missed.discard(key)
-            return value
+            try:
+                return look_up(environ, key)
+            except KeyError:
+                if not self._is_as_in_program(key, default):
+                    self._miss([key])
+                return default
 
         def noting_iterate(environ: object) -> object:
             frame = sys._getframe(1)
             while frame.f_back and frame.f_globals.get("__name__") in _COPIERS:
                 frame = frame.f_back
             if frame.f_code.co_filename.startswith(program):
-                self._missed.update(self._checksums)
+                self._miss(context["from_copies"])
             return iterate(environ)
 
         def note_process(event: str, arguments: tuple[object, ...]) -> None:
             if event in _PROCESS_STARTS:
                 own = arguments[-1] if isinstance(arguments[-1], dict) else os.environ
-                self._missed.update(
-                    it
-                    for it in self._checksums.keys() & for_shells
-                    if not self._is_as_in_program(it, own.get(it))
-                )
+                self._miss(name for name in context["in_shells"] if name not in own)
 
         if self._checksums:
             kind.__getitem__, kind.get, kind.__iter__ = noting_look_up, noting_get, noting_iterate
             sys.addaudithook(note_process)
 
+    def _miss(self, names: Iterable[str]) -> None:
+        for name in self._places.keys() & names:
+            self._missed[self._places[name]] = 1
+
     def _is_as_in_program(self, name: str, value: object) -> bool:
         return value is not None and checksum(str(value)) == self._checksums.get(name)
 
     def check(self) -> None:
-        for name in sorted(self._missed):
-            if not self._is_as_in_program(name, os.environ.get(name)):
+        for name, place in self._places.items():
+            if self._missed[place] and not self._is_as_in_program(name, os.environ.get(name)):
                 raise RuntimeError(
                     f"{name} is set for the program, but its calls get only the variables that are"
                     f" named. Give the Executor env={{{name!r}: os.environ[{name!r}]}} or"
@@ -158,8 +166,8 @@ class _Withheld:
 def _main() -> int:
     main, store, inline = sys.argv[1:]
     context = json.loads(zipimport.zipimporter(sys.argv[0]).get_data(CONTEXT_FILE))
-    withheld = _Withheld(context["withheld"], context["for_shells"], sys.argv[0])
-    secrets = [it for name in context["secrets"] if (it := os.environ.get(name))]
+    withheld = _Withheld(context, sys.argv[0])
+    secrets = context["secrets"]
     sys.argv[:] = context["argv"]
     where = os.environ["SQUALL_JOB_DIR"], os.environ["SQUALL_RESULT"], bool(store)
     # A child that the call forks may come back here too, and has no say.

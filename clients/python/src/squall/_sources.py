@@ -8,20 +8,20 @@ import sys
 import sysconfig
 import threading
 import zipfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from importlib.machinery import PathFinder
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
 
 from . import _call_runner
+from ._variables import indirect_reads
 
 _SCRIPT = "__squall_main__"
 _STDLIB = sysconfig.get_path("stdlib") + os.sep
 _INSTALLED = {"site-packages", "dist-packages"}
 
-_QUOTED_NAME = re.compile(rb"""["'](\w+)(?=["'])""")
-_SHELL_NAME = re.compile(rb"\$\{*(\w+)")
+_NAME = re.compile(rb"""(?:["']|\$\{*)(\w+)""")
 _OF_A_PROCESS = re.compile(r"SQUALL_\w+|TERM|COLUMNS|LINES|SHELL|PWD|HOSTNAME|_")
 
 
@@ -64,8 +64,7 @@ class Program:
         self._modules: dict[str, _Module] = {}
         self._parts: dict[str, dict[str, bytes]] = {}
         self._files: dict[str, bytes] = {}
-        self._quoted: set[str] = set()
-        self._for_shells: set[str] = set()
+        self._named_in: dict[str, list[bytes]] = {}
         self._context: object = None
         self._archive = b""
 
@@ -76,21 +75,24 @@ class Program:
             # The values may be secret.
             withheld = {
                 name: _call_runner.checksum(os.environ.get(name, ""))
-                for name in sorted((self._quoted | self._for_shells).intersection(os.environ))
+                for name in sorted(self._named_in.keys() & os.environ)
             }
-            context = {
-                "argv": list(sys.argv),
-                "withheld": withheld,
-                "for_shells": sorted(self._for_shells & withheld.keys()),
-                "secrets": self._secrets,
-            }
+            context = {"argv": list(sys.argv), "withheld": withheld, "secrets": self._secrets}
             if has_changed or context != self._context:
+                whole = context | self._indirect_reads(list(withheld))
                 runner = {
                     "__main__.py": self._files[f"{__package__}/_call_runner.py"],
-                    _call_runner.CONTEXT_FILE: json.dumps(context).encode(),
+                    _call_runner.CONTEXT_FILE: json.dumps(whole).encode(),
                 }
                 self._archive, self._context = _zipped(self._files | runner), context
             return self._archive
+
+    def _indirect_reads(self, names: list[str]) -> dict[str, list[str]]:
+        reads = [(name, indirect_reads(it)) for name in names for it in self._named_in[name]]
+        return {
+            "from_copies": [name for name, it in reads if name in it.from_copies],
+            "in_shells": [name for name, it in reads if name in it.in_shells],
+        }
 
     def _read_new(self) -> bool:
         if len(sys.modules) == self._modules_seen and all(
@@ -112,8 +114,7 @@ class Program:
         self._modules, self._modules_seen = modules, len(loaded)
         if files == self._files:
             return False
-        self._files, self._quoted = files, set(_names(_QUOTED_NAME, files))
-        self._for_shells = set(_names(_SHELL_NAME, files))
+        self._files, self._named_in = files, _sources_by_name(files)
         return True
 
 
@@ -143,11 +144,15 @@ def _parts(package: str, folder: Path) -> dict[str, bytes]:
     }
 
 
-def _names(pattern: re.Pattern[bytes], files: dict[str, bytes]) -> Iterator[str]:
+def _sources_by_name(files: dict[str, bytes]) -> dict[str, list[bytes]]:
+    """For each word that may name a variable."""
+    sources: dict[str, list[bytes]] = {}
     for path, source in files.items():
         if not path.startswith(f"{__package__}/"):
-            names = map(bytes.decode, pattern.findall(source))
-            yield from (name for name in names if not _OF_A_PROCESS.fullmatch(name))
+            for name in set(map(bytes.decode, _NAME.findall(source))):
+                if not _OF_A_PROCESS.fullmatch(name):
+                    sources.setdefault(name, []).append(source)
+    return sources
 
 
 def _spec(module: object) -> object:
