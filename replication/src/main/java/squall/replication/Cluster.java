@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import squall.replication.wire.CommitPosition;
 
 /**
  * The whole cluster as one server reaches it. Any thread may call, and no call blocks. Each
@@ -37,6 +38,12 @@ public interface Cluster {
   /** A linearizable read at the partition's leader, sent again if the leader changes. */
   void query(
       int partition, ByteString query, long timeoutMs, Executor on, Consumer<Answer> callback);
+
+  /** Whether a position is of this history. The answer is empty if it is not. */
+  default void findPosition(
+      CommitPosition position, long timeoutMs, Executor on, Consumer<Answer> callback) {
+    on.execute(() -> callback.accept(new Answer.Value(ByteString.EMPTY)));
+  }
 
   /** The servers of the cluster, this one included, but for those that are lost or replaced. */
   List<Member> members();

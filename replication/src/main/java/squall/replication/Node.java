@@ -35,6 +35,7 @@ import squall.replication.recovery.RecoveryState;
 import squall.replication.recovery.ServiceWatch;
 import squall.replication.recovery.SyncWatermarks;
 import squall.replication.replica.NodeContext;
+import squall.replication.replica.Request;
 import squall.replication.replica.Retention;
 import squall.replication.routing.Inbox;
 import squall.replication.routing.ReplicaGroups;
@@ -310,6 +311,22 @@ public final class Node implements Cluster {
     groups.seen().require(position);
   }
 
+  /** Those of {@link #seenPositions} that came with answers, and so are of this history. */
+  public List<CommitPosition> answeredPositions() {
+    return groups.seen().ofAnswers();
+  }
+
+  @Override
+  public void findPosition(
+      CommitPosition position, long timeoutMs, Executor on, Consumer<Answer> callback) {
+    ByteString body = position.toByteString();
+    if (groups.seen().isAnswered(position)) {
+      on.execute(() -> callback.accept(new Answer.Value(body)));
+    } else {
+      groups.call(position.getGroup(), Request.Kind.POSITION, body, timeoutMs, via(on, callback));
+    }
+  }
+
   /**
    * Gives the next page of a backup. An empty cursor begins one, of all partitions at one instant,
    * and of all settings but those named.
@@ -360,14 +377,14 @@ public final class Node implements Cluster {
   public void propose(
       int partition, ByteString command, long timeoutMs, Executor on, Consumer<Answer> callback) {
     checkElementIndex(partition, partitions(), "partition");
-    groups.call(partition, false, command, timeoutMs, via(on, callback));
+    groups.call(partition, Request.Kind.COMMAND, command, timeoutMs, via(on, callback));
   }
 
   @Override
   public void query(
       int partition, ByteString query, long timeoutMs, Executor on, Consumer<Answer> callback) {
     checkElementIndex(partition, partitions(), "partition");
-    groups.call(partition, true, query, timeoutMs, via(on, callback));
+    groups.call(partition, Request.Kind.QUERY, query, timeoutMs, via(on, callback));
   }
 
   @Override

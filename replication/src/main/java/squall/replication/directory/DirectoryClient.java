@@ -14,6 +14,7 @@ import squall.replication.Server;
 import squall.replication.Tuning;
 import squall.replication.peers.Gossip;
 import squall.replication.peers.Roster;
+import squall.replication.replica.Request;
 import squall.replication.routing.ReplicaGroups;
 import squall.replication.wire.Directory;
 import squall.replication.wire.DirectoryChange;
@@ -262,7 +263,7 @@ public final class DirectoryClient {
       Consumer<ByteString> onValue) {
     groups.call(
         group,
-        query,
+        query ? Request.Kind.QUERY : Request.Kind.COMMAND,
         body,
         timeoutMs,
         answer ->

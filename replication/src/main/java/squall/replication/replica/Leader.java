@@ -1,6 +1,7 @@
 package squall.replication.replica;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -134,7 +135,9 @@ final class Leader implements Applier.Audience {
     Optional<Answer> goneBack = seat.recovery.goneBack();
     if (goneBack.isPresent()) {
       request.answer(goneBack.get());
-    } else if (request.query()) {
+    } else if (request.kind() == Request.Kind.POSITION) {
+      request.answer(new Answer.Value(has(request.body()) ? request.body() : ByteString.EMPTY));
+    } else if (request.kind() == Request.Kind.QUERY) {
       reads.add(request);
     } else if (seat.site.diskFull() && handover.successor().isEmpty()) {
       request.answer(new Answer.Refused("The disk of " + seat.site.self + " is full."));
@@ -142,6 +145,14 @@ final class Leader implements Applier.Audience {
       propose.accept(request);
     }
     wake();
+  }
+
+  private boolean has(ByteString position) {
+    try {
+      return log.includes(CommitPosition.parseFrom(position), log.lastIndex());
+    } catch (InvalidProtocolBufferException _) {
+      return false;
+    }
   }
 
   void receive(String from, Envelope message) {
@@ -323,7 +334,8 @@ final class Leader implements Applier.Audience {
       Consumer<Answer> soonest =
           answer -> (answer instanceof Answer.Value ? callback : later).accept(answer);
       Runnable over = () -> later.accept(new Answer.Refused("The term of leadership is over."));
-      Request request = new Request(false, command, Long.MAX_VALUE, null, soonest, over);
+      Request request =
+          new Request(Request.Kind.COMMAND, command, Long.MAX_VALUE, null, soonest, over);
       if (closed) {
         over.run();
       } else if (opening) {

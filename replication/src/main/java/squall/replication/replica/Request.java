@@ -13,12 +13,21 @@ import squall.replication.Answer;
  * @param redirect the replica no longer leads, and did nothing with it
  */
 public record Request(
-    boolean query,
+    Kind kind,
     ByteString body,
     long deadlineMs,
     @Nullable Witness witness,
     Consumer<Answer> callback,
     Runnable redirect) {
+  /** What its body is. */
+  public enum Kind {
+    COMMAND,
+    QUERY,
+
+    /** It is answered with itself if the leader's log has it, and otherwise with nothing. */
+    POSITION
+  }
+
   /** A replica that takes part in Raft, and how far it has come in that. */
   public record Witness(String server, int era, int term) {}
 

@@ -13,6 +13,7 @@ import squall.replication.log.Remains;
 import squall.replication.peers.Roster;
 import squall.replication.replica.NodeContext;
 import squall.replication.replica.Replica;
+import squall.replication.replica.Request;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Report;
 
@@ -81,9 +82,9 @@ public final class ReplicaGroups {
 
   /** The callback runs on the group's loop, or elsewhere if that hangs. */
   public void call(
-      int group, boolean query, ByteString body, long timeoutMs, Consumer<Answer> callback) {
+      int group, Request.Kind kind, ByteString body, long timeoutMs, Consumer<Answer> callback) {
     checkElementIndex(group, replicas.size(), "partition");
-    shard(group).call(group, query, body, timeoutMs, callback);
+    shard(group).call(group, kind, body, timeoutMs, callback);
   }
 
   /** Takes those of a frame's messages that are for groups. */

@@ -39,7 +39,7 @@ final class Route {
   private static final int HEAP_BYTES_FOR_A_CALL = 256;
 
   private static final class Call {
-    final boolean query;
+    final Request.Kind kind;
     final ByteString body;
     final long deadlineMs;
     final Consumer<Answer> callback;
@@ -49,8 +49,8 @@ final class Route {
     int term;
     List<CommitPosition> required = List.of();
 
-    Call(boolean query, ByteString body, long deadlineMs, Consumer<Answer> callback) {
-      this.query = query;
+    Call(Request.Kind kind, ByteString body, long deadlineMs, Consumer<Answer> callback) {
+      this.kind = kind;
       this.body = body;
       this.deadlineMs = deadlineMs;
       this.callback = callback;
@@ -81,13 +81,13 @@ final class Route {
     this.seen = seen;
   }
 
-  void call(boolean query, ByteString body, long deadlineMs, Consumer<Answer> callback) {
+  void call(Request.Kind kind, ByteString body, long deadlineMs, Consumer<Answer> callback) {
     if (body.size() > Request.MAX_BYTES) {
       callback.accept(Request.tooLarge(body));
     } else if (waitingBytes >= WAITING_BYTES) {
       callback.accept(noLeader());
     } else {
-      Call call = new Call(query, body, deadlineMs, callback);
+      Call call = new Call(kind, body, deadlineMs, callback);
       call.timer = loop.schedule(deadlineMs - loop.nowMs(), () -> expire(call));
       dispatch(call);
     }
@@ -149,7 +149,7 @@ final class Route {
     boolean witnessed = message.getTerm() > 0 && !replica.partedFrom(from);
     replica.submit(
         new Request(
-            forward.getQuery(),
+            kindOf(forward),
             forward.getBody(),
             loop.nowMs() + forward.getTimeoutMs(),
             witnessed ? new Request.Witness(from, message.getEra(), message.getTerm()) : null,
@@ -157,6 +157,13 @@ final class Route {
                 outbox.send(from, Traffic.DATA, Replies.of(group, id, answer, replica.work())),
             () -> outbox.send(from, Traffic.DATA, Replies.redirect(group, id))),
         forward.getRequiredList());
+  }
+
+  private static Request.Kind kindOf(Forward forward) {
+    if (forward.getPosition()) {
+      return Request.Kind.POSITION;
+    }
+    return forward.getQuery() ? Request.Kind.QUERY : Request.Kind.COMMAND;
   }
 
   private void dispatch(Call call) {
@@ -175,7 +182,7 @@ final class Route {
     if (leader.equals(roster.self())) {
       replica.submit(
           new Request(
-              call.query,
+              call.kind,
               call.body,
               call.deadlineMs,
               null,
@@ -183,7 +190,11 @@ final class Route {
               () -> redirected(id)),
           call.required);
     } else {
-      Forward.Builder forward = Forward.newBuilder().setId(id).setQuery(call.query);
+      Forward.Builder forward =
+          Forward.newBuilder()
+              .setId(id)
+              .setQuery(call.kind == Request.Kind.QUERY)
+              .setPosition(call.kind == Request.Kind.POSITION);
       forward.addAllRequired(call.required);
       forward.setBody(call.body).setTimeoutMs(Math.max(0, call.deadlineMs - loop.nowMs()));
       Envelope.Builder message = Envelope.newBuilder().setGroup(group).setForward(forward);
@@ -238,13 +249,15 @@ final class Route {
     end(
         call ->
             call.term != term
-                && (call.query || termAgeMs >= GRACE_MS || !roster.prompt(call.server)));
+                && (call.kind != Request.Kind.COMMAND
+                    || termAgeMs >= GRACE_MS
+                    || !roster.prompt(call.server)));
   }
 
   private void end(Predicate<Call> abandoned) {
     for (Call call : sent.values().stream().filter(abandoned).toList()) {
       sent.remove(call.id);
-      if (call.query) {
+      if (call.kind != Request.Kind.COMMAND) {
         dispatch(call);
       } else {
         finish(call, new Answer.Unknown("The leader of partition " + group + " changed."));

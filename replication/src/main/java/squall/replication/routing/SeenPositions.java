@@ -50,6 +50,19 @@ public final class SeenPositions {
     return all;
   }
 
+  /** The last that came with each group's answers. */
+  public List<CommitPosition> ofAnswers() {
+    return IntStream.range(0, groups.length())
+        .mapToObj(group -> groups.get(group).answered())
+        .filter(position -> position.getIndex() > 0)
+        .toList();
+  }
+
+  /** Whether the group's last answer shows by itself that its history has this. */
+  public boolean isAnswered(CommitPosition position) {
+    return covers(groups.get(position.getGroup()).answered(), position);
+  }
+
   /** Calls that are made after this are answered only by a leader that has the position. */
   public void require(CommitPosition position) {
     groups.updateAndGet(position.getGroup(), seen -> withUnchecked(seen, position));

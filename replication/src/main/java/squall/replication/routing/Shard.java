@@ -20,6 +20,7 @@ import squall.replication.peers.Roster;
 import squall.replication.replica.ApplyTurns;
 import squall.replication.replica.NodeContext;
 import squall.replication.replica.Replica;
+import squall.replication.replica.Request;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Report;
 
@@ -92,7 +93,8 @@ final class Shard {
     return stuck() && roster.awakeMs(loop.nowMs()) - STUCK_MS > tickedAtAwakeMs;
   }
 
-  void call(int group, boolean query, ByteString body, long timeoutMs, Consumer<Answer> callback) {
+  void call(
+      int group, Request.Kind kind, ByteString body, long timeoutMs, Consumer<Answer> callback) {
     if (hung()) {
       // The call's own time limit would be on this loop too.
       callback.accept(new Answer.Refused(stuckReason()));
@@ -102,7 +104,7 @@ final class Shard {
     long number = calls.incrementAndGet();
     open.put(number, callback);
     loop.execute(
-        () -> group(group).route().call(query, body, deadlineMs, answer -> end(number, answer)));
+        () -> group(group).route().call(kind, body, deadlineMs, answer -> end(number, answer)));
   }
 
   /** Answers the calls that came before it was known to hang. */

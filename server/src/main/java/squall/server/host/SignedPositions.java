@@ -116,7 +116,8 @@ public final class SignedPositions implements Positions {
     return Arrays.copyOfRange(signed, Math.min(SIGNATURE_BYTES, signed.length), signed.length);
   }
 
-  private List<CommitPosition> read(String text) {
+  @Override
+  public List<CommitPosition> read(String text) {
     try {
       byte[] bytes = Base64.getDecoder().decode(text);
       byte[] body = body(bytes);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,7 @@ import squall.platform.real.RealPlatform;
 import squall.replication.Cluster;
 import squall.replication.Node;
 import squall.replication.Server;
+import squall.replication.wire.CommitPosition;
 import squall.server.Front;
 import squall.server.FrontConfig;
 import squall.server.Thresholds;
@@ -95,7 +97,9 @@ public final class SquallServer {
                 platform.newLoop("front"),
                 node,
                 frontConfig,
-                StoreAccess.real(config.cluster().id(), positions(config, Integer.MAX_VALUE)),
+                StoreAccess.real(
+                    config.cluster().id(),
+                    positions(config, Integer.MAX_VALUE, node::answeredPositions)),
                 new HttpPoster())
             .join();
     tokens = new Tokens(node, loop);
@@ -116,19 +120,16 @@ public final class SquallServer {
                 front.objects().pins())
             .bindService());
     new Metrics(registry).addAll(platform, node, front.fleets(), divergences, tls);
-    api.checkPositions(positions(config, SignedPositions.FOR_CALLERS_BYTES));
+    api.checkPositions(positions(config, SignedPositions.FOR_CALLERS_BYTES, node::seenPositions));
     api.start(services, () -> node.caughtUp() && !shouldBeAvoided());
     // Last, since on a starved server catching up would leave this thread little of the processor.
     node.join();
   }
 
-  private SignedPositions positions(ServerConfig config, int maxBytes) {
+  private SignedPositions positions(
+      ServerConfig config, int maxBytes, Supplier<List<CommitPosition>> seen) {
     return new SignedPositions(
-        config.cluster().secret(),
-        maxBytes,
-        loop::nowMs,
-        node::seenPositions,
-        node::requirePosition);
+        config.cluster().secret(), maxBytes, loop::nowMs, seen, node::requirePosition);
   }
 
   /** Returns once the server listens, which is before it has caught up. */

@@ -83,6 +83,11 @@ public final class ObjectStore {
     return positionWriter.write();
   }
 
+  /** Comes before addresses for uploads are given out. It never fails. */
+  CompletableFuture<Boolean> announceUploads() {
+    return positionWriter.announce();
+  }
+
   Positions positions() {
     return access.positions();
   }

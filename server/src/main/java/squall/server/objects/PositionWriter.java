@@ -22,6 +22,7 @@ final class PositionWriter {
   private static final int REST_MS = 3;
 
   private static final int LONGEST_REST_MS = 100;
+  private static final int ANNOUNCE_MS = 60_000;
   private static final int PATIENCE_MS = 30_000;
   private static final String SUFFIX = ".signed";
 
@@ -29,6 +30,8 @@ final class PositionWriter {
   private final ObjectStore store;
   private CompletableFuture<Boolean> rested = completedFuture(true);
   private @Nullable CompletableFuture<Boolean> next;
+  private CompletableFuture<Boolean> announced = completedFuture(true);
+  private long announceAtMs = Long.MIN_VALUE;
   private long waiting;
   private long restMs;
   private String name = "";
@@ -56,6 +59,17 @@ final class PositionWriter {
       rested = next.handle((_, failure) -> failure == null).thenCompose(this::rest);
     }
     return next;
+  }
+
+  /**
+   * Tries to have a recent one stored, so that {@link OtherHistories} keep what is uploaded next.
+   */
+  CompletableFuture<Boolean> announce() {
+    if (loop.nowMs() >= announceAtMs) {
+      announceAtMs = loop.nowMs() + ANNOUNCE_MS;
+      announced = write().exceptionally(_ -> false);
+    }
+    return announced;
   }
 
   private CompletableFuture<Boolean> rest(boolean written) {

@@ -139,7 +139,10 @@ final class Sweeper {
                                     page ->
                                         page.isEmpty()
                                             ? completedFuture(false)
-                                            : choose.apply(page).thenCompose(link::delete)))
+                                            : choose
+                                                .apply(page)
+                                                .thenCompose(it -> positions.unheld(place, it))
+                                                .thenCompose(link::delete)))
                     .whenComplete((_, _) -> link.close(listing)));
   }
 

@@ -197,7 +197,9 @@ final class Uploads {
     BucketLink.Request<UploadReply> request =
         bucket -> reply(bucket, place, uploader, objects).setGeneration(generation).build();
     boolean inParts = objects.stream().anyMatch(object -> object.getBytes() > PART_BYTES);
-    return inParts ? link.sendToSign(request) : link.sign(objects.size(), request);
+    return store
+        .announceUploads()
+        .thenCompose(_ -> inParts ? link.sendToSign(request) : link.sign(objects.size(), request));
   }
 
   private UploadReply.Builder reply(

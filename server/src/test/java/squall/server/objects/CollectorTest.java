@@ -465,7 +465,8 @@ class CollectorTest {
     for (int i = 0; i < objects; i++) {
       depot.put(folder + i + "  " + Long.MAX_VALUE, new byte[0]);
     }
-    depot.pass(TEN_MINUTES_MS);
+    // The upload's own folder is listed as it lapses, and again after over ten minutes.
+    depot.pass(2 * TEN_MINUTES_MS);
     for (long before = depot.bucket.listed(); depot.bucket.listed() == before; ) {
       depot.pass(10_000);
     }

@@ -1,6 +1,8 @@
 package squall.server.host.transport;
 
+import java.util.List;
 import java.util.Optional;
+import squall.replication.wire.CommitPosition;
 
 /**
  * What a port needs in order to tell callers how far the cluster has come, and to hear that from
@@ -24,6 +26,11 @@ public interface Positions {
    * parts tells of about 30 partitions, those that answered last first, and may be shown alone.
    */
   Optional<String> issue(int mostParts);
+
+  /** What one of this cluster's says. Any other text says nothing. */
+  default List<CommitPosition> read(String position) {
+    return List.of();
+  }
 
   /** No later call is answered from a history that lacks it. Any other text is ignored. */
   void require(String position);

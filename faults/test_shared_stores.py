@@ -1,0 +1,57 @@
+"""A copy of a cluster's disks runs beside that cluster, and shares its store."""
+
+import copy
+import os
+import shutil
+import signal
+import time
+
+from driver.waiting import until
+
+from faults.case import FaultTest
+from faults.cluster import Cluster, address, ip, port
+
+
+class SharedStoreTest(FaultTest):
+    def test_a_copy_deletes_no_file_of_the_real_cluster(self) -> None:
+        real = self.cluster("a")
+        store, fetched = self.host.new_folder("store"), self.host.new_folder("fetched")
+        real.squall("store", "set", store.as_uri())
+        real.stop("a", signal.SIGTERM)
+        shutil.copytree(real.home / "a", real.home / "b")
+        real.start("a")
+        rehearsal = self.start_copy(real)
+        real.worker("--slots", 1)
+        job = real.submitted("--output", "image", "--", "sh", "-c", "echo firmware > image")
+        real.await_state(job, "succeeded")
+
+        # It is to seem later than the copy's start. Still later garbage shows when that has swept.
+        real.stop("a", signal.SIGTERM)
+        output = next(store.glob("*/outputs/*/*/*"))
+        os.utime(output, (time.time() + 300,) * 2)
+        garbage = output.with_name("0-99-of-another-attempt")
+        garbage.touch()
+        os.utime(garbage, (time.time() + 3600,) * 2)
+        until(lambda: not garbage.exists(), 120, "the copy's collector has swept")
+        rehearsal.stop("b", signal.SIGTERM)
+        real.start("a")
+
+        self.assertTrue(output.exists(), "the copy has deleted the real cluster's output")
+        real.await_health()
+        real.squall("fetch", job, "--out", fetched)
+        self.assertEqual((fetched / "image").read_text(), "firmware\n")
+
+    def start_copy(self, real: Cluster) -> Cluster:
+        """It takes itself for server a, listens where b would, and is told to go on regardless."""
+        rehearsal = copy.copy(real)
+        rehearsal.names = "b"
+        machine = {
+            "RUNTIME_DIRECTORY": str(self.host.new_folder("memory")),
+            "SQUALL_SERVER_LISTEN": address("b"),
+            "SQUALL_SERVER_PEER_LISTEN": f"{ip('b')}:{port('b') + 1}",
+        }
+        rehearsal.start("b", machine)
+        rehearsal.await_health()
+        rehearsal.ok("/v1/cluster/trust", {"name": "a", "acceptLoss": True})
+        rehearsal.await_health()
+        return rehearsal
