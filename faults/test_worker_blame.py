@@ -112,6 +112,9 @@ class BlameTest(WorkerTest):
     def test_a_broken_machine_is_found_though_jobs_have_a_retry(self) -> None:
         self.find_broken_machine(SAVES_ITS_FINDING, "--retries", 1)
 
+    def test_a_broken_machine_is_found_though_jobs_may_run_only_once(self) -> None:
+        self.find_broken_machine('[ "$SQUALL_WORKER" != broken ] && sleep 6', "--at-most-once")
+
     def find_broken_machine(self, suite: str, *options: object) -> None:
         self.worker("--slots", 12)
         self.worker("--slots", 5, "--name", "broken")
@@ -123,6 +126,10 @@ class BlameTest(WorkerTest):
             line for line in self.one.squall("fleet").stdout.splitlines() if "quarantined:" in line
         )
         self.assertIn("broken", machine)
+        named = "failed on broken, which was later found broken"
+        until(
+            lambda: named in self.one.squall("failures", sweep).stdout, 60, "its victims are named"
+        )
 
     def test_a_job_that_reboots_every_machine_fails(self) -> None:
         """The test stands in for the init system, which sends TERM when the job asks."""

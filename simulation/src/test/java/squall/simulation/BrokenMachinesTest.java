@@ -154,6 +154,25 @@ final class BrokenMachinesTest {
     assertThat(fleet.jobs())
         .filteredOn(job -> job.getState() == JobState.JOB_STATE_FAILED)
         .hasSizeLessThan(60);
+    assertThat(failures().getBrokenMachinesList()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 10, false", "1, 10, true", "2, 10, false", "1, 3000, false"})
+  void theyFailFewJobsThatMayRunOnlyOnce(int machines, int failMs, boolean fleetIsFull) {
+    fleet.failMs = failMs;
+    if (fleetIsFull) {
+      fleet.full(60_000);
+    } else {
+      fleet.sound(2);
+    }
+    IntStream.range(0, machines).forEach(_ -> fleet.broken(4));
+    fleet.submit(250, sweep -> sweep.getJobBuilder().setAtMostOnce(true));
+
+    var _ = fleet.awaitVerdicts(900_000);
+    assertThat(fleet.jobs()).allMatch(job -> job.hasResult() && job.getAttemptsCount() == 1);
+    assertThat(fleet.misjudged().size()).isLessThan(60 * machines);
+    assertThat(failures().getBrokenMachinesList()).hasSize(machines);
   }
 
   /** Promise 3 forbids a run from before an accepted checkpoint. */
@@ -296,9 +315,7 @@ final class BrokenMachinesTest {
     fleet.sound(8);
     var _ = fleet.awaitVerdicts(300_000);
 
-    FailuresRequest all = FailuresRequest.getDefaultInstance();
-    FailuresReply reply =
-        fleet.lab.sim.<FailuresReply>ask((front, to) -> front.jobs().failures(all, to)).value();
+    FailuresReply reply = failures();
     assertThat(fleet.misjudged()).hasSize(4);
     assertThat(reply.getBrokenMachines(0).getWorker()).isEqualTo(machine.name());
     assertThat(reply.getBrokenMachines(0).getJobsList())
@@ -413,6 +430,11 @@ final class BrokenMachinesTest {
     fleet.lab.sim.runFor(10_000);
     machine.warn();
     var _ = fleet.awaitVerdicts(600_000);
+  }
+
+  private FailuresReply failures() {
+    FailuresRequest all = FailuresRequest.getDefaultInstance();
+    return fleet.lab.sim.<FailuresReply>ask((front, to) -> front.jobs().failures(all, to)).value();
   }
 
   private void awaitRightVerdicts() {

@@ -40,6 +40,19 @@ final class TrueFailuresTest {
     assertThat(fleet.secondRunMs).isLessThan(fleet.slotMs / 500);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 4_000})
+  void aFailingSweepThatMayRunOnlyOnceQuarantinesNoMachine(int failMs) {
+    fleet.fails = _ -> true;
+    fleet.failMs = failMs;
+    IntStream.of(2, 4, 8).forEach(fleet::sound);
+    fleet.submit(300, sweep -> sweep.getJobBuilder().setAtMostOnce(true));
+
+    awaitRightVerdicts(120_000);
+    assertThat(fleet.quarantined()).isZero();
+    assertThat(fleet.runs).isEqualTo(300);
+  }
+
   /** See "The bounds" in journal/other-machines-judge.md. */
   @Test
   @Tag("known-issue")

@@ -79,6 +79,10 @@ final class Blame {
   private long waitedInVainMs;
 
   private @Nullable WorkKind suspectedFor;
+
+  /** It is quarantined for work that passes elsewhere, which the servers are to know. */
+  private boolean failsWhatPasses;
+
   private boolean draining;
   private boolean leaving;
 
@@ -117,7 +121,8 @@ final class Blame {
   }
 
   boolean isInDoubt() {
-    return !byJob.isEmpty() && open().anyMatch(it -> it.referred || failedInARow >= SEVERAL);
+    return (failedInARow >= SEVERAL && slowest != null && slowest.lease.atMostOnce)
+        || (!byJob.isEmpty() && open().anyMatch(it -> it.referred || failedInARow >= SEVERAL));
   }
 
   /** Whether it has failed enough to be judged by. Failures that stand earn it more. */
@@ -216,7 +221,7 @@ final class Blame {
   }
 
   void onFailure(HeldLease lease, AttemptResult ending) {
-    if (lease.atMostOnce || !mayComeOfMachine(lease, ending)) {
+    if (!mayComeOfMachine(lease, ending)) {
       reports.complete(lease, ending);
       return;
     }
@@ -232,7 +237,10 @@ final class Blame {
     boolean mayGetCompany =
         hasOthersLike(failure)
             || leases.stream().anyMatch(it -> it.run != null && it.kind.equals(lease.kind));
-    if (isDoubtful(failure) || mayGetCompany) {
+    // One that gets no second run is open only until a finding has told of the other machines.
+    if (lease.atMostOnce
+        ? failedInARow >= SEVERAL || quarantine.isOn()
+        : isDoubtful(failure) || mayGetCompany) {
       ProvisionalFailure before = byJob.put(lease.jobId(), failure);
       failure.rounds = before == null || !lease.isSecondRun ? 0 : before.refutations();
       failure.firstEndedAtMs =
@@ -286,28 +294,46 @@ final class Blame {
   }
 
   /**
-   * A machine whose jobs save its false findings fails their second runs too, so none relapses. It
-   * shows only by failing all of some work that other machines pass.
+   * A machine whose jobs save its false findings fails their second runs too, so none relapses. Nor
+   * does a job that runs at most once. It shows only by failing all of some work that others pass.
    */
   private void compareWithOthers(ProvisionalFailure failure, long nowMs) {
     WorkKind kind = failure.lease.kind;
     Finding found = failure.finding;
     boolean passes = passesElsewhere.hear(kind, found, nowMs, QUICK_MS + 2 * failure.ranMs);
+    if (!passes && failure.lease.atMostOnce && quarantine.hasLasted(SecondRuns.LONGEST_MS)) {
+      waitedInVainMs = SecondRuns.LONGEST_MS;
+    }
+    boolean leavesIt = isLeftToOthers(failure);
     if (quarantine.isOn()) {
-      if (broken.isEmpty() && kind.equals(suspectedFor) && !passes) {
+      if (broken.isEmpty() && kind.equals(suspectedFor) && !passes && !leavesIt) {
         stoodInARow = 0;
-        endQuarantine("That work no longer passes elsewhere");
+        endQuarantine("That work does not pass elsewhere");
       }
-    } else if (passes
+    } else if ((leavesIt || (passes && 2L * found.getOthersInDoubt() < found.getOthers()))
         && failsEveryFirstRun()
         && stoodInARow >= Evidence.ENOUGH
-        && 2L * found.getOthersInDoubt() < found.getOthers()
         && !runs(it -> it.kind.equals(kind) && hasRun(it, failure.outlastMs()))) {
       suspectedFor = kind;
       beginQuarantine(
-          "%d jobs in a row failed here, while like work passed elsewhere".formatted(failedInARow),
+          "%d jobs in a row failed here, %s"
+              .formatted(
+                  failedInARow,
+                  passes ? "while like work passed elsewhere" : "and may not run again"),
           failure);
     }
+    if (passes && quarantine.isOn() && kind.equals(suspectedFor) && !failsWhatPasses) {
+      failsWhatPasses = true;
+      inquiries.add(failure.inquiry(true));
+    }
+  }
+
+  /** Such a job is lost for good, so it is enough that other machines have yet to fail theirs. */
+  private boolean isLeftToOthers(ProvisionalFailure failure) {
+    return failure.lease.atMostOnce
+        && failure.finding.getOthers() > 0
+        && !SecondRuns.allFail(failure.finding)
+        && waitedInVainMs < SecondRuns.LONGEST_MS;
   }
 
   private void beginQuarantine(String why, ProvisionalFailure last) {
@@ -324,10 +350,11 @@ final class Blame {
   private void endQuarantine(String why) {
     quarantine.end(why);
     broken.clear();
+    failsWhatPasses = false;
   }
 
   private boolean isExcused(ProvisionalFailure failure) {
-    return broken.contains(failure.lease.kind);
+    return broken.contains(failure.lease.kind) && !failure.lease.atMostOnce;
   }
 
   private static boolean hasAnotherMachine(Finding job) {
@@ -513,9 +540,10 @@ final class Blame {
       return;
     }
     reports.post(failure);
-    if (nowMs >= failure.askAtMs && (failure.referred || !awaitsOthers(failure, nowMs))) {
+    if (nowMs >= failure.askAtMs
+        && (failure.referred || failure.lease.atMostOnce || !awaitsOthers(failure, nowMs))) {
       failure.askAtMs = nowMs + ASK_AGAIN_MS;
-      inquiries.add(failure.inquiry());
+      inquiries.add(failure.inquiry(failsWhatPasses));
     }
   }
 

@@ -29,6 +29,10 @@ final class MachineQuarantine {
     return reason;
   }
 
+  boolean hasLasted(long ms) {
+    return isOn() && scheduler.nowMs() - sinceMs >= ms;
+  }
+
   void begin(String why) {
     reason = why;
     sinceMs = scheduler.nowMs();

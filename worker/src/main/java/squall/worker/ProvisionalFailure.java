@@ -98,11 +98,12 @@ final class ProvisionalFailure {
     return 2_000 + ranMs * 3 / 2;
   }
 
-  Inquiry inquiry() {
+  Inquiry inquiry(boolean suspected) {
     return Inquiry.newBuilder()
         .setJobId(lease.jobId())
         .setEpoch(lease.ref.getEpoch())
         .setStep(step)
+        .setSuspected(suspected)
         .setOutlastMs(outlastMs())
         .setProgram(lease.kind.program())
         .build();

@@ -46,10 +46,17 @@ final class SecondRuns {
 
   private SecondRuns() {}
 
+  /** Whether nearly all the other machines that fit the job are failing theirs too. */
+  static boolean allFail(Finding found) {
+    return 10L * found.getOthersInDoubt() > 9L * found.getOthers();
+  }
+
   static long patienceMs(ProvisionalFailure failure, TrackRecord machine, long nowMs) {
     Finding found = failure.finding;
     boolean quorum = found.getFailedOn() >= QUORUM;
-    if (found.getFailedOn() >= MOST_MACHINES || (quorum && machine.sound())) {
+    if (failure.lease.atMostOnce
+        || found.getFailedOn() >= MOST_MACHINES
+        || (quorum && machine.sound())) {
       return 0;
     }
     if (machine.broken() && found.getOthers() == 0 && found.getFailedOn() == 1) {
@@ -71,8 +78,7 @@ final class SecondRuns {
       return mayReturn && !lone ? absentSinceMs - failure.waitsSinceMs + ABSENCE_MS : 0;
     }
     boolean getsOnElsewhere = !lone && sawLikeWork;
-    boolean allFail = 10L * found.getOthersInDoubt() > 9L * found.getOthers();
-    if (quorum && allFail) {
+    if (quorum && allFail(found)) {
       // Whoever runs that work has by then shown that it is sound, and is no longer in doubt.
       return getsOnElsewhere || machine.refuted() ? Blame.QUICK_MS + patientMs : 0;
     }

@@ -229,6 +229,9 @@ final class Reviews {
   }
 
   ReviewStatus.Builder inquire(Inquire inquiry) {
+    if (!inquiry.getSuspect().isEmpty()) {
+      table.noteBroken(inquiry.getSuspect(), now.wallMs());
+    }
     Started job = batches.started(inquiry.getBatch(), inquiry.getIndex());
     ReviewStatus.Builder status = ReviewStatus.newBuilder().setStage(Stage.STAGE_CLOSED);
     if (job == null || of(job).getDecided()) {

@@ -69,6 +69,7 @@ public final class Inquiries {
             .setIndex(job.index())
             .setEpoch(inquiry.getEpoch())
             .setInstance(asker.getInstance())
+            .setSuspect(inquiry.getSuspected() ? asker.getWorker() : "")
             .setStepValue(inquiry.getStepValue());
     return parts
         .partitions()
