@@ -28,7 +28,8 @@ class StoreTest(WorkerTest):
 
     def test_a_pass_whose_outputs_were_given_up_runs_again(self) -> None:
         self.worker()
-        wait = f"touch {self.host.folder}/stored; until [ -e {self.host.folder}/go ]; do sleep 0.1; done"
+        here = self.host.folder
+        wait = f"touch {here}/stored; until [ -e {here}/go ]; do sleep 0.1; done"
         job = self.script("echo built > out", "--output=out", "--finally", wait)
         self.await_file("stored")
 
