@@ -201,6 +201,23 @@ final class HeldLease {
     return isInterruptible() && !mustGo;
   }
 
+  /** The failure that it is to report, if a checkpoint that needs the store must go first. */
+  @Nullable CompleteRequest failureBehindStoredSave() {
+    Report next = last != null || provisional == null ? last : provisional.report();
+    if (closed || next == null || checkpoint == null || !checkpoint.hasObject()) {
+      return null;
+    }
+    CompleteRequest result =
+        switch (next.getKindCase()) {
+          case COMPLETE -> next.getComplete();
+          case PROVISIONAL -> next.getProvisional();
+          default -> next.getRelease().getProvisional();
+        };
+    return AttemptResult.of(result.getOutcome(), result.getExitCode(), "").passed(skipOn)
+        ? null
+        : result;
+  }
+
   boolean mayNotRunAgain() {
     return atMostOnce && !neverRan;
   }

@@ -2,11 +2,16 @@ package squall.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.CheckpointRequest;
+import squall.api.CompleteRequest;
 import squall.api.Credit;
 import squall.api.Outcome;
 import squall.api.Rejection;
@@ -24,6 +29,9 @@ import squall.worker.ReportQueue.Window;
 final class ReportSender {
   private static final long LEAST_RETRY_MS = 50;
 
+  private static final long OVERTAKE_MS = 500;
+  private static final long OVERTAKE_AGAIN_MS = 5_000;
+
   private record Sent(HeldLease claim, Report report, Window window, long atMs) {}
 
   private final Scheduler scheduler;
@@ -39,6 +47,13 @@ final class ReportSender {
   private final Map<String, ReportQueue> heavy = new LinkedHashMap<>(2);
 
   private final Map<Long, Sent> inFlight = new LinkedHashMap<>(4);
+
+  /** The leases whose failures wait behind a stored checkpoint, and so for the store. */
+  private final Set<HeldLease> heldUp = new HashSet<>();
+
+  /** Copies of those failures, which go out of turn. Their answers do not matter. */
+  private final List<CompleteRequest> overtaking = new ArrayList<>();
+
   private final Alarm gathered;
   private long gatherMs;
 
@@ -72,7 +87,8 @@ final class ReportSender {
 
   /** Whether it has something to say now that is worth a message of its own. */
   boolean isDue() {
-    return urgent.isDue(true)
+    return !overtaking.isEmpty()
+        || urgent.isDue(true)
         || light.isDue(due)
         || (!heavy.isEmpty() && heavy.values().stream().anyMatch(queue -> queue.isDue(due)));
   }
@@ -90,12 +106,28 @@ final class ReportSender {
     if (!claim.reporting) {
       queueFor(claim).add(claim);
     }
+    if (claim.failureBehindStoredSave() != null && heldUp.add(claim)) {
+      scheduler.schedule(OVERTAKE_MS, () -> overtake(claim));
+    }
     claim.unsentSinceMs = Math.min(claim.unsentSinceMs, scheduler.nowMs());
     if (claim.isUrgent() || claim.unsentSinceMs + gatherMs <= scheduler.nowMs()) {
       hurry();
     } else {
       gathered.setBy(claim.unsentSinceMs + gatherMs);
     }
+  }
+
+  private void overtake(HeldLease claim) {
+    CompleteRequest failure = claim.failureBehindStoredSave();
+    if (failure == null) {
+      heldUp.remove(claim);
+      return;
+    }
+    if (!overtaking.contains(failure)) {
+      overtaking.add(failure);
+    }
+    scheduler.schedule(OVERTAKE_AGAIN_MS, () -> overtake(claim));
+    hurry();
   }
 
   /** Leaves a verdict with the servers, for the job's next holder if this machine is lost. */
@@ -121,6 +153,8 @@ final class ReportSender {
 
   /** Adds what may go, results first, and returns the bytes that are now unanswered. */
   long fill(WorkerMessage.Builder message) {
+    overtaking.forEach(it -> message.addReportsBuilder().setId(nextId++).setProvisional(it));
+    overtaking.clear();
     fill(message, urgent);
     fill(message, light);
     heavy.values().forEach(queue -> fill(message, queue));

@@ -24,6 +24,7 @@ import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Ruling;
 import squall.core.proto.Verdict;
+import squall.platform.Loop;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.objects.LateReports;
@@ -40,10 +41,15 @@ import squall.server.route.ReportListener;
  * checks may run on any thread, and throw a {@link Refusal}.
  */
 final class Reports {
+  /** For how long a failure may wait for the store before its partition hears of it. */
+  private static final int STORE_PATIENCE_MS = 500;
+
+  private final Loop loop;
   private final Partitions partitions;
   private final ObjectStore store;
 
-  Reports(Partitions partitions, ObjectStore store) {
+  Reports(Loop loop, Partitions partitions, ObjectStore store) {
+    this.loop = loop;
     this.store = store;
     this.partitions = partitions;
   }
@@ -58,6 +64,7 @@ final class Reports {
       partitions.report(report, listener, reportId);
       return;
     }
+    Loop.Timer withoutStore = loop.schedule(STORE_PATIENCE_MS, () -> keepFailure(report));
     Calls.whenDone(
         store
             .claims()
@@ -65,6 +72,7 @@ final class Reports {
                 References.namedBy(report),
                 new PartitionRecords(partitions),
                 () -> {
+                  withoutStore.cancel();
                   CompletableFuture<Ruling> ruled = new CompletableFuture<>();
                   partitions.report(
                       LateReports.withoutLostObjects(report, store.setting()),
@@ -75,6 +83,13 @@ final class Reports {
                 ruling -> ruling == Ruling.RULING_ACCEPTED),
         ruling -> listener.ruled(reportId, ruling),
         failure -> listener.failed(reportId, (Refusal) failure));
+  }
+
+  /** It must outlast its machine, or a cancel. A repeat of the report tries this again. */
+  private void keepFailure(CheckedReport report) {
+    if (report instanceof CheckedReport.Finish end) {
+      LateReports.bareFailure(end).ifPresent(failure -> send(failure, Reply.ignored()));
+    }
   }
 
   CheckedReport.Checkpoint checkpoint(CheckpointRequest request) {

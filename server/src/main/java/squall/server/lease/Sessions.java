@@ -113,7 +113,7 @@ public final class Sessions {
     inboxLimitBytes = parts.config().bufferBytes() / 8;
     dispatcher = new Dispatcher(parts, open::size, this::pullOf);
     store = parts.store();
-    reports = new Reports(parts.partitions(), parts.store());
+    reports = new Reports(parts.loop(), parts.partitions(), parts.store());
     renewer = new Renewer(parts.partitions(), loop, Math.min(2_500, leaseMs / 5));
     tails = new Tails(loop);
     sliceEnds = new SliceEnds(parts);

@@ -2,8 +2,10 @@ package squall.server.objects;
 
 import static squall.server.call.Refusal.Kind.INVALID;
 
+import java.util.Optional;
 import squall.api.Checkpoint;
 import squall.api.ObjectRef;
+import squall.api.Outcome;
 import squall.api.Stored;
 import squall.core.model.Codecs;
 import squall.core.model.ObjectName;
@@ -13,7 +15,7 @@ import squall.core.proto.Verdict;
 import squall.server.proto.StoreSetting;
 import squall.server.route.CheckedReport;
 
-/** Keeps a report from naming objects whose store was given up after they were uploaded. */
+/** What is left of a report whose store has gone, for good or for now, since its upload. */
 public final class LateReports {
   private LateReports() {}
 
@@ -52,10 +54,38 @@ public final class LateReports {
     if (!isOwn || !stored.hasGeneration() || stored.getGeneration() >= oldest) {
       return end;
     }
+    dropFiles(result);
+    return new CheckedReport.Finish(end.job(), commands.build().toByteString(), true);
+  }
+
+  /** The failure in a report, if it has one, as a provisional result that needs no store. */
+  public static Optional<CheckedReport> bareFailure(CheckedReport.Finish end) {
+    Finish finish = Codecs.parse(Commands.parser(), end.commands()).getFinishes(0);
+    Verdict.Builder result =
+        (finish.hasForReview() ? finish.getForReview() : finish.getVerdict()).toBuilder();
+    if (result.getOutcome() == Outcome.OUTCOME_SUCCEEDED) {
+      return Optional.empty();
+    }
+    if (References.filesOf(result.getStored()).findAny().isPresent()) {
+      dropFiles(result);
+    }
+    if (result.getWithheldSave().getByReference()) {
+      result.clearWithheldSave();
+    }
+    Commands.Builder bare = Commands.newBuilder();
+    bare.addFinishesBuilder()
+        .setBatch(finish.getBatch())
+        .setIndex(finish.getIndex())
+        .setEpoch(finish.getEpoch())
+        .setProvisional(true)
+        .setVerdict(result);
+    return Optional.of(new CheckedReport.Finish(end.job(), bare.build().toByteString(), false));
+  }
+
+  private static void dropFiles(Verdict.Builder result) {
     Stored.Builder rest = result.getStoredBuilder().clearFiles().clearLog().setLacksFiles(true);
     if (rest.hasReport()) {
       rest.getReportBuilder().clearList();
     }
-    return new CheckedReport.Finish(end.job(), commands.build().toByteString(), true);
   }
 }
