@@ -6,7 +6,6 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import squall.api.Outcome;
-import squall.api.Retries;
 import squall.worker.Texts;
 import squall.worker.linux.Spawner.CannotRun;
 
@@ -91,9 +90,7 @@ final class FinallyScript {
     if (outcome != Outcome.OUTCOME_UNSPECIFIED) {
       return outcome.name().substring("OUTCOME_".length()).toLowerCase(Locale.ROOT);
     }
-    if (site.spec.getSkipOnList().contains(exitCode)
-        && site.lease.getAttemptsList().stream()
-            .noneMatch(it -> Retries.isFailure(it, site.spec))) {
+    if (site.isSkip(exitCode)) {
       return "skipped";
     }
     if (exitCode != 0) {

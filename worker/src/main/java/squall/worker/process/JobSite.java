@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.JobSpec;
 import squall.api.Lease;
+import squall.api.Retries;
 import squall.worker.linux.SpawnRequest;
 import squall.worker.linux.Spawner.CannotRun;
 
@@ -85,5 +86,11 @@ final class JobSite {
   /** Whether a start has come as far as the paths that the job chose. */
   boolean isPastWorkersFiles() {
     return pastWorkersFiles;
+  }
+
+  /** After a failed attempt, a code of `skip_on` is one more failure. */
+  boolean isSkip(int exitCode) {
+    return spec.getSkipOnList().contains(exitCode)
+        && lease.getAttemptsList().stream().noneMatch(it -> Retries.isFailure(it, spec));
   }
 }

@@ -335,7 +335,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   private void storeOutputs(@Nullable Trouble loss) {
     Decision decision = decide(loss);
-    boolean passed = isPass(decision);
+    boolean passed = hasFilesOfAPass(decision);
     if (!wanted || !outputs.areDue(passed)) {
       conclude(decision);
       return;
@@ -344,12 +344,16 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     uploadWatch.start();
     outputs.store(
         passed,
-        passed && decision.exitCode() != 0,
+        passed && (decision.exitCode() != 0 || reports.skipAll()),
         () -> conclude(passed && outputs.areUnmet() ? decide(loss) : decision));
   }
 
   private boolean isPass(Decision decision) {
     return decision.isPass(site.spec.getSkipOnList());
+  }
+
+  private boolean hasFilesOfAPass(Decision decision) {
+    return isPass(decision) && (decision.exitCode() == 0 || site.isSkip(decision.exitCode()));
   }
 
   private void announceStoring(Decision decision) {
@@ -439,7 +443,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   private Stored stored(Decision decision) {
-    Stored own = reports.addTo(outputs.soFar(isPass(decision)), isPass(decision));
+    Stored own = reports.addTo(outputs.soFar(hasFilesOfAPass(decision)), isPass(decision));
     Stored files =
         decided
             ? own
