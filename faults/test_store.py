@@ -1,4 +1,4 @@
-"""A store that is a folder, which one machine lacks, or which is lost."""
+"""A store that is a folder, which one machine lacks, or which is away, moved or lost."""
 
 import os
 import shutil
@@ -75,6 +75,59 @@ class StoreTest(WorkerTest):
         until(lambda: self.one.state(reads) == "succeeded", 150, "the job runs elsewhere")
         self.output(writes)
         self.assertEqual("built\n", self.fetched(writes))
+
+    def test_a_failure_is_heard_though_the_store_goes_after_its_upload(self) -> None:
+        self.fail_while_no_report_can_name_a_file("echo broken", "--keep-log=failed")
+
+    def test_a_failure_is_heard_though_its_checkpoint_waits_for_the_store(self) -> None:
+        self.fail_while_no_report_can_name_a_file(f"""
+            head -c 2000000 /dev/zero > "$TMPDIR/next"; mv "$TMPDIR/next" "$SQUALL_CHECKPOINT"
+            until ls {self.store}/*/checkpoints; do sleep 0.1; done; sleep 3""")
+
+    def fail_while_no_report_can_name_a_file(self, text: str, *options: object) -> None:
+        claims = next(self.store.glob("*/README")).with_name("claims")
+        shutil.rmtree(claims, ignore_errors=True)
+        claims.touch()
+        worker = self.worker()
+        job = self.script(f'[ "$SQUALL_ATTEMPT" = 1 ] || exit 0\n{text}; exit 3', *options)
+
+        until(lambda: self.one.job(job).get("provisionalFailure"), 60, "the failure is heard")
+        worker.stop()
+        claims.unlink()
+        self.worker()
+
+        self.output(job, "failed")
+
+    def test_a_job_waits_while_only_half_a_copy_of_its_input_is_there(self) -> None:
+        job = self.script("cat in", self.input)
+        copy, away = self.host.new_path("copy"), self.host.new_path("away")
+        shutil.copytree(self.store, copy)
+        os.truncate(next(copy.glob("*/inputs/*/*")), 3)
+        self.one.squall("store", "set", copy.as_uri())
+        self.store.rename(away)
+        self.worker()
+
+        def has_tried() -> bool:
+            said = self.one.squall("logs", job, check=False).stdout
+            return self.one.state(job) == "failed" or "waiting for the store" in said
+
+        until(has_tried, 60, "the worker has read the copy")
+        away.rename(self.store)
+
+        self.assertEqual("the input", self.output(job))
+
+    def test_a_suite_that_skips_every_case_needs_no_output(self) -> None:
+        self.worker()
+        job = self.script("echo 1..1; echo 'ok 1 # SKIP'", "--report=tap:-", "--output=out")
+        self.output(job)
+
+    def test_a_skip_after_a_failure_has_the_files_of_a_failure(self) -> None:
+        self.worker()
+        text = 'echo core > out; [ "$SQUALL_ATTEMPT" = 1 ] && exit 1; exit 77'
+        job = self.script(text, "--retries=1", "--skip-on=77", "--output-on-failure=out")
+
+        self.output(job, "failed")
+        self.assertEqual(1, self.one.job(job)["result"].get("fileCount"))
 
     def worker_without_store(self) -> Process:
         cover = 'mount -t tmpfs none "$0" && exec "$@"'

@@ -54,10 +54,25 @@ public final class Downloads {
       throw damaged(List.of("the list of files " + list.getName() + " has no sound size"));
     }
     AtomicReference<byte[]> data = new AtomicReference<>(new byte[0]);
+    Sources sources = new Sources(calls, asker);
+    String damage = read(list, data, sources, transfer);
+    while (!damage.isEmpty()) {
+      if (sources.moved(List.of(list.getName()), transfer).isEmpty()) {
+        throw damaged(List.of(describe("the list of files", list.getName(), damage)));
+      }
+      damage = read(list, data, sources, transfer);
+    }
+    return FileSets.sorted(FileSet.parseFrom(data.get()).getFilesList());
+  }
+
+  /** Gives what is wrong with the object, or "". */
+  private String read(
+      ObjectRef list, AtomicReference<byte[]> data, Sources sources, Transfer transfer)
+      throws IOException {
     try {
       transfer.persist(
           () -> {
-            DownloadReply reply = addresses(List.of(list.getName()));
+            DownloadReply reply = sources.find(List.of(list.getName()));
             Address address = address(reply, 0, list.getName(), transfer);
             Streams.Step read =
                 stream -> {
@@ -68,13 +83,9 @@ public final class Downloads {
             Streams.run(List.of(read), transfer);
           });
     } catch (Address.Absent e) {
-      throw damaged(List.of(describe("the list of files", list.getName(), e.getMessage())));
+      return String.valueOf(e.getMessage());
     }
-    if (!Sha256.of(data.get()).equals(list.getSha256())) {
-      throw damaged(
-          List.of(describe("the list of files", list.getName(), "does not match its digest")));
-    }
-    return FileSets.sorted(FileSet.parseFrom(data.get()).getFilesList());
+    return Sha256.of(data.get()).equals(list.getSha256()) ? "" : "does not match its digest";
   }
 
   /**
@@ -105,8 +116,10 @@ public final class Downloads {
     }
     Streams.run(local, transfer);
     for (var objects : Lists.partition(List.copyOf(byObject.values()), Limits.OBJECTS_IN_CALL)) {
+      Sources sources = new Sources(calls, asker);
       while (!pending(objects).isEmpty()) {
-        transfer.persist(() -> receive(pending(objects), transfer));
+        transfer.persist(() -> receive(pending(objects), sources, transfer));
+        retryMoved(objects, sources, transfer);
       }
     }
     List<String> damages = new ArrayList<>();
@@ -121,6 +134,20 @@ public final class Downloads {
     }
   }
 
+  private static void retryMoved(
+      List<List<IncomingFile>> objects, Sources sources, Transfer transfer) throws IOException {
+    List<IncomingFile> damaged =
+        objects.stream().flatMap(List::stream).filter(it -> !it.damage().isEmpty()).toList();
+    List<String> moved =
+        sources.moved(
+            damaged.stream().map(it -> it.stored.getObject()).distinct().toList(), transfer);
+    for (IncomingFile file : damaged) {
+      if (moved.contains(file.stored.getObject())) {
+        file.forgetDamage();
+      }
+    }
+  }
+
   /** For each object that is still wanted, its files in the order in which they lie. */
   private static List<List<IncomingFile>> pending(List<List<IncomingFile>> objects) {
     Comparator<IncomingFile> byOffset = Comparator.comparingLong(it -> it.stored.getOffset());
@@ -130,8 +157,10 @@ public final class Downloads {
         .toList();
   }
 
-  private void receive(List<List<IncomingFile>> objects, Transfer transfer) throws IOException {
-    DownloadReply reply = addresses(Lists.transform(objects, it -> it.get(0).stored.getObject()));
+  private void receive(List<List<IncomingFile>> objects, Sources sources, Transfer transfer)
+      throws IOException {
+    DownloadReply reply =
+        sources.find(Lists.transform(objects, it -> it.get(0).stored.getObject()));
     List<Streams.Step> steps = new ArrayList<>();
     for (int i = 0; i < objects.size(); i++) {
       Address address = address(reply, i, objects.get(i).get(0).stored.getObject(), transfer);
@@ -197,11 +226,6 @@ public final class Downloads {
 
   private static long end(IncomingFile file) {
     return file.stored.getOffset() + file.stored.getBytes();
-  }
-
-  private DownloadReply addresses(List<String> names) {
-    return calls.call(
-        ObjectsGrpc.getDownloadMethod(), asker.toBuilder().addAllNames(names).build());
   }
 
   private Address address(DownloadReply reply, int place, String name, Transfer transfer) {

@@ -74,6 +74,14 @@ final class IncomingFile {
     damage = how;
   }
 
+  synchronized void forgetDamage() throws IOException {
+    if (mismatches == TRIES) {
+      beginAgain();
+    }
+    mismatches = 0;
+    damage = "";
+  }
+
   void removeDraft() throws IOException {
     Files.deleteIfExists(draft);
   }
@@ -194,11 +202,15 @@ final class IncomingFile {
     } else if (++mismatches == TRIES) {
       markDamaged("does not match its digest");
     } else {
-      Files.delete(draft);
-      transfer.advance(-stored.getBytes());
-      arrived.clear();
-      hashedParts = 0;
+      beginAgain();
     }
+  }
+
+  private synchronized void beginAgain() throws IOException {
+    Files.delete(draft);
+    transfer.advance(-stored.getBytes());
+    arrived.clear();
+    hashedParts = 0;
   }
 
   private void setModeAndTime(Path file) throws IOException {

@@ -47,6 +47,10 @@ final class FakeS3 implements Calls, AutoCloseable {
 
   final Map<String, byte[]> objects = new ConcurrentHashMap<>();
   final Map<String, byte[]> parts = new ConcurrentHashMap<>();
+
+  /** What the addresses for downloads put before an object's name. */
+  volatile String copy = "";
+
   final AtomicInteger generation = new AtomicInteger();
   final AtomicInteger requests = new AtomicInteger();
   final AtomicLong movedBytes = new AtomicLong();
@@ -76,7 +80,7 @@ final class FakeS3 implements Calls, AutoCloseable {
           case FinishUploadRequest finish -> join(finish);
           case DownloadRequest download ->
               DownloadReply.newBuilder()
-                  .addAllUrls(download.getNamesList().stream().map(this::url).toList())
+                  .addAllUrls(download.getNamesList().stream().map(it -> url(copy + it)).toList())
                   .build();
           default -> throw new IllegalArgumentException(method.getFullMethodName());
         };

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +96,31 @@ class TransferTest {
 
     assertThat(tree(out)).isEqualTo(tree(source));
     assertThat(transfer.doneBytes()).isEqualTo(transfer.totalBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aDownloadFollowsAStoreThatIsMovedAndRemoved(int atRequest) throws IOException {
+    write("large", LARGE);
+    for (int i = 0; i < 300; i++) {
+      write("many/" + i, 10);
+    }
+    FileSet set = upload();
+    List<String> old = List.copyOf(store.objects.keySet());
+    Map.copyOf(store.objects).forEach((name, data) -> store.objects.put("new-" + name, data));
+    AtomicInteger requests = new AtomicInteger();
+    store.faults =
+        _ -> {
+          if (requests.incrementAndGet() == atRequest) {
+            store.copy = "new-";
+            old.forEach(store.objects::remove);
+          }
+          return Fault.NONE;
+        };
+
+    download(set);
+
+    assertThat(tree(out)).isEqualTo(tree(source));
   }
 
   @Test

@@ -41,8 +41,12 @@ final class Copies {
     this.store = store;
   }
 
-  /** The place, with the location to read from: the original's, or else the oldest copy's. */
-  CompletableFuture<Place> locate(Place place, String name) {
+  /**
+   * The place, with the location to read from: the original's, or else the oldest copy's.
+   *
+   * @param afterDamage every location must answer
+   */
+  CompletableFuture<Place> locate(Place place, String name, boolean afterDamage) {
     if (place.getEarlierCount() == 0) {
       return completedFuture(place);
     }
@@ -52,7 +56,7 @@ final class Copies {
         comparing(it -> !ObjectStore.folderOf(place.getClusterId(), it).equals(place.getFolder())));
     return Calls.all(
             all.stream().map(it -> look(place.toBuilder().setLocation(it).build(), name)).toList())
-        .thenApply(looks -> choose(place, looks));
+        .thenApply(looks -> choose(place, looks, afterDamage));
   }
 
   private CompletableFuture<Look> look(Place at, String name) {
@@ -77,7 +81,7 @@ final class Copies {
   }
 
   /** Nothing shows that a copy is whole: it may be of an upload that was still being written. */
-  private static Place choose(Place place, List<Look> looks) {
+  private static Place choose(Place place, List<Look> looks, boolean afterDamage) {
     Place chosen = place;
     Item best = null;
     for (Look look : looks) {
@@ -87,7 +91,7 @@ final class Copies {
       }
     }
     for (Look look : looks) {
-      if (best == null && !look.problem.isEmpty()) {
+      if ((best == null || afterDamage) && !look.problem.isEmpty()) {
         throw UNAVAILABLE.because(
             look.problem + " If it is gone for good, repeat `squall store set` with --only.");
       }

@@ -64,7 +64,11 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
             .thenCompose(
                 _ -> parts.store().places(names.stream().map(ObjectName::cluster).toList()))
             .thenCompose(
-                _ -> Calls.all(request.getNamesList().stream().map(parts.store()::locate).toList()))
+                _ ->
+                    Calls.all(
+                        request.getNamesList().stream()
+                            .map(it -> parts.store().locate(it, request.getAfterDamage()))
+                            .toList()))
             .thenCompose(
                 places ->
                     tryAll(request.getCheck() ? places : List.of())

@@ -267,12 +267,22 @@ public final class ObjectStore {
 
   /** Runs a request where an object is. It fails as not found only if the object is missing. */
   <T> CompletableFuture<T> read(String name, BucketLink.Request<T> request) {
-    return locate(name).thenCompose(at -> link(at).send(Presence.orMissing(at, request)));
+    return read(name, false, request);
+  }
+
+  <T> CompletableFuture<T> read(String name, boolean afterDamage, BucketLink.Request<T> request) {
+    return locate(name, afterDamage)
+        .thenCompose(at -> link(at).send(Presence.orMissing(at, request)));
   }
 
   /** An object's place, with the location that it is to be read from. */
   CompletableFuture<Place> locate(String name) {
-    return place(name).thenCompose(place -> copies.locate(place, name));
+    return locate(name, false);
+  }
+
+  /** See {@link Copies#locate}. */
+  CompletableFuture<Place> locate(String name, boolean afterDamage) {
+    return place(name).thenCompose(place -> copies.locate(place, name, afterDamage));
   }
 
   private static Map<String, Place> byFolder(StoreSetting setting) {

@@ -25,11 +25,16 @@ public record StoredCases(FrontParts parts) {
           : CompletableFuture.failedFuture(CONFLICT.because(CaseReports.whyNotKept(job.getId())));
     }
     ObjectRef list = report.getList();
-    return parts
-        .store()
-        .read(
-            list.getName(),
-            bucket -> parse(report, bucket.read(list.getName(), 0, (int) list.getBytes())))
+    BucketLink.Request<Optional<List<Case>>> read =
+        bucket -> parse(report, bucket.read(list.getName(), 0, (int) list.getBytes()));
+    ObjectStore store = parts.store();
+    return store
+        .read(list.getName(), read)
+        .thenCompose(
+            cases ->
+                cases.isPresent()
+                    ? CompletableFuture.completedFuture(cases)
+                    : store.read(list.getName(), /* afterDamage= */ true, read))
         .thenApply(
             cases ->
                 cases.orElseThrow(
