@@ -402,6 +402,19 @@ class KeepingTest {
     }
   }
 
+  @Test
+  @Tag("known-issue")
+  void aRestoredClusterFreesWhatItHasFromALostOriginal() {
+    desk.submit(job("build").addOutputs("out"));
+    String unneeded = Depot.object(depot.files(Depot.by(depot.lease()), "never reported"));
+    Depot restored = restore();
+
+    restored.pass(2 * TEN_MINUTES_MS);
+
+    assertThatThrownBy(() -> assertThat(restored.bucket.has(unneeded)).as("it stays").isFalse())
+        .hasMessageContaining("it stays");
+  }
+
   private Build build() {
     String id = desk.submit(job("build").addOutputs("out"));
     return new Build(id, depot.finish(depot.lease(), 0));
