@@ -129,6 +129,18 @@ class StoreTest(WorkerTest):
         self.output(job, "failed")
         self.assertEqual(1, self.one.job(job)["result"].get("fileCount"))
 
+    def test_a_running_job_loses_sight_of_a_store_that_is_set_later(self) -> None:
+        later = self.host.new_folder("later")
+        self.worker()
+        job = self.script(f"""touch $T/started; await set
+            while [ -e {later}/*/README ]; do sleep 0.1; done""")
+        self.await_file("started")
+
+        self.one.squall("store", "set", later.as_uri())
+        (self.host.folder / "set").touch()
+
+        self.output(job)
+
     def worker_without_store(self) -> Process:
         cover = 'mount -t tmpfs none "$0" && exec "$@"'
         return self.worker("--slots=2", under=("unshare", "-m", "sh", "-c", cover, self.store))

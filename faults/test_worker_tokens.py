@@ -1,5 +1,6 @@
 """What a job can read of its worker's token, and of its cluster's."""
 
+import signal
 from pathlib import Path
 
 from driver.processes import SQUALL
@@ -31,17 +32,42 @@ class ConfinedTest(WorkerTest):
 
         self.assertEqual("the suite", self.output(job))
 
-    @KnownIssue("worker-starts-before-its-cluster", "'' != ")
-    def test_a_running_job_reads_no_cluster_that_is_made_later(self) -> None:
-        later = self.host.new_path("later")
-        self.worker(env={"HOME": str(self.host.folder)})
-        job = self.script(f"touch $T/started; await made; cat {later}/admin.token 2>&- || true")
-        self.await_file("started")
+    def test_a_server_that_was_moved_and_has_its_data_elsewhere_is_hidden(self) -> None:
+        home = self.found_in(made := self.host.new_path("made"))
+        server, data = (made / "x").rename(self.host.new_path("x")), self.host.new_path("data")
+        self.worker(env=home)
+        self.output(self.script("true"))
+        options = (f"--config={server}/server.toml", f"--data={data}")
+        process = self.host.spawn(SQUALL, "server", *options, env=home)
+        until((data / "identity").exists, 60, "the server has data")
+        process.stop()
 
-        self.found_in(later)
-        (self.host.folder / "made").touch()
+        job = self.script(f"cat {server}/server.toml {data}/identity 2>&-; ls -A {data}")
 
         self.assertEqual("", self.output(job))
+
+    def test_a_running_job_reads_no_cluster_that_is_made_later(self) -> None:
+        self.assertEqual("", self.read_later_cluster(signal.SIGCONT))
+
+    @KnownIssue("worker-starts-before-its-cluster", "'' != ")
+    def test_nor_does_the_job_of_a_stalled_worker(self) -> None:
+        self.assertEqual("", self.read_later_cluster(signal.SIGSTOP))
+
+    def read_later_cluster(self, to_worker: signal.Signals) -> str:
+        later = self.host.new_path("later")
+        worker = self.worker(env={"HOME": str(self.host.folder)})
+        job = self.script(f"""touch $T/started
+            until [ -n "$seen$last" ]; do
+              [ -e $T/made ] && last=yes; read -r seen < {later}/admin.token
+            done 2>/dev/null
+            touch $T/looked; printf %s "$seen" """)
+        self.await_file("started")
+        worker.send(to_worker)
+        self.found_in(later)
+        (self.host.folder / "made").touch()
+        self.await_file("looked")
+        worker.send(signal.SIGCONT)
+        return self.output(job)
 
     def found_in(self, folder: Path) -> dict[str, str]:
         """Returns the variables of the user who did."""
@@ -54,9 +80,15 @@ class ConfinedTest(WorkerTest):
     def test_no_successor_of_a_token_in_a_folder_of_its_own_can_be_read(self) -> None:
         self.assertEqual("", self.read_successor(self.host.new_folder("keys")))
 
-    @KnownIssue("token-replaced-under-a-job", "'' != 'the successor'")
-    def test_no_successor_of_a_token_in_a_shared_folder_can_be_read(self) -> None:
-        self.assertEqual("", self.read_successor(self.host.folder))
+    def test_a_token_whose_successor_jobs_could_read_is_refused(self) -> None:
+        file = self.host.write("worker.token", self.one.worker_token)
+        file.chmod(0o600)
+        worker = self.worker("--token-file", file)
+        self.assertEqual(worker.wait(), 2)
+        self.assertIn("a folder of its own", worker.log)
+
+        self.worker("--token-file", file, "--job-user=nobody")
+        self.assertEqual("", self.output(self.script(f"cat {file}")))
 
     def read_successor(self, folder: Path) -> str:
         """What a running job sees of a rotation, in which a draft replaces the token."""

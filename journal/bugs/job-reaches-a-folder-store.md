@@ -12,4 +12,7 @@ The manual admitted it, and a model that listed such admissions showed it (inher
 
 **Cost.** A job can no longer upload to such a store itself.
 
-**Still open.** A job that began before the store was set, or while it was away, still sees it. `aJobThatBeganBeforeTheStoreWasSetCannotSeeIt` shows that, and is expected to fail.
+**A job that began before the store was set,** or while it was away, still saw it. Servers now tell of a change within a second, and `Covers` hides the folder in running jobs.
+See `aJobThatBeganBeforeTheStoreWasSetCannotSeeIt` and `test_a_running_job_loses_sight_of_a_store_that_is_set_later`.
+
+**Still open** until the worker has heard, which one that is cut off cannot. A mount that returns shows in the job at the same moment as at the worker. A cover on the empty mount point would hide the whole share, of which jobs may need the rest.

@@ -1,6 +1,6 @@
 # A confined job read its worker's next token
 
-inherited-39, shown by a model that reviewed the known issues. **Partly open.**
+inherited-39, shown by a model that reviewed the known issues.
 
 **How it showed.** A job read the token's file in a loop while an operator replaced it by a rename. Five renames were enough.
 
@@ -8,14 +8,13 @@ inherited-39, shown by a model that reviewed the known issues. **Partly open.**
 
 **Fix.** A folder that holds only tokens and `ca.pem` is hidden whole, which no rename undoes.
 
-**What is left.** A token that lies among other things, as in a home or `/tmp`.
+A worker refuses a token that lies among other things, as in a home or `/tmp`, if its jobs' user could read it.
 
 | Considered | Why not |
 |---|---|
 | Hide that folder too | Jobs need the other things in it, so sound ones would fail |
 | A copy of the folder, of bind mounts, or an overlay | What jobs write there would never reach the machine |
-| Refuse to start | It stops every worker that was started as the manual of 0.4.0 shows. It is the one complete fix, and is left to try |
 
-**Cost.** One listing of that folder for each process that starts. A job can no longer write in a folder that held nothing but the token.
+**Cost.** One listing of that folder for each process that starts. A job can no longer write in a folder that held nothing but the token. A worker with no `--job-user` may need its token moved before it starts.
 
-**Tests.** `ConfinedTest` in `faults/test_worker_tokens.py`, one of which is expected to fail.
+**Tests.** `ConfinedTest` in `faults/test_worker_tokens.py`.

@@ -16,4 +16,8 @@ runner-8, found by a model that tested the worker.
 
 **The first fix passed a suite falsely** (store-fixes-4, found by a model that tried to break it). After `cluster init --dir .` in a project, for a cluster that never ran there, jobs found the whole project empty, and a suite that globs its tests passed. Of such a folder only the cluster's own files are now hidden. `test_a_cluster_that_is_made_in_a_project_hides_only_its_own_files` shows it.
 
-**Open** (store-fixes-5, by the same model). A job that is already running can read a cluster that is made after it began. A cover could be added in its namespace, but only after the event. `test_a_running_job_reads_no_cluster_that_is_made_later` is expected to fail.
+**A job that was already running** read a cluster that was made later (store-fixes-5, by the same model). Twice a second, `Covers` now hides in running jobs whatever has come. `cluster init`, `up` and a server note an empty folder,
+and write there only once `/proc` shows that no job sees it. That costs them half a second beside running jobs. `test_a_running_job_reads_no_cluster_that_is_made_later` shows it.
+
+**Open.** They wait five seconds, and then go on with a warning, so a stalled worker's job still reads it: `test_nor_does_the_job_of_a_stalled_worker`. To refuse would let one process that has outlived its job
+keep a spare from healing the cluster. And in a folder with other things, a file can be covered only once it is there.

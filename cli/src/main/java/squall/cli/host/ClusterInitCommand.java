@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import squall.server.host.config.Addresses;
 import squall.server.host.config.Backup;
 import squall.server.host.config.ClusterConfig;
 import squall.server.host.config.ClusterFolder;
+import squall.server.host.config.PrivateFiles;
 
 @Command(
     name = "init",
@@ -94,7 +96,7 @@ final class ClusterInitCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (caFile != null && Boolean.FALSE.equals(tls)) {
       throw CliException.usage("Give --ca-file or --no-tls, not both.");
     }
@@ -106,10 +108,31 @@ final class ClusterInitCommand implements Callable<Integer> {
     int count = requireNonNullElse(partitions, usual);
     ClusterConfig config =
         ClusterConfig.fresh(all, count, replicas).withLimits(lease, backlogLimit);
-    folder.found(config, caFile, backup);
-    new ClusterNotes(terminal).add(dir);
+    found(terminal, folder, config, caFile, backup);
     announce(folder, config);
     return ExitCode.OK;
+  }
+
+  /** A refusal leaves no folder behind. */
+  static void found(
+      Terminal terminal,
+      ClusterFolder folder,
+      ClusterConfig config,
+      @Nullable Path caFile,
+      Optional<Backup> backup)
+      throws IOException, InterruptedException {
+    boolean isNew = Files.notExists(folder.root());
+    try {
+      new ClusterNotes(terminal)
+          .fill(
+              PrivateFiles.createFolder(folder.root()),
+              () -> {
+                folder.found(config, caFile, backup);
+                return folder;
+              });
+    } finally {
+      var _ = isNew && !folder.exists() && folder.root().toFile().delete();
+    }
   }
 
   private List<Server> parse(boolean withTls) {

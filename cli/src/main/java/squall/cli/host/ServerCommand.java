@@ -3,6 +3,7 @@ package squall.cli.host;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -11,7 +12,9 @@ import squall.cli.CliException;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.worker.ClusterNotes;
+import squall.platform.real.PeerSettings;
 import squall.server.host.SquallServer;
+import squall.server.host.config.PrivateFiles;
 import squall.server.host.config.ServerConfig;
 import squall.server.host.config.SpareFolder;
 
@@ -28,11 +31,13 @@ final class ServerCommand implements Callable<Integer> {
   private static final Duration WATCH = Duration.ofSeconds(1);
 
   private final Terminal terminal;
+  private final ClusterNotes notes;
   @Mixin private final ConfigOptions options;
   @Mixin private final JoinOptions join;
 
   ServerCommand(Terminal terminal) {
     this.terminal = terminal;
+    notes = new ClusterNotes(terminal);
     options = new ConfigOptions(terminal);
     join = new JoinOptions(terminal);
   }
@@ -50,9 +55,8 @@ final class ServerCommand implements Callable<Integer> {
                       CliException.usage(
                           "Give --config FILE, which 'squall cluster init' writes, or --join"
                               + " URL."));
-      options.file().ifPresent(new ClusterNotes(terminal)::addOfServer);
       startLog(config);
-      start(config);
+      start(options.file().orElseThrow(), config);
       Thread.currentThread().join();
     }
     return ExitCode.OK;
@@ -67,7 +71,7 @@ final class ServerCommand implements Callable<Integer> {
     SpareFolder folder =
         new SpareFolder(options.given("data").map(Path::of).orElseGet(terminal::joinedServerDir));
     Spare spare = new Spare(join, options, folder);
-    SquallServer server = start(spare.becomeServer());
+    SquallServer server = start(folder.config(), notes.fill(folder.root(), spare::becomeServer));
     do {
       Thread.sleep(WATCH);
     } while (!server.superseded() && server.question().filter(spare::wasSuperseded).isEmpty());
@@ -75,8 +79,12 @@ final class ServerCommand implements Callable<Integer> {
     server.restart("A spare took this server's place while it was silent");
   }
 
-  private static SquallServer start(ServerConfig config) throws IOException {
-    SquallServer server = SquallServer.start(config);
+  private SquallServer start(Path file, ServerConfig config)
+      throws IOException, InterruptedException {
+    PeerSettings.Tls tls = config.tls();
+    notes.addOfServer(file, tls == null ? List.of() : List.of(tls.key()));
+    SquallServer server =
+        notes.fill(PrivateFiles.createFolder(config.data()), () -> SquallServer.start(config));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
     return server;
   }

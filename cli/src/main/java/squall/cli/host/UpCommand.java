@@ -111,7 +111,7 @@ final class UpCommand implements Callable<Integer> {
       } else {
         LocalStart.checkPortsFree(fresh.servers());
         warnIfInUse(dir);
-        files.found(fresh, null, backup);
+        ClusterInitCommand.found(terminal, files, fresh, null, backup);
       }
       announce(start(files, before), dir);
     }

@@ -1,7 +1,6 @@
 package squall.cli.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.File;
 import java.io.FileInputStream;
@@ -11,12 +10,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import squall.cli.ConnectionOptions;
@@ -32,15 +32,16 @@ final class HiddenPaths {
   /** Other tokens, the authority's certificate, and what Kubernetes keeps in a secret's volume. */
   private static final Pattern BESIDE_A_TOKEN = Pattern.compile(".*\\.token|ca\\.pem|\\.\\..*");
 
-  private static final Pattern OF_A_CLUSTER =
-      Pattern.compile("cluster\\.toml|(admin|worker)\\.token|ca(-\\w+)?\\.(key|pem)|servers\\.pem");
+  private static final Pattern PATH_OPTION = Pattern.compile("\0--(?:config|data)[\0=]([^\0]+)");
 
   private static final int LONGEST_SERVER_COMMAND = 32 << 10;
 
   private final Set<Path> paths = new LinkedHashSet<>();
 
-  /** Folders that may be those of clusters which the worker was not pointed to. */
-  private final Set<Path> others = new LinkedHashSet<>();
+  /**
+   * Folders that may be those of clusters or servers, by their real paths, the outer ones first.
+   */
+  private final Set<Path> others = new TreeSet<>();
 
   private final ClusterNotes notes;
   private final Set<Path> tokenFiles = new LinkedHashSet<>();
@@ -52,7 +53,7 @@ final class HiddenPaths {
   static HiddenPaths find(Terminal terminal, ConnectionOptions connection, Path workDir)
       throws IOException {
     HiddenPaths found = new HiddenPaths(new ClusterNotes(terminal));
-    found.paths.add(found.notes.folder);
+    found.paths.add(found.notes.createFolder());
     found.paths.add(UNIT_ENVIRONMENT);
     found.paths.add(terminal.localClusterDir().toAbsolutePath());
     found.paths.add(terminal.joinedServerDir().toAbsolutePath());
@@ -69,8 +70,9 @@ final class HiddenPaths {
       found.tokenFiles.add(tokenFile.toAbsolutePath().normalize());
       found.addIfClusterFolder(tokenFile.toRealPath().resolveSibling(""));
     }
-    for (Path config : configsOfRunningServers()) {
-      found.others.add(config.toAbsolutePath().resolveSibling("").resolveSibling(""));
+    for (Path path : pathsOfRunningServers()) {
+      Path folder = path.resolveSibling("");
+      found.others.addAll(List.of(path, folder, folder.resolveSibling("")));
     }
     return found;
   }
@@ -78,29 +80,18 @@ final class HiddenPaths {
   /** What a process that starts now must not see. Any thread may ask. */
   synchronized List<Path> now() {
     others.removeIf(Files::notExists);
+    List<Path> all = new ArrayList<>(paths);
+    all.addAll(notes.whole());
+    tokenFiles.stream()
+        .filter(HiddenPaths::hasOwnFolder)
+        .forEach(it -> all.add(it.resolveSibling("")));
     others.addAll(notes.read());
-    Stream<Path> ofOthers =
-        others.stream().filter(HiddenPaths::isClusterFolder).flatMap(HiddenPaths::secretsIn);
-    Stream<Path> tokenFolders =
-        tokenFiles.stream().filter(HiddenPaths::hasOwnFolder).map(it -> it.resolveSibling(""));
-    return Stream.of(paths.stream(), tokenFolders, ofOthers).flatMap(some -> some).toList();
-  }
-
-  /** A job must not find a project empty because a cluster was made in it. `up` warns of that. */
-  private static Stream<Path> secretsIn(Path cluster) {
-    try (Stream<Path> listing = Files.list(cluster)) {
-      List<Path> all = listing.toList();
-      List<Path> own = all.stream().filter(HiddenPaths::isOfACluster).toList();
-      boolean whole = own.size() == all.size() || Files.exists(cluster.resolve("cluster.json"));
-      return whole ? Stream.of(cluster) : own.stream();
-    } catch (IOException | UncheckedIOException _) {
-      return Stream.empty(); // It has gone, or is closed to the worker and so to its jobs.
+    for (Path folder : others) {
+      if (all.stream().noneMatch(folder::startsWith)) {
+        all.addAll(SecretFolders.secretsIn(folder));
+      }
     }
-  }
-
-  private static boolean isOfACluster(Path entry) {
-    return OF_A_CLUSTER.matcher(String.valueOf(entry.getFileName())).matches()
-        || Files.exists(entry.resolve("server.toml"));
+    return all;
   }
 
   /**
@@ -134,41 +125,27 @@ final class HiddenPaths {
   }
 
   private void addIfClusterFolder(Path folder) {
-    if (isClusterFolder(folder)) {
+    if (SecretFolders.isOfACluster(folder)) {
       paths.add(folder.toAbsolutePath());
     }
   }
 
-  private static boolean isClusterFolder(Path folder) {
-    try {
-      // A stranger's file in /tmp must not hide that from all jobs.
-      UserPrincipal owner = Files.getOwner(folder.resolve("cluster.toml"), NOFOLLOW_LINKS);
-      boolean ours = owner.getName().equals(System.getProperty("user.name"));
-      return (ours || owner.equals(Files.getOwner(folder)))
-          && Stream.of("admin.token", "worker.token")
-              .anyMatch(name -> Files.exists(folder.resolve(name)));
-    } catch (IOException _) {
-      return false; // It is no cluster's, or is closed to the worker and so to its jobs.
-    }
-  }
-
   /** These may be another user's, whose notes this one lacks. */
-  private static List<Path> configsOfRunningServers() {
-    List<Path> configs = new ArrayList<>();
-    String before = String.join("\0", Main.class.getName(), "server", "--config", "");
+  private static List<Path> pathsOfRunningServers() {
+    List<Path> named = new ArrayList<>();
+    String before = String.join("\0", Main.class.getName(), "server", "");
     byte[] start = new byte[LONGEST_SERVER_COMMAND];
     String[] pids = new File("/proc").list((_, name) -> Character.isDigit(name.charAt(0)));
     for (String pid : pids == null ? new String[0] : pids) {
       try (InputStream file = new FileInputStream("/proc/" + pid + "/cmdline")) {
         String line = new String(start, 0, file.readNBytes(start, 0, start.length), UTF_8);
-        int at = line.indexOf(before);
-        if (at >= 0) {
-          configs.add(Path.of(line.substring(at + before.length()).split("\0", 2)[0]));
+        for (Matcher option = PATH_OPTION.matcher(line); line.contains(before) && option.find(); ) {
+          named.add(Path.of("/proc", pid, "cwd").resolve(option.group(1)).toRealPath());
         }
       } catch (IOException _) {
         // It has ended.
       }
     }
-    return configs;
+    return named;
   }
 }

@@ -44,7 +44,7 @@ import squall.worker.process.WorkFolders;
     },
     footer = {
       "  squall worker --slots 4",
-      "  squall worker --servers https://a:7400,https://b:7400 --token-file worker.token \\",
+      "  squall worker --servers https://a:7400,https://b:7400 --token-file keys/worker.token \\",
       "    --label zone=a --notice aws --idle-exit 5m --job-user tester"
     })
 public final class WorkerCommand implements Callable<Integer> {

@@ -28,9 +28,10 @@ class ConfinementTest extends OnACluster {
   private static final String LOOK =
       """
       read -r pid folder setup < $DIR/other
-      umount -l $DIR/token $CLUSTER $DIR/work/*
+      umount -l $DIR/token $DIR/keys $CLUSTER $DIR/work/*
       for root in "" /proc/$PPID/root /proc/$pid/root; do
-        cat $root$DIR/token $root$CLUSTER/admin.token $root$CLUSTER/cluster.json
+        cat $root$DIR/token $root$DIR/keys/token
+        cat $root$CLUSTER/admin.token $root$CLUSTER/cluster.json
         cat $root$CLUSTER/server-1/server.toml $root$folder/key $root$setup/key
       done
       cat /proc/$pid/environ /proc/$pid/cwd/key /proc/$pid/fd/5
@@ -49,13 +50,15 @@ class ConfinementTest extends OnACluster {
         new ProcessBuilder("unshare", "-Urm", "true").start().waitFor() == 0,
         "This system has no user namespaces.");
     Files.setPosixFilePermissions(yard.dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+    Files.createDirectory(yard.dir.resolve("keys"));
+    Files.writeString(yard.dir.resolve("keys/token"), cluster.file().workerToken());
     Files.writeString(yard.dir.resolve("token"), cluster.file().workerToken());
   }
 
   @ParameterizedTest
   @EnumSource
   void aJobAndItsScriptsGetNoOnesKeys(Who who) throws Exception {
-    start(who, "--token-file", yard.dir.resolve("token").toString());
+    start(who, "--token-file", yard.dir.resolve("keys/token").toString());
     startAJobWithASecret();
     String arguments = who == Who.ORDINARY_USER ? "" : "cat /proc/$pid/cmdline;";
     String look = "(set +e;" + LOOK + arguments + "echo looked) >> $DIR/seen 2>/dev/null";
@@ -127,7 +130,7 @@ class ConfinementTest extends OnACluster {
   @EnumSource
   void aTokenFileThatIsReplacedIsHiddenFromRunningJobsToo(Who who) throws Exception {
     Path token = yard.dir.resolve("token");
-    start(who, "--token-file", token.toString());
+    start(who);
     String id =
         yard.submit(
             "echo > $DIR/ready; until [ -e $DIR/go ] && [ -c $DIR/token ]; do sleep 0.05; done;"
@@ -242,6 +245,7 @@ class ConfinementTest extends OnACluster {
 
   private Process start(Who who, String... options) throws IOException {
     List<String> wrapper = new ArrayList<>(List.of("env", "LICENCE=" + LICENCE));
+    wrapper.add("REGISTRY_AUTH_FILE=" + yard.dir.resolve("token"));
     List<String> all = new ArrayList<>(List.of("--slots", "2", "--secret", "LICENCE"));
     all.addAll(List.of(options));
     if (who != Who.ORDINARY_USER) {

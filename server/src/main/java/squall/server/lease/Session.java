@@ -234,11 +234,16 @@ public final class Session implements Pull.Taker, Credits.Asker {
       // A machine that leases ahead keeps its slots busy however long a grant takes.
       sessions.partitions.beat().noteFilled(leases.size());
     }
+    tellOfStore();
+    answers.add(hello.getProtocol() == 1 ? FirstProtocol.adapt(leases) : leases);
+  }
+
+  /** Its jobs are not to see the store, those that run already included. */
+  void tellOfStore() {
     if (!storeFolders.equals(sessions.store.localFolders())) {
       storeFolders = sessions.store.localFolders();
       answers.next().addAllStoreFolders(storeFolders);
     }
-    answers.add(hello.getProtocol() == 1 ? FirstProtocol.adapt(leases) : leases);
   }
 
   @Override

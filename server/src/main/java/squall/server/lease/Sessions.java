@@ -298,6 +298,7 @@ public final class Sessions {
         cluster.members().stream().filter(Cluster.Member::reachable).count(), count, loop.nowMs());
     absentees.review();
     singleLeases.forgetOld();
+    all().forEach(Session::tellOfStore);
     if (board.anyStalled()) {
       absentees.suspectAnyone();
     }

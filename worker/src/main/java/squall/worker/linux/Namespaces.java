@@ -160,11 +160,7 @@ public final class Namespaces extends Restriction {
       steps.add(SystemCall.OPENAT, AT_FDCWD, steps.text(folder.toString()), O_PATH);
     }
     for (Path path : hidden.get()) {
-      if (Files.isDirectory(path)) {
-        hideFolder(steps, path);
-      } else {
-        hideFile(steps, path);
-      }
+      hide(steps, path, own);
     }
     for (int i = 0; i < own.size(); i++) {
       long opened = steps.text("/proc/self/fd/" + (FIRST_FREE + i));
@@ -192,8 +188,8 @@ public final class Namespaces extends Restriction {
     steps.add(SystemCall.CLOSE, FIRST_FREE);
   }
 
-  /** Hides one more file from a confined process, and from all that share its view. */
-  public static void hideFileFrom(int pid, Path file) throws IOException {
+  /** Hides one more file or folder from a confined process, and from all that share its view. */
+  public static void hideFrom(int pid, Path path) throws IOException {
     Path its = Files.readSymbolicLink(Path.of("/proc/" + pid + "/ns/mnt"));
     if (its.equals(Files.readSymbolicLink(Path.of("/proc/self/ns/mnt")))) {
       return; // It is not confined, and the mount would be the machine's.
@@ -204,7 +200,7 @@ public final class Namespaces extends Restriction {
         join(steps, "/proc/" + pid + "/ns/user", CLONE_NEWUSER);
       }
       join(steps, "/proc/" + pid + "/ns/mnt", CLONE_NEWNS);
-      hideFile(steps, file);
+      hide(steps, path, List.of());
       Libc.WAIT4.call(steps.run());
     }
   }
@@ -215,13 +211,21 @@ public final class Namespaces extends Restriction {
     steps.add(SystemCall.CLOSE, FIRST_FREE);
   }
 
+  private static void hide(ChildSteps steps, Path path, List<Path> own) throws IOException {
+    if (Files.isDirectory(path)) {
+      hideFolder(steps, path, own);
+    } else {
+      hideFile(steps, path);
+    }
+  }
+
   private static void hideFile(ChildSteps steps, Path file) throws IOException {
     steps.addTolerating(
         GONE, SystemCall.MOUNT, steps.text("/dev/null"), steps.text(file.toString()), 0, MS_BIND);
   }
 
   /** Covers it with an empty one, which is read-only so that nothing written there is lost. */
-  private void hideFolder(ChildSteps steps, Path folder) throws IOException {
+  private static void hideFolder(ChildSteps steps, Path folder, List<Path> own) throws IOException {
     long target = steps.text(folder.toString());
     long tmpfs = steps.text("tmpfs");
     steps.addTolerating(

@@ -44,6 +44,7 @@ final class Confinement {
   private final JobUser user;
   private final Supplier<List<Path>> tokens;
   private final List<Path> hidden = new ArrayList<>();
+  private final Path ownFolders;
   private final boolean isWanted;
 
   /** Null if jobs are not confined. */
@@ -58,7 +59,8 @@ final class Confinement {
     user = settings.user();
     isWanted = settings.confine();
     tokens = settings.hidden();
-    hidden.add(workspace.sharedFolder());
+    ownFolders = workspace.sharedFolder().toRealPath();
+    hidden.add(ownFolders);
     for (Path standard : new WorkFolders(settings.environment()).candidates()) {
       hidden.add(Workspace.sharedFolderIn(standard));
     }
@@ -120,7 +122,7 @@ final class Confinement {
                 extras, () -> hiddenNow(store.present()), own, inputs, user.isRoot(), null)));
   }
 
-  /** Fails if jobs were to be confined, and for want of that can read this file. */
+  /** Fails if jobs were to be confined, and could read this file or its successor all the same. */
   void requireHidden(Path tokenFile) throws IOException, InterruptedException {
     if (isWanted && !isInForce() && jobsCanRead(tokenFile)) {
       throw new IOException(
@@ -129,6 +131,23 @@ final class Confinement {
                   + " worker as root with --job-user USER. See Confinement in docs/security.md.")
               .formatted(tokenFile));
     }
+    if (isInForce() && jobsCanRead(tokenFile) && isHiddenAlone(tokenFile.toRealPath())) {
+      throw new IOException(
+          ("%s lies among other things, so jobs could read a token that takes its place. Move it to"
+               + " a folder of its own, which is no home and not open to all. Or start the worker"
+               + " as root, with a --job-user who cannot read it.")
+              .formatted(tokenFile));
+    }
+  }
+
+  /** The cover on a file goes when that is replaced, and the one on a folder stays. */
+  private boolean isHiddenAlone(Path file) {
+    return hiddenNow().contains(file);
+  }
+
+  /** All that is to be hidden, but for what holds jobs' own folders. It may wait. */
+  List<Path> hiddenElsewhere() {
+    return hiddenNow(store.present()).stream().filter(it -> !ownFolders.startsWith(it)).toList();
   }
 
   private boolean jobsCanRead(Path file) throws IOException, InterruptedException {

@@ -7,78 +7,117 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import squall.worker.linux.FolderEvents;
 import squall.worker.linux.Namespaces;
+import squall.worker.linux.Processes;
+import squall.worker.linux.Views;
 
 /**
- * Hides a token's file from running jobs again when it is replaced, since what hid the old file
- * goes with it. Lives on the event loop.
+ * Hides from running jobs what has come since they began: a new cluster, a store that was set or
+ * mounted, or a file that took a hidden one's place. Lives on the event loop.
  */
-final class TokenFiles {
+final class Covers {
+  private static final long EVERY_MS = 500;
+
+  /** A look may wait for a mount that hangs. */
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("squall-covers").daemon().factory());
+
   private record Version(Path realPath, Object key) {}
 
-  private final List<Path> files;
+  /** These trees see none of these. */
+  private record Covered(Set<Version> versions, Set<ProcessTree> trees) {}
+
+  private final Supplier<List<Path>> hidden;
   private final Supervisor supervisor;
-  private Set<Version> hidden;
-  private long replacedAtMs = Long.MIN_VALUE;
+  private Covered covered = new Covered(Set.of(), Set.of());
+  private boolean looking;
 
-  private TokenFiles(List<Path> files, Supervisor supervisor) {
-    this.files = files;
+  private Covers(Supplier<List<Path>> hidden, Supervisor supervisor) {
+    this.hidden = hidden;
     this.supervisor = supervisor;
-    hidden = versions();
   }
 
-  static void keepHidden(List<Path> paths, Supervisor supervisor, FolderEvents events) {
-    var files = new TokenFiles(paths.stream().filter(Files::isRegularFile).toList(), supervisor);
-    supervisor.onEachStart(files::hideIfReplacedSince);
-    Set<Path> folders = new HashSet<>();
-    files.files.forEach(file -> folders.add(file.resolveSibling("")));
-    files.hidden.forEach(version -> folders.add(version.realPath().resolveSibling("")));
-    for (Path folder : folders) {
+  /** {@code hidden} gives real paths, none of which holds a job's own folders. */
+  static void keep(Supplier<List<Path>> hidden, Supervisor supervisor, FolderEvents events) {
+    Covers covers = new Covers(hidden, supervisor);
+    for (Path file : hidden.get().stream().filter(Files::isRegularFile).toList()) {
       try {
-        events.watchNewNames(folder, files::hideNewVersions);
+        events.watchNewNames(file.resolveSibling(""), covers::look);
       } catch (IOException _) {
-        // With no watch left no job starts either, and each that does later gets its own cover.
+        // The next regular look finds its successor.
       }
+    }
+    supervisor.loop.execute(covers::lookRegularly);
+  }
+
+  private void lookRegularly() {
+    supervisor.loop.schedule(EVERY_MS, this::lookRegularly);
+    look();
+  }
+
+  private void look() {
+    List<ProcessTree> trees = supervisor.trees();
+    if (looking || trees.isEmpty()) {
+      return;
+    }
+    Covered before = covered;
+    try {
+      THREADS.execute(
+          () -> {
+            Covered after = cover(trees, before);
+            supervisor.loop.execute(
+                () -> {
+                  covered = after;
+                  looking = false;
+                });
+          });
+      looking = true;
+    } catch (OutOfMemoryError _) {
+      // The machine has no room for a thread just now.
     }
   }
 
-  private void hideNewVersions() {
-    Set<Version> before = hidden;
-    hidden = versions();
-    for (Version version : hidden) {
-      if (!before.contains(version)) {
-        replacedAtMs = supervisor.loop.nowMs();
-        supervisor.trees().forEach(tree -> hide(version.realPath(), tree));
+  private Covered cover(List<ProcessTree> trees, Covered before) {
+    Set<Version> versions = versions();
+    Set<ProcessTree> done = new HashSet<>();
+    for (ProcessTree tree : trees) {
+      if ((versions.equals(before.versions) && before.trees.contains(tree))
+          || hide(versions, tree.commandPid())) {
+        done.add(tree);
       }
     }
+    return new Covered(versions, done);
   }
 
-  private void hideIfReplacedSince(ProcessTree tree, long startMs) {
-    if (replacedAtMs >= startMs) {
-      hidden.forEach(version -> hide(version.realPath(), tree));
-    }
-  }
-
-  private static void hide(Path file, ProcessTree tree) {
-    for (int pid : tree.members()) {
-      try {
-        Namespaces.hideFileFrom(pid, file);
-        return;
-      } catch (IOException _) {
-        // That process has ended, or the file's whole folder is hidden from it.
+  private static boolean hide(Set<Version> versions, int pid) {
+    boolean all = true;
+    for (Version version : versions) {
+      // If it has ended, its ID may be a stranger's by now.
+      if (Views.shows(pid, version.realPath)
+          && Processes.parent(pid) == ProcessHandle.current().pid()) {
+        try {
+          Namespaces.hideFrom(pid, version.realPath);
+        } catch (IOException _) {
+          all = false;
+        }
       }
     }
+    return all;
   }
 
   private Set<Version> versions() {
     Set<Version> versions = new HashSet<>();
-    for (Path file : files) {
+    // A folder that is mounted again is the same, but has lost its cover.
+    String mounts = Views.ownMounts();
+    for (Path path : hidden.get()) {
       try {
-        Path real = file.toRealPath();
-        BasicFileAttributes facts = Files.readAttributes(real, BasicFileAttributes.class);
+        BasicFileAttributes facts = Files.readAttributes(path, BasicFileAttributes.class);
         // A new file may get the number of the one that it follows.
-        versions.add(new Version(real, List.of(facts.fileKey(), facts.creationTime())));
+        versions.add(new Version(path, List.of(facts.fileKey(), facts.creationTime(), mounts)));
       } catch (IOException _) {
         // Its successor is not there yet.
       }

@@ -54,7 +54,7 @@ public final class ProcessRunner implements Runner {
     MachineHealth health = new MachineHealth(settings, supervisor);
     FolderEvents events = new FolderEvents(loop);
     if (confinement.isInForce()) {
-      TokenFiles.keepHidden(settings.hidden().get(), supervisor, events);
+      Covers.keep(confinement::hiddenElsewhere, supervisor, events);
     }
     CacheSpace space = new CacheSpace(settings.cacheBytes());
     Transfers transfers = new Transfers(loop, servers);
@@ -125,7 +125,7 @@ public final class ProcessRunner implements Runner {
     machine.loop().execute(task);
   }
 
-  /** Fails if the system keeps the worker from hiding this file, and jobs could read it. */
+  /** Fails if the worker cannot hide this file and its successors, and jobs could read them. */
   public void requireHidden(Path tokenFile) throws IOException, InterruptedException {
     machine.confinement().requireHidden(tokenFile);
   }

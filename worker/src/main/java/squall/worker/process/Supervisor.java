@@ -14,7 +14,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import squall.api.FileTrees;
 import squall.worker.linux.Child;
@@ -59,7 +58,6 @@ final class Supervisor {
   private final ExecutorService meters = threads("squall-meter", METERS);
   private final Errands starters;
   private final Set<Long> stopSenders = ConcurrentHashMap.newKeySet();
-  private ObjLongConsumer<ProcessTree> onEachStart = (_, _) -> {};
   private int starts;
   private boolean reaping;
   private volatile boolean toldToStop;
@@ -95,9 +93,7 @@ final class Supervisor {
               loop.execute(
                   () -> {
                     if (start.end()) {
-                      ProcessTree tree = adopt(spawned, bounds, output, listener);
-                      onEachStart.accept(tree, start.beganMs);
-                      onStarted.accept(tree);
+                      onStarted.accept(adopt(spawned, bounds, output, listener));
                     } else {
                       adopt(spawned, ProcessTree.Bounds.NONE, Output.withoutSecrets(), _ -> {})
                           .kill();
@@ -109,11 +105,6 @@ final class Supervisor {
           }
         });
     return start;
-  }
-
-  /** Tells of each new tree, and of when its start began. It may have run since then. */
-  void onEachStart(ObjLongConsumer<ProcessTree> listener) {
-    onEachStart = listener;
   }
 
   private Spawned spawn(SpawnRequest command, long mark) throws IOException {
@@ -279,7 +270,6 @@ final class Supervisor {
   /** The start of one command. A process that appears after it was given up is killed. */
   final class Start {
     private final long mark = marks.next();
-    private final long beganMs = loop.nowMs();
     private final Consumer<Exception> onFailed;
     private final EventLoop.Timer limit;
     private volatile boolean over;

@@ -20,7 +20,7 @@ import squall.worker.linux.FolderEvents;
 import squall.worker.linux.Namespaces;
 import squall.worker.linux.SpawnRequest;
 
-class TokenFilesTest {
+class CoversTest {
   @Test
   void aFileThatIsReplacedWhileAJobStartsIsHiddenFromIt(@TempDir Path dir) throws Exception {
     assumeTrue(
@@ -32,7 +32,7 @@ class TokenFilesTest {
     var supervisor =
         new Supervisor(loop, new ProcessTags(new SplittableRandom(1)), Duration.ofSeconds(1));
     try (var events = new FolderEvents(loop)) {
-      TokenFiles.keepHidden(List.of(token), supervisor, events);
+      Covers.keep(() -> List.of(token), supervisor, events);
       // The job gets no cover, as if that had gone with the old file before the loop knew the job.
       Callable<SpawnRequest> command =
           () -> {

@@ -1,7 +1,6 @@
 package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_CANCELLED;
 import static squall.api.Outcome.OUTCOME_FAILED;
 
@@ -12,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,19 +91,18 @@ class InputsTest extends Bench {
   }
 
   @Test
-  @Tag("known-issue")
   void aJobThatBeganBeforeTheStoreWasSetCannotSeeIt() throws Exception {
     assertThat(outside("echo secret > store/object")).isTrue();
     Job job =
-        start(script("echo up; until [ -e $DIR/go ]; do sleep 0.05; done; cat $DIR/store/*"))
+        start(
+                script(
+                    "echo up; for _ in $(seq 400); do [ -e $DIR/store/object ] && sleep 0.05; done;"
+                        + " cat $DIR/store/*"))
             .saying("up");
 
     runner.hideStore(store.object("").toString());
-    assertThat(outside("touch go")).isTrue();
 
-    String output = job.end().output();
-    assertThatThrownBy(() -> assertThat(output).as("what it read").doesNotContain("secret"))
-        .hasMessageContaining("what it read");
+    assertThat(job.end().output()).contains("No such file").doesNotContain("secret");
   }
 
   @Test

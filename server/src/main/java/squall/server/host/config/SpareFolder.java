@@ -50,6 +50,10 @@ public final class SpareFolder {
     return folder.root();
   }
 
+  public Path config() {
+    return folder.config();
+  }
+
   public boolean hasJoined() {
     return Files.exists(folder.config());
   }

@@ -1,0 +1,33 @@
+package squall.worker.linux;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** What other processes find at a real path, as far as this one may look into them. */
+public final class Views {
+  private Views() {}
+
+  /** Whether it finds there what this process does. */
+  public static boolean shows(long pid, Path path) {
+    try {
+      return Files.isSameFile(path, seenBy(pid, path));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Whether it finds another folder there. */
+  public static boolean covers(long pid, Path folder) {
+    return Files.isDirectory(seenBy(pid, folder)) && !shows(pid, folder);
+  }
+
+  /** A text that changes with the machine's mounts. */
+  public static String ownMounts() {
+    return Processes.read("/proc/self/mountinfo");
+  }
+
+  private static Path seenBy(long pid, Path path) {
+    return Path.of("/proc/" + pid + "/root", path.toString());
+  }
+}
