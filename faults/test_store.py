@@ -77,19 +77,22 @@ class StoreTest(WorkerTest):
         self.assertEqual("built\n", self.fetched(writes))
 
     def test_a_failure_is_heard_though_the_store_goes_after_its_upload(self) -> None:
-        self.fail_while_no_report_can_name_a_file("echo broken", "--keep-log=failed")
+        self.fail_while_no_report_can_name_a_file("echo broken", "README", "--keep-log=failed")
 
     def test_a_failure_is_heard_though_its_checkpoint_waits_for_the_store(self) -> None:
-        self.fail_while_no_report_can_name_a_file(f"""
-            head -c 2000000 /dev/zero > "$TMPDIR/next"; mv "$TMPDIR/next" "$SQUALL_CHECKPOINT"
-            until ls {self.store}/*/checkpoints; do sleep 0.1; done; sleep 3""")
+        save = 'head -c 2000000 /dev/zero > "$TMPDIR/next"; mv "$TMPDIR/next" "$SQUALL_CHECKPOINT"'
+        self.fail_while_no_report_can_name_a_file(save, "checkpoints/*/*/*")
 
-    def fail_while_no_report_can_name_a_file(self, text: str, *options: object) -> None:
+    def fail_while_no_report_can_name_a_file(self, text: str, after: str, *options: str) -> None:
+        """The job fails once the store has a file that matches `after`."""
         claims = next(self.store.glob("*/README")).with_name("claims")
         shutil.rmtree(claims, ignore_errors=True)
         claims.touch()
         worker = self.worker()
-        job = self.script(f'[ "$SQUALL_ATTEMPT" = 1 ] || exit 0\n{text}; exit 3', *options)
+        first_run = f'[ "$SQUALL_ATTEMPT" = 1 ] || exit 0; {text}; await go; sleep 2; exit 3'
+        job = self.script(first_run, *options)
+        until(lambda: any(claims.parent.glob(after)), 60, f"the store has {after}")
+        (self.host.folder / "go").touch()
 
         until(lambda: self.one.job(job).get("provisionalFailure"), 60, "the failure is heard")
         worker.stop()
