@@ -21,41 +21,55 @@ public final class LateReports {
 
   /** A result then lacks its files, and a checkpoint is refused. */
   public static CheckedReport withoutLostObjects(CheckedReport report, StoreSetting store) {
-    int oldest = store.getOldestTurn();
     return switch (report) {
-      case CheckedReport _ when oldest == 0 -> report;
-      case CheckedReport.Checkpoint save -> checked(save, oldest);
-      case CheckedReport.Finish end -> checked(end, oldest);
+      case CheckedReport _ when store.getOldestTurn() == 0 -> report;
+      case CheckedReport.Checkpoint save -> checked(save, store);
+      case CheckedReport.Finish end -> checked(end, store);
     };
   }
 
-  private static CheckedReport checked(CheckedReport.Checkpoint save, int oldest) {
+  private static CheckedReport checked(CheckedReport.Checkpoint save, StoreSetting store) {
     ObjectRef object =
         save.wrapped()
             ? Codecs.parse(Checkpoint.parser(), save.data()).getObject()
             : Codecs.parse(ObjectRef.parser(), save.data());
-    if (object.hasGeneration() && object.getGeneration() < oldest) {
+    if (object.hasGeneration()
+        && isLost(References.parse(object.getName()), object.getGeneration(), store)) {
       throw INVALID.because("That checkpoint's store has been given up. Upload it again.");
     }
     return save;
   }
 
-  private static CheckedReport checked(CheckedReport.Finish end, int oldest) {
+  private static CheckedReport checked(CheckedReport.Finish end, StoreSetting store) {
     Commands.Builder commands = Codecs.parse(Commands.parser(), end.commands()).toBuilder();
     Finish.Builder finish = commands.getFinishesBuilder(0);
     Verdict.Builder result =
         finish.hasForReview() ? finish.getForReviewBuilder() : finish.getVerdictBuilder();
     Stored stored = result.getStored();
     // An earlier attempt's objects were checked when its own lease reported them.
-    boolean isOwn =
+    boolean lost =
         References.filesOf(stored)
             .anyMatch(
-                it -> it instanceof ObjectName.Leased own && own.epoch() == finish.getEpoch());
-    if (!isOwn || !stored.hasGeneration() || stored.getGeneration() >= oldest) {
+                it ->
+                    it instanceof ObjectName.Leased own
+                        && own.epoch() == finish.getEpoch()
+                        && isLost(own, stored.getGeneration(), store));
+    if (!lost || !stored.hasGeneration()) {
       return end;
     }
     dropFiles(result);
     return new CheckedReport.Finish(end.job(), commands.build().toByteString(), true);
+  }
+
+  /** A place that is given up moves to another store, and one that is emptied has a new turn. */
+  private static boolean isLost(ObjectName object, int turn, StoreSetting store) {
+    return turn < store.getOldestTurn()
+        && store.getPlacesList().stream()
+            .filter(it -> it.getFolder().equals(object.cluster()) && it.getTurn() == turn)
+            .noneMatch(
+                it ->
+                    ObjectStore.folderOf(it.getClusterId(), it.getLocation())
+                        .equals(it.getFolder()));
   }
 
   /** The failure in a report, if it has one, as a provisional result that needs no store. */

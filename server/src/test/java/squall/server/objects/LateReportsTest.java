@@ -94,6 +94,18 @@ class LateReportsTest {
     assertThat(inNew.getGeneration()).isNotEqualTo(inOld.getGeneration());
   }
 
+  @Test
+  void whatWentToAStoreThatIsKeptCounts() {
+    String id = desk.submit(job("build").addOutputs("out"));
+    Lease lease = depot.lease();
+    Stored.Builder stored = upload(lease);
+
+    depot.setOnlyStore(OTHER);
+    depot.complete(lease, 0, stored);
+
+    assertThat(depot.read(desk.get(id).getResult().getFiles(0).getObject())).isEqualTo("built");
+  }
+
   private void loseStore(boolean samePath) throws IOException {
     for (String name : depot.bucket.names()) {
       depot.bucket.delete(List.of(depot.bucket.stat(name)));
