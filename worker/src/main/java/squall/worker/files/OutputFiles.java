@@ -110,7 +110,10 @@ public final class OutputFiles {
     return new LocalFile(path, facts.size(), executable, facts.lastModifiedTime(), source);
   }
 
-  /** Adds what a glob matches, and returns whether that is anything. */
+  /**
+   * Adds what a glob matches, and returns whether that is anything. An input counts only behind a
+   * link that the glob names outright.
+   */
   public boolean add(String glob) throws IOException {
     var finds =
         new OutputGlob.Finds() {
@@ -128,7 +131,10 @@ public final class OutputFiles {
 
           @Override
           public void onFile(Path path, JobPaths.Place place) throws IOException {
-            any = true;
+            any =
+                any
+                    || admits(place.real())
+                    || Files.isSymbolicLink(root.resolve(filler.apply(glob)));
             keep(root.relativize(path), place);
           }
 

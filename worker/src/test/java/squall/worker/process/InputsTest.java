@@ -149,6 +149,19 @@ class InputsTest extends Bench {
         .hasSize(7);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"**/result", "build"})
+  void aLinkedInputStandsForNoOutputThatTheJobDidNotMake(String glob) throws Exception {
+    assertThat(outside("mkdir s; echo golden > s/result")).isTrue();
+    JobSpec.Builder spec =
+        JobSpec.newBuilder().addInputs(input("suite", "", "result")).addOutputs(glob);
+    String links = "mkdir build; ln -s ../suite build/source";
+
+    assertThat(run(script(links).setSpec(spec)).succeeded()).isFalse();
+    assertThat(run(script(links + "; echo made > build/result").setSpec(spec)).succeeded())
+        .isTrue();
+  }
+
   @Test
   void aDamagedInputFailsTheJobByNameAndBlamesNoMachine() throws Exception {
     assertThat(outside("mkdir s; echo one > s/1")).isTrue();
