@@ -9,6 +9,8 @@ from driver.waiting import until
 
 from faults.case import FaultTest
 from faults.cluster import Cluster
+from faults.test_gone_back import is_found_out, snapshot
+from faults.test_lost_reruns import lease
 from faults.verdicts import KnownIssue
 
 
@@ -35,6 +37,31 @@ class RehearsalTest(FaultTest):
         cluster.start("a")
         cluster.await_health()
         self.assert_serves(cluster)
+
+    @KnownIssue("latest-disks-do-not-end-the-wait", "the latest disk serves")
+    def test_the_latest_disk_ends_the_wait_though_a_lease_ran_out_on_the_old(self) -> None:
+        cluster = self.cluster("a", "--partitions", 1, "--lease", "20s")
+        (job,) = cluster.submit({"command": ["true"]})
+        lease(cluster, 1)
+        cluster.stop("a")
+        old = snapshot(cluster, cluster.data("a"))
+        cluster.start("a")
+        cluster.await_health()
+        later = f"/v1/jobs/{cluster.submitted('--', 'true')}"
+        cluster.stop("a")
+        latest = snapshot(cluster, cluster.data("a"))
+        old()
+        rebooted = {"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))}
+        cluster.start("a", rebooted)
+        cluster.await_state(job, "queued")
+        cluster.squall("list", check=False)
+        until(lambda: is_found_out(cluster, "a"), 60, "the status names the loss")
+
+        cluster.stop("a")
+        latest()
+        cluster.start("a", rebooted)
+
+        until(lambda: cluster.call("a", later).status == 200, 20, "the latest disk serves")
 
     def stopped_and_copied(self) -> Cluster:
         cluster = self.cluster("a")

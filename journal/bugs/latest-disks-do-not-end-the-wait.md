@@ -11,3 +11,5 @@ log-3. Found by a model that tested replication. Nothing was lost.
 **Tests.** `GoneBackTest.theLatestDisksEndTheWaitWithNoReboot`, and the two after it.
 
 **Cost.** 192 bytes of the boot's memory for each partition.
+
+**Open,** as lineage-7, found by a model that tested this fix. A lease that runs out on the old disks is work, since a caller may have seen its end. It could count only once an answer has shown it, but followers do not know of reads. `test_the_latest_disk_ends_the_wait_though_a_lease_ran_out_on_the_old` is expected to fail.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import squall.platform.sim.SimDisk;
 import squall.replication.SimCluster.Box;
 import squall.replication.wire.CommitPosition;
@@ -33,19 +35,42 @@ class RehearsalTest {
   @Test
   void norAfterBothHaveLostPowerTwice() {
     start(copy, disks(real));
-    for (SimCluster cluster : List.of(copy, real, copy, real)) {
-      cluster.running().forEach(Box::losePower);
-      start(cluster, disks(cluster));
-    }
+    List.of(copy, copy).forEach(this::cutPower);
+    List<CommitPosition> note = work(copy);
+    passAMinute();
+    List.of(real, real).forEach(this::cutPower);
 
-    assertThat(servesAfter(work(copy), real)).isTrue();
+    assertThat(servesAfter(note, real)).isTrue();
+  }
+
+  /** The cluster has come further than its old disks, if only in time or only in its log. */
+  @ParameterizedTest
+  @CsvSource({"60000, 0", "0, 1"})
+  void oldDisksThatBootDuringAnOutageAreFoundOut(long servedOnMs, int commands) {
+    List<SimDisk.Backup> old = disks(real);
+    real.world.runFor(servedOnMs);
+    real.write(real.box("a"), commands);
+    real.running().forEach(Box::losePower);
+    start(copy, old);
+    start(real, disks(real));
+
+    assertThat(servesAfter(work(real), copy)).isFalse();
+  }
+
+  @Test
+  void machinesThatWereStoppedAfterAMoveAreFoundOut() {
+    start(copy, disks(real));
+    real.running().forEach(Box::kill);
+    List<CommitPosition> note = work(copy);
+    start(real, disks(real));
+
+    assertThat(servesAfter(note, real)).isFalse();
   }
 
   @Test
   void aNoteOfTheClusterStopsTheCopyEvenAfterAPowerCut() {
     start(copy, disks(real));
-    real.running().forEach(Box::losePower);
-    start(real, disks(real));
+    cutPower(real);
 
     assertThat(servesAfter(work(real), copy)).isFalse();
   }
@@ -91,6 +116,11 @@ class RehearsalTest {
       cluster.boxes().get(i).start();
     }
     passAMinute();
+  }
+
+  private void cutPower(SimCluster cluster) {
+    cluster.running().forEach(Box::losePower);
+    start(cluster, disks(cluster));
   }
 
   private void passAMinute() {

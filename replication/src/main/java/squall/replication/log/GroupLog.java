@@ -194,7 +194,7 @@ public final class GroupLog {
     List<TermStart> spells = terms.spells(index, SPELLS_IN_A_POSITION);
     for (int i = 1; i < spells.size(); i++) {
       TermStart later = spells.get(i - 1);
-      position.addEarlierMs(later.getGapMs());
+      position.addAfterGaps(later.getIndex()).addEarlierMs(later.getGapMs());
       position.addEarlierMs(later.getSpellMs() - later.getGapMs() - spells.get(i).getSpellMs());
     }
     return Optional.of(position.build());

@@ -7,10 +7,10 @@ import squall.replication.wire.TermStart;
 
 /**
  * Tells a copy of a cluster from its lost future. A spell is a stretch of time in which a history
- * served with no gap, and servers that all start from disks begin one. If another history began a
- * spell while this one served, and had not served since they parted, then it was started on copies
- * of the disks. Its work is its own. A history that went back cannot show that: it knows nothing of
- * the time in which the lost spells began.
+ * served with no gap, and servers that all start from disks begin one. Another history is a copy if
+ * it had come no further than this one when it left off, and both started again and did its work
+ * within one spell of this one. A history that went back cannot show that, and nor can one that was
+ * stopped in favour of the other.
  */
 final class Spells {
   /** Longer than an election. */
@@ -39,13 +39,14 @@ final class Spells {
   boolean isOfACopy(CommitPosition position, long through) {
     List<TermStart> own = log.terms().spells(through, Integer.MAX_VALUE);
     long beganMs = position.getSpellMs();
-    for (int i = 0; i + 1 < position.getEarlierMsCount() && indexOf(beganMs, own) < 0; i += 2) {
-      long leftOffMs = beganMs - position.getEarlierMs(i);
-      long earlierMs = leftOffMs - position.getEarlierMs(i + 1);
+    for (int gap = 0; gap < position.getAfterGapsCount() && indexOf(beganMs, own) < 0; gap++) {
+      long leftOffMs = beganMs - position.getEarlierMs(2 * gap);
+      long earlierMs = leftOffMs - position.getEarlierMs(2 * gap + 1);
       int shared = indexOf(earlierMs, own);
       if (shared >= 0) {
-        boolean isItselfTheCopy = shared > 0 && own.get(shared - 1).getSpellMs() <= leftOffMs;
-        return !isItselfTheCopy && servedAt(beganMs, own);
+        return (shared == 0
+                || cameAsFar(own.get(shared - 1), leftOffMs, position.getAfterGaps(gap)))
+            && servedThroughout(beganMs, position.getAppliedMs(), own);
       }
       beganMs = earlierMs;
     }
@@ -56,11 +57,16 @@ final class Spells {
     return spells.stream().map(TermStart::getSpellMs).toList().indexOf(beganMs);
   }
 
-  private boolean servedAt(long wallMs, List<TermStart> spells) {
-    long endMs = servedMs();
+  /** Before its next spell. The times of two starts from the same disks may differ a little. */
+  private static boolean cameAsFar(TermStart next, long wallMs, long index) {
+    return next.getIndex() >= index && next.getSpellMs() - next.getGapMs() + GAP_MS > wallMs;
+  }
+
+  private boolean servedThroughout(long fromMs, long untilMs, List<TermStart> spells) {
+    long endMs = Long.MAX_VALUE;
     for (TermStart spell : spells) {
-      if (spell.getSpellMs() < wallMs) {
-        return wallMs < endMs;
+      if (spell.getSpellMs() < fromMs) {
+        return fromMs < servedMs() && Math.max(fromMs, untilMs) < endMs;
       }
       endMs = spell.getSpellMs() - spell.getGapMs();
     }
