@@ -38,10 +38,15 @@ public final class CaseReports {
     CaseReport report = job.getResult().getReport();
     return job.getState() == JobState.JOB_STATE_SUCCEEDED
         ? report.getCounts().getTotal() > 0
-        : job.getResult().getOutcome() == Outcome.OUTCOME_FAILED
-            && report.getCounts().getFailed() > 0
-            && report.getProblem().isEmpty()
-            && !CRASHES.contains(job.getResult().getExitCode());
+        : namesTheFailure(report, job.getResult().getOutcome(), job.getResult().getExitCode());
+  }
+
+  /** Whether its failed cases account for an attempt that failed so. */
+  public static boolean namesTheFailure(CaseReport report, Outcome outcome, int exitCode) {
+    return outcome == Outcome.OUTCOME_FAILED
+        && report.getCounts().getFailed() > 0
+        && report.getProblem().isEmpty()
+        && !CRASHES.contains(exitCode);
   }
 
   /** For a report that is not whole, and has no list. */

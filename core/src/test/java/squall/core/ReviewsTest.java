@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Finding.Stage;
@@ -216,6 +217,53 @@ class ReviewsTest {
       shard.advance(50_000);
     }
     assertThat(record().getResult().getOutput()).isEqualTo("on a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"139, 0, 1, false", "139, 1, 1, false", "139, 0, 0, true", "1, 1, 1, true"})
+  void aRunThatSkipsACaseRefutesOnlyAFailureThatNamesItsCases(
+      int exitCode, int failed, int skipped, boolean refutes) {
+    shard.submitOne(spec().addReports("tap:-"));
+    shard.worker = "rig";
+    Lease first = shard.lease();
+    Verdict.Builder failure = verdict(exitCode);
+    failure
+        .getStoredBuilder()
+        .getReportBuilder()
+        .getCountsBuilder()
+        .setTotal(failed)
+        .setFailed(failed);
+    end(first, failure);
+
+    shard.worker = "plain";
+    Verdict.Builder pass = verdict(0);
+    pass.getStoredBuilder()
+        .getReportBuilder()
+        .getCountsBuilder()
+        .setTotal(1L + skipped)
+        .setPassed(1)
+        .setSkipped(skipped);
+    end(shard.lease(), pass);
+
+    assertThat(status(first, Step.STEP_UNSPECIFIED).getRefuted()).isEqualTo(refutes);
+  }
+
+  @Test
+  void itsMachineIsFreeToTryTheRestOfTheSweepFirst() {
+    var two = SweepDefinition.newBuilder().setIndexes("1-2");
+    shard.submit(TestPartition.sweep(spec().addCommand("test").addSkipOn(77), two));
+    Lease first = run("a", 1);
+    shard.worker = "b";
+    var both = shard.lease(2);
+    both.stream().filter(Lease::getSecondRun).forEach(second -> end(second, 77));
+    assertThat(inquire(first, Step.STEP_UNSPECIFIED)).isEqualTo(Stage.STAGE_WAITING);
+
+    long sweep = shard.submit(TestPartition.sweep(spec().addCommand("test").addSkipOn(77), two));
+    shard.act(new JobId(sweep, 2), Verb.VERB_HOLD);
+    Lease early = run("a", 1);
+    run("b", 77);
+
+    assertThat(inquire(early, Step.STEP_UNSPECIFIED)).isEqualTo(Stage.STAGE_PAUSED);
   }
 
   @Test

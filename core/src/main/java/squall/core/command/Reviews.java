@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import squall.api.CaseReports;
 import squall.api.Finding.Stage;
 import squall.api.Outcome;
 import squall.core.model.BatchIds;
@@ -39,6 +40,9 @@ final class Reviews {
 
   /** For how long other jobs may yet show that the machine of a skipped job's failure is broken. */
   private static final long AFTER_SKIP_MS = 3_000_000;
+
+  /** In one batch. Their workers keep each in memory, and ask after it. */
+  private static final int MOST_KEPT_FOR_OTHER_TESTS = 256;
 
   private final ApplyContext now;
   private final Batches batches;
@@ -161,7 +165,7 @@ final class Reviews {
     }
     if (of(job).getFailuresCount() == 0) {
       decide(job, verdict, machine);
-    } else if (now.format() >= 10 && Exits.testedNothing(verdict)) {
+    } else if (now.format() >= 10 && mayHaveSkippedTheFailure(job, verdict)) {
       // One that has passed before counts against its machine, and would hold up its other
       // failures.
       long untilMs = now.clockMs() + (of(job).getPassedEpoch() == 0 ? AFTER_SKIP_MS : SILENCE_MS);
@@ -172,6 +176,18 @@ final class Reviews {
       review.getFailuresBuilderList().forEach(failure -> failure.setRefuted(true));
       ledger.setReview(job, review.setPassedEpoch(job.epoch()).setPassedOn(machine).build());
     }
+  }
+
+  /** Its worker holds a run to the cases that failed. After a crash, any case may be the one. */
+  private boolean mayHaveSkippedTheFailure(Started job, Verdict pass) {
+    return Exits.testedNothing(pass)
+        || (pass.getStored().getReport().getCounts().getSkipped() > 0
+            && !of(job).getFailuresList().stream()
+                .map(failure -> table.verdict(job, failure.getEpoch()))
+                .allMatch(
+                    it ->
+                        CaseReports.namesTheFailure(
+                            it.getStored().getReport(), it.getOutcome(), it.getExitCode())));
   }
 
   /**
@@ -361,7 +377,7 @@ final class Reviews {
   }
 
   private static Stage stage(Started job) {
-    if (job.held() && !job.isRunning()) {
+    if ((job.held() || awaitsOtherTests(job)) && !job.isRunning()) {
       return Stage.STAGE_PAUSED;
     }
     if (!of(job).getNextOn().isEmpty()) {
@@ -371,6 +387,14 @@ final class Reviews {
       return Stage.STAGE_RUNNING;
     }
     return isRefuted(job) ? Stage.STAGE_PASSED : Stage.STAGE_WAITING;
+  }
+
+  /** Only tests that do not skip can judge its machine, which must be free to come to them. */
+  private static boolean awaitsOtherTests(Started job) {
+    return of(job).getSkippedUntilMs() != 0
+        && job.batch.hasUnstarted()
+        && !job.batch.mayHaveReachedFailureLimit()
+        && job.batch.counts(true).getProvisional() <= MOST_KEPT_FOR_OTHER_TESTS;
   }
 
   private static boolean isRefuted(Started job) {

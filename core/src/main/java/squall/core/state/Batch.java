@@ -772,6 +772,10 @@ public final class Batch {
     return List.copyOf(buckets);
   }
 
+  public boolean hasUnstarted() {
+    return ended + startedCount < total;
+  }
+
   /** Without skips. */
   public int passes() {
     return succeeded.getCardinality() - skipped.getCardinality();
