@@ -1,12 +1,14 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -262,6 +264,36 @@ final class PreemptionTest {
     assertThat(msUntilStarted(urgentInTeam(1, 1))).isBetween((long) SAVE_MS, SAVE_MS + 2_000L);
 
     assertThat(victims()).hasSize(1);
+  }
+
+  @Test
+  void aJobOfTheTeamThatHasJustBeenRaisedStays() {
+    workers.add(lab.worker(2));
+    limitTeam(2);
+    String raised = runSavers(1, 0, 1).getFirst();
+    List<String> other = runSavers(1, 0, 1);
+    lab.act(Verb.VERB_PRIORITIZE, Selector.newBuilder().setId(raised), 9);
+
+    assertThat(msUntilStarted(urgentInTeam(1, 1))).isLessThan(SAVE_MS + 2_000);
+
+    assertThat(victims()).isEqualTo(other);
+  }
+
+  /** See journal/bugs/two-save-times-at-a-teams-limit.md. */
+  @Test
+  @Tag("known-issue")
+  void aJobThatLacksBothPermitsAndAMachineStartsInOneSaveTime() {
+    workers.addAll(lab.workers(2, 1));
+    limitTeam(2);
+    run(2, Script.lasting(60_000), PreemptionTest::signalled);
+    workers.add(lab.worker(2));
+    run(2, Script.lasting(60_000), job -> signalled(job).setQueue("rival"));
+
+    long ms = msUntilStarted(urgentInTeam(1, 2));
+
+    assertThat(ms).isLessThan(2 * (SAVE_MS + 2_000L));
+    assertThatThrownBy(() -> assertThat(ms).as("its wait").isLessThan(SAVE_MS + 2_000))
+        .hasMessageContaining("its wait");
   }
 
   @Test

@@ -2,6 +2,7 @@ package squall.worker;
 
 import static java.util.Comparator.comparingInt;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -28,6 +30,9 @@ final class Evictions {
   private static final Comparator<HeldLease> FIRST_TO_GO =
       comparingInt((HeldLease claim) -> claim.priority).thenComparingInt(claim -> claim.slots);
 
+  private record Order(MakeWay makeWay, long renewal) {}
+
+  private final Queue<Order> orders = new ArrayDeque<>();
   private final WorkerCapacity room;
   private final HandBacks handBacks;
   private final Collection<HeldLease> claims;
@@ -107,8 +112,20 @@ final class Evictions {
     return true;
   }
 
+  /** It is obeyed once that renewal has brought the jobs' priorities up to date. */
+  void order(MakeWay order, long renewal) {
+    orders.add(new Order(order, renewal));
+  }
+
+  void onRenewed(long renewal) {
+    review();
+    while (!orders.isEmpty() && orders.element().renewal <= renewal) {
+      makeWay(orders.remove().makeWay);
+    }
+  }
+
   /** Frees slots of a team, for a job that its limit keeps from having a lease. */
-  void makeWay(MakeWay order) {
+  private void makeWay(MakeWay order) {
     Predicate<HeldLease> inTeam = claim -> claim.queue.startsWith(order.getQueuePrefix());
     long lacking =
         order.getSlots() - victims.keySet().stream().filter(inTeam).mapToLong(it -> it.slots).sum();

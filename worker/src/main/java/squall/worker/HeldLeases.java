@@ -227,7 +227,7 @@ final class HeldLeases {
         startIfReady(claim);
       }
     }
-    evictions.review();
+    evictions.onRenewed(answer.getId());
     slices.onRenewed(answer);
   }
 

@@ -360,7 +360,7 @@ public final class Worker {
         renewals.onAnswer(answer);
         claims.onRenewed(answer);
       }
-      message.getMakeWayList().forEach(claims.evictions::makeWay);
+      message.getMakeWayList().forEach(it -> claims.evictions.order(it, renewals.renewNow()));
       for (Tail question : message.getTailsList()) {
         connection.send(WorkerMessage.newBuilder().addTails(claims.tail(question)).build(), 0);
       }

@@ -79,6 +79,7 @@ public final class Line extends Ranking.Member<Line> {
   private long leaseBytes;
   private long unfitUntilMs = Long.MIN_VALUE;
   private long offeredMs;
+  private boolean permitsFarOff;
 
   /** When a job last left it. */
   long leftMs;
@@ -249,6 +250,15 @@ public final class Line extends Ranking.Member<Line> {
   /** It rises at once and falls slowly, as resumed jobs may come among fresh ones. */
   public void noteLeaseBytes(long bytes) {
     leaseBytes = Math.max(bytes, leaseBytes * 7 / 8);
+  }
+
+  /** Its team's jobs run on, so no machine is to keep room for it yet. */
+  public void notePermitsFarOff(boolean farOff) {
+    permitsFarOff = farOff;
+  }
+
+  public boolean arePermitsFarOff() {
+    return permitsFarOff;
   }
 
   public long leftMs() {

@@ -48,6 +48,6 @@ final class StandBys {
   }
 
   private static boolean suits(Pull pull, Line line) {
-    return pull.suits(line.key().getShape()) && pull.admits(line);
+    return !line.arePermitsFarOff() && pull.suits(line.key().getShape()) && pull.admits(line);
   }
 }

@@ -22,7 +22,8 @@ import squall.server.proto.WideRoom;
  * Keeps a team from leaving slots idle for a wide job that no machine can take. A line that fits no
  * machine has no turn. One that has had its permits together and found no room <i>stands by</i>:
  * its team's other jobs go on while a machine keeps room for it, and its turn returns once that has
- * enough. The front's loop owns it.
+ * enough. If the permits are then slow to come, the machine goes on with other work until they
+ * have. The front's loop owns it.
  */
 public final class WideFits {
   private static final int ANSWER_LASTS_MS = 10_000;
@@ -35,6 +36,9 @@ public final class WideFits {
   /** Permits that have been together for this long are not just on their way to a grant. */
   private static final int UNTAKEN_MS = 300;
 
+  /** For how long a machine that has the room waits idle for the permits. */
+  private static final int IDLE_MS = 15_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /** A line whose turn has lately come. */
@@ -43,6 +47,7 @@ public final class WideFits {
     long askedMs = Long.MIN_VALUE / 2;
     long togetherSinceMs = NEVER;
     long standingSinceMs = NEVER;
+    long readySinceMs = NEVER;
   }
 
   private final FrontParts parts;
@@ -103,6 +108,8 @@ public final class WideFits {
   private void endIfServed(Line line, Watch watch) {
     if (line.leftMs() >= watch.standingSinceMs) {
       watch.standingSinceMs = NEVER;
+      watch.readySinceMs = NEVER;
+      line.notePermitsFarOff(false);
       line.noteUnfit(Long.MIN_VALUE);
       parts.board().setStandingBy(line, false);
     }
@@ -144,8 +151,16 @@ public final class WideFits {
     }
     endIfServed(line, watch);
     boolean standing = watch.standingSinceMs != NEVER;
+    if (standing && ready) {
+      watch.readySinceMs = Math.min(watch.readySinceMs, nowMs);
+    }
+    // To give its turn up again would let the team and the machine miss each other for ever.
+    boolean permitsFirst = watch.readySinceMs <= nowMs - IDLE_MS;
+    line.notePermitsFarOff(permitsFirst && line.sharer().room() < line.key().getShape().getSlots());
     boolean rests =
-        fits ? standing && !ready : answers.stream().anyMatch(it -> it.getMachines() > 0);
+        fits
+            ? standing && !ready && !permitsFirst
+            : answers.stream().anyMatch(it -> it.getMachines() > 0);
     line.noteUnfit(rests ? nowMs + ANSWER_LASTS_MS : Long.MIN_VALUE);
     parts.board().setStandingBy(line, standing && WideTurn.isInLine(line, nowMs));
     if (line.sharer().isTeam()) {

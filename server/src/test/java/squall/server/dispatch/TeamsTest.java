@@ -333,6 +333,29 @@ class TeamsTest {
     assertThat(explain(later).getText()).contains("a job of 4 slots in the queue 'a-wide'");
   }
 
+  @Test
+  void itKeepsNoRoomForLongWhileTheTeamsJobsRunOnAndTheWideOneStillStarts() {
+    set(team("a").setMaxSlots(4));
+    fleet.add(ToyMachine.hello("bench", 4).putLabels("bench", "b"));
+    fleet.add(1, 4);
+    fleet.submit(job("other", 20_000).setSlots(4).putRequire("bench", "b"), 1);
+    cluster.advance(2_000);
+    String wide =
+        fleet.submit(job("a-wide", 100).setSlots(4).putRequire("bench", "b"), 1).getFirst();
+    cluster.advance(1_000);
+    fleet.sweep(job("a-narrow", 120_000), 50);
+    for (int i = 0; i < 4; i++) {
+      fleet.sweep(job("other" + i, 17_000 + 1_300 * i).putRequire("bench", "b"), 50);
+    }
+    cluster.advance(60_000);
+    assertThat(meanSlots("other", 20_000, 4)).isGreaterThan(3.9);
+
+    cluster.advance(80_000);
+
+    assertThat(fleet.job(wide).getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    assertThat(slots("a-narrow")).isEqualTo(4);
+  }
+
   private long narrowJobsPassedBesideAWaitingWideOne(String name, int limit) {
     set(team(name).setMaxSlots(limit));
     fleet.add(ToyMachine.hello(name + "-bench", 8).putLabels("bench", name));
