@@ -23,5 +23,9 @@ Three more were loosened while those were mended. A model that reviewed the chan
 | All of `faults/` | A command's note that stops a sound cluster, as notes were off | They are off only where a test has another witness |
 | A second run's checkpoint on real processes | Any, as its test went with the wrong verdict that it asserted | It asserts what the run was given |
 
+The new bound on elections was itself too tight, as seeds 3057 and 140201552 showed. It took a term's roll call for the end of its election, whose cost comes in the next entry, and so counted only 2 s of any.
+
+Each of four mended rules also has a planted bug: `cancel-drops-a-failure`, `kept-failure-ignored`, `input-takes-later-runs` and `withheld-save-outlives-a-run`. No seed caught the last until their broken machines saved as they failed.
+
 **Left.** Of the three [seeds](../past-runs/seeds-of-0.4.0.md) that failed by the simulation's own faults, two have their causes mended.
 `LEASE_LASTS` still counts from a renewal's commit, so one that takes over 2 s on lossy links raises a false alarm. That errs on the strict side, once in 36,000 seeds.

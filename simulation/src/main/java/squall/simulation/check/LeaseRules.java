@@ -78,7 +78,10 @@ final class LeaseRules {
 
   private long lastEntryMs;
 
-  /** When a replica that was leading was last the first to apply an entry. */
+  /**
+   * When a replica that was leading was last the first to apply an entry. A roll call does not
+   * count, as the cost of its election follows it.
+   */
   private long ledMs;
 
   LeaseRules(World world, Trace trace, Truth truth, int leaseMs) {
@@ -123,7 +126,8 @@ final class LeaseRules {
     long unledMs =
         Math.min(shipments.getFirst().commands().getUnledMs(), world.nowMs() - ledMs + inFlightMs);
     workingMs += Math.max(gapMs, unledMs);
-    ledMs = byLeader ? world.nowMs() : ledMs;
+    boolean opensTerm = shipments.getFirst().commands().hasRollCall();
+    ledMs = byLeader && !opensTerm ? world.nowMs() : ledMs;
     lastEntryMs = world.nowMs();
     List<Commands> all = shipments.stream().map(Shipment::commands).toList();
     lossDeclared |= all.getFirst().getRollCall().getLossTerm() > 0;
