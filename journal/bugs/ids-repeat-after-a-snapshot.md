@@ -14,3 +14,5 @@ inherited-31. Admitted in the guarantees, and shown by a model that tried the kn
 A cursor that lies unused through two losses, and disks of 0.1.0, have no test.
 
 **Tests.** `BranchesTest.twoLeadersWhoFollowOneHistoryUnbrokenShareNoId`, and `test_memory_snapshots`, whose test of epochs is expected to fail. It restores the disk and the boot's memory, but starts a new process.
+
+**Checked** by a model that reviewed the checks. It stands until the clock is set. After that, epochs could skip as IDs do. That would break the smaller promise, of 1, 2, 3, to keep the greater, and is left to try.

@@ -1,6 +1,6 @@
 # A server is sent snapshots without end
 
-In seed 131001012, shortly before 43dda547, a server that returned from a cut installed a snapshot of each partition every 6 s for five minutes, and never applied an entry. The others served on.
+inherited-46, found by the simulation. In seed 131001012, shortly before 43dda547, a server that returned from a cut installed a snapshot of each partition every 6 s for five minutes, and never applied an entry. The others served on.
 
 **Cause.** A leader keeps its log for a follower only up to four times the cap, and only while the disk has room. That seed sends snapshots at 64 KiB/s and caps the log at 16 KiB, so the entries after each snapshot were gone before it had arrived.
 With the defaults, the log must grow by 64 GiB, or fill its disk, during one rebuild.

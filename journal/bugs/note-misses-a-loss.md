@@ -13,3 +13,5 @@ inherited-4, open in part. Found by the model that designed the notes.
 **Tests.** `SignedPositionsTest`, in which `threePositionsStillMissSomeOfManyPartitions` is expected to fail. `GoneBackTest.aLeaderWhoseClockIsSetForward…` and `aNoteShowsALossAfterHundredsOfTerms`.
 
 **Cost.** A server of many partitions signs more for each caller, within its 500 a second.
+
+**Checked** by a model that reviewed the checks. What is open is no proof. The chain of hashes has only a cost against it, and an HTTP client could gather the other positions over several replies. Both are left to try.

@@ -1,4 +1,4 @@
-Found by the models that searched 0.2.0 for bugs.
+Part of inherited-49. Found by the models that searched 0.2.0 for bugs.
 
 Under the audit's load, a server that restarted beside a dead one served after up to 30 s, not 10. It was replaying its log in a cold JVM.
 

@@ -1,4 +1,4 @@
-Found by the models that searched 0.2.0 for bugs.
+Part of inherited-49. Found by the models that searched 0.2.0 for bugs.
 
 Open. A server on a quarter of a core takes minutes to catch up under the audit's load, while the others serve.
 

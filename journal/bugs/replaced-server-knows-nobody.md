@@ -1,6 +1,6 @@
 # A replaced server that knows no live peer never becomes a spare
 
-Found by a tester, a model, who had spares replace all three servers, and then started the first again with `--join`.
+inherited-47. Found by a tester, a model, who had spares replace all three servers, and then started the first again with `--join`.
 
 **How it shows.** It logs that it listens, and then nothing. It is no member and no spare, though its `--join` URLs answer. Nothing is lost.
 Once a later server of its time returned, which knew a present one, it learnt of its replacement and became a spare.

@@ -1,6 +1,6 @@
 # Many events for a silent receiver are repeated too seldom
 
-Open. It costs time. No event is dropped before its day is over.
+Part of inherited-60. Open. It costs time. No event is dropped before its day is over.
 
 **Trigger.** A webhook's receiver takes connections and never answers, while over 576 of its events wait in one partition, or 1,152 on one server.
 
