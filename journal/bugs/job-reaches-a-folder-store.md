@@ -16,3 +16,5 @@ The manual admitted it, and a model that listed such admissions showed it (inher
 See `aJobThatBeganBeforeTheStoreWasSetCannotSeeIt` and `test_a_running_job_loses_sight_of_a_store_that_is_set_later`.
 
 **Still open** until the worker has heard, which one that is cut off cannot. A mount that returns shows in the job at the same moment as at the worker. A cover on the empty mount point would hide the whole share, of which jobs may need the rest.
+
+**Checked** by a model that reviewed the checks. What is open stands for a mount that returns. For a worker that is cut off, `store set` could wait a lease before anything is stored. That is left to try, and neither case has a test of its own.

@@ -21,3 +21,5 @@ and write there only once `/proc` shows that no job sees it. That costs them hal
 
 **Open.** They wait five seconds, and then go on with a warning, so a stalled worker's job still reads it: `test_nor_does_the_job_of_a_stalled_worker`. To refuse would let one process that has outlived its job
 keep a spare from healing the cluster. And in a folder with other things, a file can be covered only once it is there.
+
+**Checked** by a model that reviewed the checks. What is open stands for a spare. `cluster init` and `up` have a user at hand and could refuse, which is left to try.
