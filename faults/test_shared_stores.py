@@ -10,6 +10,7 @@ from driver.waiting import until
 
 from faults.case import FaultTest
 from faults.cluster import Cluster, address, ip, port
+from faults.verdicts import KnownIssue
 
 
 class SharedStoreTest(FaultTest):
@@ -40,6 +41,25 @@ class SharedStoreTest(FaultTest):
         real.await_health()
         real.squall("fetch", job, "--out", fetched)
         self.assertEqual((fetched / "image").read_text(), "firmware\n")
+
+    @KnownIssue("copy-deletes-the-real-outputs", "the copy has deleted")
+    def test_a_delete_at_the_copy_of_a_stopped_cluster_takes_no_file_of_that(self) -> None:
+        real = self.cluster("a")
+        store = self.host.new_folder("store")
+        real.squall("store", "set", store.as_uri())
+        worker = real.worker("--slots", 1)
+        job = real.submitted("--output", "image", "--", "sh", "-c", "echo firmware > image")
+        real.await_state(job, "succeeded")
+        worker.stop(signal.SIGTERM)
+        real.stop("a", signal.SIGTERM)
+        shutil.copytree(real.home / "a", real.home / "b")
+        output = next(store.glob("*/outputs/*/*/*"))
+
+        self.start_copy(real).squall("delete", job)
+
+        end = time.monotonic() + 400
+        until(lambda: not output.exists() or time.monotonic() > end, 420, "the collector has been")
+        self.assertTrue(output.exists(), "the copy has deleted the real cluster's output")
 
     def start_copy(self, real: Cluster) -> Cluster:
         """It takes itself for server a, listens where b would, and is told to go on regardless."""

@@ -15,4 +15,4 @@ Each server writes a position before its first addresses of a minute, so no uplo
 
 **Cost.** Neither side can tell which is real, so neither frees anything while the copy runs, and that garbage stays for a week. After an accepted loss, deleting an older job frees its files only a week later. One more write a minute on a server that has uploads.
 
-**What nothing can tell.** If the real cluster has not run since the copy was made, or for a week, the copy looks just like that cluster on new machines. A job that is deleted there then loses its files.
+**Open.** If the real cluster has not run since the copy was made, or for a week, the copy looks just like that cluster on new machines. A job that is deleted there then loses its files. To hold those for a week too would only put that off. The second test is expected to fail.
