@@ -80,6 +80,15 @@ class ConfinedTest(WorkerTest):
     def test_no_successor_of_a_token_in_a_folder_of_its_own_can_be_read(self) -> None:
         self.assertEqual("", self.read_successor(self.host.new_folder("keys")))
 
+    def test_a_tokens_folder_stays_hidden_though_other_files_come(self) -> None:
+        keys = self.host.new_folder("keys")
+        (keys / "worker.token").write_text(self.one.worker_token)
+        self.worker("--token-file", keys / "worker.token")
+        self.output(self.script("true"))
+        (keys / ".worker.token.swp").write_text(self.one.worker_token)
+
+        self.assertEqual("", self.output(self.script(f"ls -A {keys}")))
+
     def test_a_token_whose_successor_jobs_could_read_is_refused(self) -> None:
         file = self.host.write("worker.token", self.one.worker_token)
         file.chmod(0o600)

@@ -15,6 +15,6 @@ A worker refuses a token that lies among other things, as in a home or `/tmp`, i
 | Hide that folder too | Jobs need the other things in it, so sound ones would fail |
 | A copy of the folder, of bind mounts, or an overlay | What jobs write there would never reach the machine |
 
-**Cost.** One listing of that folder for each process that starts. A job can no longer write in a folder that held nothing but the token. A worker with no `--job-user` may need its token moved before it starts.
+**Cost.** A job can no longer write in a folder that held nothing but the token. A worker with no `--job-user` may need its token moved before it starts.
 
 **Tests.** `ConfinedTest` in `faults/test_worker_tokens.py`.

@@ -44,7 +44,6 @@ final class HiddenPaths {
   private final Set<Path> others = new TreeSet<>();
 
   private final ClusterNotes notes;
-  private final Set<Path> tokenFiles = new LinkedHashSet<>();
 
   private HiddenPaths(ClusterNotes notes) {
     this.notes = notes;
@@ -67,7 +66,9 @@ final class HiddenPaths {
     // It may be a pipe, which has nothing left to give.
     if (tokenFile != null && Files.isRegularFile(tokenFile)) {
       found.paths.add(tokenFile.toAbsolutePath());
-      found.tokenFiles.add(tokenFile.toAbsolutePath().normalize());
+      if (hasOwnFolder(tokenFile.toAbsolutePath().normalize())) {
+        found.paths.add(tokenFile.toAbsolutePath().normalize().resolveSibling(""));
+      }
       found.addIfClusterFolder(tokenFile.toRealPath().resolveSibling(""));
     }
     for (Path path : pathsOfRunningServers()) {
@@ -82,9 +83,6 @@ final class HiddenPaths {
     others.removeIf(Files::notExists);
     List<Path> all = new ArrayList<>(paths);
     all.addAll(notes.whole());
-    tokenFiles.stream()
-        .filter(HiddenPaths::hasOwnFolder)
-        .forEach(it -> all.add(it.resolveSibling("")));
     others.addAll(notes.read());
     for (Path folder : others) {
       if (all.stream().noneMatch(folder::startsWith)) {
