@@ -24,6 +24,8 @@ public final class CaseNames {
   /** A TAP program gives no name to what it skips. */
   private static final Pattern UNNAMED = Pattern.compile("(?:(.+)(?:: | > ))?(?:\\d+|all)");
 
+  private static final Pattern INVOCATION = Pattern.compile("(?:\\(\\))?\\[\\d++]$");
+
   private CaseNames() {}
 
   /** Without the numbers that tell namesakes apart. */
@@ -62,6 +64,20 @@ public final class CaseNames {
   public static Optional<String> classOfFixture(String name) {
     Matcher fixture = OF_CLASS.matcher(name);
     return fixture.matches() ? Optional.of(fixture.group(1)) : Optional.empty();
+  }
+
+  /**
+   * The tests of which a case is one invocation, as "pins()[1]" is of "pins". Surefire lists such a
+   * test itself only if it is disabled or cannot make its invocations, and then like any other.
+   */
+  public static List<String> invokedBy(String name) {
+    List<String> tests = new ArrayList<>();
+    String test = stem(name);
+    while (test.endsWith("]") && INVOCATION.matcher(test).find()) {
+      test = INVOCATION.matcher(test).replaceFirst("");
+      tests.add(test);
+    }
+    return tests;
   }
 
   /** The scopes that have a case of this name. The first is "", and the last its stem. */

@@ -16,6 +16,9 @@ public final class CaseReports {
   private static final int UNFINISHED_HASH =
       Hashing.murmur3_32_fixed().hashString(UNFINISHED, UTF_8).asInt();
 
+  /** In the problem of a report that could not be read to its end, from a worker of any release. */
+  public static final String UNREAD = " is cut short or is no JUnit report: ";
+
   private CaseReports() {}
 
   /** Whether a key of {@link SavedFailures} is of a case that has failed. */

@@ -18,6 +18,7 @@ enum ChangeKind {
   static @Nullable ChangeKind of(Mark old, Mark now) {
     return switch (now) {
       case FAILED, WAIVED -> old.isFailure() ? STILL_FAILING : NEW_FAILURES;
+      case FAILED_UNREAD -> NEW_FAILURES;
       case FLAKY -> FLAKY;
       case PASSED -> old.isFailure() ? FIXED : old == Mark.ABSENT ? ADDED : null;
       case SKIPPED, SKIPPED_IN_SCOPE ->

@@ -58,7 +58,8 @@ public final class Comparison {
   private final CompareRequest request;
   private final Match match;
   private final ChangeCounts counts;
-  private boolean byCase;
+  private final boolean byCase;
+  private final Namings namings = new Namings();
   private final Map<ChangeKind, long[]> lists = new EnumMap<>(ChangeKind.class);
 
   /**
@@ -83,20 +84,7 @@ public final class Comparison {
     boolean asked = request.getCases() || request.getByName();
     checkArgument(!asked || !request.getByJob(), "Compare by job or by case, not both.");
     byCase = asked || (!request.getByJob() && hasReports(older) && hasReports(newer));
-    Sorter sorter;
-    try {
-      sorter = sort(old, now, mostTests, beside);
-    } catch (Tests.NotKept e) {
-      if (asked) {
-        throw e;
-      }
-      // Jobs must do, unless an old failure could hide a new one.
-      byCase = false;
-      sorter = sort(old, now, mostTests, beside);
-      if (sorter.anyStillFails) {
-        throw e;
-      }
-    }
+    Sorter sorter = sort(old, now, mostTests, beside);
     for (ChangeKind kind : ChangeKind.values()) {
       long[] pairs = sorter.list(kind).build().toArray();
       Arrays.sort(pairs);
@@ -104,6 +92,7 @@ public final class Comparison {
       sorter.counts.setField(kind.fieldOf(sorter.counts), pairs.length);
     }
     counts = sorter.counts.build();
+    namings.requireAlike(counts.getMissing() > 0);
   }
 
   private static boolean hasReports(Sweep sweep) {
@@ -116,9 +105,9 @@ public final class Comparison {
       PairTable table = new PairTable(bucket, (long) WORDS_FOR_TEST * mostTests);
       CompletableFuture<Void> marked =
           CompletableFuture.runAsync(
-              () -> tests(old, request.getOld()).mark(match, false, table::add), beside);
+              () -> tests(old, request.getOld()).mark(match, false, table::add, namings), beside);
       try {
-        tests(now, request.getNew()).mark(match, true, table::add);
+        tests(now, request.getNew()).mark(match, true, table::add, namings);
       } finally {
         await(marked);
       }
@@ -241,7 +230,6 @@ public final class Comparison {
     private final Map<ChangeKind, LongStream.Builder> lists = new EnumMap<>(ChangeKind.class);
     private final long most;
     private long listed;
-    boolean anyStillFails;
 
     Sorter(long most) {
       this.most = most;
@@ -262,7 +250,6 @@ public final class Comparison {
           "The sweeps differ in over %s tests. Match on the columns that name a test.",
           most);
       list(kind).add(pair.pack());
-      anyStillFails |= kind == ChangeKind.STILL_FAILING && pair.now() == Mark.FAILED;
       if (kind == ChangeKind.NEW_FAILURES && pair.now() == Mark.WAIVED) {
         counts.setWaived(counts.getWaived() + 1);
       }

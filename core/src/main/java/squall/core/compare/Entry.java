@@ -38,7 +38,9 @@ record Entry(
     /** Its key is that of its scope. */
     STAND_IN,
     /** No test, but word that a job has cases in this scope. */
-    SCOPE
+    SCOPE,
+    /** The same for invocations of this test. */
+    INVOKED
   }
 
   /** The same whatever the order in which they come. */

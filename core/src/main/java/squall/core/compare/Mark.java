@@ -19,6 +19,8 @@ public enum Mark {
   WAIVED,
   CANCELLED,
   FAILED,
+  /** A job whose report could not be read to its end. The rest may hold any failure. */
+  FAILED_UNREAD,
   UNFINISHED;
 
   private static final Mark[] ALL = values();
@@ -44,7 +46,7 @@ public enum Mark {
   }
 
   boolean isFailure() {
-    return this == FAILED || this == WAIVED;
+    return this == FAILED || this == FAILED_UNREAD || this == WAIVED;
   }
 
   boolean isByCases() {

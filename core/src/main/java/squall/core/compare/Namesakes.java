@@ -3,6 +3,7 @@ package squall.core.compare;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import squall.api.CaseId;
 import squall.api.SameCases;
@@ -27,7 +28,12 @@ final class Namesakes {
     Map<CaseId, Entry> olds = new HashMap<>();
     Map<CaseId, Entry> news = new HashMap<>();
     SameCases<Filling> scopes = new SameCases<>(Filling::and);
+    SameCases<Filling> invoked = new SameCases<>(Filling::and);
     for (Entry entry : entries) {
+      if (entry.kind() == Entry.Kind.INVOKED) {
+        invoked.add(entry.id(), filling(entry));
+        continue;
+      }
       if (entry.isNew()) {
         scopes.add(scopeOf(entry), filling(entry));
       }
@@ -43,7 +49,7 @@ final class Namesakes {
     olds.forEach(
         (id, old) -> {
           if (after.find(id).isEmpty()) {
-            visitor.accept(old.pair(inPlaceOf(old, scopes)));
+            visitor.accept(old.pair(inPlaceOf(old, scopes, invoked)));
           }
         });
   }
@@ -66,13 +72,11 @@ final class Namesakes {
     }
   }
 
-  /** A stand-in is not missing if the cases that it stood for are there. */
-  private static Mark inPlaceOf(Entry old, SameCases<Filling> scopes) {
-    if (old.kind() != Entry.Kind.STAND_IN) {
-      return Mark.ABSENT;
-    }
-    return scopes
-        .find(scopeOf(old))
+  /** A test is not missing if the cases that it stood for are there. */
+  private static Mark inPlaceOf(Entry old, SameCases<Filling> scopes, SameCases<Filling> invoked) {
+    Optional<Filling> cases =
+        old.kind() == Entry.Kind.STAND_IN ? scopes.find(scopeOf(old)) : invoked.find(old.id());
+    return cases
         .filter(it -> it.cases >= old.count())
         .map(it -> it.ran ? Mark.RAN_IN_SCOPE : Mark.SKIPPED_IN_SCOPE)
         .orElse(Mark.ABSENT);
@@ -85,7 +89,7 @@ final class Namesakes {
         switch (entry.kind()) {
           case TEST -> ran ? 1 : 0;
           case STAND_IN -> 0;
-          case SCOPE -> entry.count();
+          case SCOPE, INVOKED -> entry.count();
         });
   }
 

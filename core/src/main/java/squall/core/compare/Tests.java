@@ -26,7 +26,7 @@ import squall.api.CaseReports;
 import squall.api.CaseState;
 import squall.api.Ids;
 import squall.api.Job;
-import squall.api.SameCases;
+import squall.api.LaterCases;
 import squall.api.Selector;
 import squall.core.filter.Fold;
 
@@ -36,13 +36,6 @@ final class Tests {
   private static final int JOBS_AT_ONCE = 256;
 
   private static final int CASES_AT_ONCE = 50_000;
-
-  /** A job's cases were too many for its result, and there was no store. */
-  static final class NotKept extends Comparison.Unsettled {
-    NotKept(Job job) {
-      super(CaseReports.whyNotKept(job.getId()));
-    }
-  }
 
   /**
    * One of them.
@@ -90,13 +83,13 @@ final class Tests {
     }
   }
 
-  void mark(Match match, boolean isNew, Consumer<Entry> table) {
+  void mark(Match match, boolean isNew, Consumer<Entry> table, Namings namings) {
     Side.Marks jobs =
         (key, mark, index, place) ->
             table.accept(
                 new Entry(key, isNew, Entry.Kind.TEST, Entry.PLAIN, 0, mark, index, place));
     if (byCase || !side.scan(all, match, jobs)) {
-      new Walk(new Entries(match, isNew, table)).over(all);
+      new Walk(new Entries(match, isNew, table).andThen(namings::add)).over(all);
     }
   }
 
@@ -145,6 +138,10 @@ final class Tests {
         List<String> scopes = CaseNames.scopesOf(stem);
         for (String outer : scopes.subList(0, scopes.size() - 1)) {
           ranInScope.merge(new Scope(outer, id.places()), ran, Integer::sum);
+        }
+        for (String invoked : CaseNames.invokedBy(stem)) {
+          CaseId place = new CaseId(0, id.number(), id.places());
+          add(test, OF_CASE + invoked, Entry.Kind.INVOKED, place, 0, test.mark);
         }
       }
     }
@@ -243,13 +240,13 @@ final class Tests {
     private void giveCases(Run run, List<Run> failedRuns) {
       List<Case> cases = run.cases.join();
       Collection<Test> failedBefore = failuresOf(run.job, failedRuns);
-      SameCases<Integer> own = new SameCases<>((first, _) -> first);
+      LaterCases own = new LaterCases();
       for (int i = 0; i < cases.size() && !failedBefore.isEmpty(); i++) {
-        own.add(CaseId.of(cases.get(i)), i);
+        own.add(cases.get(i), i);
       }
       BitSet repeated = new BitSet();
       for (Test failure : failedBefore) {
-        Optional<Integer> same = own.find(CaseId.of(failure.one));
+        Optional<Integer> same = own.find(failure.one);
         same.ifPresent(repeated::set);
         if (same.isEmpty() || isSkipped(cases.get(same.get()))) {
           give(failure.job, failure.one, failure.mark);
@@ -263,6 +260,10 @@ final class Tests {
       }
       boolean anyFlaky = !failedBefore.isEmpty() || cases.stream().anyMatch(Case::getFlaky);
       Mark mark = Mark.of(run.job);
+      if (mark == Mark.FAILED
+          && run.job.getResult().getReport().getProblem().contains(CaseReports.UNREAD)) {
+        mark = Mark.FAILED_UNREAD;
+      }
       boolean explained = CaseReports.explain(run.job) && (mark != Mark.FLAKY || anyFlaky);
       Mark byCases =
           mark.isFailure()
@@ -290,7 +291,7 @@ final class Tests {
       Selector.Builder failed = Selector.newBuilder().setIndexes(rerun).putWhere("state", "failed");
       return family.get().stream()
           .flatMap(sweep -> Streams.stream(side.list(failed.setId(sweep).build())))
-          .map(this::read)
+          .map(this::readFailures)
           .toList();
     }
 
@@ -301,19 +302,33 @@ final class Tests {
     }
 
     private Run read(Job job) {
+      return read(job, CaseReports.isWhole(job.getResult().getReport()));
+    }
+
+    private Run read(Job job, boolean resultHasEnough) {
       CaseReport report = job.getResult().getReport();
-      if (!CaseReports.isWhole(report) && !report.hasList()) {
-        throw new NotKept(job);
+      if (resultHasEnough) {
+        return new Run(job, CompletableFuture.completedFuture(report.getCasesList()));
       }
-      return new Run(
-          job,
-          CaseReports.isWhole(report)
-              ? CompletableFuture.completedFuture(report.getCasesList())
-              : side.storedCases(job));
+      if (!report.hasList()) {
+        throw new Comparison.Unsettled(
+            CaseReports.whyNotKept(job.getId()) + " Or compare with --by-job.");
+      }
+      return new Run(job, side.storedCases(job));
+    }
+
+    private Run readFailures(Job job) {
+      CaseReport report = job.getResult().getReport();
+      long listed = report.getCasesList().stream().filter(Tests::hasFailed).count();
+      return read(job, CaseReports.isWhole(report) || listed == report.getCounts().getFailed());
     }
   }
 
   private record Run(Job job, CompletableFuture<List<Case>> cases) {}
+
+  private static boolean hasFailed(Case one) {
+    return one.getState() == CaseState.CASE_STATE_FAILED;
+  }
 
   private static boolean isSkipped(Case one) {
     return one.getState() == CaseState.CASE_STATE_SKIPPED;
@@ -326,9 +341,7 @@ final class Tests {
       if (run.job.getParamsMap().equals(job.getParamsMap())
           && Fold.haveSameInputs(run.job.getSpec(), job.getSpec())) {
         run.cases.join().stream()
-            .filter(
-                one ->
-                    one.getState() == CaseState.CASE_STATE_FAILED && CaseNames.scope(one).isEmpty())
+            .filter(one -> hasFailed(one) && CaseNames.scope(one).isEmpty())
             .map(one -> new Test(run.job, one, Mark.of(run.job), 0))
             .forEach(test -> failures.put(CaseId.of(test.one), test));
       }

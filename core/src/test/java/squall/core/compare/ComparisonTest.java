@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -158,17 +160,77 @@ class ComparisonTest {
   }
 
   @Test
-  void withoutTheirListsJobsDoUnlessOneStillFails() {
+  void withoutItsListAJobIsComparedOnlyIfThatIsAskedFor() {
     side = new Listed(jobs, true);
-    add("s1", 1, "t", "failed", "-a");
-    Job.Builder cut = jobs.removeLast().toBuilder();
-    cut.getResultBuilder().getReportBuilder().clearCases();
-    jobs.add(cut.build());
+    add("s1", 1, "t", "failed", "-a", "+gone");
+    changeReport(CaseReport.Builder::clearCases);
     add("s2", 1, "t", "passed", "+a");
-    assertThat(changes(50)).containsExactly("fixed t failed>passed");
+    assertThatThrownBy(() -> changes(50)).hasMessageContainingAll("were not stored", "--by-job");
 
-    add("s2", 1, "t", "failed", "-a");
-    assertThatThrownBy(() -> changes(50)).hasMessageContaining("were not stored");
+    request.setByJob(true);
+    assertThat(changes(50)).containsExactly("fixed t failed>passed");
+  }
+
+  @Test
+  void ofAReplacedRunOnlyTheFailedCasesAreNeeded() {
+    side = new Listed(jobs, true);
+    add("s1", 1, "t", "passed", "+a", "+b");
+    add("s2", 1, "t", "failed", "-a", "+b");
+    changeReport(it -> it.removeCases(1));
+    add("s3", 1, "t", "flaky", "+a");
+
+    assertThat(changes(50)).containsExactly("flaky ta passed>flaky", "missing tb passed>absent");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"failed, new_failures", "waived, still_failing"})
+  void anUnreadReportIsNoOldFailure(String now, String list) {
+    side = new Listed(jobs, true);
+    for (String sweep : List.of("s1", "s2")) {
+      add(sweep, 1, "t", sweep.equals("s1") ? "failed" : now, "+a");
+      changeReport(it -> it.setProblem("the report r.xml is cut short or is no JUnit report: x"));
+    }
+
+    assertThat(changes(50)).containsExactly(list + " t failed>" + now);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "+a;+b, +a;-b, new_failures tb passed>failed",
+    "-a, -a;+b, still_failing ta failed>failed;added tb absent>passed",
+    "+a, +a > b;+a,",
+    "+a, ~a > b;~a,",
+    "-r;+r (2), -r@1;+r (2)@2,",
+    "+a in 5ms, +a,"
+  })
+  void aBaselineOfAnOldWorkerGivesTheRightAnswerOrNone(
+      String old, String now, @Nullable String changes) {
+    side = new Listed(jobs, true);
+    add("s1", 1, "t", old.contains("-") ? "failed" : "passed", old.split(";", -1));
+    add("s2", 1, "t", now.contains("-") ? "failed" : "passed", now.split(";", -1));
+    changeReport(it -> it.setFullyNamed(true));
+
+    if (changes == null) {
+      assertThatThrownBy(() -> changes(100)).hasMessageContainingAll("s1:1", "0.4.0");
+    } else {
+      assertThat(String.join(";", changes(100))).isEqualTo(changes);
+    }
+  }
+
+  private void changeReport(UnaryOperator<CaseReport.Builder> change) {
+    Job.Builder job = jobs.removeLast().toBuilder();
+    job.getResultBuilder().setReport(change.apply(job.getResult().getReport().toBuilder()));
+    jobs.add(job.build());
+  }
+
+  @Test
+  void aRerunClearsATestByItsInvocations() {
+    request.setCases(true);
+    add("s1", 1, "t", "passed", "+pins()[1]");
+    add("s2", 1, "t", "failed", "-pins");
+    add("s3", 1, "t", "flaky", "+pins()[1]");
+
+    assertThat(changes(100)).containsExactly("flaky tpins()[1] passed>flaky");
   }
 
   @Test
@@ -218,6 +280,11 @@ class ComparisonTest {
           -m=m;+h.a         | +mm.b;+h.a        | missing tm failed>absent;added tmm.b absent>passed
           -m=m              | ~m.b              | missing tm failed>skipped;added tm.b absent>skipped
           ~m=m              | +m.b              | added tm.b absent>passed
+          ~e(int)           | +e(int)[1]        | added te(int)[1] absent>passed
+          -e@1              | +e()[1][1]@1      | fixed te failed>passed;added te()[1][1] absent>passed
+          -e@1              | +e()[1]@2         | missing te failed>absent;added te()[1] absent>passed
+          -e                | ~e()[1]           | missing te failed>skipped;added te()[1] absent>skipped
+          +e                | +e.b              | missing te passed>absent;added te.b absent>passed
           ~all              | +b                | added tb absent>passed
           +a;~2             | +a;+b             | added tb absent>passed
           -a;-a (2)=a       | +a                | fixed ta failed>passed;fixed ta (2) failed>passed

@@ -67,8 +67,22 @@ public final class References {
     Checks.atMost("Keys in `failures`", failures.getKeysCount(), Limits.SAVED_FAILURES);
     Checks.atMost(
         "Bytes in `failures`, beside its keys",
-        failures.toBuilder().clearKeys().clearTooMany().build().getSerializedSize(),
+        failures.toBuilder()
+            .clearKeys()
+            .clearTooMany()
+            .clearPassed()
+            .clearPassedAfter()
+            .build()
+            .getSerializedSize(),
         Limits.LISTED_CASES_BYTES);
+    Checks.atMost(
+        "Bytes in `passed` and `passed_after`",
+        SavedFailures.newBuilder()
+                .addAllPassed(failures.getPassedList())
+                .build()
+                .getSerializedSize()
+            + (long) Integer.BYTES * failures.getPassedAfterCount(),
+        Limits.SAVED_PASSES_BYTES);
     return failures;
   }
 

@@ -29,6 +29,7 @@ import squall.worker.files.Transfers;
 import squall.worker.reports.CaseList;
 import squall.worker.reports.ReportFiles;
 import squall.worker.reports.ReportWatch;
+import squall.worker.reports.SavedPasses;
 
 /**
  * Reads the reports of test cases that one attempt's command writes. Lives on the event loop,
@@ -150,13 +151,22 @@ final class JobReports {
     for (int tries = 1; ; tries++) {
       try {
         var files = list(outputBytes);
-        return inTurn(() -> requireNonNull(watch).atSave(files));
+        return inTurn(() -> withPasses(requireNonNull(watch).atSave(files)));
       } catch (IOException | UncheckedIOException e) {
         if (tries == TRIES_AT_SAVE) {
           throw e;
         }
       }
     }
+  }
+
+  private SavedFailures withPasses(SavedFailures failures) throws IOException {
+    if (!SavedPasses.areWanted(site.lease)) {
+      return failures;
+    }
+    CaseList cases = new CaseList(this::forAnyAttempt);
+    files(true).readSoFar(cases, site.folder.root(), site.folder.output());
+    return failures.toBuilder().mergeFrom(cases.passes(site.lease)).build();
   }
 
   private Findings readAll(boolean optional) throws IOException {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -20,6 +21,7 @@ import squall.api.CaseCounts;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.CaseState;
+import squall.api.LaterCases;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.SavedFailures;
@@ -47,6 +49,7 @@ public final class CaseList implements CaseSink {
   private CasePlaces.Report report = new CasePlaces.Report(0, "");
 
   private long bytes;
+  private int unread;
   private String problem = "";
   private List<String> heldTo = List.of();
   private boolean earlierFailureStands;
@@ -99,6 +102,11 @@ public final class CaseList implements CaseSink {
     }
   }
 
+  @Override
+  public void onUnread(int ran) {
+    unread += Math.max(0, ran);
+  }
+
   /** Once all reports are read. */
   void settle(boolean commandFailed) {
     int count = found.size();
@@ -120,8 +128,42 @@ public final class CaseList implements CaseSink {
       }
     }
     lastOfFailed.values().stream().filter(it -> !hasFailed(it)).forEach(alsoOwed::add);
+    if (unread > 0) {
+      // Any of those may have failed, so a later run must pass as many.
+      int ran = EarlierFailures.ran(cases).size() + unread;
+      alsoOwed.add(StandIns.failed("(unread cases)", "", "").setLeastInScope(ran).build());
+    }
     found.clear();
     brokenOff.clear();
+  }
+
+  /** Lists the passes that its checkpoint has, unless those cases have run again. */
+  void addSavedPasses(Lease lease) {
+    List<Case> saved = SavedPasses.of(lease);
+    if (saved.isEmpty()) {
+      return;
+    }
+    List<Case> all = new ArrayList<>(cases);
+    Set<String> taken = new HashSet<>(Lists.transform(cases, Case::getName));
+    LaterCases own = new LaterCases();
+    for (int i = 0; i < cases.size(); i++) {
+      own.add(cases.get(i), i);
+    }
+    for (Case pass : saved) {
+      Optional<Integer> same = own.find(pass);
+      if (same.isEmpty()) {
+        all.add(pass.toBuilder().setName(freeName(pass.getName(), taken)).build());
+      } else if (cases.get(same.get()).getState() == CaseState.CASE_STATE_SKIPPED) {
+        Case.Builder skip = cases.get(same.get()).toBuilder();
+        all.set(same.get(), skip.setState(pass.getState()).setMessage(pass.getMessage()).build());
+      }
+    }
+    replaceAll(all);
+  }
+
+  /** For a save. */
+  public SavedFailures passes(Lease lease) {
+    return SavedPasses.encode(lease, cases);
   }
 
   /**
@@ -218,10 +260,12 @@ public final class CaseList implements CaseSink {
     return true;
   }
 
-  /** Fails the job whatever its cases say. The first reason is kept. */
+  /** Fails the job whatever its cases say. The first reason is kept, or the last unread report. */
   @Override
   public void fail(String why) {
-    problem = problem.isEmpty() ? texts.line(why, 2 * CaseTexts.MESSAGE_CHARS) : problem;
+    if (problem.isEmpty() || why.contains(CaseReports.UNREAD)) {
+      problem = texts.line(why, 2 * CaseTexts.MESSAGE_CHARS);
+    }
   }
 
   public boolean isEmpty() {
@@ -254,6 +298,7 @@ public final class CaseList implements CaseSink {
             .setProblem(problem)
             .addAllCases(kept)
             .addAllHeldTo(heldTo)
+            .setFullyNamed(true)
             .setEarlierFailureStands(earlierFailureStands);
     List<Case> owed =
         Stream.concat(cases.stream().filter(CaseList::hasFailed), alsoOwed.stream()).toList();

@@ -7,21 +7,25 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.CodedOutputStream;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import squall.api.Attempt;
 import squall.api.Case;
 import squall.api.CaseId;
 import squall.api.CaseNames;
 import squall.api.CaseState;
 import squall.api.FailedCases;
+import squall.api.LaterCases;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Retries;
@@ -48,21 +52,55 @@ final class EarlierFailures {
   String problem = "";
 
   private final List<Case> cases;
-  private final SameCases<Integer> byId = new SameCases<>((first, _) -> first);
+  private final List<Integer> savedAfter;
+  private final LaterCases byId = new LaterCases();
   private final SameCases<Integer> passesInScope = new SameCases<>(Integer::sum);
   private final Multiset<String> skipsInScope = HashMultiset.create();
 
   EarlierFailures(Lease lease, List<Case> cases) {
     this.cases = cases;
+    savedAfter = lease.getCheckpoint().getFailures().getPassedAfterList();
+    Map<String, FailedCases> earlier = in(lease);
+    index(earlier.values().stream().flatMap(it -> named(it).stream()).toList());
+    earlier.forEach(this::holdTo);
+    problem = standing.isEmpty() ? problem : "";
+  }
+
+  /** By where they failed. */
+  static Map<String, FailedCases> in(Lease lease) {
     Map<String, FailedCases> earlier = new LinkedHashMap<>(lease.getFailedRunsMap());
     for (Attempt attempt : lease.getAttemptsList()) {
       if (Retries.isFailure(attempt, lease.getSpec())) {
         earlier.put("its attempt of epoch " + attempt.getEpoch(), attempt.getFailedCases());
       }
     }
-    index(earlier.values().stream().flatMap(it -> named(it).stream()).toList());
-    earlier.forEach(this::holdTo);
-    problem = standing.isEmpty() ? problem : "";
+    return earlier;
+  }
+
+  /** The cases whose passes could help to clear these. Those that they name come first. */
+  static Set<Case> bearingOn(Collection<FailedCases> failures, List<Case> cases) {
+    Set<Integer> wanted = new HashSet<>();
+    boolean wantsAll = false;
+    for (FailedCases failed : failures) {
+      wantsAll |= !failed.getWhole() && failed.getRan() > 0;
+      wanted.addAll(failed.getKeysList());
+      for (Case owed : named(failed)) {
+        wanted.add(key(CaseNames.stem(owed.getName()), 0));
+        CaseNames.scope(owed).ifPresent(scope -> wanted.add(keyOfScope(scope, 0)));
+      }
+    }
+    Set<Case> named = new LinkedHashSet<>();
+    List<Case> others = new ArrayList<>();
+    for (Case one : cases) {
+      if (wanted.contains(key(CaseNames.stem(one.getName()), 0))
+          || ownKeys(one).anyMatch(wanted::contains)) {
+        named.add(one);
+      } else if (wantsAll || keysOfScopes(one).anyMatch(wanted::contains)) {
+        others.add(one);
+      }
+    }
+    named.addAll(others);
+    return named;
   }
 
   /**
@@ -141,8 +179,9 @@ final class EarlierFailures {
         owed.stream().flatMap(it -> CaseNames.scope(it).stream()).collect(Collectors.toSet());
     for (int i = 0; i < cases.size() && !owed.isEmpty(); i++) {
       Case one = cases.get(i);
-      if (stems.contains(CaseNames.stem(one.getName()))) {
-        byId.add(CaseId.of(one), i);
+      if (stems.contains(CaseNames.stem(one.getName()))
+          || CaseNames.invokedBy(one.getName()).stream().anyMatch(stems::contains)) {
+        byId.add(one, i);
       }
       for (String scope : Iterables.filter(CaseNames.scopesOf(one.getName()), scopes::contains)) {
         if (isSkipped(one)) {
@@ -156,7 +195,7 @@ final class EarlierFailures {
 
   private void holdTo(String run, FailedCases failed) {
     for (Case owed : named(failed)) {
-      Optional<Integer> same = byId.find(CaseId.of(owed));
+      Optional<Integer> same = byId.find(owed);
       boolean cleared =
           CaseNames.scope(owed)
               .map(scope -> fills(scope, owed))
@@ -173,9 +212,17 @@ final class EarlierFailures {
             || meetsListed(failed);
     if (!meetsKeys(failed)) {
       problem = "it did not pass all that failed in %s, whose failure stands".formatted(run);
-    } else if (passed.isEmpty() || !meetsRest) {
+    } else if (!passesAny(run) || !meetsRest) {
       problem = "it did not pass all that ran in %s, whose failure stands".formatted(run);
     }
+  }
+
+  /** Since that run or attempt failed. */
+  private boolean passesAny(String run) {
+    boolean savedCount = savedAfter.contains(CasePlaces.hash(run));
+    return cases.stream()
+        .anyMatch(
+            it -> !isSkipped(it) && (savedCount || !it.getMessage().equals(SavedPasses.MESSAGE)));
   }
 
   private boolean fills(String scope, Case owed) {
@@ -192,15 +239,10 @@ final class EarlierFailures {
       if (isSkipped(one)) {
         continue;
       }
-      List<Integer> keys = new ArrayList<>();
-      for (int place : Iterables.concat(one.getPlacesList(), List.of(0))) {
-        if (wanted.contains(key(one.getName(), place))) {
-          keys.add(key(one.getName(), place));
-          repeated.set(i);
-        }
-        CaseNames.scopesOf(one.getName()).forEach(it -> keys.add(keyOfScope(it, place)));
+      if (ownKeys(one).anyMatch(wanted::contains)) {
+        repeated.set(i);
       }
-      keys.stream().filter(wanted::contains).forEach(met::add);
+      Stream.concat(ownKeys(one), keysOfScopes(one)).filter(wanted::contains).forEach(met::add);
     }
     return Lists.partition(failed.getKeysList(), Math.max(1, failed.getKeysEach())).stream()
         .allMatch(any -> any.stream().anyMatch(met::contains));
@@ -227,7 +269,7 @@ final class EarlierFailures {
     return named;
   }
 
-  private static Case brief(Case one) {
+  static Case brief(Case one) {
     Case.Builder brief =
         Case.newBuilder()
             .setName(one.getName())
@@ -249,6 +291,21 @@ final class EarlierFailures {
         .toList();
   }
 
+  /** Those of the cases that its pass would clear. */
+  private static Stream<Integer> ownKeys(Case one) {
+    return Stream.concat(Stream.of(one.getName()), CaseNames.invokedBy(one.getName()).stream())
+        .flatMap(name -> placesOrNone(one).map(place -> key(name, place)));
+  }
+
+  private static Stream<Integer> keysOfScopes(Case one) {
+    return CaseNames.scopesOf(one.getName()).stream()
+        .flatMap(scope -> placesOrNone(one).map(place -> keyOfScope(scope, place)));
+  }
+
+  private static Stream<Integer> placesOrNone(Case one) {
+    return Stream.concat(one.getPlacesList().stream(), Stream.of(0));
+  }
+
   private static int key(String name, int place) {
     return CasePlaces.hash(place + " case " + (place == 0 ? name : CaseNames.stem(name)));
   }
@@ -261,7 +318,7 @@ final class EarlierFailures {
     return one.getState() == CaseState.CASE_STATE_SKIPPED;
   }
 
-  private static List<String> ran(List<Case> cases) {
+  static List<String> ran(List<Case> cases) {
     return cases.stream()
         .filter(it -> !isSkipped(it) && !it.getFixture())
         .map(Case::getName)

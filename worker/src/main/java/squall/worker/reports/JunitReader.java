@@ -3,9 +3,14 @@ package squall.worker.reports;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Doubles;
+import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.SequenceInputStream;
+import java.io.UnsupportedEncodingException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +22,7 @@ import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import squall.api.Case;
+import squall.api.CaseReports;
 import squall.api.CaseState;
 
 /** Reads JUnit's XML as it streams past. It expands no entity, and opens no other file. */
@@ -26,6 +32,7 @@ public final class JunitReader {
 
   private static final Pattern NEVER = Pattern.compile("(?:1970-01-01|1969-12-31)T.*");
 
+  private static final int DECLARATION_BYTES = 1_024;
   private static final int SUITE_CHARS = 500;
   private static final int MOST_FAILURES_OUTSIDE = 100;
 
@@ -47,7 +54,18 @@ public final class JunitReader {
   /** As for {@link StandIns#inAnyFormat}. */
   private boolean isLate;
 
-  private JunitReader(Meter input, String source, CaseSink cases) throws XMLStreamException {
+  /** Its cases so far, as {@link XmlText#countRan} counts them. */
+  private int ran;
+
+  private JunitReader(Meter input, XmlText text, String source, CaseSink cases)
+      throws XMLStreamException {
+    xml = parsers().createXMLStreamReader(text);
+    this.input = input;
+    this.source = source;
+    this.cases = cases;
+  }
+
+  private static XMLInputFactory parsers() {
     XMLInputFactory parsers = XMLInputFactory.newDefaultFactory();
     parsers.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     parsers.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
@@ -55,23 +73,30 @@ public final class JunitReader {
     // These would count each &lt; of a large report.
     parsers.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
     parsers.setProperty("jdk.xml.totalEntitySizeLimit", 0);
-    xml = parsers.createXMLStreamReader(input);
-    this.input = input;
-    this.source = source;
-    this.cases = cases;
+    return parsers;
   }
 
   /**
    * Adds a report's cases to the list, and any fault of it under the name {@code source}. Returns
    * false if it is cut short or unreadable.
    */
-  public static boolean read(InputStream report, String source, CaseSink cases) {
+  public static boolean read(InputStream report, String source, CaseSink cases) throws IOException {
+    byte[] head = report.readNBytes(DECLARATION_BYTES);
+    Meter input = new Meter(new SequenceInputStream(new ByteArrayInputStream(head), report));
+    XmlText text = new XmlText(Reader.nullReader());
+    JunitReader reader = null;
     try {
-      new JunitReader(new Meter(report), source, cases).readDocument();
+      String encoding =
+          parsers().createXMLStreamReader(new ByteArrayInputStream(head)).getEncoding();
+      text = new XmlText(new InputStreamReader(input, encoding));
+      reader = new JunitReader(input, text, source, cases);
+      reader.readDocument();
       return true;
-    } catch (XMLStreamException e) {
+    } catch (XMLStreamException | UnsupportedEncodingException e) {
       String why = String.valueOf(e.getMessage()).replaceAll("(?s)^.*Message: |\\.$", "");
-      cases.fail(source + " is cut short or is no JUnit report: " + why);
+      cases.fail(source + CaseReports.UNREAD + why);
+      input.bytes = Long.MIN_VALUE; // Nothing more is held in memory.
+      cases.onUnread(text.countRan() - (reader == null ? 0 : reader.ran));
       return false;
     }
   }
@@ -150,17 +175,22 @@ public final class JunitReader {
       cases.onUnstarted(className);
     }
     String output = "";
+    int skips = 0;
     while (nextChild()) {
       switch (xml.getLocalName()) {
         case "failure", "error", "rerunFailure", "rerunError" ->
             readMark(found, CaseState.CASE_STATE_FAILED);
-        case "skipped" -> readMark(found, CaseState.CASE_STATE_SKIPPED);
+        case "skipped" -> {
+          skips++;
+          readMark(found, CaseState.CASE_STATE_SKIPPED);
+        }
         case "flakyFailure", "flakyError" -> readMark(found.setFlaky(true), found.getState());
         case "testcase" -> readCase(with(suites, ownName), members);
         case "system-out" -> output = readText();
         default -> readSuite(suites);
       }
     }
+    ran += 1 - skips;
     found.setState(withStatus(found, status));
     boolean failed = found.getState() == CaseState.CASE_STATE_FAILED;
     if (failed && found.getDetail().isBlank()) {
@@ -328,7 +358,7 @@ public final class JunitReader {
         throw new IOException("A tag has over %d MiB".formatted(TAG_BYTES >> 20));
       }
       int count = super.read(into, offset, most);
-      bytes += count;
+      bytes += Math.max(0, count);
       return count;
     }
   }

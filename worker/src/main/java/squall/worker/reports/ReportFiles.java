@@ -2,6 +2,7 @@ package squall.worker.reports;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.io.ByteSource;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -40,6 +41,25 @@ public record ReportFiles(
 
   /** Takes the file with the job's whole output, and a real folder that it must lie in. */
   public void readInto(CaseList cases, Path root, Path output) throws IOException {
+    read(cases, root, output, true);
+    boolean hasNone = cases.isEmpty();
+    if (!hasNone) {
+      cases.addSavedPasses(lease);
+    }
+    if (hasNone && !optional) {
+      cases.fail("its reports hold no case");
+    } else if (!optional) {
+      cases.holdTo(lease);
+    }
+  }
+
+  /** The same while it runs, and with no verdict. */
+  public void readSoFar(CaseList cases, Path root, Path output) throws IOException {
+    read(cases, root, output, false);
+    cases.addSavedPasses(lease);
+  }
+
+  private void read(CaseList cases, Path root, Path output, boolean ended) throws IOException {
     Set<ReportSource> seen = new HashSet<>();
     List<String> sources = List.copyOf(new LinkedHashSet<>(lease.getSpec().getReportsList()));
     for (int number = 0; number < sources.size(); number++) {
@@ -49,21 +69,16 @@ public record ReportFiles(
       Consumer<String> begin =
           path -> cases.begin(new CasePlaces.Report(place, isOnly ? "" : path));
       if (!source.equals(OUTPUT)) {
-        readFiles(source, root, seen, begin, cases);
+        readFiles(source, root, seen, begin, cases, ended);
       } else {
         begin.accept(source.place());
         LocalFile said = OutputFiles.inside(root, output, "its output");
-        if (!TapReader.read(bytes(said), said.path(), cases) && !optional) {
+        if (!TapReader.read(lines(said, ended), said.path(), cases) && !optional) {
           cases.fail("its output holds no TAP report");
         }
       }
     }
     cases.settle(optional);
-    if (cases.isEmpty() && !optional) {
-      cases.fail("its reports hold no case");
-    } else if (!optional) {
-      cases.holdTo(lease);
-    }
   }
 
   /** The reports that the job has written so far, with its output up to that many bytes. */
@@ -106,7 +121,8 @@ public record ReportFiles(
       Path root,
       Set<ReportSource> seen,
       Consumer<String> begin,
-      CaseList cases)
+      CaseList cases,
+      boolean ended)
       throws IOException {
     OutputFiles found = new OutputFiles(folder, lease);
     try {
@@ -126,12 +142,13 @@ public record ReportFiles(
     for (LocalFile file : files) {
       if (seen.add(new ReportSource(source.isTap(), file.path()))) {
         begin.accept(file.path());
-        readFile(file, source.isTap(), cases);
+        readFile(file, source.isTap(), cases, ended);
       }
     }
   }
 
-  private void readFile(LocalFile file, boolean isTap, CaseList cases) throws IOException {
+  private void readFile(LocalFile file, boolean isTap, CaseList cases, boolean ended)
+      throws IOException {
     String name = "the report " + file.path();
     if (isStale(file)) {
       cases.fail(name + " is older than the job");
@@ -139,7 +156,7 @@ public record ReportFiles(
       try (InputStream in = bytes(file).openStream()) {
         JunitReader.read(in, name, cases);
       }
-    } else if (!TapReader.read(bytes(file), name, cases)) {
+    } else if (!TapReader.read(lines(file, ended), name, cases)) {
       cases.fail(name + " holds no TAP");
     }
   }
@@ -148,6 +165,16 @@ public record ReportFiles(
   private boolean isStale(LocalFile file) throws IOException {
     var changed = (FileTime) Files.getAttribute(folder.resolve(file.path()), "unix:ctime");
     return file.written().toMillis() < Math.min(beganMs, changed.toMillis()) - ROUNDING_MS;
+  }
+
+  /** Half a line of a running job may yet end in a skip. */
+  private static ByteSource lines(LocalFile file, boolean ended) throws IOException {
+    if (ended) {
+      return bytes(file);
+    }
+    long from = Math.max(0, file.bytes() - CaseList.TEXT_CHARS);
+    int last = Bytes.lastIndexOf(bytes(file).slice(from, file.bytes() - from).read(), (byte) '\n');
+    return bytes(file).slice(0, last < 0 ? 0 : from + last + 1);
   }
 
   static ByteSource bytes(LocalFile file) {

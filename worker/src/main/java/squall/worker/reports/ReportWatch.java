@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import squall.api.Case;
+import squall.api.CaseNames;
 import squall.api.CaseState;
 import squall.api.FailedCases;
 import squall.api.Lease;
@@ -226,6 +227,7 @@ public final class ReportWatch {
         // A resumed program may count from 1 again. Only the same plan shows that it began anew.
         if (!resumes || !origin.plans().contains(Origin.NO_PLAN)) {
           earlier.remove(id, report);
+          CaseNames.invokedBy(name).forEach(test -> earlier.remove(id(test, origin), report));
         }
       }
       if (found.getState() == CaseState.CASE_STATE_FAILED && !isFull()) {

@@ -44,7 +44,7 @@ final class StandIns {
       boolean fromPython,
       boolean repeated,
       Origin origin) {
-    if (found.getState() == CaseState.CASE_STATE_PASSED) {
+    if (found.getState() == CaseState.CASE_STATE_PASSED && !found.getFlaky()) {
       return origin;
     }
     Matcher fixture = OF_UNITTEST.matcher(ownName);

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Case;
 import squall.api.Checkpoint;
+import squall.api.FailedCases;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
@@ -39,6 +40,35 @@ class ResumedReportsTest extends Bench {
     assertThat(end.succeeded()).isEqualTo(failed == null);
     assertThat(String.join(" ", end.stored().getReport().getFailedCases().getNamesList()))
         .isEqualTo(failed == null ? "" : failed);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ok - crc\\n        | ok - adc        |     | true
+          ok - crc\\n        | ok - crc # SKIP |     | true
+          ok - crc\\n        | ok - adc        | adc | true
+          ok - crc\\n        | ok - adc        | crc | false
+          ok - crc\\n        | not ok - crc    |     | false
+          ok - crc          | ok - adc        |     | false
+          ok - crc # SKIP\\n | ok - adc        |     | false
+          """)
+  void aRerunsPassBeforeASaveAnswersOnlyEarlierFailures(
+      String before, String after, @Nullable String failedSince, boolean passes) throws Exception {
+    FailedCases crc = FailedCases.newBuilder().addNames("crc").build();
+    Checkpoint saved =
+        stopped(job("tap:r", "printf '" + before + "' > r; save 1").putFailedRuns("s1:1", crc));
+    Lease.Builder next = job("tap:r", "printf '1..2\\nok - bus\\n" + after + "' > r");
+    if (failedSince != null) {
+      next.addAttemptsBuilder()
+          .setOutcome(Outcome.OUTCOME_FAILED)
+          .setFailedCases(FailedCases.newBuilder().addNames(failedSince));
+    }
+
+    assertThat(run(next.putFailedRuns("s1:1", crc).setCheckpoint(saved)).succeeded())
+        .isEqualTo(passes);
   }
 
   /** Many tools write their report only at their end. */

@@ -66,6 +66,10 @@ class EarlierFailuresTest {
           a.xml=[pytest;-/m/collection failure;+h/a;] | a.xml=[pytest;~/m/collection skipped;+h/a;] | a.xml=[pytest;+m/b;]
           a.xml=[Board;~Board/b;-/;];[Host;+Host/a;] | a.xml=[Board;~Board/b;];[Host;+Host/a;] | a.xml=[Board;+Board/b;]
           a.xml=-B/initializationError & b.xml=+B/x | a.xml=~B/x & b.xml=+B/x | a.xml=+B/x & b.xml=+B/x
+          a.xml=-C/e(int);+C/a | a.xml=~C/e(int)[1];+C/a | a.xml=~C/e(int)[1];+C/e(int)[2]
+          a.xml=-C/pins;+C/pins()[1] | a.xml=~C/pins;+C/a | a.xml=+C/pins()[1][1]
+          a.xml=+C/a;+C/b<;-C/c;~C/d | a.xml=+C/a;+C/b;~C/c;~C/d | a.xml=+C/a;+C/b;+C/c;~C/d
+          a.xml=~C/a/\033[31m;-C/c | a.xml=+C/a;~C/c | a.xml=~C/a/\033[31m;+C/c
           a.xml=-m.B/test_b (port=1);+m.B/test_c | a.xml=+m.B/test_c | a.xml=+m.B/test_b
           a.xml=-/setUpClass (m.B);+m.C/c | a.xml=~/setUpClass (m.B);+m.C/c | b.xml=+m.B/b
           a.xml=-/tearDownModule (m) & b.xml=+m.C/c | b.xml=+n.C/c | b.xml=+m.C/c

@@ -1,5 +1,6 @@
 package squall.worker.reports;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -131,6 +132,36 @@ class ReadersTest {
     assertReport(read("xml", xml), cases, problem);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\033[31m", "&#27;", "&#x1B;", "\0", "\377\200", "&#xdc80;", "&#65535;"})
+  void whatXmlForbidsInATestsOutputHidesNoCase(String junk) throws IOException {
+    String form =
+        "<testsuite><testcase name='a'><system-out>%s</system-out></testcase>"
+            + "<testcase name='b'><failure message='%s'/></testcase></testsuite>";
+    byte[] bytes = form.formatted((junk + " ").repeat(20_000), junk).getBytes(ISO_8859_1);
+
+    assertReport(read("xml", ByteSource.wrap(bytes)), "+a, -b", null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "ISO-8859-1", "UTF-16", "UTF-16LE", "windows-1252"})
+  void aReportIsReadInTheEncodingThatItDeclares(String encoding) throws IOException {
+    String form =
+        "<?xml version='1.0' encoding='%s'?><testsuite><testcase name='grö&#223;e'/></testsuite>";
+
+    assertReport(
+        read("xml", ByteSource.wrap(form.formatted(encoding).getBytes(encoding))), "+größe", null);
+  }
+
+  @Test
+  void aFlakySetUpStandsForItsClass() throws IOException {
+    String xml =
+        "<testsuite><testcase classname='B'"
+            + " name='initializationError'><flakyError/></testcase></testsuite>";
+
+    assertThat(read("xml", xml).getCases(0).getScope()).isEqualTo("B");
+  }
+
   @Test
   void aReportMayHoldAnyAmountOfOutputButNoHugeTag() throws IOException {
     String much = "&lt;".repeat(2_500_000);
@@ -170,8 +201,11 @@ class ReadersTest {
   }
 
   private static CaseReport read(String name, String text) throws IOException {
+    return read(name, ByteSource.wrap(text.getBytes(UTF_8)));
+  }
+
+  private static CaseReport read(String name, ByteSource bytes) throws IOException {
     CaseList cases = new CaseList(UnaryOperator.identity());
-    ByteSource bytes = ByteSource.wrap(text.getBytes(UTF_8));
     if (name.endsWith("xml")) {
       JunitReader.read(bytes.openStream(), name, cases);
     } else if (!TapReader.read(bytes, name, cases)) {
