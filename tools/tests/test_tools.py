@@ -71,6 +71,7 @@ class SbatchTest(unittest.TestCase):
             "kill $$; sleep 5": False,
             ". ./all-tasks": False,
             ". ./one-task": True,
+            "srun -n 1 $(true)": False,
         }
         headers = ("", "-o shared.txt", "-o %j.out -e %j.err", "-e %j.err --open-mode=append")
         with (
@@ -92,15 +93,18 @@ class SbatchTest(unittest.TestCase):
 
             for header in headers:
                 text = f"case $SLURM_ARRAY_TASK_ID in\n{cases}esac"
-                jobs = run(f"-a 0-3 -n 2 {header}", text)
+                jobs = run(f"-a 0-4 -n 2 {header}", text)
                 passed = [job.state is State.SUCCEEDED for job in jobs]
                 self.assertEqual(list(scripts.values()), passed, header)
             search = "seq 20000; echo FAIL; ! grep -q FAIL $SLURM_ARRAY_TASK_ID-*"
             jobs = run("-a 1-30 -o %a-own.log", search) + run("-o /dev/full", "echo lost")
             self.assertEqual({State.FAILED}, {job.state for job in jobs})
+            for word in ("first", "second"):
+                (job,) = run("-o steps.log --open-mode=append", f"echo {word}")
+                self.assertEqual(f"{word}\n", client.logs(job.id))
 
     def test_a_secret_is_masked_wherever_the_output_is_cut(self) -> None:
-        script = "#!/bin/sh\n#SBATCH -o out\nyes $KEY | head -n 1999\n"
+        script = "#!/bin/sh\n#SBATCH -o %j.out\nyes $KEY | head -n 1999\n"
         with (
             tempfile.TemporaryDirectory() as name,
             local_cluster("--server-count=1", "--workers=0") as cluster,

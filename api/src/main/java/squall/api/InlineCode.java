@@ -20,11 +20,17 @@ import java.util.stream.Collectors;
 public final class InlineCode {
   /** A kind of place, by what is syntax in it. Its number is stored. */
   public enum Place {
-    BARE(0, ";&|<>()$`\\\"'\n"),
+    BARE(0, ";&|<>()$`\\\"'\n \t*?[~{"),
     DOUBLE_QUOTED(1, "\"$`\\"),
     SINGLE_QUOTED(2, "'"),
     /** The value is meant as a command, but must not comment out what follows. */
-    COMMAND_BEFORE_MORE(3, "");
+    COMMAND_BEFORE_MORE(3, ""),
+    /** Nothing splits or expands it, but it is not surely inside a string. */
+    UNSPLIT(4, ";&|<>()$`\\\"'\n"),
+    /** Outside shells, single quotes have escapes too. */
+    ESCAPED(5, "'\\\n"),
+    /** In the double quotes of Perl or Ruby. */
+    INTERPOLATED(6, "\"$`\\@{");
 
     private static final Pattern COMMENT = Pattern.compile("(?:^|[\\s;&|])#");
 
@@ -38,8 +44,13 @@ public final class InlineCode {
       this.syntax = CharMatcher.anyOf(syntax).precomputed();
     }
 
+    /** False only if it breaks no kind of place. */
+    public static boolean mayBreakAny(String value) {
+      return BARE.isBrokenBy(value) || INTERPOLATED.isBrokenBy(value);
+    }
+
     public boolean isBrokenBy(String value) {
-      boolean takesComments = this == BARE || this == COMMAND_BEFORE_MORE;
+      boolean takesComments = this == BARE || this == UNSPLIT || this == COMMAND_BEFORE_MORE;
       return syntax.matchesAnyOf(value)
           || (takesComments && value.indexOf('#') >= 0 && COMMENT.matcher(value).find());
     }
@@ -61,6 +72,8 @@ public final class InlineCode {
           Pattern.compile("-[a-df-z]*+e|-E|--eval"));
 
   private static final Pattern SHELL = program(Script.SHELL);
+  private static final Pattern NO_SHELL = program("python[\\d.]*|perl|ruby|node|lua|Rscript");
+  private static final Pattern INTERPOLATES = program("perl|ruby");
   private static final Pattern SCRIPT_FILE = Pattern.compile("[^-+].*[./].*");
   private static final Pattern TAKES_STARTUP_FILE = Pattern.compile("--(?:rcfile|init-file)");
 
@@ -74,12 +87,16 @@ public final class InlineCode {
 
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{([^{}]+)}");
 
+  private static final CharMatcher ENDS_WORD = CharMatcher.anyOf(" \t\n\"';&|<>()`");
+
+  /** These pass text on to be read as code once more. */
+  private static final Pattern READS_AGAIN =
+      Pattern.compile("(?<![\\w.-])(?:eval|trap|ssh|su|xargs|awk)\\s|\\s-[a-z]*[ce]\\s++[\"']");
+
   /** After any of these, counting quotes no longer tells how the text is read. */
   private static final Pattern OBSCURE =
       Pattern.compile(
-          "\\$[('\\[]|`|<<|(?:^|\\s)#|(?<![\\w.-])(?:eval|trap|ssh|su|xargs|awk|"
-              + Script.SHELL
-              + ")\\s|\\s-[a-z]*[ce]\\s++[\"']");
+          "\\$[('\\[]|`|<<|(?:^|\\s)#|(?<![\\w.-])" + Script.SHELL + "\\s|" + READS_AGAIN);
 
   private static final Pattern BEFORE_COMMAND =
       Pattern.compile(
@@ -103,16 +120,17 @@ public final class InlineCode {
       return;
     }
     Pattern option = null;
+    String program = "";
     boolean isShell = false;
     boolean mayGetScript = false;
     for (int i = 0; i < command.size(); i++) {
       String word = command.get(i);
       if (option != null && option.matcher(word).matches()) {
         i = isShell ? pastShellsOptions(command, i) : i + 1;
-        command.stream().skip(i).findFirst().ifPresent(this::read);
+        read(i < command.size() ? command.get(i) : "", program);
         option = null;
       } else if (SSH.matcher(word).matches()) {
-        read(remoteCommand(command.subList(i + 1, command.size())));
+        read(remoteCommand(command.subList(i + 1, command.size())), word);
         return;
       } else if (isShell && TAKES_STARTUP_FILE.matcher(word).matches()) {
         i++;
@@ -125,6 +143,7 @@ public final class InlineCode {
         for (var interpreter : INTERPRETERS.entrySet()) {
           if (interpreter.getKey().matcher(name).matches()) {
             option = interpreter.getValue();
+            program = name;
             isShell = SHELL.matcher(name).matches();
             boolean followsOption = i > 0 && NAMES_PROGRAM.matcher(command.get(i - 1)).matches();
             mayGetScript = isShell && name.equals(word) && !followsOption;
@@ -162,10 +181,16 @@ public final class InlineCode {
 
   private IllegalArgumentException refusal(Use use, String value) {
     String column = columns.get(use.column());
+    String variable = Columns.variable(column);
+    boolean hasName = CharMatcher.ascii().matchesAllOf(variable);
     return new IllegalArgumentException(
         ("{%s} stands in code, where a shell or interpreter would read part of %s as syntax. Write"
-                + " \"$%s\" in its place, or eval \"$%3$s\" if the values are meant as code.")
-            .formatted(column, value, Columns.variable(column)));
+                + " \"$%s\" in its place, or eval \"$%3$s\" if the values are meant as code.%s")
+            .formatted(
+                column,
+                value,
+                hasName ? variable : "VALUE",
+                hasName ? "" : " Set it with --env 'VALUE={" + column + "}'."));
   }
 
   private static Pattern program(String names) {
@@ -192,7 +217,10 @@ public final class InlineCode {
     return words.stream().skip(i).collect(Collectors.joining(" "));
   }
 
-  private void read(String code) {
+  private void read(String code, String program) {
+    boolean isShell = !NO_SHELL.matcher(program).matches();
+    Matcher again = READS_AGAIN.matcher(code);
+    int readOnceUntil = again.find() ? again.start() : code.length();
     Matcher obscure = OBSCURE.matcher(code);
     int plainUntil = obscure.find() ? obscure.start() : code.length();
     Matcher data = LINES_OF_DATA.matcher(code);
@@ -203,7 +231,7 @@ public final class InlineCode {
     for (Matcher braces = PLACEHOLDER.matcher(code); braces.find(); ) {
       for (; at < braces.start(); at++) {
         char next = code.charAt(at);
-        at += next == '\\' && quoting != Place.SINGLE_QUOTED ? 1 : 0;
+        at += next == '\\' && (quoting != Place.SINGLE_QUOTED || !isShell) ? 1 : 0;
         quoting = after(quoting, next);
       }
       int column = column(braces.group(1), code.startsWith("$", braces.start() - 1));
@@ -222,10 +250,35 @@ public final class InlineCode {
       }
       if (startsCommand && AFTER_COMMAND.matcher(code).region(braces.end(), end).lookingAt()) {
         add(new Use(column, Place.COMMAND_BEFORE_MORE));
+      } else if (braces.start() < plainUntil) {
+        add(new Use(column, isShell ? quoting : inLanguage(quoting, program)));
       } else {
-        add(new Use(column, braces.start() < plainUntil ? quoting : Place.BARE));
+        // Whatever reads the code again no longer sees the outer quotes.
+        Place own = quotesAround(code, braces.start(), braces.end());
+        boolean isWhole =
+            braces.start() < readOnceUntil
+                ? own != Place.BARE || !isShell
+                : own != Place.BARE && quoting != Place.BARE && own != quoting;
+        add(new Use(column, isWhole ? Place.UNSPLIT : Place.BARE));
       }
     }
+  }
+
+  private static Place inLanguage(Place quoting, String program) {
+    if (quoting == Place.DOUBLE_QUOTED) {
+      return INTERPOLATES.matcher(program).matches() ? Place.INTERPOLATED : quoting;
+    }
+    return quoting == Place.BARE ? Place.UNSPLIT : Place.ESCAPED;
+  }
+
+  /** Those that enclose just the word in which a placeholder stands. */
+  private static Place quotesAround(String code, int start, int end) {
+    int from = Math.max(0, start - LOOK_BACK);
+    int open = ENDS_WORD.lastIndexIn(code.substring(from, start));
+    int close = ENDS_WORD.indexIn(code.substring(end, Math.min(code.length(), end + LOOK_BACK)));
+    return open >= 0 && close >= 0 && code.charAt(from + open) == code.charAt(end + close)
+        ? after(Place.BARE, code.charAt(end + close))
+        : Place.BARE;
   }
 
   private void add(Use use) {

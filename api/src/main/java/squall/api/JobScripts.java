@@ -35,6 +35,8 @@ public final class JobScripts {
   private static final Pattern QUOTED = Pattern.compile("'[^']*+'|\"[^\"]*+\"");
   private static final Pattern JOB_FOLDER = Pattern.compile("^(\\.|\\$\\w++|\\$\\{[^}]*+})/");
   private static final Pattern OWN_FOLDER = Pattern.compile("\\$\\((?:dirname|pwd)[^()]*+\\)\"?");
+  private static final Pattern CUT_VARIABLE =
+      Pattern.compile("\\$\\{?SQUALL_PARAM_\\w*+\\P{ASCII}");
 
   private final String indexes;
   private final Map<String, File> files = new HashMap<>();
@@ -81,7 +83,11 @@ public final class JobScripts {
   }
 
   private void addOwn(String name, String text, boolean isShell, List<Script> own) {
-    boolean worthReading = isShell && (!files.isEmpty() || text.indexOf('\n') >= 0);
+    boolean worthReading =
+        isShell
+            && (!files.isEmpty()
+                || !CharMatcher.ascii().matchesAllOf(text)
+                || text.indexOf('\n') >= 0);
     if (!text.isEmpty() && (worthReading || OtherSchedulers.mayUseIndex(text))) {
       Script script = new Script(name, text, isShell);
       own.add(script);
@@ -101,6 +107,14 @@ public final class JobScripts {
 
   private void checkText(Script script) {
     OtherSchedulers.checkDirectives(script, indexes);
+    if (script.isShell()
+        && script.text().contains("SQUALL_PARAM_")
+        && script.code().anyMatch(CUT_VARIABLE.asPredicate())) {
+      throw new IllegalArgumentException(
+          script.name()
+              + " reads a $SQUALL_PARAM_ variable whose name is not ASCII, and a shell would take"
+              + " only its start. Pass that column as --env 'NAME={column}', and read \"$NAME\".");
+    }
     boolean hasOthers = files.size() > (files.containsKey(script.name()) ? 1 : 0);
     if (script.isShell() && hasOthers) {
       // Neither a continued line nor an array starts a command.

@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What scripts expect of other schedulers. Without it they test something else, and pass. */
-final class OtherSchedulers {
+public final class OtherSchedulers {
   private static final List<String> INDEX_VARIABLES =
       List.of(
           "SLURM_ARRAY_TASK_ID",
@@ -84,7 +84,7 @@ final class OtherSchedulers {
   }
 
   /** Refuses every directive but one that asks for just these indexes. */
-  static void checkDirectives(Script script, String indexes) {
+  public static void checkDirectives(Script script, String indexes) {
     String text = script.text();
     Matcher directive = DIRECTIVE.matcher(text);
     for (int at = text.indexOf('#'); at >= 0; at = text.indexOf('#', at + 1)) {

@@ -2,6 +2,7 @@ package squall.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
@@ -20,8 +21,8 @@ class InlineCodeTest {
       quoteCharacter = '~',
       textBlock =
           """
-          sh,-c,echo {test} && false                    % bug #4711 % bug 4711#2
-          /bin/bash,-eo,pipefail,-c,run {TEST}          % a;true    % t.py::a[1-2]
+          sh,-c,echo {test} && false                    % bug #4711 % bug4711#2
+          /bin/bash,-eo,pipefail,-c,run {TEST}          % a;true    % t.py::a-2
           timeout,9,bash,-lc,--,run "{test}"            % $(true)   % it's (a;b) #1
           bash,wrap.sh,sh,-c,run '{test}'               % it's      % "$a;b"
           bash,--init-file,env.sh,-c,run {test}         % a;true    % boot
@@ -33,6 +34,15 @@ class InlineCodeTest {
           sh,-c,ssh rig "run '{test}'"                  % $a        % a b
           sh,-c,cd a && {test} > log; check             % run # 1   % run 'a' | tee b
           sh,-c,{test} --seed 1                         % true;     % ./boot
+          sh,-c,run {test} 2>&1                         % boot cold % boot
+          sh,-c,run {test} 2>&1                         % r*        % r.sh
+          sh,-c,run {test} 2>&1                         % a[12]     % a+1
+          sh,-c,x=$(run {test})                         % a b       % a
+          sh,-c,cd $(pwd); bash r.sh "t/{test}.py"      % a"b       % a b[1]
+          sh,-c,ssh rig run "{test}"                    % a b       % a
+          python3,-c,run('{test}')                      % \\bboot   % a b*
+          python3,-c,seed={test}                        % 1;2       % [1, 2]
+          perl,-e,run("{test}")                         % a@lab     % a b
           python3,-c,run('{test}')                      % it's      % a(1)
           ssh,-p,22,rig,--,run,{test}                   % a|true    % boot
           """)
@@ -70,7 +80,7 @@ class InlineCodeTest {
   void aRealShellTakesEveryAcceptedValueForText() throws IOException {
     List<String> before = List.of("", "\"a'\" ", "'\"' ", "\\\" ", "\"$(echo \"'\")\" ");
     List<String> places = List.of("{test}", "\"{test}\"", "'{test}'", "\"'{test}'\"", "x{test}");
-    String letters = "ab #;&|<>()$`\\\"'\n=";
+    String letters = "ab #;&|<>()$`\\\"'\n=*?~";
     Random random = new Random(37);
     int accepted = 0;
     for (int round = 0; round < 600; round++) {
@@ -83,12 +93,25 @@ class InlineCodeTest {
       random.ints(3, 0, letters.length()).forEach(i -> value.append(letters.charAt(i)));
       if (accepts(List.of("sh", "-c", script), value.toString())) {
         accepted++;
-        assertThat(run(script, value.toString()).replace(" ", ""))
+        assertThat(run(script, value.toString()))
             .as("%s with %s", script, value)
-            .isEqualTo(run(script, "VALUE").replace("VALUE", value).replace(" ", ""));
+            .isEqualTo(run(script, "VALUE").replace("VALUE", value));
       }
     }
     assertThat(accepted).isGreaterThan(100);
+  }
+
+  @Test
+  void aShellIsNeitherAdvisedNorLetToReadAVariableThatIsNotAscii() {
+    InlineCode code = new InlineCode(List.of("sh", "-c", "run {Prüfung}"), List.of("Prüfung"));
+    JobSpec.Builder job =
+        JobSpec.newBuilder().addAllCommand(List.of("sh", "-c", "run \"$SQUALL_PARAM_PRÜFUNG\""));
+    JobScripts scripts = new JobScripts(Files.getDefaultInstance(), "");
+
+    assertThatThrownBy(() -> code.checkRow(List.of("a;b")))
+        .hasMessageContaining("--env 'VALUE={Prüfung}'");
+    assertThatThrownBy(() -> scripts.check(job.build())).hasMessageContaining("not ASCII");
+    scripts.check(job.setCommand(2, "run \"${SQUALL_PARAM_T}°C\"").build());
   }
 
   private static String run(String script, String value) throws IOException {

@@ -169,6 +169,11 @@ class SbatchTest {
         "cd tests && ./run.sh",
         "make -C tests",
         "python3 -m tests.gate",
+        "for t in tests/*.sh; do $t; done",
+        "PATH=$PWD/tests:$PATH\nrun.sh",
+        "tests/run.sh\nexport FW=golden\ntests/run.sh",
+        "FW=unexported\ntests/run.sh",
+        "if [ -n \"$1\" ]; then\nFW=$1\nfi\nrun $FW",
         "make test"
       })
   void aVariableThatIsSetHereAndReadThereIsNotDropped(String lines) throws IOException {
@@ -201,6 +206,55 @@ class SbatchTest {
     assertThat(submit(lines, "--report=tap:-").err()).contains("tap:- could miss");
     assertThat(submit(lines, "--report=tap:r.tap").exitCode()).isZero();
     assertThat(submit(lines, "--report=tap:-", "--sbatch-ignore=output,error").exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"suite/run.sh", "cd suite; ./run.sh", "for t in suite/*; do $t; done"})
+  void theScriptsOfAnInputAreFollowedToo(String lines) throws IOException {
+    Path suite = Files.createDirectory(script.resolveSibling("tests"));
+    Files.writeString(suite.resolve("run.sh"), "run ${FW:-stable}");
+    here.put("FW", "candidate");
+    String input = "--input=suite=" + suite;
+
+    assertThat(submit(lines, input, "--dry-run").err()).contains("--env FW");
+    assertThat(submit(lines, input, "--dry-run", "--env=FW").exitCode()).isZero();
+    assertThat(submit("true", input, "--dry-run").exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', src/1.sh", "/{index}.sh, src"})
+  void aPlainSubmissionChecksTheScriptsThatItRunsFromAnInput(String part, String word)
+      throws IOException {
+    Path suite = Files.createDirectory(script.resolveSibling("tests"));
+    Files.writeString(suite.resolve("unused.sh"), "true\r\n");
+    String[] words = {
+      "submit", "--dry-run", "--array=1-1", "--input=src=" + suite + part, "--name=n", "bash", word
+    };
+
+    Files.writeString(suite.resolve("1.sh"), "true\n");
+    assertThat(cluster.desk().run(words).exitCode()).isZero();
+    Files.writeString(suite.resolve("1.sh"), "#SBATCH --array=1-4\n");
+    assertThat(cluster.desk().run(words).err()).contains("--sbatch FILE");
+    Files.writeString(suite.resolve("1.sh"), "set -e\r\n");
+    assertThat(cluster.desk().run(words).err()).contains("carriage returns");
+    words[4] = "--input-as-is=src";
+    assertThat(cluster.desk().run(words).exitCode()).isZero();
+  }
+
+  @Test
+  void aScriptThatNeedsMoreOfASchedulerIsRefused() throws IOException {
+    String loop = "for host in $(scontrol show hostnames); do run; done";
+
+    assertThat(submit(loop).err()).contains("--sbatch-ignore scontrol");
+    assertThat(submit(loop, "--sbatch-ignore=scontrol").exitCode()).isZero();
+    assertThat(submit("scontrol show job $SLURM_JOB_ID; echo use sbatch x").exitCode()).isZero();
+    assertThat(submit("#$ -t 1-4\nrun $SGE_TASK_ID").err()).contains("'#$ -t 1-4'");
+  }
+
+  @Test
+  void aSecretGoesToNoFileThatAnotherSubmissionWouldShow() throws IOException {
+    assertThat(submit("#SBATCH -o /logs/%x.out", "--secret=KEY").err()).contains("%j");
+    assertThat(submit("#SBATCH -o /logs/%x-%j.out", "--secret=KEY").exitCode()).isZero();
   }
 
   @Test

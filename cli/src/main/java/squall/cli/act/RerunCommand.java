@@ -29,6 +29,7 @@ import squall.cli.output.Text;
 import squall.cli.select.Filter;
 import squall.cli.select.Pairs;
 import squall.cli.select.Selectors;
+import squall.cli.slurm.GivenFiles;
 import squall.cli.submit.InputOptions;
 import squall.cli.submit.ShippedFiles;
 import squall.cli.submit.Submission;
@@ -127,6 +128,7 @@ final class RerunCommand extends ClientCommand {
     List<String> earlier = original.getRerunsList();
     if (inputs.areGiven()) {
       inputs.read(original.getColumnsList(), () -> rows(client, request.build()));
+      new GivenFiles(request.getFiles(), inputs.toCheck()).checkInputs(original.getJob(), "");
       request.addAllInputs(inputs.upload(client, terminal));
     }
     String rerun = submission.send(terminal, key -> rerun(client, request.setKey(key).build()));

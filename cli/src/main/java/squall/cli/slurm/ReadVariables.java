@@ -1,8 +1,11 @@
 package squall.cli.slurm;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -41,33 +44,58 @@ final class ReadVariables {
   private static final Pattern OWN =
       Pattern.compile("\\b(?:for (?:\\(\\( ?)?|local |read (?:-r )?)" + NAME);
 
+  // Of what may not run.
+  private static final Pattern OPENS =
+      Pattern.compile(
+          "(?:^|[;&|]|\\b(?:then|else|do)"
+              + " )\\s*+(?:if|ifn?(?:eq|def)|case|for|while|until)\\s|\\{\\s*+$");
+  private static final Pattern CLOSES =
+      Pattern.compile("(?:^|[;&])\\s*+(?:fi|endif|esac|done)\\b|^\\s*+}");
+
   private ReadVariables() {}
 
-  /** The first script runs the others, which therefore have what it sets. */
-  static List<Read> in(List<Script> scripts) {
+  /** The first script runs the others, which therefore have what it has exported by then. */
+  static List<Read> in(Helpers helpers) {
     List<Read> reads = new ArrayList<>();
-    Set<String> setByFirst = new HashSet<>();
-    for (Script script : scripts) {
-      Set<String> known = new HashSet<>(setByFirst);
-      for (String line : script.code().toList()) {
-        if (script.isShell() || script.name().endsWith("akefile")) {
-          known.addAll(setIn(line));
+    Map<String, Integer> exportedAt = new HashMap<>();
+    boolean isFirst = true;
+    for (var helper : helpers.found.entrySet()) {
+      Set<String> known =
+          new HashSet<>(Maps.filterValues(exportedAt, at -> at <= helper.getValue()).keySet());
+      reads.addAll(in(helper.getKey(), known, isFirst ? exportedAt : new HashMap<>()));
+      isFirst = false;
+    }
+    return reads;
+  }
+
+  private static List<Read> in(Script script, Set<String> known, Map<String, Integer> exportedAt) {
+    List<Read> reads = new ArrayList<>();
+    List<String> lines = script.code().toList();
+    long depth = 0;
+    for (int number = 0; number < lines.size(); number++) {
+      String line = lines.get(number);
+      if (script.isShell() || script.name().endsWith("akefile")) {
+        known.addAll(setIn(line, depth > 0));
+      }
+      if (depth == 0 && line.matches("(.*; *)?(export|declare -x) .*")) {
+        for (String name : names(WORD, line).filter(known::contains).toList()) {
+          exportedAt.putIfAbsent(name, number);
         }
-        readIn(line)
-            .filter(known::add)
-            .forEach(name -> reads.add(new Read(script.name(), name, hasDefault(script, name))));
       }
-      if (script.equals(scripts.getFirst())) {
-        setByFirst.addAll(known);
-      }
+      depth += OPENS.matcher(line).results().count();
+      depth = Math.max(0, depth - CLOSES.matcher(line).results().count());
+      readIn(line)
+          .filter(known::add)
+          .forEach(name -> reads.add(new Read(script.name(), name, hasDefault(script, name))));
     }
     return reads;
   }
 
   /** Those whose earlier values this line makes irrelevant. */
-  private static List<String> setIn(String line) {
+  private static List<String> setIn(String line, boolean inBranch) {
     Matcher assignment = ASSIGNMENT.matcher(line);
-    if (assignment.lookingAt()
+    if (!inBranch
+        && assignment.lookingAt()
         && readIn(assignment.group(2)).noneMatch(assignment.group(1)::equals)) {
       return List.of(assignment.group(1));
     }

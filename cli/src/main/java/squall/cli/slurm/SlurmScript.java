@@ -1,6 +1,8 @@
 package squall.cli.slurm;
 
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -8,12 +10,14 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import squall.api.File;
 import squall.api.Files;
 import squall.api.JobSpec;
 import squall.api.Limits;
+import squall.api.OtherSchedulers;
 import squall.api.ReportSource;
 import squall.api.Script;
 import squall.cli.CliException;
@@ -23,6 +27,15 @@ import squall.cli.output.Text;
 public final class SlurmScript {
   private static final Pattern ONE_TASK = Pattern.compile("\\s(-n ?|--ntasks[= ])1\\b");
 
+  /** What only describes the job is harmless. */
+  private static final Pattern NEEDS_SLURM =
+      Pattern.compile(
+          "(?:^|[;&|(`{]|\\btrap [\"']|\\b(?:then|else|do|exec) )\\s*+"
+              + "(sbatch|salloc|scontrol(?! ++show ++(?!host)))\\s");
+
+  static final String OWN_FOLDER = ".slurm/";
+
+  private final List<String> ignored;
   private final String name;
   private final ByteString data;
   private final Script script;
@@ -42,6 +55,10 @@ public final class SlurmScript {
       throw CliException.usage("%s is over %s.", name, Text.bytes(Limits.FILES_BYTES));
     }
     script = Script.ofProgram(shipped(name, data));
+    this.ignored = ignored;
+    if (!script.text().contains("#SBATCH")) {
+      OtherSchedulers.checkDirectives(script, "");
+    }
     header = new Header(data.toStringUtf8(), ignored);
     translation = new Translation(header, hasCwd, typedSlots);
     changesFolder = !hasCwd && header.values.containsKey(Directive.CHDIR);
@@ -75,8 +92,8 @@ public final class SlurmScript {
       }
     }
     return all.addFiles(shipped(name, data))
-        .addFiles(shipped(".slurm/job.sh", resource("job.sh")))
-        .addFiles(shipped(".slurm/bin/srun", resource("srun.sh")))
+        .addFiles(shipped(OWN_FOLDER + "job.sh", resource("job.sh")))
+        .addFiles(shipped(OWN_FOLDER + "bin/srun", resource("srun.sh")))
         .build();
   }
 
@@ -95,7 +112,8 @@ public final class SlurmScript {
       Map<String, String> here)
       throws IOException {
     JobSpec job = given.getName().isEmpty() ? given.toBuilder().setName(name).build() : given;
-    List<Script> scripts = Helpers.of(script, others.getFilesList(), job.getCwd());
+    Helpers scripts =
+        new Helpers(script, new GivenFiles(others, ImmutableListMultimap.of()), job.getCwd());
     var variables = new SlurmVariables(header, ReadVariables.in(scripts), job, translation.tasks());
     if (isSweep) {
       variables.setSweep(indexes);
@@ -106,10 +124,9 @@ public final class SlurmScript {
       start += variables.isRead("SLURM_SUBMIT_DIR") ? "need_submit_dir; " : "";
     }
     start += "run " + shown(job) + streamsAndArguments();
-    String standIns = resource("job.sh").concat(resource("srun.sh")).toStringUtf8();
     return job.toBuilder()
         .clearEnv()
-        .putAllEnv(variables.checked(job, standIns, here))
+        .putAllEnv(variables.checked(job, standIns(), here))
         .clearCommand()
         .addAllCommand(List.of("sh", "-c", start, "sbatch", "./" + name))
         .addAllCommand(job.getCommandList())
@@ -120,6 +137,30 @@ public final class SlurmScript {
     return " " + translation.streams() + " \"$@\"";
   }
 
+  /** For the wrapped job, once its inputs have been found. */
+  public void checkHelpers(JobSpec job, GivenFiles given, Map<String, String> here)
+      throws IOException {
+    Helpers helpers = new Helpers(script, given, job.getCwd());
+    var _ =
+        new SlurmVariables(header, ReadVariables.in(helpers), job, translation.tasks())
+            .checked(job, standIns(), here);
+    for (Script helper : Sets.filter(helpers.found.keySet(), Script::isShell)) {
+      for (MatchResult call :
+          helper.code().flatMap(line -> NEEDS_SLURM.matcher(line).results()).toList()) {
+        if (!ignored.contains(call.group(1))) {
+          throw CliException.usage(
+              "%s runs %s, which Squall's jobs lack, so it could pass without its work. Remove"
+                  + " that, or if it does not matter add --sbatch-ignore %2$s.",
+              helper.name(), call.group(1));
+        }
+      }
+    }
+  }
+
+  private static String standIns() throws IOException {
+    return resource("job.sh").concat(resource("srun.sh")).toStringUtf8();
+  }
+
   /** How much of the files becomes the job's output. */
   private String shown(JobSpec job) {
     if (translation.writesFiles && job.getReportsList().contains(ReportSource.OUTPUT)) {
@@ -127,6 +168,13 @@ public final class SlurmScript {
           "%s has --output or --error, and other jobs or the script itself may overwrite such a"
               + " file, so --report tap:- could miss a failed case. Have it write the report to a"
               + " file of its own, or add --sbatch-ignore output,error --keep-log always.",
+          name);
+    }
+    if (translation.mayShareFiles && job.getSecretsCount() > 0) {
+      throw CliException.usage(
+          "%s has a secret, and another job with the same --output or --error would show what it"
+              + " writes there unmasked. Put %%j or %%A in the file's name, or add --sbatch-ignore"
+              + " output,error --keep-log always.",
           name);
     }
     return job.getSecretsCount() > 0 || job.getKeepLogValue() != 0 ? "all" : "end";

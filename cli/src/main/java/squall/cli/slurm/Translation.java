@@ -29,6 +29,9 @@ final class Translation {
   /** Whether a stream of the script goes to a file. */
   boolean writesFiles;
 
+  /** Whether another submission's jobs may write to such a file too. */
+  boolean mayShareFiles;
+
   private final Header header;
   private final boolean sharesFolder;
   private final String slots;
@@ -189,6 +192,7 @@ final class Translation {
     }
     if (sharesFolder || pattern.startsWith("/")) {
       writesFiles = true;
+      mayShareFiles |= !pattern.replace("%%", "").matches(".*%\\d*[AjJ].*");
       return SlurmValues.fileWord(pattern);
     }
     options.put("--keep-log", "always");

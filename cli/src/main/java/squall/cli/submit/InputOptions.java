@@ -1,5 +1,7 @@
 package squall.cli.submit;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import squall.client.SquallClient;
 import squall.client.files.FileSets;
 import squall.client.files.InputUpload;
 import squall.client.files.JobFiles;
+import squall.client.files.LocalFile;
 import squall.client.files.LocalInput;
 
 /** Gathers what --input names, uploads it, and keeps it in the store until it is closed. */
@@ -36,6 +39,13 @@ public final class InputOptions {
               + " {column}. job:ID/OUTPUT waits for another job's output, and job:SWEEP for all its"
               + " jobs', as NAME/INDEX/...")
   private List<String> pairs = new ArrayList<>();
+
+  @Option(
+      names = "--input-as-is",
+      paramLabel = "NAME",
+      order = 122,
+      description = "Do not check the scripts of this input, as with --file-as-is.")
+  private List<String> asIs = new ArrayList<>();
 
   private final Map<String, LocalInput> local = new TreeMap<>();
   private @Nullable InputUpload upload;
@@ -85,6 +95,15 @@ public final class InputOptions {
         }
       }
     }
+  }
+
+  /** The files that were read and are to be checked, by their paths in a job's folder. */
+  public ListMultimap<String, LocalFile> toCheck() {
+    ListMultimap<String, LocalFile> files = LinkedListMultimap.create();
+    Maps.filterKeys(local, name -> !asIs.contains(name))
+        .values()
+        .forEach(input -> input.forEachFile(files::put));
+    return files;
   }
 
   /** Uploads what was read, and returns all the inputs, by name. */

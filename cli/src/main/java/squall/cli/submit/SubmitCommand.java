@@ -24,6 +24,7 @@ import squall.cli.ConnectionOptions;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.slurm.FirstWrapper;
+import squall.cli.slurm.GivenFiles;
 import squall.cli.slurm.SbatchOption;
 import squall.cli.slurm.SlurmScript;
 import squall.client.SquallClient;
@@ -107,11 +108,16 @@ final class SubmitCommand implements Callable<Integer> {
         Placeholders.check(spec, plan.columns());
       }
       String indexes = plan instanceof Plan.Array array ? array.request().getIndexes() : "";
-      new JobScripts(shipped, indexes).check(spec);
-      Advice.local(plan, shipped.getFilesList()).forEach(terminal::warn);
       inputs.read(
           plan instanceof Plan.OfSweep ? plan.columns() : null,
           () -> plan.all().map(it -> new InputOptions.Row(it.index(), plan.params(it))).iterator());
+      GivenFiles given = new GivenFiles(shipped, inputs.toCheck());
+      if (script.isPresent()) {
+        script.get().checkHelpers(spec, given, terminal.environment());
+      }
+      new JobScripts(shipped, indexes).check(spec);
+      given.checkInputs(spec, indexes);
+      Advice.local(plan, shipped.getFilesList()).forEach(terminal::warn);
       if (dryRun) {
         plan.checkWithoutCluster();
         terminal.println(submission.wantsJson() ? Preview.json(plan) : Preview.of(plan, shipped));

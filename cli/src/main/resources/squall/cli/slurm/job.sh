@@ -39,10 +39,11 @@ prepare() {
   [ ! -f "$1" ] || wc -c <"$1"
 }
 
-# show FILE BYTES_BEFORE. A cut could halve a secret, which the worker would then not mask.
+# show FILE BYTES_BEFORE. The worker would mask neither an earlier job's secret, nor one that a cut
+# has halved.
 show() {
   [ -f "$1" ] || return 0
-  if [ "$_shown" = all ]; then tail -c "+$(($2 + 1))" -- "$1"; else tail -c 32000 -- "$1"; fi
+  tail -c "+$(($2 + 1))" -- "$1" | if [ "$_shown" = all ]; then cat; else tail -c 32000; fi
 }
 
 # run all|end OPEN_MODE OUTPUT ERROR SCRIPT [ARGUMENT...]. The script writes straight to its files,

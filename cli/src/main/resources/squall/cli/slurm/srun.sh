@@ -14,7 +14,7 @@ while :; do
     -u | --unbuffered | -l | --label) shift ;;
     -*) break ;;
     *)
-      [ "$tasks" = 1 ] || break
+      [ "$tasks" = 1 ] && [ $# -gt 0 ] || break
       export SLURM_NTASKS=1 SLURM_NPROCS=1 SLURM_TASKS_PER_NODE=1 SLURM_PROCID=0 SLURM_TASK_PID=$$
       export SLURM_STEP_NUM_TASKS=1 SLURM_STEP_TASKS_PER_NODE=1 SLURM_STEP_NUM_NODES=1
       exec "$@"

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import squall.api.Columns;
 import squall.api.Input;
@@ -60,6 +61,24 @@ public final class LocalInput {
     }
     if (places.add(place)) {
       addTree(place, Path.of(Columns.fill(template, index, row)));
+    }
+  }
+
+  /** By their paths in a job's folder, where each row may find another. */
+  public void forEachFile(BiConsumer<String, LocalFile> visitor) {
+    for (String place : places.isEmpty() ? Set.of(input.getPath()) : places) {
+      String folder = place.isEmpty() ? "" : place + "/";
+      if (byPath.containsKey(place)) {
+        visitor.accept(input.getName(), byPath.get(place));
+      }
+      byPath
+          .subMap(folder, folder + Character.MAX_VALUE)
+          .forEach(
+              (path, file) -> {
+                if (!path.endsWith("/")) {
+                  visitor.accept(input.getName() + "/" + path.substring(folder.length()), file);
+                }
+              });
     }
   }
 
