@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -215,6 +216,18 @@ class ComparisonTest {
     } else {
       assertThat(String.join(";", changes(100))).isEqualTo(changes);
     }
+  }
+
+  /** Surefire's own rerun of a factory that failed midway lists its first tests twice. */
+  @Test
+  @Tag("known-issue")
+  void aCaseThatItsToolListedTwiceIsNotMissing() {
+    request.setCases(true);
+    add("s1", 1, "t", "failed", "+pins()[1]", "-pins", "+pins()[1] (2)");
+    add("s2", 1, "t", "passed", "+pins()[1]", "+pins()[2]");
+
+    assertThatThrownBy(() -> assertThat(changes(100)).noneMatch(it -> it.startsWith("missing")))
+        .hasMessageContaining("missing tpins()[1] (2)");
   }
 
   private void changeReport(UnaryOperator<CaseReport.Builder> change) {

@@ -10,7 +10,8 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.SequenceInputStream;
-import java.io.UnsupportedEncodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.UnsupportedCharsetException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -88,11 +89,11 @@ public final class JunitReader {
     try {
       String encoding =
           parsers().createXMLStreamReader(new ByteArrayInputStream(head)).getEncoding();
-      text = new XmlText(new InputStreamReader(input, encoding));
+      text = new XmlText(new InputStreamReader(input, Charset.forName(encoding)));
       reader = new JunitReader(input, text, source, cases);
       reader.readDocument();
       return true;
-    } catch (XMLStreamException | UnsupportedEncodingException e) {
+    } catch (XMLStreamException | UnsupportedCharsetException e) {
       String why = String.valueOf(e.getMessage()).replaceAll("(?s)^.*Message: |\\.$", "");
       cases.fail(source + CaseReports.UNREAD + why);
       input.bytes = Long.MIN_VALUE; // Nothing more is held in memory.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.ByteSource;
 import com.google.common.io.Resources;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -135,22 +136,23 @@ class ReadersTest {
   @ParameterizedTest
   @ValueSource(strings = {"\033[31m", "&#27;", "&#x1B;", "\0", "\377\200", "&#xdc80;", "&#65535;"})
   void whatXmlForbidsInATestsOutputHidesNoCase(String junk) throws IOException {
-    String form =
-        "<testsuite><testcase name='a'><system-out>%s</system-out></testcase>"
-            + "<testcase name='b'><failure message='%s'/></testcase></testsuite>";
-    byte[] bytes = form.formatted((junk + " ").repeat(20_000), junk).getBytes(ISO_8859_1);
+    byte[] bytes =
+        ("<testsuite><testcase name='a'><system-out>%s</system-out></testcase>"
+                + "<testcase name='b'><failure message='%s'/></testcase></testsuite>")
+            .formatted((junk + " ").repeat(20_000), junk)
+            .getBytes(ISO_8859_1);
 
     assertReport(read("xml", ByteSource.wrap(bytes)), "+a, -b", null);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"UTF-8", "ISO-8859-1", "UTF-16", "UTF-16LE", "windows-1252"})
-  void aReportIsReadInTheEncodingThatItDeclares(String encoding) throws IOException {
-    String form =
-        "<?xml version='1.0' encoding='%s'?><testsuite><testcase name='grö&#223;e'/></testsuite>";
+  void aReportIsReadInTheEncodingThatItDeclares(Charset encoding) throws IOException {
+    String xml =
+        "<?xml version='1.0' encoding='%s'?><testsuite><testcase name='grö&#223;e'/></testsuite>"
+            .formatted(encoding);
 
-    assertReport(
-        read("xml", ByteSource.wrap(form.formatted(encoding).getBytes(encoding))), "+größe", null);
+    assertReport(read("xml", ByteSource.wrap(xml.getBytes(encoding))), "+größe", null);
   }
 
   @Test
