@@ -205,6 +205,33 @@ class CampaignTest {
   }
 
   @Test
+  void aRerunThatSkipsAFailedTestDoesNotPass(@TempDir Path lab) throws IOException {
+    Path code = Files.writeString(lab.resolve("code"), "1");
+    String sweep =
+        cluster
+            .squall(
+                "submit",
+                "--queue=skips",
+                "--product=fw=a",
+                "--skip-on=77",
+                "--env=FW={fw}",
+                "--",
+                "sh",
+                "-c",
+                "exit $(cat " + code + ")")
+            .ok();
+    assertThat(cluster.squall("wait", sweep).exitCode()).isOne();
+    Files.writeString(code, "77");
+
+    var skipped = cluster.squall("rerun", sweep, "--wait");
+    assertThat(skipped.exitCode()).isOne();
+    assertThat(skipped.err()).contains("It skipped a test that has not passed");
+    cluster.squall("rerun", sweep, "--set=fw=b", "--wait").ok();
+    cluster.squall("waive", sweep, "--reason=known").ok();
+    cluster.squall("rerun", sweep, "--wait").ok();
+  }
+
+  @Test
   void deletingByAnExportTakesJustWhatItHolds(@TempDir Path desk) throws IOException {
     String sweep = cluster.squall("submit --queue old --array 1-2 -- true".split(" ")).ok();
     String job = cluster.squall("submit --queue old -- true".split(" ")).ok();

@@ -1,5 +1,6 @@
 package squall.cli.watch;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import squall.api.Counts;
 import squall.api.Job;
@@ -28,6 +29,14 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
     Verdict verdict = await(terminal, client, Selectors.of(id));
     terminal.note(verdict.summary());
     verdict.advise(terminal);
+    if (verdict.job == null && verdict.counts.getSkipped() > 0) {
+      Optional<Job> run = new Outages(terminal).read(() -> SkippedFailures.find(client, id));
+      if (run.isPresent()) {
+        terminal.note(
+            "It skipped a test that has not passed, so " + run.get().getId() + " stands.");
+        return ExitCode.FAILED;
+      }
+    }
     return verdict.exitCode();
   }
 

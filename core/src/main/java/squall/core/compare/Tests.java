@@ -338,8 +338,7 @@ final class Tests {
   private static Collection<Test> failuresOf(Job job, List<Run> runs) {
     Map<CaseId, Test> failures = new LinkedHashMap<>();
     for (Run run : runs) {
-      if (run.job.getParamsMap().equals(job.getParamsMap())
-          && Fold.haveSameInputs(run.job.getSpec(), job.getSpec())) {
+      if (Fold.areSameTest(run.job, job)) {
         run.cases.join().stream()
             .filter(one -> hasFailed(one) && CaseNames.scope(one).isEmpty())
             .map(one -> new Test(run.job, one, Mark.of(run.job), 0))

@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.Job;
 import squall.api.JobSpec;
 import squall.core.model.Materials;
 
@@ -105,6 +106,12 @@ public final class Fold {
       }
     }
     return parts;
+  }
+
+  /** For two runs at one index. */
+  public static boolean areSameTest(Job one, Job other) {
+    return one.getParamsMap().equals(other.getParamsMap())
+        && haveSameInputs(one.getSpec(), other.getSpec());
   }
 
   public static boolean haveSameInputs(JobSpec one, JobSpec other) {
