@@ -8,7 +8,7 @@ inherited-4, open in part. Found by the model that designed the notes.
 
 **Fix.** Workers, the Java client and the command get as many positions as name every partition. An HTTP reply has three, since proxies allow 4 KiB of headers. A leader whose clock is set forward ends its term, and a log remembers 4,096 terms.
 
-**Open.** A resumed leader whose clock is not set can still grow past a note. An entry's hash in the position would show that, but the leader would need a stored chain of hashes for entries that it trimmed long ago. And three positions name only 27 to 60 partitions.
+**Open.** A resumed leader whose clock is not set can still grow past a note. An entry's hash in the position would show that, but the leader would need a stored chain of hashes for entries that it trimmed long ago. And three positions name only 36 to 70 partitions.
 
 **Tests.** `SignedPositionsTest`, in which `threePositionsStillMissSomeOfManyPartitions` is expected to fail. `GoneBackTest.aLeaderWhoseClockIsSetForward…` and `aNoteShowsALossAfterHundredsOfTerms`.
 

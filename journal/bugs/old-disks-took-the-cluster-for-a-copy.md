@@ -6,8 +6,8 @@ lineage-1 and lineage-2. Found by a model that tested [the fix for rehearsals](r
 
 **Cause.** The rule asked only who had been serving when the other started.
 
-**Fix.** A history is no copy if it had come further before they parted, in time or in its log, or if it did its work after our spell had ended.
+**Fix.** A narrower rule mended these two cases, but not old machines that never stop. So the fix for rehearsals was undone, and no note is excused as a copy's.
 
-**Tests.** `RehearsalTest.oldDisksThatBootDuringAnOutageAreFoundOut` and `machinesThatWereStoppedAfterAMoveAreFoundOut`.
+**Tests.** `RehearsalTest.oldDisksThatBootDuringAnOutageAreFoundOut`, `machinesThatWereStoppedAfterAMoveAreFoundOut` and `machinesThatNeverStopAfterAMoveAreFoundOut`.
 
-**Cost.** A rehearsal that works on after a stop of all real servers stops them again. Of two equal sets of disks that both run, the one that was serving first counts as the cluster.
+**Cost.** A rehearsal that shares a caller or the store stops the real cluster again.

@@ -6,14 +6,21 @@ upkeep-2, and the stop in upkeep-1. Found by a model that tested the operator's 
 
 **Cause.** A copy signs with the same secret, and since [the command keeps its notes](command-kept-no-note.md), it carried one over. To the real cluster, an entry that it lacked was lost work.
 
-**Fix.** A note names only [work](parted-disk-stops-the-majority.md), so a read leaves none. For a copy that did work, a log and its positions say in which *spells* that history served with no gap (`Spells`).
-A note is no proof if its history had come no further than ours when it left off, and both started again and did its work within one spell of ours. [The first form of this rule](old-disks-took-the-cluster-for-a-copy.md) excused too much. Servers that went back cannot show that, as their disks know nothing of that time. The real cluster's notes still stop the copy.
-The command's file keeps the newest note of the spell that it heard last, beside the highest, so a copy's note displaces no real one.
+**Fixed.** A note names only [work](parted-disk-stops-the-majority.md), so a read leaves none.
+
+**Tried, and undone.** A log and its positions said in which *spells* that history had served with no gap. A note was no proof if its history had started from copied disks while ours served. A model that tested this found three faults:
+
+- lineage-1: [old disks that booted during an outage](old-disks-took-the-cluster-for-a-copy.md) took the real cluster for their copy, and a failed gate exited with 0.
+- lineage-2: so did old machines that booted after a move by hot snapshot.
+- lineage-3: a copy that was taken under 0.4.0, whose disks name no spells, still stopped the cluster.
+
+A narrower rule mended the first two. But old machines that never stop after such a move see just what a cluster sees beside its rehearsal. They ignored the new cluster's notes and answered from old data, which 0.4.0 did not.
+So the rule was a guess that could cost a verdict, and it narrowed a promise. The bug that it mended costs only an outage.
 
 **Set aside.** To show a note only at the addresses that gave it would miss old disks on new machines. To trust whichever side has not rebooted would miss old machines that start again after their disks were moved.
 
-**Cost.** A position grows by 14 to about 50 bytes, and a server writes its identity file every 30 s. The rule compares times of day, each vouched for by most voters. A loss is missed if those servers' clocks are wrong by more than the time between the copy and the next start of all servers, or if machines are resumed from their memory and their clocks are never set.
+**Open.** Work on a copy that shares a caller or the store stops the real cluster until `cluster trust NAME --accept-loss`. [The protection of the store's files](copy-deletes-the-real-outputs.md) does not rest on spells, and stays.
 
-**Open.** If the cluster was down or on 0.4.0 when the copy started, the copy's work still stops it. So it does if the copy was taken under 0.4.0 (lineage-3), whose disks do not say how long they had served; if the copy works on after the whole cluster has stopped once; and after three more starts of the whole copy. In the first case nothing differs from a move to new machines, after which the old ones start again, and those must stop.
+**Left to try.** Let the operator say that a copy is one when starting it, so that it signs as another cluster.
 
-**Tests.** `RehearsalTest`, `PositionFilesTest.aNoteOfACopy…`, and `test_rehearsals`, whose second test is expected to fail.
+**Tests.** `test_a_note_from_a_rehearsal_stops_no_cluster_that_served_meanwhile` is expected to fail. `RehearsalTest` has the losses that any fix must still find out.

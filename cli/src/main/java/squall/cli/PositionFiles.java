@@ -15,7 +15,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -121,31 +120,19 @@ final class PositionFiles implements PositionKeeper {
     }
   }
 
-  /**
-   * The fewest of these, in their order, that have the newest position of each partition. A copy of
-   * the cluster may be further on than the cluster, so the spell of service that was heard of last
-   * keeps its newest too.
-   */
-  private static Set<String> newest(List<String> texts) {
-    Map<Integer, List<Note>> byGroup = new TreeMap<>();
-    for (String text : texts) {
+  /** The fewest of these, in their order, that have the newest position of each partition. */
+  private static Set<String> newest(List<String> notes) {
+    Map<Integer, Note> byGroup = new TreeMap<>();
+    for (String text : notes) {
       CommitPositions said =
           SignedPositions.unchecked(text).orElse(CommitPositions.getDefaultInstance());
       for (CommitPosition position : said.getPositionsList()) {
-        byGroup
-            .computeIfAbsent(position.getGroup(), _ -> new ArrayList<>())
-            .add(new Note(position, text));
+        byGroup.merge(position.getGroup(), new Note(position, text), PositionFiles::later);
       }
     }
-    Set<String> needed = new HashSet<>();
-    for (List<Note> all : byGroup.values()) {
-      long spellMs = all.getLast().position.getSpellMs();
-      Stream.of(all.stream(), all.stream().filter(note -> note.position.getSpellMs() == spellMs))
-          .forEach(notes -> needed.add(notes.reduce(PositionFiles::later).orElseThrow().text));
-    }
-    LinkedHashSet<String> kept = new LinkedHashSet<>();
-    texts.stream().filter(needed::contains).forEach(kept::addLast);
-    return kept;
+    Set<String> needed = new LinkedHashSet<>(notes);
+    needed.retainAll(byGroup.values().stream().map(Note::text).toList());
+    return needed;
   }
 
   /**

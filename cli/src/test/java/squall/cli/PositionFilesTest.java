@@ -31,15 +31,6 @@ class PositionFilesTest {
   }
 
   @Test
-  void aNoteOfACopyThatGotFurtherDisplacesNoLaterOne() {
-    hear("t", noteOfSpell(2, 1, 99, 0));
-    hear("t", note(1, 10, 0));
-    hear("t", note(1, 20, 0), note(1, 15, 0));
-
-    assertThat(shown("t")).containsExactly(noteOfSpell(2, 1, 99, 0), note(1, 20, 0));
-  }
-
-  @Test
   void notesOutlastANewTokenAndOtherClusters() {
     hear("old", note(1, 10, 0));
     assertThat(shown("new")).containsExactly(note(1, 10, 0));
@@ -71,13 +62,9 @@ class PositionFilesTest {
   }
 
   private static String note(int cluster, int index, int... groups) {
-    return noteOfSpell(1, cluster, index, groups);
-  }
-
-  private static String noteOfSpell(long spellMs, int cluster, int index, int... groups) {
     CommitPositions.Builder said = CommitPositions.newBuilder().setSigner(cluster);
     for (int group : groups) {
-      said.addPositionsBuilder().setGroup(group).setTerm(1).setIndex(index).setSpellMs(spellMs);
+      said.addPositionsBuilder().setGroup(group).setTerm(1).setIndex(index);
     }
     return Base64.getEncoder()
         .encodeToString(Bytes.concat(new byte[16], said.build().toByteArray()));

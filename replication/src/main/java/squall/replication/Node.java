@@ -32,7 +32,6 @@ import squall.replication.log.SharedLog;
 import squall.replication.peers.Gossip;
 import squall.replication.peers.Roster;
 import squall.replication.recovery.RecoveryState;
-import squall.replication.recovery.ServiceWatch;
 import squall.replication.recovery.SyncWatermarks;
 import squall.replication.replica.NodeContext;
 import squall.replication.replica.Request;
@@ -67,7 +66,6 @@ public final class Node implements Cluster {
   private final Network network;
   private final Gossip gossip;
   private final SyncWatermarks marks;
-  private final ServiceWatch service;
   private final NodeContext site;
   private final ReplicaGroups groups;
   private final Services services;
@@ -95,7 +93,6 @@ public final class Node implements Cluster {
     gossip = new Gossip(control, network, roster, new Self());
     // The control loop has run nothing yet, so its generator is free.
     marks = new SyncWatermarks(platform, storage, config.partitions() + 1, control.random());
-    service = new ServiceWatch(control, roster, storage);
     Loop reader = platform.newBackgroundLoop("snapshots");
     site =
         new NodeContext(
@@ -346,8 +343,7 @@ public final class Node implements Cluster {
     site.stopping.set(true);
     gossip.pulseSoon();
     long deadlineMs = control.nowMs() + timeoutMs;
-    control.execute(service::save);
-    control.execute(() -> awaitHandover(deadlineMs, () -> onceSaved(() -> on.execute(done))));
+    control.execute(() -> awaitHandover(deadlineMs, () -> on.execute(done)));
   }
 
   @Override
@@ -545,7 +541,6 @@ public final class Node implements Cluster {
           .setFit(site.fitToTakeOver(control.nowMs()))
           .setCaughtUp(caughtUp)
           .setMoved(marks.moved())
-          .setServedMs(service.servedMs())
           // An idle server has no write to fail.
           .setDiskFull(diskFull() || freeDiskBytes() < config.tuning().saveBytes())
           .setLogFailing(site.logFailing())

@@ -16,31 +16,10 @@ class RehearsalTest {
   private final SimCluster copy = real.elsewhere();
 
   @Test
-  void aNoteOfTheCopyStopsNothing() {
+  void machinesThatNeverStopAfterAMoveAreFoundOut() {
     start(copy, disks(real));
 
-    assertThat(servesAfter(work(copy), real)).isTrue();
-  }
-
-  @Test
-  void norIfTheClusterWasStoppedToBeCopied() {
-    real.running().forEach(Box::kill);
-    List<SimDisk.Backup> disks = disks(real);
-    start(real, disks);
-    start(copy, disks);
-
-    assertThat(servesAfter(work(copy), real)).isTrue();
-  }
-
-  @Test
-  void norAfterBothHaveLostPowerTwice() {
-    start(copy, disks(real));
-    List.of(copy, copy).forEach(this::cutPower);
-    List<CommitPosition> note = work(copy);
-    passAMinute();
-    List.of(real, real).forEach(this::cutPower);
-
-    assertThat(servesAfter(note, real)).isTrue();
+    assertThat(servesAfter(work(copy), real)).isFalse();
   }
 
   /** The cluster has come further than its old disks, if only in time or only in its log. */

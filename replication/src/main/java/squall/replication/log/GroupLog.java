@@ -23,8 +23,6 @@ import squall.replication.wire.TermStart;
  * synced and committed. It belongs to the replica's loop, and no call waits for a write.
  */
 public final class GroupLog {
-  private static final int SPELLS_IN_A_POSITION = 4;
-
   /** Synced entries that wait to be applied stay on the heap up to these limits. */
   private static final long CACHE_BYTES = 16 << 20;
 
@@ -181,7 +179,7 @@ public final class GroupLog {
     if (start == null || start.getTerm() != termAt(index)) {
       return Optional.empty();
     }
-    CommitPosition.Builder position =
+    return Optional.of(
         CommitPosition.newBuilder()
             .setGroup(group)
             .setEra(membershipAt(index).getEra())
@@ -190,14 +188,7 @@ public final class GroupLog {
             .setTermId(start.getId())
             .setOverruledMs(start.getOverruledMs())
             .setVotersIndex(votersIndexAt(index))
-            .setSpellMs(start.getSpellMs());
-    List<TermStart> spells = terms.spells(index, SPELLS_IN_A_POSITION);
-    for (int i = 1; i < spells.size(); i++) {
-      TermStart later = spells.get(i - 1);
-      position.addAfterGaps(later.getIndex()).addEarlierMs(later.getGapMs());
-      position.addEarlierMs(later.getSpellMs() - later.getGapMs() - spells.get(i).getSpellMs());
-    }
-    return Optional.of(position.build());
+            .build());
   }
 
   /** Whether a position is among the entries up to an index, or too old to tell. */

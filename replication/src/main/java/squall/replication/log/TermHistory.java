@@ -15,9 +15,6 @@ public final class TermHistory {
 
   private final List<TermStart> starts = new ArrayList<>();
 
-  /** The first known term of each spell. */
-  private final List<TermStart> spellStarts = new ArrayList<>();
-
   /** The terms that had begun by an entry, oldest first. */
   public List<TermStart> through(long index) {
     return starts.stream().filter(start -> start.getIndex() <= index).toList();
@@ -31,17 +28,6 @@ public final class TermHistory {
       }
     }
     return null;
-  }
-
-  /** A term of each of the latest spells of service that had begun by an entry, newest first. */
-  public List<TermStart> spells(long index, int most) {
-    List<TermStart> spells = new ArrayList<>();
-    for (int i = spellStarts.size() - 1; i >= 0 && spells.size() < most; i--) {
-      if (spellStarts.get(i).getIndex() <= index) {
-        spells.add(spellStarts.get(i));
-      }
-    }
-    return spells;
   }
 
   /**
@@ -69,29 +55,21 @@ public final class TermHistory {
 
   void reset(List<TermStart> saved) {
     starts.clear();
-    spellStarts.clear();
-    saved.forEach(this::add);
+    starts.addAll(saved);
   }
 
   void add(TermStart start) {
-    TermStart last = starts.isEmpty() ? TermStart.getDefaultInstance() : starts.getLast();
-    if (starts.isEmpty() || start.getIndex() > last.getIndex()) {
-      keep(start, starts);
-      if (start.getSpellMs() != last.getSpellMs()) {
-        keep(start, spellStarts);
-      }
+    if (starts.isEmpty() || start.getIndex() > starts.getLast().getIndex()) {
+      starts.add(start);
+    }
+    if (starts.size() > KEPT) {
+      starts.removeFirst();
     }
   }
 
   void dropFrom(long index) {
-    starts.removeIf(start -> start.getIndex() >= index);
-    spellStarts.removeIf(start -> start.getIndex() >= index);
-  }
-
-  private static void keep(TermStart start, List<TermStart> latest) {
-    latest.add(start);
-    if (latest.size() > KEPT) {
-      latest.removeFirst();
+    while (!starts.isEmpty() && starts.getLast().getIndex() >= index) {
+      starts.removeLast();
     }
   }
 }

@@ -43,12 +43,10 @@ final class MissingWork {
 
   /**
    * Whether the log up to an entry lacks a position that it must answer for. One of former voters
-   * does not count, since their old disks can run beside a sound group. Nor does one of a copy.
+   * does not count: their old disks can run beside a sound group.
    */
   boolean isShownBy(CommitPosition position, long through) {
-    return position.getVotersIndex() >= log.votersIndexAt(through)
-        && isOwed(position, through)
-        && !seat.spells.isOfACopy(position, through);
+    return position.getVotersIndex() >= log.votersIndexAt(through) && isOwed(position, through);
   }
 
   void note(CommitPosition position) {

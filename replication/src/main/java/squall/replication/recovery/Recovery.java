@@ -21,7 +21,6 @@ import squall.replication.wire.Membership;
 import squall.replication.wire.Poll;
 import squall.replication.wire.PollAnswer;
 import squall.replication.wire.Report;
-import squall.replication.wire.TermStart;
 
 /**
  * All that one replica does about disks that may be old, its own and others'. Raft assumes that no
@@ -142,11 +141,6 @@ public final class Recovery {
   /** For a leader's term. */
   public Continuities newContinuities() {
     return new Continuities(seat);
-  }
-
-  /** Says in which spell of service a term begins. */
-  public void stampSpell(TermStart last, TermStart.Builder next) {
-    seat.spells.stamp(last, next);
   }
 
   /** What goes with polls, votes and changes of members. */

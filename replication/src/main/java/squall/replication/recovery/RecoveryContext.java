@@ -21,7 +21,6 @@ final class RecoveryContext {
   final Incarnations incarnations;
   final Shortfall shortfall;
   final MissingWork missing;
-  final Spells spells;
   final Recovery.Owner owner;
 
   /** The random ID of this start. */
@@ -47,7 +46,6 @@ final class RecoveryContext {
     this.incarnations = new Incarnations(this);
     this.shortfall = new Shortfall(this);
     this.missing = new MissingWork(this);
-    this.spells = new Spells(this);
   }
 
   Placement placement() {

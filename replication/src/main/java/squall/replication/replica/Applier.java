@@ -67,7 +67,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     this.applied = saved.getIndex();
     this.keyspace = new BufferedKeyspace(store, new StoreKeys(seat.group, saved.getSlot()));
     this.machine = seat.site.machines.open(seat.group, seat.loop, keyspace, this);
-    this.work = new LastWork(log, machine, seat.loop, saved);
+    this.work = new LastWork(log, machine, saved);
   }
 
   ReplicatedStateMachine machine() {

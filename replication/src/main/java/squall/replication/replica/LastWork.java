@@ -2,7 +2,6 @@ package squall.replication.replica;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import squall.platform.Loop;
 import squall.replication.ReplicatedStateMachine;
 import squall.replication.log.GroupLog;
 import squall.replication.log.StoredEntry;
@@ -21,20 +20,16 @@ final class LastWork {
 
   private final GroupLog log;
   private final ReplicatedStateMachine machine;
-  private final Loop loop;
   private long index;
-  private long appliedMs;
 
   /** Made on demand. Each save asks for it, so that is before its entry can be trimmed. */
   private @Nullable CommitPosition position;
 
-  LastWork(GroupLog log, ReplicatedStateMachine machine, Loop loop, Saved saved) {
-    this.loop = loop;
+  LastWork(GroupLog log, ReplicatedStateMachine machine, Saved saved) {
     this.log = log;
     this.machine = machine;
     position = saved.hasWork() ? saved.getWork() : null;
     index = saved.hasWork() ? saved.getWork().getIndex() : saved.getIndex();
-    appliedMs = loop.wallMs();
   }
 
   void applied(StoredEntry entry) {
@@ -45,7 +40,6 @@ final class LastWork {
         };
     if (isWork) {
       index = entry.index();
-      appliedMs = loop.wallMs();
       position = null;
     }
   }
@@ -53,10 +47,7 @@ final class LastWork {
   /** Among the applied entries. Empty until one has been applied in a term whose start is known. */
   Optional<CommitPosition> position() {
     if (position == null && index >= log.baseIndex()) {
-      position =
-          log.positionAt(index)
-              .map(at -> at.toBuilder().setAppliedMs(appliedMs).build())
-              .orElse(null);
+      position = log.positionAt(index).orElse(null);
     }
     return Optional.ofNullable(position);
   }

@@ -12,7 +12,6 @@ import squall.replication.Answer;
 import squall.replication.ReplicatedStateMachine;
 import squall.replication.consensus.Consensus;
 import squall.replication.log.GroupLog;
-import squall.replication.recovery.ClockWatch;
 import squall.replication.recovery.Continuities;
 import squall.replication.recovery.LossTerms;
 import squall.replication.recovery.TrustTerms;

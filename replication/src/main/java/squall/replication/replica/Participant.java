@@ -264,9 +264,7 @@ final class Participant implements Consensus.Owner {
     long wallMs = seat.loop.wallMs();
     // A declared loss skips more terms than a trust.
     boolean overruled = TrustTerms.skippedBetween(last.getTerm(), log.term());
-    TermStart.Builder start = TermStart.newBuilder();
-    seat.recovery.stampSpell(last, start);
-    return start
+    return TermStart.newBuilder()
         .setTerm(log.term())
         .setIndex(log.lastIndex() + 1)
         // A snapshot of the machine's memory holds the generator's state too.

@@ -1,4 +1,4 @@
-package squall.replication.recovery;
+package squall.replication.replica;
 
 import squall.platform.Loop;
 
@@ -6,7 +6,7 @@ import squall.platform.Loop;
  * Notices that the wall clock has been set forward, as it is on a machine that was resumed from a
  * snapshot of its memory. Nothing else there shows that it may be living a stretch of time again.
  */
-public final class ClockWatch {
+final class ClockWatch {
   private static final long JUMP_MS = 2_000;
 
   private final Loop loop;
@@ -14,13 +14,13 @@ public final class ClockWatch {
   /** The most that the wall clock can have been ahead of the monotonic one, at the last look. */
   private long aheadMs = Long.MAX_VALUE - JUMP_MS;
 
-  public ClockWatch(Loop loop) {
+  ClockWatch(Loop loop) {
     this.loop = loop;
     var _ = hasJumped();
   }
 
   /** Since the last look. A pause between two readings is no jump. */
-  public boolean hasJumped() {
+  boolean hasJumped() {
     long beforeMs = loop.nowMs();
     long wallMs = loop.wallMs();
     boolean jumped = wallMs - loop.nowMs() > aheadMs + JUMP_MS;
