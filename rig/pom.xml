@@ -6,7 +6,6 @@
   <description>Scenarios, the churn injector, the history checker and benchmarks.</description>
 
   <dependencies>
-    <dependency><groupId>squall</groupId><artifactId>squall-core</artifactId></dependency>
     <dependency><groupId>squall</groupId><artifactId>squall-worker</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-toml</artifactId></dependency>

@@ -70,6 +70,17 @@ class SnakemakeTest(unittest.TestCase):
             snakemake._submit(client, self.job_script('shell: "FW=1; run $FW $HOME $UNSET_HERE"'))
         self.assertEqual(4, client.submit.call_count)
 
+    def test_a_workflow_that_sets_the_variable_or_never_reads_it_is_sound(self) -> None:
+        client = mock.Mock()
+        for rules in (
+            'conda: "environment.yaml"\nparams: config["FW"]',
+            'shell.prefix("export FW=1; ")\nrule a:\n shell: "run $FW"',
+            'shell: "export FW=1 N=2; run $FW"',
+        ):
+            with mock.patch.dict(os.environ, FW="4.2"):
+                snakemake._submit(client, self.job_script(rules))
+        self.assertEqual(3, client.submit.call_count)
+
     def test_nor_by_another_way_to_read_it_or_beside_an_assignment_that_is_not_its_own(
         self,
     ) -> None:

@@ -21,15 +21,15 @@ _CANCEL_WAIT_S = 1
 _CANCELS_AT_ONCE = 16
 
 _PASSED = re.compile(r"(?<![\w$])(\w+)=")
-_USES_ENVIRONMENT = re.compile(r"\b(?:environ|getenv)")
+_USES_ENVIRONMENT = re.compile(r"\b(?:environ|getenv)b?\b")
 _QUOTED_NAME = re.compile(r"""["'](\w+)(?=["'])""")
 _RULE = re.compile(r"(?m)^[ \t]*(?:rule|checkpoint)\b")
 # A rule's braces are doubled.
 _SHELL_READ = re.compile(r"\$\{*(\w+)")
+_PREFIX = re.compile(r"""(?s)shell\.prefix\(.*?["']\s*\)""")
+_VALUE = r"""(?:\([^)]*\)|"[^"]*"|'[^']*'|[^\s;&"'(])*"""
 # A whole statement. One that a command follows sets the variable for that command alone.
-_SHELL_SET = re.compile(
-    r"""(?<![\w$])(\w+)=(?:\([^)]*\)|"[^"]*"|'[^']*'|[^\s;&"'(])*[ \t]*(?:;|&&|\n)"""
-)
+_SHELL_SET = re.compile(rf"(?<![\w$])(\w+)=(?={_VALUE}(?:[ \t]+\w+={_VALUE})*[ \t]*(?:;|&&|\n))")
 _OF_A_JOB = re.compile(
     r"PATH|HOME|USER|LOGNAME|LANG|TZ|TMPDIR|PWD|OLDPWD|SHELL|HOSTNAME|_|SQUALL_.*"
 )
@@ -40,7 +40,8 @@ def _read_in(text: str) -> Iterator[str]:
     """The variables that a file of a workflow may take from its environment."""
     if _USES_ENVIRONMENT.search(text):
         yield from _QUOTED_NAME.findall(text)
-    for rule in _RULE.split(text):
+    prefix = "\n".join(_PREFIX.findall(text))
+    for rule in (f"{prefix}\n{own}" for own in _RULE.split(text)):
         for read in _SHELL_READ.finditer(rule):
             if read[1] not in _SHELL_SET.findall(rule, 0, read.start()):
                 yield read[1]

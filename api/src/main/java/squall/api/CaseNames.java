@@ -68,12 +68,13 @@ public final class CaseNames {
 
   /**
    * The tests of which a case is one invocation, as "pins()[1]" is of "pins". Surefire lists such a
-   * test itself only if it is disabled or cannot make its invocations, and then like any other.
+   * test itself only if it is disabled or cannot make its invocations, and then like any other. A
+   * name such as "argv[0]", with no list of parameters, is a test of its own.
    */
   public static List<String> invokedBy(String name) {
     List<String> tests = new ArrayList<>();
     String test = stem(name);
-    while (test.endsWith("]") && INVOCATION.matcher(test).find()) {
+    while (test.endsWith("]") && test.contains(")[") && INVOCATION.matcher(test).find()) {
       test = INVOCATION.matcher(test).replaceFirst("");
       tests.add(test);
     }

@@ -227,12 +227,14 @@ public final class InlineCode {
     int commandsUntil = data.find() ? data.start() : code.length();
     int end = code.stripTrailing().length();
     Place quoting = Place.BARE;
+    int depth = code.contains("`") ? code.length() : 0; // Backticks do not show where they close.
     int at = 0;
     for (Matcher braces = PLACEHOLDER.matcher(code); braces.find(); ) {
       for (; at < braces.start(); at++) {
         char next = code.charAt(at);
         at += next == '\\' && (quoting != Place.SINGLE_QUOTED || !isShell) ? 1 : 0;
         quoting = after(quoting, next);
+        depth += next == '(' ? 1 : next == ')' ? -1 : 0;
       }
       int column = column(braces.group(1), code.startsWith("$", braces.start() - 1));
       if (column < 0) {
@@ -257,7 +259,7 @@ public final class InlineCode {
         Place own = quotesAround(code, braces.start(), braces.end());
         boolean isWhole =
             braces.start() < readOnceUntil
-                ? own != Place.BARE || !isShell
+                ? own != Place.BARE || !isShell || (quoting != Place.BARE && depth == 0)
                 : own != Place.BARE && quoting != Place.BARE && own != quoting;
         add(new Use(column, isWhole ? Place.UNSPLIT : Place.BARE));
       }

@@ -35,8 +35,7 @@ public final class JobScripts {
   private static final Pattern QUOTED = Pattern.compile("'[^']*+'|\"[^\"]*+\"");
   private static final Pattern JOB_FOLDER = Pattern.compile("^(\\.|\\$\\w++|\\$\\{[^}]*+})/");
   private static final Pattern OWN_FOLDER = Pattern.compile("\\$\\((?:dirname|pwd)[^()]*+\\)\"?");
-  private static final Pattern CUT_VARIABLE =
-      Pattern.compile("\\$\\{?SQUALL_PARAM_\\w*+\\P{ASCII}");
+  private static final Pattern CUT_VARIABLE = Pattern.compile("\\$\\{?SQUALL_PARAM_\\w*+\\p{L}");
 
   private final String indexes;
   private final Map<String, File> files = new HashMap<>();

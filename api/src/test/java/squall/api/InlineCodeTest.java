@@ -39,6 +39,8 @@ class InlineCodeTest {
           sh,-c,run {test} 2>&1                         % a[12]     % a+1
           sh,-c,x=$(run {test})                         % a b       % a
           sh,-c,cd $(pwd); bash r.sh "t/{test}.py"      % a"b       % a b[1]
+          sh,-c,make -j$(nproc) && echo "is {test}"     % a"b       % a b
+          sh,-c,echo "$(run "x" {test})"                % a b       % a
           sh,-c,ssh rig run "{test}"                    % a b       % a
           python3,-c,run('{test}')                      % \\bboot   % a b*
           python3,-c,seed={test}                        % 1;2       % [1, 2]
@@ -112,6 +114,7 @@ class InlineCodeTest {
         .hasMessageContaining("--env 'VALUE={Prüfung}'");
     assertThatThrownBy(() -> scripts.check(job.build())).hasMessageContaining("not ASCII");
     scripts.check(job.setCommand(2, "run \"${SQUALL_PARAM_T}°C\"").build());
+    scripts.check(job.setCommand(2, "echo \"$SQUALL_PARAM_T…\"").build());
   }
 
   private static String run(String script, String value) throws IOException {

@@ -53,7 +53,9 @@ public final class DemoCommand implements Callable<Integer> {
     String toml = Resources.toString(Resources.getResource(DemoCommand.class, "demo.toml"), UTF_8);
     Scenario scenario = ScenarioReader.parse(toml, "demo.toml", null, null);
     try (RunFolder folder = new RunFolder(terminal, dir)) {
-      Report report = new Run(scenario, options(folder.path()), new View(scenario)).run();
+      Report report =
+          new Run(scenario, options(folder.path()), RunCommand::partitionOf, new View(scenario))
+              .run();
       terminal.println(story(report) + Summary.verdict(report));
       if (Summary.exitCode(report) == ExitCode.OK) {
         folder.discardLogs();

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,6 +17,7 @@ import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
+import squall.core.model.JobId;
 import squall.rig.run.Run;
 import squall.rig.run.RunOptions;
 import squall.rig.scenario.Scenario;
@@ -142,7 +144,9 @@ final class RunCommand implements Callable<Integer> {
     try (RunFolder folder = new RunFolder(terminal, dir)) {
       RunOptions.Limits limits = new RunOptions.Limits(stopAfter, untilSource, stopFile);
       var options = new RunOptions(folder.path(), cluster, hosts(scenario, folder.path()), limits);
-      Report report = new Run(scenario, options, new LiveView(terminal, scenario)).run();
+      Report report =
+          new Run(scenario, options, RunCommand::partitionOf, new LiveView(terminal, scenario))
+              .run();
       terminal.println(json ? report.toJson() : Summary.of(report));
       write(report);
       if (dir == null && Summary.exitCode(report) == ExitCode.OK) {
@@ -222,5 +226,9 @@ final class RunCommand implements Callable<Integer> {
         terminal.note("The report is in " + reportFile + " and " + page);
       }
     }
+  }
+
+  static Optional<Integer> partitionOf(String job, int partitions) {
+    return Optional.ofNullable(JobId.parse(job, partitions)).map(id -> id.partition(partitions));
   }
 }

@@ -6,7 +6,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import squall.core.model.JobId;
 import squall.rig.history.Event;
 
 /**
@@ -21,7 +20,10 @@ final class Commits {
   /** For each partition, by the step in which results were sent: when the first was accepted. */
   private final List<NavigableMap<Long, Long>> acceptedMs;
 
-  Commits(int partitions) {
+  private final Partitioning partitioning;
+
+  Commits(int partitions, Partitioning partitioning) {
+    this.partitioning = partitioning;
     acceptedMs = Stream.<NavigableMap<Long, Long>>generate(TreeMap::new).limit(partitions).toList();
   }
 
@@ -41,8 +43,6 @@ final class Commits {
   }
 
   private Optional<NavigableMap<Long, Long>> ofPartition(String job) {
-    int partitions = acceptedMs.size();
-    return Optional.ofNullable(JobId.parse(job, partitions))
-        .map(id -> acceptedMs.get(id.partition(partitions)));
+    return partitioning.of(job, acceptedMs.size()).map(acceptedMs::get);
   }
 }

@@ -46,7 +46,7 @@ final class Referee {
       Script script,
       Cast cast,
       Zones zones,
-      int partitions,
+      Commits commits,
       BlockingQueue<Delivery> deliveries,
       AcceptedIds accepted,
       Observer observer) {
@@ -56,7 +56,7 @@ final class Referee {
     this.deliveries = deliveries;
     this.accepted = accepted;
     this.observer = observer;
-    commits = new Commits(partitions);
+    this.commits = commits;
     playing = new HashSet<>(cast.parts());
     score = new Scorekeeper(script.scenario(), script.cluster().servers(), observer::fault);
     // With three replicas of each partition, any two zones may hold the majority of one.

@@ -39,9 +39,11 @@ public final class Run {
 
   private final Scenario scenario;
   private final RunOptions options;
+  private final Partitioning partitioning;
   private final Observer observer;
 
-  public Run(Scenario scenario, RunOptions options, Observer observer) {
+  public Run(Scenario scenario, RunOptions options, Partitioning partitioning, Observer observer) {
+    this.partitioning = partitioning;
     this.scenario = scenario;
     this.options = options;
     this.observer = observer;
@@ -118,9 +120,8 @@ public final class Run {
             new Targets(script, statuses, zones), PartId.all(PartId.Role.SERVER, cast.keepers()));
       }
       startParts.accept(intake.address());
-      int partitions = statuses.partitions(script.cluster().servers());
-      Referee referee =
-          new Referee(script, cast, zones, partitions, deliveries, accepted, observer);
+      var commits = new Commits(statuses.partitions(script.cluster().servers()), partitioning);
+      Referee referee = new Referee(script, cast, zones, commits, deliveries, accepted, observer);
       return new Match(script, options, referee, observer).play(intake, cast, deliveries);
     }
   }

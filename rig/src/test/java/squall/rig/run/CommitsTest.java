@@ -2,14 +2,14 @@ package squall.rig.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import squall.core.model.BatchIds;
-import squall.core.model.JobId;
 import squall.rig.history.Ending;
 import squall.rig.history.Event;
 
 class CommitsTest {
-  private final Commits commits = new Commits(2);
+  private final Commits commits =
+      new Commits(2, (job, partitions) -> Optional.of(Integer.parseInt(job) % partitions));
 
   @Test
   void aResultVouchesForItsOwnPartitionFromWhenItIsAccepted() {
@@ -32,6 +32,6 @@ class CommitsTest {
   }
 
   private static String job(int serial, int partition) {
-    return new JobId(BatchIds.of(serial, partition, false, false), 0).toString();
+    return Integer.toString(2 * serial + partition);
   }
 }

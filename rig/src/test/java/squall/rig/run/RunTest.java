@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -208,7 +209,12 @@ class RunTest {
       Scenario scenario, ToyServer server, RunOptions.Hosts hosts, RunOptions.Limits limits)
       throws Exception {
     var cluster = new RunOptions.ExistingCluster(settings(server), dir.resolve("faults"));
-    return new Run(scenario, new RunOptions(dir, cluster, hosts, limits), new Unheard()).run();
+    return new Run(
+            scenario,
+            new RunOptions(dir, cluster, hosts, limits),
+            (_, _) -> Optional.empty(),
+            new Unheard())
+        .run();
   }
 
   private FleetOptions fleet() {

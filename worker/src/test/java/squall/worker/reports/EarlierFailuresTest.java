@@ -67,6 +67,7 @@ class EarlierFailuresTest {
           a.xml=[Board;~Board/b;-/;];[Host;+Host/a;] | a.xml=[Board;~Board/b;];[Host;+Host/a;] | a.xml=[Board;+Board/b;]
           a.xml=-B/initializationError & b.xml=+B/x | a.xml=~B/x & b.xml=+B/x | a.xml=+B/x & b.xml=+B/x
           a.xml=-C/e(int);+C/a | a.xml=~C/e(int)[1];+C/a | a.xml=~C/e(int)[1];+C/e(int)[2]
+          a.xml=-C/argv;+C/argv[0] | a.xml=+C/argv[0] | a.xml=+C/argv
           a.xml=-C/pins;+C/pins()[1] | a.xml=~C/pins;+C/a | a.xml=+C/pins()[1][1]
           a.xml=+C/a;+C/b<;-C/c;~C/d | a.xml=+C/a;+C/b;~C/c;~C/d | a.xml=+C/a;+C/b;+C/c;~C/d
           a.xml=~C/a/\033[31m;-C/c | a.xml=+C/a;~C/c | a.xml=~C/a/\033[31m;+C/c
