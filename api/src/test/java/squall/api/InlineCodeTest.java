@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -115,6 +116,16 @@ class InlineCodeTest {
     assertThatThrownBy(() -> scripts.check(job.build())).hasMessageContaining("not ASCII");
     scripts.check(job.setCommand(2, "run \"${SQUALL_PARAM_T}°C\"").build());
     scripts.check(job.setCommand(2, "echo \"$SQUALL_PARAM_T…\"").build());
+  }
+
+  /** See journal/bugs/checks-of-scripts-misread-some.md. */
+  @Test
+  @Tag("known-issue")
+  void aQuotedValueMayHaveABlankAfterATrap() {
+    boolean accepted = accepts(List.of("sh", "-c", "trap \"rm x\" EXIT; echo \"{test}\""), "a b");
+
+    assertThatThrownBy(() -> assertThat(accepted).as("accepted").isTrue())
+        .hasMessageContaining("accepted");
   }
 
   private static String run(String script, String value) throws IOException {

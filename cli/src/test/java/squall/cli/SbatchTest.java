@@ -1,6 +1,7 @@
 package squall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -249,6 +251,16 @@ class SbatchTest {
     assertThat(submit(loop, "--sbatch-ignore=scontrol").exitCode()).isZero();
     assertThat(submit("scontrol show job $SLURM_JOB_ID; echo use sbatch x").exitCode()).isZero();
     assertThat(submit("#$ -t 1-4\nrun $SGE_TASK_ID").err()).contains("'#$ -t 1-4'");
+  }
+
+  /** See journal/bugs/checks-of-scripts-misread-some.md. */
+  @Test
+  @Tag("known-issue")
+  void aScriptThatSubmitsAnotherInAConditionIsRefused() throws IOException {
+    int exitCode = submit("if sbatch next.sh; then echo sent; fi").exitCode();
+
+    assertThatThrownBy(() -> assertThat(exitCode).as("the refusal").isNotZero())
+        .hasMessageContaining("the refusal");
   }
 
   @Test

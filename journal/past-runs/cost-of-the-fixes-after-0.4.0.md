@@ -1,0 +1,19 @@
+# What the fixes after 0.4.0 cost under load
+
+`bench/overload.py`, on a shared host of 32 cores, with three runs of each commit in turn. The host was short of processors in the first run of 7a0e92a5 and the second of c3f9f85a.
+
+| | 7a0e92a5 at 0.4 | c3f9f85a at 0.4 | 7a0e92a5 at 1 | c3f9f85a at 1 |
+|---|---|---|---|---|
+| Healthy leases lost | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Violations, or no verdict | 0; 0; 0 | 0; 0; 0 | No verdict; 0; 0 | 0; 0; 0 |
+| Single jobs accepted | All | All | All | All; 94%; all |
+| Jobs refused at least once | 15,256; 2,686; 6,730 | 7,832; 9,079; 10,531 | 208,458; 35,285; 91,247 | 54,481; 213,747; 86,900 |
+| Median submission, ms | 18; 13; 16 | 13; 23; 14 | 363; 66; 142 | 71; 657; 133 |
+| Longest submission, s | | | 28; 8; 2 | 11; 67; 17 |
+| Reads unanswered | 0; 0; 0 | 0; 0; 0 | 25,824; 0; 69,642 | 36,082; 303,726; 41,780 |
+| Checkpoint p99, s | 6.0; 5.8; 5.8 | 5.1; 5.5; 5.4 | 23.8; 18.9; 14.8 | 9.6; 23.1; 13.5 |
+| Longest requeue as the rig saw it, s | 35; 33; 33 | 33; 35; 33 | 71; 40; 58 | 41; 60; 60 |
+
+The host's CPU time was the same within its spread: 0.98 of 7a0e92a5's at the median. At scale 1, callers fare worse at their worst. That is probably the price of [workers' greater share](../bugs/workers-wait-to-get-in.md) after a server's death.
+
+An earlier comparison, of 236a5b4f, lost no lease either, and had the same CPU time. At scale 1 it left 131, 743 and 4,577 reads unanswered, against 14,673, 0 and 6,791. One of its runs saw a requeue only after 60.4 s, before the rig [could judge that](../bugs/rig-sees-requeues-late.md).
