@@ -39,6 +39,9 @@ class SharedStoreTest(FaultTest):
 
         self.assertTrue(output.exists(), "the copy has deleted the real cluster's output")
         real.await_health()
+        # The copy's note in the store would soon stop it: see test_rehearsals.py.
+        real.ok("/v1/cluster/trust", {"name": "a", "acceptLoss": True})
+        real.await_health()
         real.squall("fetch", job, "--out", fetched)
         self.assertEqual((fetched / "image").read_text(), "firmware\n")
 
