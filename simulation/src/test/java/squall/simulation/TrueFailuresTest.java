@@ -340,6 +340,19 @@ final class TrueFailuresTest {
   }
 
   @Test
+  @Tag("known-issue")
+  void aFailingSweepThatMayRunOnlyOnceQuarantinesNoSoundMachine() {
+    fleet.full(Integer.MAX_VALUE);
+    fleet.sound(4);
+    fleet.fails = _ -> true;
+    fleet.submit(60, sweep -> sweep.getJobBuilder().setAtMostOnce(true));
+    var _ = fleet.awaitVerdicts(120_000);
+
+    assertThatThrownBy(() -> assertThat(fleet.quarantined()).isZero())
+        .hasMessageContaining("but was: 1");
+  }
+
+  @Test
   void provisionalFailuresStopNewStartsAtTheFailureLimit() {
     fleet.fails = _ -> true;
     fleet.failMs = 3_000;

@@ -2,6 +2,7 @@ package squall.worker.reports;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,6 +158,21 @@ class EarlierFailuresTest {
     }
   }
 
+  @Test
+  @Tag("known-issue")
+  void aWholePassingReportClearsAMalformedOne() throws IOException {
+    String whole = xml("+C/a;+C/b;~C/c");
+    String cutInPass = whole.substring(0, whole.indexOf("name='b'"));
+    FailedCases control = run("a.xml=" + cutInPass, null).getFailedCases();
+    assertThat(CaseReports.fails(run("a.xml=" + whole, control))).isFalse();
+
+    for (String malformed : List.of(whole.substring(0, whole.indexOf("<skipped")), whole + whole)) {
+      CaseReport rerun = run("a.xml=" + whole, run("a.xml=" + malformed, null).getFailedCases());
+      assertThatThrownBy(() -> assertThat(CaseReports.fails(rerun)).isFalse())
+          .isInstanceOf(AssertionError.class);
+    }
+  }
+
   private static String draw(Random random, String marks) {
     return random
         .ints(12, 0, marks.length())
@@ -216,6 +233,9 @@ class EarlierFailuresTest {
 
   /** Brackets hold a suite, and a case is a mark of +, - or ~ and CLASS/NAME/MESSAGE. */
   private static String xml(String lines) {
+    if (lines.startsWith("<")) {
+      return lines;
+    }
     StringBuilder xml = new StringBuilder("<testsuites>");
     for (String line : Splitter.on(';').omitEmptyStrings().split(lines)) {
       List<String> parts = Splitter.on('/').splitToList(line.substring(1) + "//");
