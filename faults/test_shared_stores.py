@@ -10,7 +10,6 @@ from driver.waiting import until
 
 from faults.case import FaultTest
 from faults.cluster import Cluster, address, ip, port
-from faults.verdicts import KnownIssue
 
 
 class SharedStoreTest(FaultTest):
@@ -45,7 +44,6 @@ class SharedStoreTest(FaultTest):
         real.squall("fetch", job, "--out", fetched)
         self.assertEqual((fetched / "image").read_text(), "firmware\n")
 
-    @KnownIssue("copy-deletes-the-real-outputs", "the copy has deleted")
     def test_a_delete_at_the_copy_of_a_stopped_cluster_takes_no_file_of_that(self) -> None:
         real = self.cluster("a")
         store = self.host.new_folder("store")

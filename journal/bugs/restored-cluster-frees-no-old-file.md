@@ -1,11 +1,13 @@
-# A restored cluster never frees the files of a lost original
+# A restored cluster never freed the files of a lost original
 
-steward-8, found by a model that tested the operator's tools. **Open.**
+steward-8, found by a model that tested the operator's tools.
 
-**How it shows.** An old job is deleted in the restored cluster, and its output stays. If the operator removes the original's folder, the store counts as away until it is set again.
+**How it showed.** An old job was deleted in the restored cluster, and its output stayed for good.
 
-**Cause.** A cluster deletes only in its own folder. The original's marker is also what shows that the store is mounted.
+**Cause.** A cluster deleted only in its own folder. The original may still run, so only an operator can allow more, and no command took that word.
 
-**Why it stays.** The original may still run, or other backups of it may be restored. Only an operator can say that neither will happen, and no command takes that word yet. It costs space, and loses nothing.
+**Fix.** `squall store adopt` does (`Adoption`), as [for a copy](copy-deletes-the-real-outputs.md). The original's pins become guests' pins, so its backups stay whole until each is unpinned. It is refused if the original has written a position in the last minute.
 
-**Test.** `KeepingTest.aRestoredClusterFreesWhatItHasFromALostOriginal`, which is expected to fail.
+**Test.** `AdoptionTest`. The test that was expected to fail gave no such word, and so asked for what `aRestoredClusterReadsTheOriginalsObjectsAndNeverDeletesThem` forbids.
+
+**Cost.** One command after a restore.

@@ -41,6 +41,12 @@ public interface Platform {
   /** Whether another boot memory than this run's may still lie at a place. */
   boolean bootMemoryMayRemainAt(String place);
 
+  /** Tells this data folder, on this machine, from its copies. A reboot or a rename keeps it. */
+  String home() throws IOException;
+
+  /** Whether a {@link #bootPlace} of any boot was this machine's, for a folder of this name. */
+  boolean isOwnBootPlace(String place);
+
   /** Opens the store, creating it if there is none. Throws {@link StoreException} if damaged. */
   KeyValueStore openStore();
 

@@ -59,6 +59,16 @@ public interface Cluster {
   /** Whether this server was shown to lack acknowledged work, and waits for an operator. */
   boolean hasGoneBack();
 
+  /** Whether the servers may be running on copies of the real cluster's disks. */
+  default boolean mayBeCopy() {
+    return false;
+  }
+
+  /** Takes an operator's word that they are not, and passes it to the others. */
+  default void confirmNoCopy(Executor on, Runnable done) {
+    on.execute(done);
+  }
+
   /** Whether it hears most of the directory's voters, so that no setting can change unheard. */
   boolean hearsMostOfTheDirectory();
 

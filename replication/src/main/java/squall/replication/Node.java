@@ -42,6 +42,7 @@ import squall.replication.routing.Services;
 import squall.replication.routing.Trust;
 import squall.replication.store.Copies;
 import squall.replication.store.IdentityFile;
+import squall.replication.store.Provenance;
 import squall.replication.store.Storage;
 import squall.replication.wire.CommitPosition;
 import squall.replication.wire.Identity;
@@ -63,6 +64,7 @@ public final class Node implements Cluster {
   private final Roster roster;
   private final MemberKeys keys;
   private final Copies copies;
+  private final Provenance provenance;
   private final Network network;
   private final Gossip gossip;
   private final SyncWatermarks marks;
@@ -90,6 +92,7 @@ public final class Node implements Cluster {
     keys = new MemberKeys(roster, network.key(), roster::dismiss);
     network.guard(keys);
     copies = new Copies(roster, identity.getOnlyCopy());
+    provenance = new Provenance(storage, roster);
     gossip = new Gossip(control, network, roster, new Self());
     // The control loop has run nothing yet, so its generator is free.
     marks = new SyncWatermarks(platform, storage, config.partitions() + 1, control.random());
@@ -430,6 +433,21 @@ public final class Node implements Cluster {
   }
 
   @Override
+  public boolean mayBeCopy() {
+    return provenance.mayBeCopy();
+  }
+
+  @Override
+  public void confirmNoCopy(Executor on, Runnable done) {
+    control.execute(
+        () -> {
+          provenance.confirm();
+          gossip.whenSpread(
+              pulse -> !pulse.getMayBeCopy(), () -> onceSaved(() -> on.execute(done)));
+        });
+  }
+
+  @Override
   public boolean hasGoneBack() {
     return groups.reports().stream().anyMatch(Report::hasMissing);
   }
@@ -522,6 +540,7 @@ public final class Node implements Cluster {
       caughtUp = health.caughtUp();
       if (caughtUp) {
         marks.caughtUp();
+        provenance.learnFromPeers();
       }
       marks.setFoundOut(RecoveryState.anyGoneBack(roster));
       if (copies.update()) {
@@ -541,6 +560,7 @@ public final class Node implements Cluster {
           .setFit(site.fitToTakeOver(control.nowMs()))
           .setCaughtUp(caughtUp)
           .setMoved(marks.moved())
+          .setMayBeCopy(mayBeCopy())
           // An idle server has no write to fail.
           .setDiskFull(diskFull() || freeDiskBytes() < config.tuning().saveBytes())
           .setLogFailing(site.logFailing())

@@ -48,6 +48,7 @@ public final class TestCluster {
   final Map<Long, Receipt> receipts = new HashMap<>();
   final BitSet cramped = new BitSet();
   boolean directoryDown;
+  boolean mayBeCopy;
 
   private final Map<String, SimBucket> buckets = new HashMap<>();
   private final Set<Integer> lackingStore = new HashSet<>();
@@ -124,6 +125,12 @@ public final class TestCluster {
   public void inherit(TestCluster original) {
     settings.putAll(original.settings);
     buckets.putAll(original.buckets);
+  }
+
+  /** Boots every partition on a copy of its log, on other machines. */
+  public void runOnCopies() {
+    mayBeCopy = true;
+    partitions.forEach(partition -> partition.copy().run());
   }
 
   /** How long each request to a store takes from now on. */

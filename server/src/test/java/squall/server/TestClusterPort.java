@@ -80,6 +80,17 @@ final class TestClusterPort implements Cluster {
   }
 
   @Override
+  public boolean mayBeCopy() {
+    return all.mayBeCopy;
+  }
+
+  @Override
+  public void confirmNoCopy(Executor on, Runnable done) {
+    all.mayBeCopy = false;
+    on.execute(done);
+  }
+
+  @Override
   public boolean hearsMostOfTheDirectory() {
     return true;
   }

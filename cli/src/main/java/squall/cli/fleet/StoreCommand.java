@@ -4,6 +4,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import squall.api.AdoptStoreRequest;
 import squall.api.GetStoreRequest;
 import squall.api.ObjectsGrpc;
 import squall.api.SetStoreRequest;
@@ -20,7 +21,7 @@ import squall.client.SquallClient;
 
 @Command(
     description = "Show or set where jobs' inputs, outputs, whole logs and large checkpoints live.",
-    subcommands = {StoreCommand.Change.class, StoreCommand.Unpin.class})
+    subcommands = {StoreCommand.Change.class, StoreCommand.Unpin.class, StoreCommand.Adopt.class})
 final class StoreCommand extends ClientCommand {
   @Mixin private final JsonOption json = new JsonOption();
 
@@ -57,6 +58,11 @@ final class StoreCommand extends ClientCommand {
       text.append('\n').append(Text.line(store.getProblem()));
     }
     store.getEarlierUrlsList().forEach(url -> text.append("\nAlso reads ").append(Text.line(url)));
+    if (store.getAwaitsAdoption()) {
+      text.append(
+          "\nThis cluster was copied, moved or restored, and deletes no file from before that. If"
+              + " the original is gone for good, run 'squall store adopt'.");
+    }
     Table pins = new Table("PIN", "BACKUP TAKEN");
     store.getPinsList().forEach(pin -> pins.row(pin.getId(), Text.time(pin.getTakenMs())));
     return pins.isEmpty() ? text.toString() : text + "\n\n" + pins;
@@ -109,6 +115,28 @@ final class StoreCommand extends ClientCommand {
               .setRegion(region)
               .setOnly(only);
       StoreStatus store = client.call(ObjectsGrpc.getSetStoreMethod(), request.build());
+      json.print(terminal, store, () -> describe(store));
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "adopt",
+      description =
+          "Say that the cluster which this one was copied, moved or restored from will never run"
+              + " again. Its files are then deleted once no job here and no pin needs them.",
+      footer = "  squall store adopt")
+  static final class Adopt extends ClientCommand {
+    @Mixin private final JsonOption json = new JsonOption();
+
+    Adopt(Terminal terminal) {
+      super(terminal);
+    }
+
+    @Override
+    protected int run(SquallClient client) {
+      StoreStatus store =
+          client.call(ObjectsGrpc.getAdoptStoreMethod(), AdoptStoreRequest.getDefaultInstance());
       json.print(terminal, store, () -> describe(store));
       return ExitCode.OK;
     }

@@ -56,9 +56,7 @@ final class BootMemory implements Closeable {
     try {
       boot = Files.readString(BOOT_ID);
       Path folder = privateFolder();
-      String key = String.join("\n", boot, clusterId, data.toString());
-      String hash = Hashing.sha256().hashString(key, UTF_8).toString().substring(0, 32);
-      Path path = folder.resolve(name + "-" + hash).toAbsolutePath();
+      Path path = folder.resolve(name + "-" + hash(boot)).toAbsolutePath();
       ByteBuffer memory = map(path, bytes);
       mapped = path.toString();
       deleteAbandoned(folder);
@@ -74,6 +72,19 @@ final class BootMemory implements Closeable {
 
   BootPlace place() {
     return BootPlace.here(boot, mapped);
+  }
+
+  /** Whether a place is this machine's, in any boot, for a data folder of this name. */
+  boolean isOwn(String place) {
+    return BootPlace.parse(place)
+        .filter(it -> it.machine().equals(place().machine()))
+        .filter(it -> it.file().isEmpty() || it.file().endsWith(hash(it.boot() + "\n")))
+        .isPresent();
+  }
+
+  private String hash(String bootLine) {
+    String key = String.join("\n", bootLine, clusterId, data.toString());
+    return Hashing.sha256().hashString(key, UTF_8).toString().substring(0, 32);
   }
 
   @Override

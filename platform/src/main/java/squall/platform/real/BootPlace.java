@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Where a {@link BootMemory} lies: on which machine, in which of its boots, and in which file. */
 record BootPlace(String machine, String boot, String file) {
@@ -26,15 +27,21 @@ record BootPlace(String machine, String boot, String file) {
 
   /** Whether the memory at another place may still be there. What it cannot tell, may be. */
   boolean mayCoexistWith(String place) {
-    List<String> other = Splitter.on(' ').limit(3).splitToList(place);
-    if (other.size() < 3 || !other.get(0).equals(machine)) {
+    BootPlace other = parse(place).orElse(null);
+    if (other == null || !other.machine.equals(machine)) {
       return true;
     }
-    String itsFile = other.get(2);
-    return other.get(1).equals(boot)
-        && !itsFile.isEmpty()
-        && !itsFile.equals(file)
-        && !Files.notExists(Path.of(itsFile));
+    return other.boot.equals(boot)
+        && !other.file.isEmpty()
+        && !other.file.equals(file)
+        && !Files.notExists(Path.of(other.file));
+  }
+
+  static Optional<BootPlace> parse(String text) {
+    List<String> words = Splitter.on(' ').limit(3).splitToList(text);
+    return words.size() < 3
+        ? Optional.empty()
+        : Optional.of(new BootPlace(words.get(0), words.get(1), words.get(2)));
   }
 
   String text() {

@@ -7,9 +7,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
   public static final int HALTED = 70;
 
   private static final int WRONG_SETTINGS = 2;
+  private static final String LOCK = ".lock";
 
   private static final Logger LOG = LoggerFactory.getLogger(RealPlatform.class);
 
@@ -125,6 +129,19 @@ public final class RealPlatform implements Platform, AutoCloseable {
   }
 
   @Override
+  public String home() throws IOException {
+    // It is never written, so its time is steady even where Java can give only the last change's.
+    Path file = folder.path().resolve(LOCK);
+    Map<String, Object> traits = new TreeMap<>(Files.readAttributes(file, "unix:ino,creationTime"));
+    return bootMemory.place().machine() + " " + traits.values();
+  }
+
+  @Override
+  public boolean isOwnBootPlace(String place) {
+    return bootMemory.isOwn(place);
+  }
+
+  @Override
   public KeyValueStore openStore() {
     RocksStore opened =
         RocksStore.open(folder.path().resolve(STORE), folder::explain, () -> reserveBytes);
@@ -214,7 +231,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
   }
 
   private static FileChannel lock(PinnedFolder folder) throws IOException {
-    Path path = folder.path().resolve(".lock");
+    Path path = folder.path().resolve(LOCK);
     FileChannel file;
     try {
       file = FileChannel.open(path, CREATE, WRITE);

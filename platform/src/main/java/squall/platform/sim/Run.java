@@ -82,6 +82,16 @@ final class Run implements Platform, Network {
   }
 
   @Override
+  public String home() {
+    return bootPlace();
+  }
+
+  @Override
+  public boolean isOwnBootPlace(String place) {
+    return place.equals(bootPlace());
+  }
+
+  @Override
   public KeyValueStore openStore() {
     checkAlive();
     host.disk().store().create();

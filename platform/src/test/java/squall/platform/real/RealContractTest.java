@@ -80,6 +80,26 @@ class RealContractTest extends PlatformContract {
             StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.OTHER));
   }
 
+  @Test
+  void aCopyOfTheFolderIsAnotherHomeButARenamedOneIsNot() throws Exception {
+    Platform first = start(0);
+    var _ = first.bootMemory("marks", 8);
+    String home = first.home();
+    String place = first.bootPlace();
+    stop(0);
+    assertThat(start(0).isOwnBootPlace(place)).isTrue();
+    stop(0);
+
+    shell("cp -a server0 server1");
+    Platform copy = start(1);
+    assertThat(copy.home()).isNotEqualTo(home);
+    assertThat(copy.isOwnBootPlace(place)).isFalse();
+    stop(1);
+
+    shell("rm -r server1; mv server0 server1");
+    assertThat(start(1).home()).isEqualTo(home);
+  }
+
   private int shell(String script) throws Exception {
     return new ProcessBuilder("sh", "-c", script).directory(folder.toFile()).start().waitFor();
   }

@@ -74,10 +74,11 @@ public final class Storage {
     quarantine = new Quarantine(platform, notes);
     failedReads = new FailedReads(notes, logLoop::wallMs);
     Optional<Identity> onDisk = identify(unheard);
-    Identity.Builder fresh = Identity.newBuilder().setDirectory(unheard);
+    Identity.Builder fresh = Identity.newBuilder().setDirectory(unheard).setMayBeCopy(true);
     Identity found =
         onDisk.orElse(fresh.setClusterId(config.clusterId()).setSelf(config.self()).build());
-    identity = found.toBuilder().setFounding(false).setOnlyCopy(onlyCopy(found)).build();
+    identity =
+        Provenance.arrive(found, platform).setFounding(false).setOnlyCopy(onlyCopy(found)).build();
     quarantine.setOnlyCopy(identity.getOnlyCopy());
     Opened opened = openOrSetAside(found);
     if (onDisk.isEmpty()) {

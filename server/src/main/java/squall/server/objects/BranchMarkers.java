@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -24,7 +23,7 @@ import squall.server.proto.Place;
  * it.
  */
 final class BranchMarkers {
-  static final Duration HOLD = Duration.ofDays(7);
+  private static final Duration HOLD = Duration.ofDays(7);
   private static final TimeMark NOTHING_HELD = new TimeMark(Long.MIN_VALUE, Long.MIN_VALUE);
 
   /** A partition has one name in each place, for the mark of its latest branch. */
@@ -40,6 +39,14 @@ final class BranchMarkers {
   BranchMarkers(FrontParts parts) {
     this.parts = parts;
     records = new PartitionRecords(parts.partitions());
+  }
+
+  /**
+   * A trace of another history holds nothing if it is this old. For a copy of the cluster none ever
+   * is, since the real one may lie idle for any time.
+   */
+  static long expiredMs(FrontParts parts) {
+    return parts.cluster().mayBeCopy() ? Long.MIN_VALUE : parts.loop().wallMs() - HOLD.toMillis();
   }
 
   /** The later that a marker comes, the more it holds that it need not. */
@@ -92,7 +99,7 @@ final class BranchMarkers {
   }
 
   private boolean isOver(TimeMark mark) {
-    return mark.markedMs() <= parts.loop().wallMs() - HOLD.toMillis();
+    return mark.markedMs() <= expiredMs(parts);
   }
 
   /** One at a time, since two that write at once would look like a copy. */
@@ -101,8 +108,7 @@ final class BranchMarkers {
     BucketLink.Request<TimeMark> request =
         bucket -> {
           Presence.require(bucket, marker.place);
-          Optional<TimeMark> found = TimeMark.read(bucket, name, seed);
-          return found.isPresent() ? found.get() : TimeMark.write(bucket, marker.place, name, seed);
+          return TimeMark.readOrWrite(bucket, marker.place, name, seed);
         };
     CompletableFuture<TimeMark> read =
         turns

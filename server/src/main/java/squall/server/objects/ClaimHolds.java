@@ -37,7 +37,7 @@ final class ClaimHolds {
 
   /** A claim lies in the place that was current, which need not be its object's. */
   CompletableFuture<List<Item>> unheld(List<Item> unneeded) {
-    long oldestMs = oldestMs();
+    long oldestMs = BranchMarkers.expiredMs(parts);
     ObjectStore store = parts.store();
     return store
         .inOwnPlaces(place -> store.link(place).send(bucket -> read(bucket, place, oldestMs)))
@@ -53,11 +53,8 @@ final class ClaimHolds {
   }
 
   boolean isOldClaim(Place place, Item item) {
-    return item.name().startsWith(Claims.folder(place)) && item.writtenMs() <= oldestMs();
-  }
-
-  private long oldestMs() {
-    return parts.loop().wallMs() - BranchMarkers.HOLD.toMillis();
+    return item.name().startsWith(Claims.folder(place))
+        && item.writtenMs() <= BranchMarkers.expiredMs(parts);
   }
 
   private Set<String> read(Bucket bucket, Place place, long oldestMs) throws IOException {

@@ -32,8 +32,24 @@ record GuestPins(ObjectStore store) {
 
   /** The name of this cluster's mark in another's place. */
   String marker(Place place, BackupPin pin) {
-    String cluster = Hashing.sha256().hashString(store.clusterId(), UTF_8).toString();
-    return folder(place) + Pins.id(pin) + "-" + cluster.substring(0, CLUSTER_DIGITS);
+    return folder(place) + Pins.id(pin) + suffix(store.clusterId());
+  }
+
+  private static String suffix(String clusterId) {
+    return "-"
+        + Hashing.sha256().hashString(clusterId, UTF_8).toString().substring(0, CLUSTER_DIGITS);
+  }
+
+  /** Makes guests of the pins of a place's own cluster, for the one that adopts it. */
+  static void takeIn(Bucket bucket, Place place) throws IOException {
+    for (Item item : Listings.whole(bucket, place, Pins.markers(place))) {
+      Long number = Pins.numberOf(place, item);
+      if (number != null) {
+        BackupPin pin = BackupPin.newBuilder().setNumber(number).build();
+        String name = folder(place) + Pins.id(pin) + suffix(place.getClusterId());
+        var _ = TimeMark.readOrWrite(bucket, place, name, number);
+      }
+    }
   }
 
   /** Those of some objects of an own place that no guest's backup may name. */
@@ -71,9 +87,15 @@ record GuestPins(ObjectStore store) {
             places ->
                 places.stream()
                     .flatMap(List::stream)
+                    .filter(it -> !isOfOwnPin(it))
                     .map(it -> Pin.newBuilder().setId(it.id).setTakenMs(it.number * 1000).build())
                     .distinct()
                     .toList());
+  }
+
+  private boolean isOfOwnPin(Guest guest) {
+    return guest.cluster().equals(suffix(store.clusterId()))
+        && store.setting().getPinsList().stream().anyMatch(it -> it.getNumber() == guest.number);
   }
 
   static boolean isId(String id) {

@@ -225,7 +225,15 @@ public final class ObjectStore {
   }
 
   List<Place> ownPlaces(StoreSettingOrBuilder of) {
-    return of.getPlacesList().stream().filter(this::isOwn).toList();
+    return of.getPlacesList().stream()
+        .filter(it -> isOwn(it) || it.getAdoptedBy().equals(access.clusterId()))
+        .toList();
+  }
+
+  /** Those of the clusters that this one was restored from, which it has not adopted. */
+  List<Place> othersPlaces() {
+    List<Place> own = ownPlaces();
+    return setting().getPlacesList().stream().filter(it -> !own.contains(it)).toList();
   }
 
   /** An earlier store may be gone for good, so only a failure of the current one counts. */

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import squall.api.AdoptStoreRequest;
 import squall.api.Done;
 import squall.api.DownloadReply;
 import squall.api.DownloadRequest;
@@ -46,6 +47,7 @@ public final class ObjectsService extends ObjectsGrpc.ObjectsImplBase {
   private final JobInputs inputs;
   private final StoreChanges changes;
   private final Pins pins;
+  private final Adoption adoption;
   private final Censuses censuses;
 
   /** Call it on the front's loop. */
@@ -57,6 +59,7 @@ public final class ObjectsService extends ObjectsGrpc.ObjectsImplBase {
     inputs = new JobInputs(new PartitionRecords(parts.partitions()));
     changes = new StoreChanges(parts);
     pins = new Pins(parts);
+    adoption = new Adoption(parts, store);
     censuses = new Censuses(parts);
     new Collector(parts, pins).start();
   }
@@ -134,6 +137,19 @@ public final class ObjectsService extends ObjectsGrpc.ObjectsImplBase {
                     }));
   }
 
+  @Override
+  public void adoptStore(AdoptStoreRequest request, StreamObserver<StoreStatus> caller) {
+    String by = Caller.TOKEN.get().getName();
+    Calls.answerOnLoop(
+        loop,
+        caller,
+        () ->
+            adoption
+                .adopt()
+                .thenRun(() -> LOG.info("Token {} had this cluster adopt the store's objects", by))
+                .thenCompose(_ -> status()));
+  }
+
   private CompletableFuture<StoreStatus> status() {
     Location location = store.last().map(Place::getLocation).orElse(null);
     if (location == null) {
@@ -149,6 +165,7 @@ public final class ObjectsService extends ObjectsGrpc.ObjectsImplBase {
                     .setEndpoint(location.getEndpoint())
                     .setRegion(location.getRegion())
                     .addAllPins(pinned)
+                    .setAwaitsAdoption(adoption.isAwaited())
                     .addAllEarlierUrls(earlierUrls(location))
                     .build());
   }

@@ -61,7 +61,7 @@ final class OtherHistories {
   }
 
   private boolean isRecent(Item note) {
-    return note.writtenMs() > parts.loop().wallMs() - BranchMarkers.HOLD.toMillis();
+    return note.writtenMs() > BranchMarkers.expiredMs(parts);
   }
 
   private CompletableFuture<Boolean> lacks(CommitPosition position) {

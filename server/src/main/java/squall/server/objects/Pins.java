@@ -12,13 +12,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import squall.api.Pin;
 import squall.core.proto.LastPins;
 import squall.core.proto.Names;
@@ -119,9 +119,15 @@ public final class Pins {
                         markSoon(place, pin, MARK_TRIES)
                             .handle(
                                 (_, failure) ->
-                                    failure == null || store.isOwn(place) ? "" : unpinned(failure)))
+                                    failure == null || !isGuest(pin, place)
+                                        ? ""
+                                        : unpinned(failure)))
                 .toList())
         .thenApply(each -> each.stream().filter(it -> !it.isEmpty()).findFirst().orElse(""));
+  }
+
+  private static boolean isGuest(BackupPin pin, Place place) {
+    return !pin.getFoldersList().contains(place.getFolder());
   }
 
   private static String unpinned(Throwable failure) {
@@ -151,17 +157,11 @@ public final class Pins {
   }
 
   private CompletableFuture<TimeMark> mark(Place place, BackupPin pin) {
-    String name = store.isOwn(place) ? marker(place, pin) : guests.marker(place, pin);
+    String name = isGuest(pin, place) ? guests.marker(place, pin) : marker(place, pin);
     return store
         .link(place)
         .send(
-            MARK_PATIENCE_MS,
-            bucket -> {
-              Optional<TimeMark> made = TimeMark.read(bucket, name, pin.getNumber());
-              return made.isPresent()
-                  ? made.get()
-                  : TimeMark.write(bucket, place, name, pin.getNumber());
-            });
+            MARK_PATIENCE_MS, bucket -> TimeMark.readOrWrite(bucket, place, name, pin.getNumber()));
   }
 
   /** Those that a restored cluster starts with are its original's. */
@@ -196,7 +196,7 @@ public final class Pins {
   /** A mark that stays is listed by the original, where it can be let go too. */
   private Stream<CompletableFuture<Boolean>> leaveAsGuest(BackupPin pin) {
     return store.setting().getPlacesList().stream()
-        .filter(place -> !store.isOwn(place))
+        .filter(place -> isGuest(pin, place))
         .map(place -> guests.remove(place, guests.marker(place, pin)).exceptionally(_ -> false));
   }
 
@@ -221,11 +221,7 @@ public final class Pins {
 
   /** Whether this is of the mark of a pin that has gone. */
   boolean isOldMarker(Place place, Item item) {
-    String start = markers(place);
-    Long number =
-        item.name().startsWith(start)
-            ? Longs.tryParse(item.name().substring(start.length()).replace(TimeMark.SEAL, ""))
-            : null;
+    Long number = numberOf(place, item);
     return number != null
         && number <= store.setting().getLastPin()
         && store.setting().getPinsList().stream().noneMatch(pin -> pin.getNumber() == number);
@@ -282,7 +278,7 @@ public final class Pins {
   private static List<BackupPin> deciding(Place place, StoreSetting setting, long note) {
     List<BackupPin> able =
         setting.getPinsList().stream()
-            .filter(pin -> pin.getFoldersList().contains(place.getFolder()))
+            .filter(pin -> !isGuest(pin, place))
             .filter(pin -> note == 0 || pin.getSince() <= note)
             .toList();
     return able.stream()
@@ -331,7 +327,15 @@ public final class Pins {
         .thenApply(mark -> mark.in(place, store));
   }
 
-  private static String markers(Place place) {
+  /** Null unless the item is of a pin's mark. */
+  static @Nullable Long numberOf(Place place, Item item) {
+    String start = markers(place);
+    return item.name().startsWith(start)
+        ? Longs.tryParse(item.name().substring(start.length()).replace(TimeMark.SEAL, ""))
+        : null;
+  }
+
+  static String markers(Place place) {
     return place.getFolder() + "/pin-";
   }
 

@@ -157,6 +157,9 @@ final class Sweeper {
                       .filter(
                           item -> names.containsKey(item.name()) && !needed.contains(item.name()))
                       .toList();
+              if (parts.cluster().mayBeCopy()) {
+                return unheld(place, unneeded); // A user's delete may have been only a rehearsal.
+              }
               return deleted ? completedFuture(unneeded) : ofNoLostHistory(place, unneeded);
             })
         .thenCompose(

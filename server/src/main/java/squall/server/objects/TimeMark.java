@@ -30,8 +30,12 @@ record TimeMark(long markedMs, long throughMs) {
   /** One that is yet to be made. */
   static final TimeMark FUTURE = new TimeMark(Long.MAX_VALUE, Long.MAX_VALUE);
 
-  /** It replaces any of that name. */
-  static TimeMark write(Bucket bucket, Place place, String name, long id) throws IOException {
+  /** It replaces one of that name with another ID. */
+  static TimeMark readOrWrite(Bucket bucket, Place place, String name, long id) throws IOException {
+    Optional<TimeMark> made = read(bucket, name, id);
+    if (made.isPresent()) {
+      return made.get();
+    }
     Presence.require(bucket, place);
     bucket.write(name, Longs.toByteArray(id));
     long writtenMs = bucket.stat(name).writtenMs();

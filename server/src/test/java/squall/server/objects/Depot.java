@@ -93,6 +93,13 @@ final class Depot {
         .warning();
   }
 
+  /** Another cluster, with this one's settings and stores but none of its jobs. */
+  Depot restored() {
+    TestCluster other = new TestCluster(2, 3, 4, TestCluster.DEFAULTS);
+    other.inherit(cluster);
+    return new Depot(other);
+  }
+
   List<Pin> pins() {
     return call(ObjectsService::getStore, GetStoreRequest.getDefaultInstance()).getPinsList();
   }

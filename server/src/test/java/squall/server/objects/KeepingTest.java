@@ -44,7 +44,6 @@ import squall.api.Uploader;
 import squall.api.Verb;
 import squall.platform.sim.SimBucket;
 import squall.server.FakePartition;
-import squall.server.TestCluster;
 import squall.server.ToyMachine;
 import squall.server.jobs.Desk;
 import squall.server.jobs.JobsService;
@@ -203,7 +202,7 @@ class KeepingTest {
   @Test
   void aRestoredClustersBackupPinsWhatItHasFromTheOriginal() {
     Build build = build();
-    Depot restored = restore();
+    Depot restored = depot.restored();
     assertThat(restored.backUp()).isEmpty();
     assertThat(restored.backUp()).isEmpty();
 
@@ -220,7 +219,7 @@ class KeepingTest {
   @Test
   void aBackupThatCannotPinTheOriginalsObjectsSaysSo() {
     build();
-    Depot restored = restore();
+    Depot restored = depot.restored();
     depot.bucket.setDown(true);
 
     assertThat(restored.backUp()).contains("does not pin", Depot.URL);
@@ -402,19 +401,6 @@ class KeepingTest {
     }
   }
 
-  @Test
-  @Tag("known-issue")
-  void aRestoredClusterFreesWhatItHasFromALostOriginal() {
-    desk.submit(job("build").addOutputs("out"));
-    String unneeded = Depot.object(depot.files(Depot.by(depot.lease()), "never reported"));
-    Depot restored = restore();
-
-    restored.pass(2 * TEN_MINUTES_MS);
-
-    assertThatThrownBy(() -> assertThat(restored.bucket.has(unneeded)).as("it stays").isFalse())
-        .hasMessageContaining("it stays");
-  }
-
   private Build build() {
     String id = desk.submit(job("build").addOutputs("out"));
     return new Build(id, depot.finish(depot.lease(), 0));
@@ -423,12 +409,6 @@ class KeepingTest {
   private void deleteAndCollect(Build build) {
     desk.act(Verb.VERB_DELETE, id(build.id));
     depot.pass(TEN_MINUTES_MS);
-  }
-
-  private Depot restore() {
-    TestCluster cluster = new TestCluster(2, 3, 4, TestCluster.DEFAULTS);
-    cluster.inherit(depot.cluster);
-    return new Depot(cluster);
   }
 
   /** As tools do: the small files near the top come first, and all get the time of their copy. */

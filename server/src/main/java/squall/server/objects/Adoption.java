@@ -1,0 +1,65 @@
+package squall.server.objects;
+
+import static squall.server.call.Refusal.Kind.INVALID;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import squall.platform.Bucket;
+import squall.server.FrontParts;
+import squall.server.call.Calls;
+import squall.server.proto.Place;
+import squall.server.proto.StoreSetting;
+
+/**
+ * Takes an operator's word that the cluster which this one was copied or restored from is gone, so
+ * that this one may free its objects. It runs on the front's loop.
+ */
+record Adoption(FrontParts parts, ObjectStore store) {
+  /** A cluster that serves writes a position three times as often. */
+  private static final int QUIET_MS = 3 * Collector.EVERY_MS;
+
+  /** Whether there is such a cluster, whose objects are kept. */
+  boolean isAwaited() {
+    return parts.cluster().mayBeCopy() || !store.othersPlaces().isEmpty();
+  }
+
+  CompletableFuture<Boolean> adopt() {
+    return store
+        .latest()
+        .thenCompose(_ -> Calls.all(store.othersPlaces().stream().map(this::prepare).toList()))
+        .thenCompose(folders -> store.change(setting -> adopted(setting, folders)))
+        .thenCompose(
+            _ ->
+                Calls.<Boolean>ask(
+                    done -> parts.cluster().confirmNoCopy(parts.loop(), () -> done.accept(true))));
+  }
+
+  private CompletableFuture<String> prepare(Place place) {
+    long quietSinceMs = parts.loop().wallMs() - QUIET_MS;
+    return store
+        .link(place)
+        .send(
+            bucket -> {
+              requireQuiet(bucket, place, quietSinceMs);
+              GuestPins.takeIn(bucket, place);
+              return place.getFolder();
+            });
+  }
+
+  private static void requireQuiet(Bucket bucket, Place place, long sinceMs) throws IOException {
+    if (Listings.whole(bucket, place, PositionWriter.folder(place)).stream()
+        .anyMatch(it -> it.writtenMs() > sinceMs)) {
+      throw INVALID.because(
+          "The cluster that this one was restored from has used the store in the last minute."
+              + " Stop it for good, and try again a minute later.");
+    }
+  }
+
+  private StoreSetting.Builder adopted(StoreSetting.Builder setting, List<String> folders) {
+    setting.getPlacesBuilderList().stream()
+        .filter(place -> folders.contains(place.getFolder()))
+        .forEach(place -> place.setAdoptedBy(store.clusterId()));
+    return folders.isEmpty() ? setting : store.withOwnPlace(setting);
+  }
+}

@@ -1,0 +1,143 @@
+package squall.server.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.server.jobs.Desk.assertRefused;
+import static squall.server.jobs.Desk.id;
+import static squall.server.jobs.Desk.job;
+import static squall.server.objects.Depot.TEN_MINUTES_MS;
+import static squall.server.objects.Depot.by;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.AdoptStoreRequest;
+import squall.api.GetStoreRequest;
+import squall.api.Pin;
+import squall.api.StoreStatus;
+import squall.api.Verb;
+
+/** A cluster frees its original's objects only once it is told that the original is gone. */
+class AdoptionTest {
+  private final Depot depot = new Depot();
+
+  @Test
+  void aCopyKeepsADeletedJobsFilesForAnyTimeUntilItAdoptsThem() {
+    String id = depot.desk.submit(job("build").addInputs(depot.input("vectors")).addOutputs("out"));
+    depot.finish(depot.lease(), 0);
+    depot.cluster.runOnCopies();
+
+    delete(depot, id);
+    passAWeek(depot);
+    assertThat(depot.objects()).hasSize(2);
+    assertThat(status(depot).getAwaitsAdoption()).isTrue();
+
+    assertThat(adopt(depot).getAwaitsAdoption()).isFalse();
+    depot.pass(TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void aCopyKeepsWhatOnlyTheRealClustersPinHolds() {
+    String id = build(depot);
+    depot.backUp();
+    delete(depot, id);
+    depot.cluster.runOnCopies();
+
+    depot.unpin(depot.pins().getFirst());
+    passAWeek(depot);
+
+    assertThat(depot.objects()).hasSize(1);
+  }
+
+  @Test
+  void aClusterThatHasMovedFreesItsLaterFilesUnaskedAndTheOthersOnceAdopted() {
+    String earlier = build(depot);
+    List<String> kept = depot.objects();
+    depot.cluster.runOnCopies();
+    depot.pass(60_000);
+
+    delete(depot, build(depot));
+    assertThat(depot.objects()).isEqualTo(kept);
+
+    adopt(depot);
+    delete(depot, earlier);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void aRestoredClusterFreesWhatItHasFromALostOriginal() {
+    depot.desk.submit(job("build").addOutputs("out"));
+    depot.files(by(depot.lease()), "never reported");
+    Depot restored = depot.restored();
+    assertThat(status(restored).getAwaitsAdoption()).isTrue();
+
+    assertThat(adopt(restored).getAwaitsAdoption()).isFalse();
+    restored.pass(TEN_MINUTES_MS);
+
+    assertThat(restored.objects()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anyPinOfEitherClusterHoldsWhatWasAdopted(int last) {
+    build(depot);
+    depot.backUp();
+    Depot restored = depot.restored();
+    restored.backUp();
+    adopt(restored);
+    restored.backUp();
+    List<Pin> pins = new ArrayList<>(restored.pins());
+    assertThat(pins).hasSize(3);
+
+    Pin kept = pins.remove(last);
+    pins.forEach(restored::unpin);
+    assertThat(adopt(restored).getPinsList()).containsExactly(kept);
+    restored.pass(TEN_MINUTES_MS);
+    assertThat(restored.objects()).hasSize(1);
+
+    restored.unpin(kept);
+    restored.pass(TEN_MINUTES_MS);
+    assertThat(restored.objects()).isEmpty();
+  }
+
+  @Test
+  void nothingIsAdoptedFromAnOriginalThatStillRuns() throws IOException {
+    build(depot);
+    String folder = depot.objects().getFirst().split("/", -1)[0];
+    depot.bucket.write(folder + "/positions/1.signed", new byte[1]);
+    Depot restored = depot.restored();
+
+    assertRefused(400, () -> adopt(restored)).contains("Stop it");
+
+    restored.pass(TEN_MINUTES_MS);
+    assertThat(restored.objects()).hasSize(1);
+  }
+
+  private static String build(Depot at) {
+    String id = at.desk.submit(job("build").addOutputs("out"));
+    at.finish(at.lease(), 0);
+    return id;
+  }
+
+  private static void delete(Depot at, String id) {
+    at.desk.act(Verb.VERB_DELETE, id(id));
+    at.pass(TEN_MINUTES_MS);
+  }
+
+  private static void passAWeek(Depot at) {
+    at.bucket.age(Duration.ofDays(7));
+    at.pass(TEN_MINUTES_MS);
+  }
+
+  private static StoreStatus status(Depot at) {
+    return at.call(ObjectsService::getStore, GetStoreRequest.getDefaultInstance());
+  }
+
+  private static StoreStatus adopt(Depot at) {
+    return at.call(ObjectsService::adoptStore, AdoptStoreRequest.getDefaultInstance());
+  }
+}
