@@ -147,6 +147,11 @@ public final class TestCluster {
     lackingStore.add(server);
   }
 
+  /** From now on, a server finds an empty folder of its own at this URL. */
+  public SimBucket unmount(int server, String url) {
+    return bucket(server + url);
+  }
+
   private Bucket open(String url, int server) {
     return Reflection.newProxy(
         Bucket.class,
@@ -155,7 +160,7 @@ public final class TestCluster {
             throw new IOException("It is not mounted");
           }
           try {
-            return method.invoke(bucket(url), arguments);
+            return method.invoke(buckets.getOrDefault(server + url, bucket(url)), arguments);
           } catch (InvocationTargetException e) {
             throw e.getTargetException();
           }

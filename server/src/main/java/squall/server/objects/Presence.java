@@ -39,9 +39,9 @@ final class Presence {
   static void require(Bucket bucket, Place place) throws IOException {
     if (!isMarked(bucket, place.getAnchor())) {
       throw new IOException(
-          ("it lacks %s. If it is a folder, mount it. If it has moved or was emptied, run"
-                  + " `squall store set`, with --only if it is gone for good")
-              .formatted(marker(place.getAnchor())));
+          lackOf(place.getAnchor())
+              + ". If it is a folder, mount it. If it has moved or was emptied, run"
+              + " `squall store set`, with --only if it is gone for good");
     }
   }
 
@@ -63,7 +63,12 @@ final class Presence {
     return bucket.localPath(marker(place.getAnchor()));
   }
 
-  private static String marker(String folder) {
+  /** How a refusal says that the store lacks a folder's marker. */
+  static String lackOf(String folder) {
+    return "it lacks " + marker(folder);
+  }
+
+  static String marker(String folder) {
     return folder + "/README";
   }
 }

@@ -3,6 +3,7 @@ package squall.server.objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.INVALID;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import squall.server.jobs.input.Stamp;
 import squall.server.proto.Location;
 import squall.server.proto.Place;
 import squall.server.proto.StoreSetting;
+import squall.server.proto.StoreSettingOrBuilder;
 
 /** Tries a store from every server, and then sets it. It runs on the front's loop. */
 final class StoreChanges {
@@ -58,7 +60,7 @@ final class StoreChanges {
     return request.getIfUnset() ? Stamp.NONE : Stamp.of("set store", request.getKey(), request);
   }
 
-  private static boolean isDefault(StoreSetting.Builder setting, Place fresh, List<String> found) {
+  private static boolean isDefault(StoreSettingOrBuilder setting, Place fresh, List<String> found) {
     if (setting.getPlacesCount() == 0) {
       return true;
     }
@@ -74,68 +76,77 @@ final class StoreChanges {
       Location location, SetStoreRequest how, StoreSetting old) {
     BucketLink link = store.newLink(location);
     Place fresh = store.newPlace(location).build();
-    String trial =
-        fresh.getFolder() + "/trial-" + Long.toHexString(parts.loop().random().nextLong());
-    return noteIfEmptied(link, fresh, old)
+    CompletableFuture<Boolean> wanted =
+        how.getIfUnset() && old.getPlacesCount() > 0
+            ? link.send(PATIENCE_MS, bucket -> isDefault(old, fresh, anchorsIn(bucket, old)))
+            : completedFuture(true);
+    return wanted
+        .thenCompose(yes -> yes ? change(link, fresh, how, old) : completedFuture(old))
+        .whenComplete((_, _) -> link.close());
+  }
+
+  /** Nothing is marked or given up until the servers are known to see one and the same store. */
+  private CompletableFuture<StoreSetting> change(
+      BucketLink link, Place fresh, SetStoreRequest how, StoreSetting old) {
+    return tryAtAll(link, fresh)
+        .thenCompose(_ -> noteIfEmptied(link, fresh, old))
         .thenCompose(_ -> how.getOnly() ? stillThere(old) : completedFuture(List.<Copy>of()))
         .thenCompose(
             there ->
-                link.send(
-                    PATIENCE_MS,
-                    bucket ->
-                        new Findings(
-                            tryOut(bucket, fresh, trial, old, how.getOnly(), there), there)))
-        .whenComplete((_, _) -> link.close())
+                link.send(PATIENCE_MS, bucket -> mark(bucket, fresh, old, how.getOnly(), there)))
         .exceptionally(
             failure -> {
               throw INVALID.because(Calls.cause(failure).getMessage() + " Nothing was changed.");
             })
         .thenCompose(
             found ->
-                tryAtAll(fresh)
-                    .thenCompose(
-                        _ ->
-                            store.change(
-                                setting ->
-                                    how.getIfUnset() && !isDefault(setting, fresh, found.here())
-                                        ? setting
-                                        : with(setting, fresh, found, how.getOnly()),
-                                stamp(how))));
+                store.change(
+                    setting ->
+                        how.getIfUnset() && !isDefault(setting, fresh, found.here())
+                            ? setting
+                            : with(setting, fresh, found, how.getOnly()),
+                    stamp(how)));
   }
 
   /** Before it is marked again, since uploads that are under way carry on from then. */
   private CompletableFuture<StoreSetting> noteIfEmptied(
       BucketLink link, Place fresh, StoreSetting old) {
-    if (old.getPlacesList().stream().noneMatch(it -> it.getFolder().equals(fresh.getFolder()))) {
+    int index =
+        Iterables.indexOf(old.getPlacesList(), it -> it.getFolder().equals(fresh.getFolder()));
+    if (index < 0) {
       return completedFuture(old);
     }
+    int turn = old.getPlaces(index).getTurn();
     return link.send(PATIENCE_MS, bucket -> Presence.isMarked(bucket, fresh.getFolder()))
-        .thenCompose(marked -> marked ? completedFuture(old) : store.change(StoreChanges::emptied));
+        .thenCompose(
+            marked -> marked ? completedFuture(old) : store.change(it -> emptied(it, turn)));
   }
 
-  private static StoreSetting.Builder emptied(StoreSetting.Builder setting) {
+  /** What was uploaded in later turns went to other places. */
+  private static StoreSetting.Builder emptied(StoreSetting.Builder setting, int turn) {
     Place.Builder current = setting.getPlacesBuilderList().getLast();
-    current.setTurn(current.getTurn() + 1);
-    return giveUpUploads(setting);
+    current.setTurn(Math.max(current.getTurn(), turn + 1));
+    return giveUpUploads(setting, turn + 1);
   }
 
-  private static StoreSetting.Builder giveUpUploads(StoreSetting.Builder setting) {
+  private static StoreSetting.Builder giveUpUploads(StoreSetting.Builder setting, int beforeTurn) {
     return setting
         .setGeneration(setting.getGeneration() + 1)
-        .setOldestTurn(setting.getPlacesList().getLast().getTurn());
+        .setOldestTurn(Math.max(setting.getOldestTurn(), beforeTurn));
   }
 
+  /** Those that any server finds, since this one may lack a mount. */
   private CompletableFuture<List<Copy>> stillThere(StoreSetting old) {
     List<CompletableFuture<Optional<Copy>>> looks = new ArrayList<>();
     for (Place place : old.getPlacesList()) {
       for (Location location : locations(place)) {
         Copy copy = new Copy(place.getAnchor(), location);
+        Place onlyRead = place.toBuilder().setLocation(location).clearClusterId().build();
         looks.add(
             store
-                .link(place.toBuilder().setLocation(location).build())
-                .send(LOOK_MS, bucket -> Presence.isMarked(bucket, copy.anchor()))
-                .handle(
-                    (marked, failure) -> Optional.of(copy).filter(_ -> failure == null && marked)));
+                .peers()
+                .tryAtAll(onlyRead, LOOK_MS)
+                .thenApply(problems -> Optional.of(copy).filter(_ -> problems.containsValue(""))));
       }
     }
     return Calls.all(looks).thenApply(all -> all.stream().flatMap(Optional::stream).toList());
@@ -147,13 +158,8 @@ final class StoreChanges {
     return all;
   }
 
-  /**
-   * Uses every right that will be needed. Gives the anchors of the places that were copied here,
-   * and with `only`, of those that are gone.
-   */
-  private static List<String> tryOut(
-      Bucket bucket, Place fresh, String trial, StoreSetting old, boolean only, List<Copy> there)
-      throws IOException {
+  /** Uses every right that will be needed. */
+  private static void tryOut(Bucket bucket, String trial) throws IOException {
     bucket.create();
     bucket.write(trial, new byte[1]);
     var _ = bucket.read(trial, 0, 1);
@@ -165,17 +171,29 @@ final class StoreChanges {
     } finally {
       bucket.delete(made);
     }
-    Presence.mark(bucket, fresh.getFolder());
+  }
+
+  private static List<String> anchorsIn(Bucket bucket, StoreSetting old) throws IOException {
     List<String> found = new ArrayList<>();
     for (Place place : old.getPlacesList()) {
       if (Presence.isMarked(bucket, place.getAnchor())) {
         found.add(place.getAnchor());
-      } else if (only && there.stream().noneMatch(it -> it.anchor().equals(place.getAnchor()))) {
-        Presence.mark(bucket, place.getAnchor());
-        found.add(place.getAnchor());
       }
     }
     return found;
+  }
+
+  /** Marks the new place, and with `only`, those that are gone. */
+  private static Findings mark(
+      Bucket bucket, Place fresh, StoreSetting old, boolean only, List<Copy> there)
+      throws IOException {
+    Presence.mark(bucket, fresh.getFolder());
+    for (Place place : old.getPlacesList()) {
+      if (only && there.stream().noneMatch(it -> it.anchor().equals(place.getAnchor()))) {
+        Presence.mark(bucket, place.getAnchor());
+      }
+    }
+    return new Findings(anchorsIn(bucket, old), there);
   }
 
   private static StoreSetting.Builder with(
@@ -205,7 +223,7 @@ final class StoreChanges {
           "A cluster can have had at most %d stores. Set an earlier one.".formatted(MOST_PLACES));
     }
     setting.clearPlaces().addAllPlaces(places).addPlaces(current);
-    return only ? giveUpUploads(setting) : setting;
+    return only ? giveUpUploads(setting, current.getTurn()) : setting;
   }
 
   /** Nobody has copied it, so whoever gives up another store may not have thought of this one. */
@@ -234,18 +252,32 @@ final class StoreChanges {
   }
 
   /**
-   * A server that does not answer finds out by itself, and then sends its workers to the others.
+   * Each server must find a marker that only this call has written. One that does not answer finds
+   * out by itself, and then sends its workers to the others.
    */
-  private CompletableFuture<?> tryAtAll(Place place) {
-    return store
-        .peers()
-        .tryAtAll(place, PATIENCE_MS)
-        .thenApply(PeerTrials::firstProblem)
+  private CompletableFuture<?> tryAtAll(BucketLink link, Place fresh) {
+    String folder =
+        fresh.getFolder() + "/trial-" + Long.toHexString(parts.loop().random().nextLong());
+    Place trial = fresh.toBuilder().setFolder(folder).setAnchor(folder).build();
+    List<Bucket.Item> marker = List.of(new Bucket.Item(Presence.marker(folder), 0, 0, ""));
+    return link.send(
+            PATIENCE_MS,
+            bucket -> {
+              tryOut(bucket, folder + "/object");
+              Presence.mark(bucket, folder);
+              return true;
+            })
+        .thenCompose(_ -> store.peers().tryAtAll(trial, PATIENCE_MS))
+        .thenCompose(problems -> link.delete(marker).thenApply(_ -> problems))
         .thenAccept(
-            problem -> {
+            problems -> {
+              String apart =
+                  "It does not see what server %s writes there. Check the mounts of both."
+                      .formatted(parts.cluster().self());
+              problems.replaceAll((_, it) -> it.contains(Presence.lackOf(folder)) ? apart : it);
+              String problem = PeerTrials.firstProblem(problems);
               if (!problem.isEmpty()) {
-                throw INVALID.because(
-                    problem + " Every server must reach it. Nothing was changed.");
+                throw INVALID.because(problem + " Every server must reach it.");
               }
             });
   }

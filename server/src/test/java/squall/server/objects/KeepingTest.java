@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -38,6 +37,7 @@ import squall.api.NewObject;
 import squall.api.Order;
 import squall.api.Pin;
 import squall.api.SetStoreRequest;
+import squall.api.StoreStatus;
 import squall.api.Stored;
 import squall.api.SubmitRequest;
 import squall.api.Uploader;
@@ -124,21 +124,66 @@ class KeepingTest {
 
   @Test
   void anUploaderLearnsThatTheStoreWasEmptiedOrGivenUp() throws IOException {
-    IntSupplier generation =
-        () ->
-            depot
-                .ask(Uploader.getDefaultInstance(), NewObject.newBuilder().setLabel("a"))
-                .getGeneration();
     depot.setStore(Depot.URL);
-    assertThat(generation.getAsInt()).isZero();
+    assertThat(generation()).isZero();
 
     depot.bucket.delete(List.of(depot.bucket.stat(depot.bucket.names().getFirst())));
     depot.setStore(Depot.URL);
-    assertThat(generation.getAsInt()).isEqualTo(1);
+    assertThat(generation()).isEqualTo(1);
 
     depot.call(
         ObjectsService::setStore, SetStoreRequest.newBuilder().setUrl(OTHER).setOnly(true).build());
-    assertThat(generation.getAsInt()).isEqualTo(2);
+    assertThat(generation()).isEqualTo(2);
+  }
+
+  @Test
+  void aServerThatLacksTheMountTakesNotItsOwnDiskForTheStore() {
+    build();
+    SimBucket ownDisk = depot.cluster.unmount(0, Depot.URL);
+
+    assertRefused(400, () -> setOnlyAtFirstServer(Depot.URL)).contains("s0", "mount");
+
+    assertThat(ownDisk.names()).isEmpty();
+    assertThat(generation()).isZero();
+  }
+
+  @Test
+  void aStoreThatOnlyTheAskedServerLacksIsNotGivenUp() {
+    build();
+    depot.cluster.unmount(0, Depot.URL);
+
+    assertThat(setOnlyAtFirstServer(OTHER).getEarlierUrlsList()).containsExactly(Depot.URL);
+  }
+
+  private StoreStatus setOnlyAtFirstServer(String url) {
+    return depot.cluster.call(
+        depot.cluster.front(0).objects()::setStore,
+        SetStoreRequest.newBuilder().setUrl(url).setOnly(true).build());
+  }
+
+  /** Each `squall up` offers its default store. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEarlierStoreThatWasRemovedCostsNoUploadToThePresentOne(boolean offered)
+      throws IOException {
+    depot.moveTo(OTHER);
+    depot.bucket.delete(List.of(depot.bucket.stat(depot.bucket.names().getFirst())));
+    String id = desk.submit(job("build").addOutputs("out"));
+    Lease lease = depot.lease();
+    Stored.Builder stored = Stored.newBuilder().setFiles(depot.files(by(lease), "core"));
+
+    var request = SetStoreRequest.newBuilder().setUrl(Depot.URL).setIfUnset(offered);
+    depot.call(ObjectsService::setStore, request.build());
+    depot.complete(lease, 1, stored);
+
+    assertThat(desk.get(id).getResult().getFilesList()).hasSize(1);
+    assertThat(depot.bucket.names().isEmpty()).isEqualTo(offered);
+  }
+
+  private int generation() {
+    return depot
+        .ask(Uploader.getDefaultInstance(), NewObject.newBuilder().setLabel("a"))
+        .getGeneration();
   }
 
   @Test
