@@ -104,10 +104,9 @@ public final class Comparison {
     for (int bucket = 0; bucket < PairTable.BUCKETS; ) {
       PairTable table = new PairTable(bucket, (long) WORDS_FOR_TEST * mostTests);
       CompletableFuture<Void> marked =
-          CompletableFuture.runAsync(
-              () -> tests(old, request.getOld()).mark(match, false, table::add, namings), beside);
+          CompletableFuture.runAsync(() -> oldTests(old).mark(match, table::add, namings), beside);
       try {
-        tests(now, request.getNew()).mark(match, true, table::add, namings);
+        newTests(now).mark(match, table::add, namings);
       } finally {
         await(marked);
       }
@@ -171,11 +170,7 @@ public final class Comparison {
       var byAbsence =
           some.stream().collect(Collectors.partitioningBy(pair -> !pair.now().isListed()));
       byAbsence.forEach(
-          (absent, part) ->
-              find(
-                  absent ? tests(old, request.getOld()) : tests(now, request.getNew()),
-                  part,
-                  found));
+          (absent, part) -> find(absent ? oldTests(old) : newTests(now), part, found));
       for (Pair pair : some) {
         Change change = Optional.ofNullable(found.get(pair)).orElseThrow(Unsettled::new);
         changes.add(change);
@@ -220,8 +215,12 @@ public final class Comparison {
         .build();
   }
 
-  private Tests tests(Side side, String sweep) {
-    return new Tests(side, sweep, byCase, request.getByName());
+  private Tests oldTests(Side side) {
+    return new Tests(side, request.getOld(), /* isNew= */ false, byCase, request.getByName());
+  }
+
+  private Tests newTests(Side side) {
+    return new Tests(side, request.getNew(), /* isNew= */ true, byCase, request.getByName());
   }
 
   /** Puts each test in its list. */

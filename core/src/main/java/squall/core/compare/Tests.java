@@ -1,18 +1,18 @@
 package squall.core.compare;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,7 +26,6 @@ import squall.api.CaseReports;
 import squall.api.CaseState;
 import squall.api.Ids;
 import squall.api.Job;
-import squall.api.LaterCases;
 import squall.api.Selector;
 import squall.core.filter.Fold;
 
@@ -53,6 +52,10 @@ final class Tests {
     }
   }
 
+  /** A sweep's ID is a number in base 36. */
+  private static final Comparator<String> OLDEST_FIRST =
+      Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
   private static final Case THE_JOB = Case.getDefaultInstance();
 
   /** Keeps the keys of cases and scopes from that of their job. */
@@ -60,10 +63,12 @@ final class Tests {
 
   private final Side side;
   private final Selector all;
+  private final boolean isNew;
   private final boolean byCase;
   private final boolean byName;
 
-  Tests(Side side, String sweep, boolean byCase, boolean byName) {
+  Tests(Side side, String sweep, boolean isNew, boolean byCase, boolean byName) {
+    this.isNew = isNew;
     this.side = side;
     this.byCase = byCase;
     this.byName = byName;
@@ -83,13 +88,13 @@ final class Tests {
     }
   }
 
-  void mark(Match match, boolean isNew, Consumer<Entry> table, Namings namings) {
+  void mark(Match match, Consumer<Entry> table, Namings namings) {
     Side.Marks jobs =
         (key, mark, index, place) ->
             table.accept(
                 new Entry(key, isNew, Entry.Kind.TEST, Entry.PLAIN, 0, mark, index, place));
     if (byCase || !side.scan(all, match, jobs)) {
-      new Walk(new Entries(match, isNew, table).andThen(namings::add)).over(all);
+      new Walk(new Entries(match, table).andThen(namings::add)).over(all);
     }
   }
 
@@ -98,16 +103,15 @@ final class Tests {
     private record Scope(String name, List<Integer> places) {}
 
     private final Match match;
-    private final boolean isNew;
     private final Consumer<Entry> table;
 
     // Of the present job.
     private final Map<Scope, Integer> ranInScope = new HashMap<>();
     private int names;
 
-    Entries(Match match, boolean isNew, Consumer<Entry> table) {
+    Entries(Match match, Consumer<Entry> table) {
       this.match = match;
-      this.isNew = isNew;
+
       this.table = table;
     }
 
@@ -232,33 +236,22 @@ final class Tests {
         return;
       }
       List<Run> standing = jobs.stream().map(this::read).toList();
-      var failed = Multimaps.index(failedRuns(jobs), run -> run.job.getIndex());
-      standing.forEach(run -> giveCases(run, failed.get(run.job.getIndex())));
+      var replaced = Multimaps.index(replacedRuns(jobs), run -> run.job.getIndex());
+      standing.forEach(run -> giveCases(run, replaced.get(run.job.getIndex())));
     }
 
-    /** A rerun clears a case's failure only by passing that case. */
-    private void giveCases(Run run, List<Run> failedRuns) {
-      List<Case> cases = run.cases.join();
-      Collection<Test> failedBefore = failuresOf(run.job, failedRuns);
-      LaterCases own = new LaterCases();
-      for (int i = 0; i < cases.size() && !failedBefore.isEmpty(); i++) {
-        own.add(cases.get(i), i);
+    private void giveCases(Run run, List<Run> replacedRuns) {
+      List<Run> byEnd = new ArrayList<>();
+      for (Run next : Iterables.filter(replacedRuns, it -> Fold.areSameTest(it.job, run.job))) {
+        int later = Iterables.indexOf(byEnd, older -> older.endedAfter(next));
+        byEnd.add(later < 0 ? byEnd.size() : later, next);
       }
-      BitSet repeated = new BitSet();
-      for (Test failure : failedBefore) {
-        Optional<Integer> same = own.find(failure.one);
-        same.ifPresent(repeated::set);
-        if (same.isEmpty() || isSkipped(cases.get(same.get()))) {
-          give(failure.job, failure.one, failure.mark);
-        }
-      }
-      for (int i = 0; i < cases.size(); i++) {
-        Case one = cases.get(i);
-        if (!repeated.get(i) || !isSkipped(one)) {
-          give(run.job, one, mark(run.job, one, repeated.get(i) || one.getFlaky()));
-        }
-      }
-      boolean anyFlaky = !failedBefore.isEmpty() || cases.stream().anyMatch(Case::getFlaky);
+      LatestCases latest = new LatestCases();
+      byEnd.forEach(it -> latest.addReplaced(it.job, it.cases.join()));
+      latest.add(run.job, run.cases.join());
+      latest.all().forEach(it -> give(it.job, it.one, it.mark));
+      boolean anyFlaky =
+          latest.all().stream().anyMatch(it -> it.mark == Mark.FLAKY || it.mark.isFailure());
       Mark mark = Mark.of(run.job);
       if (mark == Mark.FAILED
           && run.job.getResult().getReport().getProblem().contains(CaseReports.UNREAD)) {
@@ -278,8 +271,8 @@ final class Tests {
       visitor.accept(new Test(job, one, mark, place));
     }
 
-    /** Those that these jobs may stand for. */
-    private List<Run> failedRuns(List<Job> jobs) {
+    /** Those with results that these jobs may stand for, oldest first. */
+    private List<Run> replacedRuns(List<Job> jobs) {
       String rerun =
           joined(
               jobs.stream()
@@ -288,10 +281,14 @@ final class Tests {
       if (rerun.isEmpty()) {
         return List.of();
       }
-      Selector.Builder failed = Selector.newBuilder().setIndexes(rerun).putWhere("state", "failed");
+      Set<String> standing = jobs.stream().map(Job::getId).collect(Collectors.toSet());
+      Selector.Builder ended =
+          Selector.newBuilder().setIndexes(rerun).putWhere("state", "failed,succeeded");
       return family.get().stream()
-          .flatMap(sweep -> Streams.stream(side.list(failed.setId(sweep).build())))
-          .map(this::readFailures)
+          .sorted(OLDEST_FIRST)
+          .flatMap(sweep -> Streams.stream(side.list(ended.setId(sweep).build())))
+          .filter(job -> !standing.contains(job.getId()))
+          .map(job -> isNew ? readFailures(job) : read(job))
           .toList();
     }
 
@@ -317,42 +314,24 @@ final class Tests {
       return new Run(job, side.storedCases(job));
     }
 
+    /** Passes that the new sweep has not stored can at worst be called missing. */
     private Run readFailures(Job job) {
       CaseReport report = job.getResult().getReport();
       long listed = report.getCasesList().stream().filter(Tests::hasFailed).count();
-      return read(job, CaseReports.isWhole(report) || listed == report.getCounts().getFailed());
+      return read(
+          job,
+          CaseReports.isWhole(report)
+              || (!report.hasList() && listed == report.getCounts().getFailed()));
     }
   }
 
-  private record Run(Job job, CompletableFuture<List<Case>> cases) {}
+  private record Run(Job job, CompletableFuture<List<Case>> cases) {
+    boolean endedAfter(Run newer) {
+      return job.getResult().getFailedAfterList().contains(Ids.sweepOf(newer.job.getId()));
+    }
+  }
 
   private static boolean hasFailed(Case one) {
     return one.getState() == CaseState.CASE_STATE_FAILED;
-  }
-
-  private static boolean isSkipped(Case one) {
-    return one.getState() == CaseState.CASE_STATE_SKIPPED;
-  }
-
-  /** The failed cases of those runs that are of the same test as a job. */
-  private static Collection<Test> failuresOf(Job job, List<Run> runs) {
-    Map<CaseId, Test> failures = new LinkedHashMap<>();
-    for (Run run : runs) {
-      if (Fold.areSameTest(run.job, job)) {
-        run.cases.join().stream()
-            .filter(one -> hasFailed(one) && CaseNames.scope(one).isEmpty())
-            .map(one -> new Test(run.job, one, Mark.of(run.job), 0))
-            .forEach(test -> failures.put(CaseId.of(test.one), test));
-      }
-    }
-    return failures.values();
-  }
-
-  private static Mark mark(Job job, Case one, boolean flaky) {
-    return switch (one.getState()) {
-      case CASE_STATE_PASSED -> flaky ? Mark.FLAKY : Mark.PASSED;
-      case CASE_STATE_SKIPPED -> Mark.SKIPPED;
-      default -> job.hasWaiver() ? Mark.WAIVED : Mark.FAILED;
-    };
   }
 }

@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +107,42 @@ class ComparisonTest {
             "new_failures tb passed>failed",
             "new_failures tc passed>failed",
             "flaky ta passed>flaky");
+  }
+
+  /** The baseline's runs, oldest first. One with no case has crashed. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          -a;+b;+c /            | -a;~b | missing tb passed>skipped;missing tc passed>absent
+          +a;+b /               | +a    | missing tb passed>absent
+          -a;+b / +a;~b         | +a;~b | missing tb passed>skipped
+          -a;+b / +a;-b /       | -a;-b | new_failures ta flaky>failed
+          +a;-b / -a;+b / ~a;+b | -a;+b | ''
+          """)
+  void eachCaseHasItsLatestResultAmongTheRuns(String runs, String now, String breaches) {
+    request.setCases(true).setOld("s2").setNew("s1");
+    int sweep = 2;
+    for (String run : Splitter.on('/').trimResults().split(runs)) {
+      String[] cases = run.isEmpty() ? new String[0] : run.split(";", -1);
+      add("s" + sweep++, 1, "t", run.isEmpty() || run.contains("-") ? "failed" : "passed", cases);
+    }
+    add("s1", 1, "t", now.contains("-") ? "failed" : "passed", now.split(";", -1));
+
+    assertThat(changes(50))
+        .filteredOn(it -> it.startsWith("missing") || it.startsWith("new_failures"))
+        .containsExactlyElementsOf(Splitter.on(';').omitEmptyStrings().split(breaches));
+  }
+
+  @Test
+  void aCaseThatOnlyTheFirstRunPassedIsNotMissing() {
+    request.setCases(true);
+    add("s1", 1, "t", "passed", "+a", "+b");
+    add("s2", 1, "t", "failed", "-a", "+b");
+    add("s3", 1, "t", "flaky", "+a", "~b");
+
+    assertThat(changes(50)).containsExactly("flaky ta passed>flaky");
   }
 
   @Test
@@ -216,18 +251,6 @@ class ComparisonTest {
     } else {
       assertThat(String.join(";", changes(100))).isEqualTo(changes);
     }
-  }
-
-  /** Surefire's own rerun of a factory that failed midway lists its first tests twice. */
-  @Test
-  @Tag("known-issue")
-  void aCaseThatItsToolListedTwiceIsNotMissing() {
-    request.setCases(true);
-    add("s1", 1, "t", "failed", "+pins()[1]", "-pins", "+pins()[1] (2)");
-    add("s2", 1, "t", "passed", "+pins()[1]", "+pins()[2]");
-
-    assertThatThrownBy(() -> assertThat(changes(100)).noneMatch(it -> it.startsWith("missing")))
-        .hasMessageContaining("missing tpins()[1] (2)");
   }
 
   private void changeReport(UnaryOperator<CaseReport.Builder> change) {
@@ -416,7 +439,7 @@ class ComparisonTest {
     return changes;
   }
 
-  /** In which s3 is a rerun of s2. */
+  /** In which s3 and s4 are reruns of s2. */
   private record Listed(List<Job> jobs, boolean hasReports, String lacking) implements Side {
     Listed(List<Job> jobs, boolean hasReports) {
       this(jobs, hasReports, "");
@@ -429,7 +452,7 @@ class ComparisonTest {
           .addColumns("test")
           .setMayLackRuns(id.equals(lacking))
           .setJob(JobSpec.newBuilder().addAllReports(hasReports ? List.of("tap:-") : List.of()))
-          .addAllReruns(id.equals("s2") ? List.of("s3") : List.of())
+          .addAllReruns(id.equals("s2") ? List.of("s3", "s4") : List.of())
           .build();
     }
 
