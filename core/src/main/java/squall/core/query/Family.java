@@ -74,6 +74,7 @@ public record Family(List<Batch> members) {
     for (int place = 0; place < members.size(); place++) {
       all.addMembersBuilder()
           .setSweep(members.get(place).id)
+          .setSubmittedMs(members.get(place).header().getSubmittedMs())
           .setJobs(Codecs.encode(stood.get(place)));
     }
     return all.build();

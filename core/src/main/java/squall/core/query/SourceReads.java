@@ -141,10 +141,10 @@ public final class SourceReads {
 
   long successor(SuccessorQuery query) {
     Batch source = state.batch(query.getSweep());
-    if (source == null) {
-      return 0;
-    }
     RoaringBitmap named = Codecs.bitmap(query.getJobs());
+    if (source == null) {
+      return successorOfDeleted(query, named);
+    }
     RoaringBitmap jobs = named.contains(InputRuns.ALL) ? source.all() : named;
     List<Batch> members = family(source).members();
     List<RoaringBitmap> stood =
@@ -157,6 +157,44 @@ public final class SourceReads {
     return newest.id > query.getThrough() && newest.header().getSubmittedMs() >= query.getSinceMs()
         ? newest.id
         : 0;
+  }
+
+  /** Its files outlast it, and so do those of its reruns. */
+  private long successorOfDeleted(SuccessorQuery query, RoaringBitmap named) {
+    Succession kept = records.succession(query.getSweep());
+    if (kept == null) {
+      return records.rerunsOf(query.getSweep()).reversed().stream()
+          .filter(it -> it > query.getThrough() && mayReplaceFiles(query.getSweep(), it, named))
+          .findFirst()
+          .orElse(0L);
+    }
+    for (Succession.Member member : kept.getMembersList().reversed()) {
+      RoaringBitmap stood = Codecs.bitmap(member.getJobs());
+      if (member.getSweep() > query.getThrough()
+          && member.getSubmittedMs() >= query.getSinceMs()
+          && RoaringBitmap.intersects(stood, named.contains(InputRuns.ALL) ? stood : named)) {
+        return member.getSweep();
+      }
+    }
+    return 0;
+  }
+
+  /** Whether it has files where an earlier run has some too, or has too many to tell. */
+  private boolean mayReplaceFiles(long source, long rerun, RoaringBitmap named) {
+    boolean all = named.contains(InputRuns.ALL);
+    OutputsQuery.Builder range =
+        OutputsQuery.newBuilder()
+            .setFrom(all ? 0 : named.first())
+            .setTo((all ? Integer.MAX_VALUE : named.last()) + 1L);
+    RoaringBitmap own = withFiles(rerun, range.build());
+    return own.cardinalityExceeds(RESULTS_IN_PAGE)
+        || members(source).stream()
+            .filter(earlier -> earlier < rerun)
+            .anyMatch(
+                earlier ->
+                    own.stream()
+                        .filter(index -> all || named.contains(index))
+                        .anyMatch(index -> records.files(earlier, index) != null));
   }
 
   /** One more than a page. */

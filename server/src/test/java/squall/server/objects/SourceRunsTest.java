@@ -217,6 +217,46 @@ class SourceRunsTest {
     assertRefused(400, () -> rerun(again(tests).setReuse(reuse))).contains(rebuild, "upgrade");
   }
 
+  @ParameterizedTest
+  @CsvSource({"9, false", "9, true", "10, false", "10, true"})
+  void norDoTheyOnceThatBuildIsDeleted(int deletedInFormat, boolean reuse) {
+    setFormat(9);
+    String build = build("1");
+    depot.finish(depot.lease(), 0);
+    String tests = failedOn(build, 1);
+    String rebuild = rerun(again(build));
+    depot.finish(depot.lease(), 0);
+    setFormat(deletedInFormat);
+    desk.act(Verb.VERB_DELETE, id(build));
+    setFormat(10);
+
+    assertRefused(400, () -> rerun(again(tests).setReuse(reuse))).contains(rebuild, "upgrade");
+  }
+
+  /** An earlier release's delete leaves no times, so only one run may have had files. */
+  @ParameterizedTest
+  @ValueSource(ints = {9, 10})
+  void theyKeepADeletedBuildThatWasMendedBeforeThem(int deletedInFormat) {
+    setFormat(9);
+    String build = build("1");
+    if (deletedInFormat == 9) {
+      depot.complete(depot.lease(), 1, Stored.newBuilder());
+    } else {
+      depot.finish(depot.lease(), 1);
+    }
+    rerun(again(build));
+    String mended = depot.finish(depot.lease(), 0);
+    depot.pass(1_000);
+    String tests = failedOn(build, 1);
+    setFormat(deletedInFormat);
+    desk.act(Verb.VERB_DELETE, id(build));
+    setFormat(10);
+
+    rerun(again(tests));
+
+    assertThat(depot.resolve(depot.lease(), build)).containsValue(mended);
+  }
+
   @Test
   void testsThatNeverRanWaitForABuildThatPasses() {
     String build = build("1");
@@ -330,6 +370,10 @@ class SourceRunsTest {
     }
 
     assertRefused(404, () -> depot.resolve(merge, tests)).contains("no longer stand");
+  }
+
+  private void setFormat(int format) {
+    IntStream.range(0, 4).forEach(p -> depot.cluster.partition(p).setEntryFormat(format));
   }
 
   private String failedOn(String build, int size) {
