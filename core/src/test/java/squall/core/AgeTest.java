@@ -90,6 +90,50 @@ class AgeTest {
     assertThat(leaseAll()).containsExactlyInAnyOrderElementsOf(jobs);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void singleJobsKeepTheirAgeThoughOthersWithTheirSettingsRun(int seed) {
+    Random random = new Random(seed);
+    List<JobId> waiting = new ArrayList<>();
+    for (int round = 0; round < 4; round++) {
+      for (int i = 0; i < 30; i++) {
+        var settings = spec().setRetries(random.nextInt(3)).setPriority(random.nextInt(2));
+        waiting.add(i % 5 == 0 ? shard.submitOne(settings) : shard.submitSingle(settings));
+      }
+      shard.lease(3).forEach(lease -> waiting.remove(shard.id(lease)));
+      shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE, random.nextInt(3)), 0);
+    }
+
+    assertThat(leaseAll()).isEqualTo(waiting);
+  }
+
+  @Test
+  void aSingleJobThatMovedAndCameBackTakesNoOlderOnesPlace() {
+    JobId gone = shard.submitSingle(spec());
+    List<JobId> older = submit(5, () -> 0);
+    JobId young = shard.submitSingle(spec());
+    shard.act(gone.batch(), act(Verb.VERB_PRIORITIZE, 1));
+    shard.act(gone, Verb.VERB_CANCEL);
+
+    shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 1), 0);
+
+    assertThat(leaseAll()).startsWith(older.toArray(JobId[]::new)).endsWith(young);
+  }
+
+  @Test
+  void aRequeuedJobHoldsUpNoOlderOnesWhenItsQueueGetsAPriority() {
+    JobId old = shard.submitOne(spec());
+    JobId middle = shard.submitOne(spec().setPriority(1));
+    JobId young = shard.submitOne(spec().setPriority(2));
+    Lease lease = shard.lease();
+    shard.act(young.batch(), act(Verb.VERB_PRIORITIZE, 0));
+    shard.release(lease);
+
+    shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 1), 0);
+
+    assertThat(leaseAll()).containsExactly(young, old, middle);
+  }
+
   private static Act.Builder act(Verb verb, int priority) {
     return Act.newBuilder().setVerb(verb).setPriority(priority);
   }

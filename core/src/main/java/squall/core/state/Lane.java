@@ -140,6 +140,7 @@ public final class Lane {
 
   /** Takes all of another lane's jobs, without reading them. That lane is then to be dropped. */
   void takeOver(Lane other) {
+    takeHead(other);
     other.taken.addFirst(other.main);
     for (LineByArrival line : other.taken) {
       if (now.format < 10) {
@@ -158,6 +159,16 @@ public final class Lane {
     room = other.room;
     length = Math.max(length, other.length);
     other.waiting = 0;
+  }
+
+  /** Such entries are not in the order of their age, so they would hold up older ones. */
+  private void takeHead(Lane other) {
+    List<LaneEntry> head = new ArrayList<>();
+    while (other.atHead > 0) {
+      head.add(other.first());
+      other.removeFirst();
+    }
+    head.reversed().forEach(entry -> add(entry, Place.HEAD));
   }
 
   /** A lane with jobs waiting always has one. */
