@@ -140,7 +140,7 @@ def epochs_that_ran(view: Json, epoch: int) -> list[int]:
             ran.append(epoch_of(attempt))
         # Once a provisional failure has used a retry, the second run is that retry.
         is_retry = is_later and any(one.get("failedInDoubt") for one in stood)
-        if is_retry and "passed, as a second run" in attempt.get("detail", ""):
+        if is_retry and ", as a second run" in attempt.get("detail", ""):
             ran.append(epoch_of(attempt))
     return ran
 

@@ -1,9 +1,11 @@
-# `compare` calls a test missing that its tool had listed twice
+# `compare` called a test missing that its tool had listed twice
 
-What is left of harness-4, found by a model that tested suites' reports. **Open.**
+What was left of harness-4, found by a model that tested suites' reports.
 
-**How it shows.** Surefire reruns a `@TestFactory` that failed midway, and lists its first invocations twice. Against that baseline, a green night has missing tests.
+**How it showed.** Surefire reruns a `@TestFactory` that failed midway, and lists its first invocations twice. Against that baseline, a green night had missing tests.
 
-**Cause.** Namesakes in one report count as different cases, so that a pass of one hides no failure of the other. No fix has been tried.
+**Cause.** Namesakes in one report count as different cases, so that a pass of one hides no failure of the other.
 
-**Test.** `ComparisonTest.aCaseThatItsToolListedTwiceIsNotMissing`, which is expected to fail.
+**Fix.** The worker keeps one pass of an invocation whose test has itself failed in the same report and suite. `compare` could not do this: it has only hashes of places, and would also hide a namesake of another report.
+
+**Test.** `EarlierFailuresTest.aCaseThatItsToolListedTwiceIsOneCase`.

@@ -10,4 +10,6 @@ harness-2. Found by a model that tested suites' reports.
 
 **Test.** `ResumedReportsTest.aRerunsPassBeforeASaveAnswersOnlyEarlierFailures`.
 
-**Cost.** A job that owes cases reads its reports whole at each save, which grows by up to 64 KiB. Passes past that must be reported again.
+**Cost.** A job that owes cases reads its reports whole at each save, which grows by up to 768 KiB.
+
+**At first** it held 64 KiB and dropped the rest, so a rerun that owed over about 1,000 cases still failed. They are now compressed, and a save with more than fit does not count, which costs work and no verdict. `soDoThousandsOfPasses` shows it.

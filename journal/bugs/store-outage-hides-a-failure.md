@@ -10,4 +10,6 @@ tally-5, found by a model that checked a record of clients' requests.
 
 **Tests.** The two `test_a_failure_is_heard_though…` in `faults/test_store.py`.
 
+**Later,** a model that read this saw that a small save after the stored one hid it, while that still hung in the store. The worker's `HungStoreTest` shows it.
+
 **Cost.** One more command for each try of such a report in an outage. If its machine then goes, the failure lacks its files, though they were uploaded.

@@ -75,4 +75,16 @@ public final class CaseReports {
         .setSkipped(one.getSkipped() + other.getSkipped())
         .build();
   }
+
+  /** Of a run that has not failed: whether it was a skip, by its exit code or by all its cases. */
+  public static boolean testedNothing(int exitCode, CaseReport report) {
+    CaseCounts cases = report.getCounts();
+    return exitCode != 0 || (cases.getTotal() > 0 && cases.getPassed() == 0);
+  }
+
+  /** Whether the job that made a save had itself failed a case. */
+  public static boolean hasOwnFailure(SavedFailures saved) {
+    return !saved.getOfOtherRuns()
+        && (saved.getTooMany() || saved.getKeysList().stream().anyMatch(CaseReports::isFailure));
+  }
 }

@@ -64,7 +64,7 @@ public final class Limits {
   public static final int SAVED_FAILURES = 8_192;
 
   /** The passed cases that it can carry, serialized. */
-  public static final int SAVED_PASSES_BYTES = 64 << 10;
+  public static final int SAVED_PASSES_BYTES = 768 << 10;
 
   /** All of one job's test cases, serialized. */
   public static final int STORED_CASES_BYTES = 16 << 20;

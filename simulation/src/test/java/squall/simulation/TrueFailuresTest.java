@@ -375,6 +375,17 @@ final class TrueFailuresTest {
     awaitRightVerdicts(120_000);
   }
 
+  @Test
+  void aSecondRunThatSkipsItselfIsNotSaidToHavePassed() {
+    Function<Lease, @Nullable Fate> fates = lease -> new Fate(10, lease.getAttempt() == 1 ? 1 : 77);
+    IntStream.range(0, 2).forEach(_ -> fleet.sound(1).decideFates(fates));
+    fleet.submit(1, sweep -> sweep.getJobBuilder().addSkipOn(77));
+
+    var _ = fleet.awaitVerdicts(120_000);
+
+    assertThat(fleet.jobs().getFirst().getAttempts(1).getDetail()).startsWith("it skipped itself");
+  }
+
   private String submitFalse() {
     int number = lab.sim.submitter().nextNumber();
     var job = new Script(10, 0, 100).job(number, "0").setCommand(0, "false").setPriority(1);

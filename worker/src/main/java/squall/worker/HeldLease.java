@@ -151,6 +151,9 @@ final class HeldLease {
   /** It has a report that is unanswered, or that waits to be tried again. */
   boolean reporting;
 
+  /** That one may still be on its way, though a newer save has taken its place. */
+  private boolean hasStoredASave;
+
   private long sequence;
 
   /** When it sent the last save that was taken. One that must be sent again is no more frequent. */
@@ -204,7 +207,7 @@ final class HeldLease {
   /** The failure that it is to report, if a checkpoint that needs the store must go first. */
   @Nullable CompleteRequest failureBehindStoredSave() {
     Report next = last != null || provisional == null ? last : provisional.report();
-    if (closed || next == null || checkpoint == null || !checkpoint.hasObject()) {
+    if (closed || next == null || checkpoint == null || !hasStoredASave) {
       return null;
     }
     CompleteRequest result =
@@ -284,6 +287,7 @@ final class HeldLease {
   void save(Checkpoint saved) {
     checkpoint = nextCheckpoint(saved);
     sequence = checkpoint.getSequence();
+    hasStoredASave |= checkpoint.hasObject();
   }
 
   /** Only one in the store comes with a sequence. */
@@ -304,10 +308,14 @@ final class HeldLease {
 
   /** A result that is no verdict yet. A failure carries the save that its retry would need. */
   CompleteRequest provisionalResult(AttemptResult ending) {
-    CompleteRequest result = completion(ending).getComplete();
-    return withheldSave != null && hasRetryLeft && !ending.passed(skipOn)
-        ? result.toBuilder().setWithheldSave(nextCheckpoint(withheldSave)).build()
-        : result;
+    CompleteRequest.Builder result = completion(ending).getComplete().toBuilder();
+    if (endedAtMs != Long.MAX_VALUE) {
+      result.setRanMs(Math.max(1, endedAtMs - admittedAtMs));
+    }
+    if (withheldSave != null && hasRetryLeft && !ending.passed(skipOn)) {
+      result.setWithheldSave(nextCheckpoint(withheldSave));
+    }
+    return result.build();
   }
 
   Report completion(AttemptResult ending) {

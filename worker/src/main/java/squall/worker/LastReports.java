@@ -1,5 +1,6 @@
 package squall.worker;
 
+import squall.api.CaseReports;
 import squall.api.Cause;
 import squall.api.CompleteRequest;
 import squall.api.FailedCases;
@@ -101,8 +102,10 @@ final class LastReports {
         || !AttemptResult.of(result.getOutcome(), result.getExitCode(), "").passed(claim.skipOn)) {
       return last;
     }
-    Report.Builder report =
-        claim.release(Outcome.OUTCOME_RELEASED, "it passed, as a second run", UNUSED).toBuilder();
+    boolean skipped =
+        CaseReports.testedNothing(result.getExitCode(), result.getStored().getReport());
+    String how = (skipped ? "it skipped itself" : "it passed") + ", as a second run";
+    Report.Builder report = claim.release(Outcome.OUTCOME_RELEASED, how, UNUSED).toBuilder();
     report.getReleaseBuilder().setProvisional(result).setRanMs(result.getRanMs());
     return report.build();
   }

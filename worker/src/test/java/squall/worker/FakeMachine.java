@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Ability;
+import squall.api.Checkpoint;
 import squall.api.Lease;
+import squall.api.ObjectRef;
 import squall.api.Outcome;
 import squall.api.Report;
 import squall.api.Stored;
@@ -130,6 +132,11 @@ final class FakeMachine implements Runner {
       if (!ended) {
         events.saved(ByteString.copyFromUtf8(text));
       }
+    }
+
+    void saveInStore() {
+      events.savedUnasked(
+          Checkpoint.newBuilder().setObject(ObjectRef.getDefaultInstance()).build());
     }
 
     /** Its command has ended, and the runner tells what it knows so far. */

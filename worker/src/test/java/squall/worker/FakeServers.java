@@ -50,6 +50,10 @@ final class FakeServers {
   int leaseMs = 30_000;
   int gatherMs;
   long reportDelayMs;
+
+  /** No checkpoint that is in the store gets an answer. */
+  boolean storeHangs;
+
   int reportsToBounce;
   int renewalsInLease = 6;
   boolean countsLosses;
@@ -298,6 +302,9 @@ final class FakeServers {
     }
 
     private ServerMessage.Builder record(Report report) {
+      if (storeHangs && report.getCheckpoint().hasObject()) {
+        return ServerMessage.newBuilder();
+      }
       Rejection.Builder rejection = Rejection.newBuilder().setId(report.getId());
       if (health[server] != Health.WELL || reportsToBounce-- > 0) {
         rejection.setKind(Rejection.Kind.KIND_TRY_AGAIN).setRetryAfterMs(1_000);

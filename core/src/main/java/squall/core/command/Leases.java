@@ -123,6 +123,7 @@ public final class Leases {
     }
     if (finish.getProvisional()) {
       Verdict kept = finish.getVerdict();
+      ledger.noteRan(job, kept.getRanMs());
       reviews.onProvisional(job, kept, Exits.passed(job, kept), wouldFail(job, kept));
       return Ruling.RULING_ACCEPTED;
     }

@@ -1,6 +1,6 @@
 package squall.core.state;
 
-import squall.api.CaseCounts;
+import squall.api.CaseReports;
 import squall.api.JobSpec;
 import squall.api.Outcome;
 import squall.core.proto.Verdict;
@@ -21,10 +21,8 @@ public final class Exits {
     return verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED || skipped(job, verdict);
   }
 
-  /** Of a run that has not failed: whether it was a skip, by its exit code or by all its cases. */
   public static boolean testedNothing(Verdict verdict) {
-    CaseCounts cases = verdict.getStored().getReport().getCounts();
-    return verdict.getExitCode() != 0 || (cases.getTotal() > 0 && cases.getPassed() == 0);
+    return CaseReports.testedNothing(verdict.getExitCode(), verdict.getStored().getReport());
   }
 
   public static boolean isExcused(Started job, Verdict verdict) {

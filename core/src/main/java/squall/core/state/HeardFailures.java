@@ -58,9 +58,8 @@ record HeardFailures(Attempts attempts, ProvisionalResults provisionals, Checkpo
       return Optional.empty();
     }
     SavedFailures saved = checkpoints.read(job).getFailures();
-    FailedCases cases = owed(saved);
-    return cases.getSerializedSize() > 0 || saved.getTooMany()
-        ? Optional.of(failure(Outcome.OUTCOME_FAILED, 0).setFailedCases(cases).build())
+    return CaseReports.hasOwnFailure(saved)
+        ? Optional.of(failure(Outcome.OUTCOME_FAILED, 0).setFailedCases(owed(saved)).build())
         : Optional.empty();
   }
 

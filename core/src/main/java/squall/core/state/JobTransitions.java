@@ -274,6 +274,13 @@ public final class JobTransitions {
     provisionalResults.put(job, verdict);
   }
 
+  /** Its holder has freed its slots after so long, though it keeps the lease. */
+  public void noteRan(Started job, long ranMs) {
+    if (now.format >= 10 && ranMs > 0 && ranMs <= Integer.MAX_VALUE) {
+      job.set(Column.RAN_MS, ranMs);
+    }
+  }
+
   /** The job must have one. */
   public Verdict provisionalResult(Started job) {
     return provisionalResults.of(job);
@@ -602,8 +609,17 @@ public final class JobTransitions {
       return;
     }
     Bucket bucket = batch.bucket(kind);
-    joinLane(
-        batch, kind, jobs.getCardinality(), entryFor(batch, jobs, bucket == null, place), place);
+    if (now.format >= 10
+        && batch.holdsSingles()
+        && place == Place.BY_AGE
+        && batch.isStartable(kind)) {
+      for (SingleJob job : singles.getAll(batch, jobs)) {
+        joinLane(batch, kind, 1, Lane.entry(batch.id, job.submittedMs(), job.index + 1), place);
+      }
+    } else {
+      joinLane(
+          batch, kind, jobs.getCardinality(), entryFor(batch, jobs, bucket == null, place), place);
+    }
     if (bucket == null) {
       bucket = new Bucket(kind, jobs);
       batch.addBucket(bucket);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.RunTime;
@@ -134,10 +135,10 @@ public final class SlotMeter {
   }
 
   private void advance(Iterable<QueueState> some, long untilMs) {
-    Map<String, Long> early = now.format >= 10 ? slotMsBeforeStarts(untilMs) : Map.of();
+    Map<String, Long> errors = now.format >= 10 ? corrections(untilMs) : Map.of();
     for (QueueState queue : some) {
       long soFar =
-          queue.runningSlots * untilMs - queue.startedSlotMs + early.getOrDefault(queue.name, 0L);
+          queue.runningSlots * untilMs - queue.startedSlotMs + errors.getOrDefault(queue.name, 0L);
       if (soFar > queue.advanceSlotMs && !queue.isTeam && !PoolKeys.isPool(queue.name)) {
         add(queue, soFar - queue.advanceSlotMs);
         queue.advanceSlotMs = soFar;
@@ -145,20 +146,41 @@ public final class SlotMeter {
     }
   }
 
-  /** By queue: what its sums would take off for the attempts that began after a time. */
-  private Map<String, Long> slotMsBeforeStarts(long sinceMs) {
-    Map<String, Long> early = new HashMap<>();
+  /**
+   * By queue: what its sums get wrong, since they take every attempt to be running at this time.
+   * Some began later, had freed their slots, or were on machines that had fallen silent.
+   */
+  private Map<String, Long> corrections(long untilMs) {
+    Map<String, Long> sums = new HashMap<>();
+    ObjLongConsumer<Started> heldUntil =
+        (job, endMs) -> {
+          if (job.isRunning()) {
+            long ms = Math.max(job.startedClockMs(), Math.min(endMs, untilMs)) - untilMs;
+            sums.merge(job.batch.queue(), ms * job.slots(), Long::sum);
+          }
+        };
     started.forEachWithin(
         Column.STARTED_CLOCK_MS,
-        sinceMs + 1,
+        untilMs + 1,
+        Long.MAX_VALUE,
+        job -> heldUntil.accept(job, untilMs));
+    started.forEachWithin(
+        Column.RAN_MS,
+        1,
         Long.MAX_VALUE,
         job -> {
-          if (job.isRunning()) {
-            early.merge(
-                job.batch.queue(), (job.startedClockMs() - sinceMs) * job.slots(), Long::sum);
+          if (job.startedClockMs() <= untilMs) {
+            heldUntil.accept(job, job.startedClockMs() + job.ranMs());
           }
         });
-    return early;
+    started.forEachDueBy(
+        now.clockMs,
+        job -> {
+          if (job.startedClockMs() <= untilMs && job.ranMs() == 0) {
+            heldUntil.accept(job, job.startedClockMs() + clock.renewedMs(job));
+          }
+        });
+    return sums;
   }
 
   /** Moves what it holds to the store. */

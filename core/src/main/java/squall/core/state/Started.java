@@ -65,6 +65,7 @@ public final class Started {
     set(Column.PROGRESSED, false);
     set(Column.SLICED, false);
     set(Column.REPRIORITIZED, false);
+    set(Column.RAN_MS, 0);
   }
 
   void confirm() {
@@ -186,6 +187,11 @@ public final class Started {
 
   long startedClockMs() {
     return get(Column.STARTED_CLOCK_MS);
+  }
+
+  /** For how long the attempt in hand held its slots, or 0 if it may still hold them. */
+  long ranMs() {
+    return get(Column.RAN_MS);
   }
 
   /** Its holder has been heard from, so the grant did arrive. */

@@ -2,7 +2,10 @@ package squall.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.core.TestPartition;
@@ -43,6 +46,39 @@ class SlotMeterTest {
     assertThat(slotSeconds(false, 448 * 24)).isEqualTo(2 * 2);
     assertThat(slotSeconds(true, 0)).isEqualTo(2 * (Limits.USAGE_DAYS + 2));
     assertThat(slotSeconds(false, 0)).isEqualTo(2 * (Limits.USAGE_HOURS + 2));
+  }
+
+  @Test
+  void aFailureThatKeepsItsLeaseIsChargedOnlyWhileItHeldSlots() {
+    partition.submitOne(TestPartition.spec());
+    Lease lease = partition.lease();
+    var failure = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_FAILED).setRanMs(8_000);
+    partition.advance(9_000);
+    partition.apply(
+        Commands.newBuilder().addFinishes(partition.finish(lease, failure).setProvisional(true)));
+
+    for (int renewal = 0; renewal < 12; renewal++) {
+      partition.renew(lease);
+      partition.advance(5_000);
+    }
+
+    assertThat(slotSeconds(true, 0)).isEqualTo(8);
+    partition.apply(Commands.newBuilder().addFinishes(partition.finish(lease, failure)));
+    assertThat(slotSeconds(true, 0)).isEqualTo(8);
+  }
+
+  @Test
+  void aLostLeaseIsNotChargedForItsGrace() {
+    partition.submitOne(TestPartition.spec());
+    partition.lease();
+    List<Long> readings = new ArrayList<>();
+
+    for (int second = 0; second < 45; second++) {
+      partition.apply(Commands.newBuilder().setTickMs(1_000).setGraceMs(10_000));
+      readings.add(slotSeconds(true, 0));
+    }
+
+    assertThat(readings).isSorted().endsWith(2L);
   }
 
   @Test

@@ -77,11 +77,7 @@ public final class References {
         Limits.LISTED_CASES_BYTES);
     Checks.atMost(
         "Bytes in `passed` and `passed_after`",
-        SavedFailures.newBuilder()
-                .addAllPassed(failures.getPassedList())
-                .build()
-                .getSerializedSize()
-            + (long) Integer.BYTES * failures.getPassedAfterCount(),
+        failures.getPassed().size() + (long) Integer.BYTES * failures.getPassedAfterCount(),
         Limits.SAVED_PASSES_BYTES);
     return failures;
   }

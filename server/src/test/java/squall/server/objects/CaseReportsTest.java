@@ -231,6 +231,12 @@ class CaseReportsTest {
     assertThat(owedAfterACancel(SavedFailures.newBuilder().setFromEpoch(1))).isEmpty();
   }
 
+  @Test
+  void norIsOneThatOnlyCarriesTheFailuresOfOtherRuns() {
+    assertThat(owedAfterACancel(SavedFailures.newBuilder().addKeys(1).setOfOtherRuns(true)))
+        .isEmpty();
+  }
+
   private Collection<FailedCases> owedAfterACancel(SavedFailures.Builder saved) {
     String sweep = desk.submit(array("1").setJob(suite));
     Lease lease = depot.lease();

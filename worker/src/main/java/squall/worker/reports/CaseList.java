@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import squall.api.Case;
 import squall.api.CaseCounts;
+import squall.api.CaseNames;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.CaseState;
@@ -109,6 +111,7 @@ public final class CaseList implements CaseSink {
 
   /** Once all reports are read. */
   void settle(boolean commandFailed) {
+    dropRepeatedInvocations();
     int count = found.size();
     if (commandFailed && counts.getFailed() == 0) {
       found.addAll(unstarted);
@@ -137,6 +140,21 @@ public final class CaseList implements CaseSink {
     brokenOff.clear();
   }
 
+  /** Surefire reruns a factory that failed midway, and lists its first invocations again. */
+  private void dropRepeatedInvocations() {
+    Set<List<Object>> rerun =
+        found.stream()
+            .filter(it -> hasFailed(it.one()) || it.one().getFlaky())
+            .map(CasePlaces.Found::spot)
+            .collect(Collectors.toSet());
+    Set<List<Object>> passed = new HashSet<>();
+    found.removeIf(
+        it ->
+            it.one().getState() == CaseState.CASE_STATE_PASSED
+                && CaseNames.invokedBy(it.name()).stream().map(it::spotOf).anyMatch(rerun::contains)
+                && !passed.add(it.spot()));
+  }
+
   /** Lists the passes that its checkpoint has, unless those cases have run again. */
   void addSavedPasses(Lease lease) {
     List<Case> saved = SavedPasses.of(lease);
@@ -162,7 +180,7 @@ public final class CaseList implements CaseSink {
   }
 
   /** For a save. */
-  public SavedFailures passes(Lease lease) {
+  public SavedFailures passes(Lease lease) throws IOException {
     return SavedPasses.encode(lease, cases);
   }
 

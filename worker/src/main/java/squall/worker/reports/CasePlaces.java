@@ -48,7 +48,11 @@ final class CasePlaces {
   /** A case as it was read. Its name has yet to be numbered. */
   record Found(Case one, String name, Report report, Origin origin) {
     List<Object> spot() {
-      return List.of(report, origin.suites(), name);
+      return spotOf(name);
+    }
+
+    List<Object> spotOf(String neighbour) {
+      return List.of(report, origin.suites(), neighbour);
     }
   }
 

@@ -13,11 +13,13 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import squall.api.Case;
 import squall.api.CaseNames;
+import squall.api.CaseReports;
 import squall.api.CaseState;
 import squall.api.FailedCases;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.ReportSource;
+import squall.api.Retries;
 import squall.api.SavedFailures;
 import squall.client.files.LocalFile;
 
@@ -52,6 +54,9 @@ public final class ReportWatch {
   private int names;
   private int failed;
 
+  /** This job has shown a failure, in any attempt, beside those that it has from other runs. */
+  private boolean hasFailedItself;
+
   /** Takes what blanks the job's secrets out of a text. */
   public ReportWatch(Lease lease, UnaryOperator<String> mask) {
     this.mask = mask;
@@ -63,6 +68,9 @@ public final class ReportWatch {
     earlier.addAll(inherited);
     fromEpoch = ReleasedFailures.anyIn(lease) ? lease.getEpoch() : 0;
     resumes = lease.hasCheckpoint();
+    hasFailedItself =
+        CaseReports.hasOwnFailure(lease.getCheckpoint().getFailures())
+            || lease.getAttemptsList().stream().anyMatch(Retries::failedBeforeRelease);
   }
 
   /** Those that it began with. */
@@ -82,14 +90,20 @@ public final class ReportWatch {
     FailureSet all = new FailureSet();
     all.addAll(earlier);
     for (Report report : reports.values()) {
-      all.addAll(report.failures());
+      FailureSet own = report.failures();
+      hasFailedItself |= own.size() > 0;
+      all.addAll(own);
       if (!report.isWhole && mayBeLeftOut.test(report.source)) {
         String path = report.source.place();
         String name = new CaseTexts(mask).name(CaseTexts.nameOfReport(path));
         all.addUnfinished(StandIns.failed(name, "", CUT_SHORT).build(), path);
       }
     }
-    SavedFailures found = all.encode().toBuilder().setFromEpoch(fromEpoch).build();
+    SavedFailures found =
+        all.encode().toBuilder()
+            .setFromEpoch(fromEpoch)
+            .setOfOtherRuns(fromEpoch != 0 && !hasFailedItself)
+            .build();
     return isFull() ? found.toBuilder().setTooMany(true).build() : found;
   }
 
@@ -137,7 +151,9 @@ public final class ReportWatch {
     }
     names -= report.plain.texts.names() + report.byProve.texts.names();
     failed -= report.plain.failures.size() + report.byProve.failures.size();
-    return report.failures();
+    FailureSet own = report.failures();
+    hasFailedItself |= own.size() > 0;
+    return own;
   }
 
   private void forgetNames() {

@@ -1,11 +1,18 @@
 package squall.worker.reports;
 
 import com.google.common.collect.Maps;
-import com.google.protobuf.CodedOutputStream;
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import squall.api.Case;
+import squall.api.CaseReport;
 import squall.api.CaseState;
 import squall.api.FailedCases;
 import squall.api.Lease;
@@ -26,26 +33,38 @@ public final class SavedPasses {
     return EarlierFailures.in(lease).values().stream().anyMatch(it -> it.getSerializedSize() > 0);
   }
 
-  static SavedFailures encode(Lease lease, List<Case> cases) {
+  static SavedFailures encode(Lease lease, List<Case> cases) throws IOException {
     Map<String, FailedCases> earlier = EarlierFailures.in(lease);
     List<Case> passed =
         cases.stream()
             .filter(it -> it.getState() == CaseState.CASE_STATE_PASSED && !it.hasScope())
             .toList();
-    SavedFailures.Builder saved = SavedFailures.newBuilder();
-    int room = Limits.SAVED_PASSES_BYTES - Integer.BYTES * earlier.size();
-    for (Case one : EarlierFailures.bearingOn(earlier.values(), passed)) {
-      Case brief = EarlierFailures.brief(one);
-      room -= CodedOutputStream.computeMessageSize(SavedFailures.PASSED_FIELD_NUMBER, brief);
-      if (room < 0) {
-        break;
-      }
-      saved.addPassed(brief);
+    CaseReport.Builder wanted = CaseReport.newBuilder();
+    EarlierFailures.bearingOn(earlier.values(), passed)
+        .forEach(one -> wanted.addCases(EarlierFailures.brief(one)));
+    if (wanted.getCasesCount() == 0) {
+      return SavedFailures.getDefaultInstance();
     }
-    if (saved.getPassedCount() > 0) {
-      earlier.keySet().forEach(run -> saved.addPassedAfter(CasePlaces.hash(run)));
+    ByteString.Output packed = ByteString.newOutput();
+    try (OutputStream out = new DeflaterOutputStream(packed)) {
+      wanted.build().writeTo(out);
     }
+    if (packed.size() > Limits.SAVED_PASSES_BYTES - Integer.BYTES * earlier.size()) {
+      // An attempt that resumed without them would fail for cases that have passed.
+      throw new IOException("they have more passes of cases that had failed than a save can hold");
+    }
+    SavedFailures.Builder saved = SavedFailures.newBuilder().setPassed(packed.toByteString());
+    earlier.keySet().forEach(run -> saved.addPassedAfter(CasePlaces.hash(run)));
     return saved.build();
+  }
+
+  /** What no worker of ours can have written has no passes. */
+  private static List<Case> decode(ByteString packed) {
+    try (InputStream in = new InflaterInputStream(packed.newInput())) {
+      return CaseReport.parseFrom(ByteStreams.limit(in, Limits.STORED_CASES_BYTES)).getCasesList();
+    } catch (IOException _) {
+      return List.of();
+    }
   }
 
   /** Those of its checkpoint that nothing has put in doubt since. */
@@ -56,8 +75,9 @@ public final class SavedPasses {
                 EarlierFailures.in(lease),
                 run -> !saved.getPassedAfterList().contains(CasePlaces.hash(run)))
             .values();
-    Collection<Case> doubted = EarlierFailures.bearingOn(since, saved.getPassedList());
-    return saved.getPassedList().stream()
+    List<Case> passed = saved.getPassed().isEmpty() ? List.of() : decode(saved.getPassed());
+    Collection<Case> doubted = EarlierFailures.bearingOn(since, passed);
+    return passed.stream()
         .filter(it -> !doubted.contains(it))
         .map(it -> it.toBuilder().setState(CaseState.CASE_STATE_PASSED).setMessage(MESSAGE).build())
         .toList();

@@ -3,6 +3,7 @@ package squall.worker.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,22 @@ class ResumedReportsTest extends Bench {
 
     assertThat(run(next.putFailedRuns("s1:1", crc).setCheckpoint(saved)).succeeded())
         .isEqualTo(passes);
+  }
+
+  @Test
+  void soDoThousandsOfPasses() throws Exception {
+    String cases = "seq %d %d | sed 's/^/%s - the drive survives a power cut at block /' >> r";
+    AttemptResult first =
+        run(job("tap:r", "echo 1..9000 > r; " + cases.formatted(1, 9000, "not ok")));
+    FailedCases owed = first.stored().getReport().getFailedCases();
+    String most = cases.formatted(1, 8000, "ok") + "; save 1";
+    Checkpoint saved = stopped(job("tap:r", most).putFailedRuns("s1:1", owed));
+
+    for (int left : List.of(1000, 999)) {
+      String rest = "echo 1.." + left + " > r; " + cases.formatted(8001, 8000 + left, "ok");
+      Lease.Builder next = job("tap:r", rest).putFailedRuns("s1:1", owed).setCheckpoint(saved);
+      assertThat(run(next).succeeded()).isEqualTo(left == 1000);
+    }
   }
 
   /** Many tools write their report only at their end. */

@@ -173,6 +173,19 @@ class EarlierFailuresTest {
     }
   }
 
+  /** Surefire's own rerun of a factory that failed midway lists its first tests again. */
+  @ParameterizedTest
+  @CsvSource({
+    "+C/pins()[1];-C/pins;+C/pins()[1], 2",
+    "-C/pins;+C/pins()[1];+C/pins()[1];+C/pins()[1], 2",
+    "+C/pins()[1];-C/pins;-C/pins()[1], 3",
+    "+C/pins()[1];+C/pins()[1], 2",
+    "+C/pins()[1];-C/pins & b.xml=+C/pins()[1], 3"
+  })
+  void aCaseThatItsToolListedTwiceIsOneCase(String report, int cases) throws IOException {
+    assertThat(run("a.xml=" + report, null).getCasesList()).hasSize(cases);
+  }
+
   private static String draw(Random random, String marks) {
     return random
         .ints(12, 0, marks.length())

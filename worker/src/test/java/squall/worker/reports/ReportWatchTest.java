@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -270,6 +271,21 @@ class ReportWatchTest {
     cases.addUnrepeated(end("a.tap", "ok - crc\n".repeat(passed)));
 
     assertThat(CaseReports.fails(cases.report())).isEqualTo(fails);
+  }
+
+  @Test
+  void aRerunsSavesSayWhetherItHasFailedItself() throws IOException {
+    SavedFailures shown = watch.atSave(write("a.tap", "not ok - crc\n"));
+    lease.putFailedRuns("s1:1", watch.forRelease(shown).orElseThrow()).setEpoch(1);
+    List<Boolean> failed = new ArrayList<>();
+
+    for (String line : List.of("ok - adc", "ok - bus", "not ok - crc", "ok - dma")) {
+      resume();
+      assertThat(save("a.tap", line + "\n")).containsExactly("crc");
+      failed.add(CaseReports.hasOwnFailure(lease.getCheckpoint().getFailures()));
+    }
+
+    assertThat(failed).containsExactly(false, false, true, true);
   }
 
   private List<String> save(String name, String text) throws IOException {
