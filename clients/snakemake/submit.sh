@@ -1,2 +1,2 @@
 #!/bin/sh
-PYTHONPATH=$(dirname "$0")/../python/src exec python3 -m squall.snakemake submit "$@"
+exec python3 "$(dirname "$0")/launch.py" submit "$@"

@@ -11,7 +11,7 @@ from pathlib import Path
 from unittest import mock
 
 from scripted import Json, scripted
-from squall import Client, snakemake
+from squall import Client, NotFoundError, snakemake
 
 
 class SnakemakeTest(unittest.TestCase):
@@ -93,3 +93,51 @@ class SnakemakeTest(unittest.TestCase):
         ):
             with mock.patch.dict(os.environ, FW="4.2"), self.assertRaises(SystemExit, msg=rules):
                 snakemake._submit(mock.Mock(), self.job_script(rules))
+
+    def test_nor_because_a_parameter_looks_like_the_variable_being_passed(self) -> None:
+        script = self.job_script('FW = os.getenv("FW")')
+        text = script.read_text().replace("{}", '{"params": {"flags": "FW=4.2"}}')
+        script.write_text(f"{text} --target-jobs 'build:FW=4.2' --config FW=4.2")
+        with mock.patch.dict(os.environ, FW="4.2"), self.assertRaisesRegex(SystemExit, "FW"):
+            snakemake._submit(mock.Mock(), script)
+
+    def test_nor_in_another_file_of_the_workflow(self) -> None:
+        python, shell = 'FW = os.getenv("FW")', "make ${FW:-old}"
+        (self.folder / "lib").mkdir()
+        for rules, name, text in (
+            ('include: os.path.join(workflow.basedir, "lib", "a.smk")', "lib/a.smk", python),
+            ('include: f"lib/{kind}.smk"', "lib/b.smk", python),
+            ("from settings import FW", "settings.py", python),
+            ("import os, lib.settings", "lib/settings.py", python),
+            ("from lib import settings", "lib/settings.py", python),
+            ("import lib", "lib/__init__.py", python),
+            ('shell: "sh {workflow.basedir}/lib/run.sh"', "lib/run.sh", shell),
+        ):
+            with self.subTest(rules), mock.patch.dict(os.environ, FW="4.2"):
+                (self.folder / name).write_text(text)
+                with self.assertRaisesRegex(SystemExit, f"{name} reads FW"):
+                    snakemake._submit(mock.Mock(), self.job_script(rules))
+                snakemake._submit(mock.Mock(), self.job_script(rules, "A='a b' FW='4.2'"))
+                snakemake._submit(mock.Mock(), self.job_script('shell: "true"'))
+            (self.folder / name).unlink()
+
+    def test_a_script_may_read_what_its_rule_gives_it(self) -> None:
+        (self.folder / "run.sh").write_text("make $FW")
+        client = mock.Mock()
+        with mock.patch.dict(os.environ, FW="4.2"):
+            snakemake._submit(client, self.job_script('shell: "FW={params.fw} sh run.sh"'))
+        client.submit.assert_called_once()
+
+    def test_the_profile_sets_no_variable_of_its_own(self) -> None:
+        submit = Path(__file__).parents[2] / "snakemake/submit.sh"
+        script = self.job_script('shell: "PYTHONPATH=src:${{PYTHONPATH:-}} run"')
+        with scripted(lambda *_: (200, {"ids": ["j1"]})) as url:
+            env = os.environ | {"SQUALL_SERVERS": url, "SQUALL_TOKEN": "token"}
+            env.pop("PYTHONPATH", None)
+            said = subprocess.check_output([submit, script], env=env, text=True, timeout=50)
+        self.assertEqual("j1\n", said)
+
+    def test_a_step_whose_job_was_deleted_is_tried_again(self) -> None:
+        client = mock.Mock()
+        client.job.side_effect = NotFoundError("Gone.")
+        self.assertEqual("failed", snakemake._status(client, "j1"))

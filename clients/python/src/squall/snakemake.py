@@ -6,11 +6,11 @@ import os
 import re
 import select
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import _outages
+from . import _outages, _workflow_variables
 from .client import Client
 from .errors import NotFoundError, OverloadedError, UnavailableError
 from .replies import State
@@ -20,47 +20,14 @@ from .requests import File, JobSpec
 _CANCEL_WAIT_S = 1
 _CANCELS_AT_ONCE = 16
 
-_PASSED = re.compile(r"(?<![\w$])(\w+)=")
-_USES_ENVIRONMENT = re.compile(r"\b(?:environ|getenv)b?\b")
-_QUOTED_NAME = re.compile(r"""["'](\w+)(?=["'])""")
-_RULE = re.compile(r"(?m)^[ \t]*(?:rule|checkpoint)\b")
-# A rule's braces are doubled.
-_SHELL_READ = re.compile(r"\$\{*(\w+)")
-_PREFIX = re.compile(r"""(?s)shell\.prefix\(.*?["']\s*\)""")
-_VALUE = r"""(?:\([^)]*\)|"[^"]*"|'[^']*'|[^\s;&"'(])*"""
-# A whole statement. One that a command follows sets the variable for that command alone.
-_SHELL_SET = re.compile(rf"(?<![\w$])(\w+)=(?={_VALUE}(?:[ \t]+\w+={_VALUE})*[ \t]*(?:;|&&|\n))")
-_OF_A_JOB = re.compile(
-    r"PATH|HOME|USER|LOGNAME|LANG|TZ|TMPDIR|PWD|OLDPWD|SHELL|HOSTNAME|_|SQUALL_.*"
-)
-_INCLUDE = re.compile(r"""(?m)^\s*(?:include|script|snakefile):\s*["']([^"'{}]+)["']""")
-
-
-def _read_in(text: str) -> Iterator[str]:
-    """The variables that a file of a workflow may take from its environment."""
-    if _USES_ENVIRONMENT.search(text):
-        yield from _QUOTED_NAME.findall(text)
-    prefix = "\n".join(_PREFIX.findall(text))
-    for rule in (f"{prefix}\n{own}" for own in _RULE.split(text)):
-        for read in _SHELL_READ.finditer(rule):
-            if read[1] not in _SHELL_SET.findall(rule, 0, read.start()):
-                yield read[1]
-
 
 def _check_variables(script: str) -> None:
     """A rule that took the default of a variable which is set here would build something else."""
-    passed = set(_PASSED.findall(script))
-    files = [Path(it) for it in re.findall(r"--snakefile '([^']+)'", script)]
-    for file in files:
-        text = re.sub(r"(?m)^\s*#.*", "", file.read_text(errors="replace"))
-        named = (Path(os.path.normpath(file.parent / it)) for it in _INCLUDE.findall(text))
-        files += [it for it in named if it not in files and it.is_file()]
-        for name in _read_in(text):
-            if name in os.environ and name not in passed and not _OF_A_JOB.fullmatch(name):
-                sys.exit(
-                    f"{file} reads {name}, which is set here but would not reach its jobs."
-                    f" Run snakemake with --envvars {name}, or unset it."
-                )
+    for file, name in _workflow_variables.missed_by(script):
+        sys.exit(
+            f"{file} reads {name}, which is set here but would not reach its jobs."
+            f" Run snakemake with --envvars {name}, or unset it."
+        )
 
 
 def _submit(client: Client, script: Path) -> str:
@@ -128,6 +95,8 @@ def _status(client: Client, job_id: str) -> str:
         state = client.job(job_id).state
     except (UnavailableError, OverloadedError):
         return "running"  # Jobs outlive an outage, and Snakemake asks again.
+    except NotFoundError:
+        return "failed"  # Any error would end Snakemake, and leave its other jobs running.
     if state in (State.QUEUED, State.RUNNING):
         return "running"
     return "success" if state is State.SUCCEEDED else "failed"
