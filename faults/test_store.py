@@ -62,6 +62,19 @@ class StoreTest(WorkerTest):
         self.output(passes)
         self.assertEqual("built\n", self.fetched(passes))
 
+    def test_a_machine_that_lacked_the_store_works_once_that_is_moved_to_it(self) -> None:
+        self.worker_without_store()
+        job = self.script("cat in", self.input)
+        self.one.await_state(job, "running")
+        until(lambda: self.one.state(job) == "queued", 120, "the job is handed back")
+
+        copy = self.host.new_path("copy")
+        shutil.copytree(self.store, copy)
+        self.one.squall("store", "set", copy.as_uri())
+        self.one.squall("store", "set", copy.as_uri(), "--only")
+
+        self.assertEqual("the input", self.output(job))
+
     def test_jobs_leave_a_machine_whose_mount_hangs(self) -> None:
         if not os.access("/dev/fuse", os.W_OK):
             self.skipTest("This system has no FUSE.")

@@ -28,6 +28,9 @@ public interface Runner {
     return false;
   }
 
+  /** A machine that lacked the store tries again once this has changed. */
+  default void onStoreAt(long whereabouts) {}
+
   /** Keeps the jobs that start from now on out of a folder of the store. */
   default void hideStore(String folder) {}
 

@@ -354,6 +354,9 @@ public final class Worker {
       message.getCreditsList().forEach(claims.outbox::onCredit);
       message.getFindingsList().forEach(claims::onFinding);
       message.getStoreFoldersList().forEach(runner::hideStore);
+      if (message.getStoreWhereabouts() != 0) {
+        runner.onStoreAt(message.getStoreWhereabouts());
+      }
       // Before the answers to renewals, which say nothing of the age of what came with them.
       message.getLeasesList().forEach(Worker.this::admit);
       for (RenewalAnswer answer : message.getRenewalsList()) {

@@ -162,7 +162,7 @@ public final class SurveyedMachines implements Machines {
                   .collect(joining(", ", "lack a label of ", ""));
       case SECRETS -> "lack a secret of " + String.join(", ", shape.getSecretsList());
       case RESOURCES -> "lack the resource " + CountedThings.describe(shape.getUseMap());
-      case FILES -> "run a worker that cannot use the store, and need an upgrade";
+      case FILES -> "cannot reach the store, or run a worker too old to use it";
       case IMAGES -> "cannot run images";
       case REPORTS -> "cannot read reports of test cases without an upgrade";
       case PLACEMENT -> "may not give it a second run";

@@ -48,7 +48,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   private int renewEveryMs;
   private int gatherMs;
   private int inquiries;
-  private List<String> storeFolders = List.of();
+  private long storeWhereabouts;
   private WorkerStatus status = WorkerStatus.getDefaultInstance();
 
   /** The last offer that was not closed. */
@@ -238,11 +238,14 @@ public final class Session implements Pull.Taker, Credits.Asker {
     answers.add(hello.getProtocol() == 1 ? FirstProtocol.adapt(leases) : leases);
   }
 
-  /** Its jobs are not to see the store, those that run already included. */
+  /** Its jobs are not to see the store, and it may reach one that has moved. */
   void tellOfStore() {
-    if (!storeFolders.equals(sessions.store.localFolders())) {
-      storeFolders = sessions.store.localFolders();
-      answers.next().addAllStoreFolders(storeFolders);
+    if (storeWhereabouts != sessions.store.whereabouts()) {
+      storeWhereabouts = sessions.store.whereabouts();
+      answers
+          .next()
+          .setStoreWhereabouts(storeWhereabouts)
+          .addAllStoreFolders(sessions.store.localFolders());
     }
   }
 

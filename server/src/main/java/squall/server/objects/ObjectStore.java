@@ -8,6 +8,7 @@ import static squall.server.call.Refusal.Kind.NOT_FOUND;
 import static squall.server.call.Refusal.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -53,6 +54,7 @@ public final class ObjectStore {
 
   private @Nullable ByteString encoded;
   private List<String> localFolders = List.of();
+  private long whereabouts;
   private StoreSetting setting = StoreSetting.getDefaultInstance();
 
   public ObjectStore(Loop loop, Cluster cluster, StoreAccess access) {
@@ -100,8 +102,21 @@ public final class ObjectStore {
       encoded = latest;
       setting = Codecs.parse(StoreSetting.parser(), latest == null ? ByteString.EMPTY : latest);
       localFolders = setting.getPlacesList().stream().flatMap(ObjectStore::localFolders).toList();
+      whereabouts = whereabouts(setting);
     }
     return setting;
+  }
+
+  /** The same at every server while the store's locations are, and 0 if there is no store. */
+  public long whereabouts() {
+    var _ = setting();
+    return whereabouts;
+  }
+
+  private static long whereabouts(StoreSetting setting) {
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    setting.getPlacesList().forEach(place -> hasher.putBytes(place.toByteArray()));
+    return setting.getPlacesCount() == 0 ? 0 : hasher.hash().asLong() | 1;
   }
 
   /** Where machines find the places that are in shared folders. */

@@ -3,17 +3,19 @@ package squall.worker.files;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import squall.client.files.CutOffException;
 
 /** Whether this machine is cut off from a store that works. Any thread may call. */
 final class StoreReach {
   private static final Duration LOOK = Duration.ofSeconds(2);
 
-  /** The cluster may have gone on to another store, which this machine does reach. */
+  /** No job may need the location that it lacks any more. */
   private static final Duration LONGEST = Duration.ofHours(1);
 
   private final Executor threads;
   private final AtomicBoolean cutOff = new AtomicBoolean();
+  private volatile long whereabouts;
 
   StoreReach(Executor threads) {
     this.threads = threads;
@@ -23,10 +25,15 @@ final class StoreReach {
     return cutOff.get();
   }
 
+  void onStoreAt(long whereabouts) {
+    this.whereabouts = whereabouts;
+  }
+
   void onCutOff(CutOffException cause) {
+    long lacked = whereabouts;
     if (!cutOff.getAndSet(true)) {
       try {
-        threads.execute(() -> awaitEnd(cause));
+        threads.execute(() -> await(() -> whereabouts != lacked || cause.isOver()));
       } catch (OutOfMemoryError _) {
         // The machine has no room for a thread. The next transfer finds out again.
         cutOff.set(false);
@@ -34,9 +41,9 @@ final class StoreReach {
     }
   }
 
-  private void awaitEnd(CutOffException cause) {
+  private void await(BooleanSupplier isOver) {
     try {
-      for (long left = LONGEST.dividedBy(LOOK); left > 0 && !cause.isOver(); left--) {
+      for (long left = LONGEST.dividedBy(LOOK); left > 0 && !isOver.getAsBoolean(); left--) {
         Thread.sleep(LOOK);
       }
     } catch (InterruptedException _) {

@@ -154,6 +154,11 @@ public final class Transfers {
     return reach.isCutOff();
   }
 
+  /** As a server has just described it. */
+  public void onStoreAt(long whereabouts) {
+    reach.onStoreAt(whereabouts);
+  }
+
   /** How long an upload should take. Any thread may ask, like the next. */
   public long uploadMs(long bytes) {
     return (long) (bytes / uploadBytesPerMs);

@@ -98,6 +98,11 @@ public final class ProcessRunner implements Runner {
   }
 
   @Override
+  public void onStoreAt(long whereabouts) {
+    machine.transfers().onStoreAt(whereabouts);
+  }
+
+  @Override
   public void hideStore(String folder) {
     machine.confinement().store.add(Path.of(folder));
   }
