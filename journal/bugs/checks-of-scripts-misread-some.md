@@ -1,20 +1,22 @@
-# The checks of scripts miss some faulty forms, and refuse some sound ones
+# The checks of scripts missed some faulty forms, and refused some sound ones
 
-answers-10, answers-11, and seams-2 to -4, found by two models that tested the stricter checks of scripts. **Partly open.**
+answers-10, answers-11, and seams-2 to -4, found by two models that tested the stricter checks of scripts.
 
-**Cause.** The checks read shell code by patterns, and not by its grammar.
+**How it showed.** These passed untested: `if sbatch next.sh`, `X=1 sbatch next.sh`, a script with carriage returns that only a row named, and `python -c 'f({day})'` with `2024-1-5`. These were refused: a quoted value after `trap`, `sbatch` in a usage text, `cp *.sh`, a faulty namesake in another folder, and a variable that a sourced helper sets.
 
-**Mended,** at no cost, with rows in `InlineCodeTest`: a quoted value with a blank after a closed `$(…)`, and an ellipsis after `$SQUALL_PARAM_NAME`.
+**Cause.** Five checks each read shell code by patterns of their own.
 
-**These still pass untested,** as in 0.4.0: `if sbatch next.sh`, `X=1 sbatch next.sh`, and a script with carriage returns that lies in an input and is named only by a row's value. `SbatchTest.aScriptThatSubmitsAnotherInAConditionIsRefused` is expected to fail.
+**Fix.** They share one reader of words, quotes and commands, `squall.api.shell`.
 
-**These are refused, though sound,** and 0.4.0 accepted them:
+- A placeholder is followed through each shell and interpreter that reads it. As a bare operand of another language, it takes only a name, a number or a list of those.
+- A variable counts as set where every way there sets it, also through functions and sourced files.
+- A name means the file at that very path before any namesake, and nothing in the arguments of `cp`, `tar` or `echo`. Names with a column are filled for each row.
+- On the worker, stand-ins for `sbatch`, `salloc` and `scontrol` end a job that calls them where no text showed it.
 
-- a quoted value with a blank after `trap` or `-e "…"`;
-- a Slurm script that only copies or archives other scripts by a glob, or has `sbatch` in a usage text;
-- `cd src && ./build.sh`, for a faulty namesake in a folder below;
-- a script that sets its own variable after awk's `if`, in a sourced helper, or under `set -a`.
+**Tried on** 1,573 scripts of Debian and of this project. The reader and shfmt's parser list the same 33,530 commands but for two. With all of a script's variables set, the old check called about 1,400 of them dropped and the new one about 1,000. Each of ten that were looked up among the difference is set before it is read.
 
-`InlineCodeTest.aQuotedValueMayHaveABlankAfterATrap` is expected to fail. The stricter checks stay, since they end false passes and each refusal names its cause.
+**What failed.** Entering every folder that `cd /tmp/$X` might mean took minutes. A glob now enters four.
 
-**Left to try.** End "reads again" with its statement. Expand no glob in the arguments of `cp` and the like. Prefer the exact path to a namesake. Check rows' values as names of scripts.
+**Tests.** `ShellCodeTest`, `InlineCodeTest`, `SbatchTest` (`aSoundScriptIsAccepted`, `aScriptThatOnlyARowNamesIsChecked`, `aScriptThatSubmitsAnotherInAConditionIsRefused`), and `test_a_call_of_slurm_that_no_text_shows_ends_its_job`.
+
+**Cost.** A sweep with an input reads its rows once more. Any program that is not known to copy or show files is still taken to run a script that it is given.

@@ -65,6 +65,62 @@ class SbatchTest(unittest.TestCase):
             self.assertEqual(f"{sweep}_2\n", Path(name, f"{sweep}_2.err").read_text())
             self.assertEqual(f"0/3 2 quick\n{sweep}_0\n", client.logs(f"{sweep}:0"))
 
+    def test_a_call_of_slurm_that_no_text_shows_ends_its_job(self) -> None:
+        script = "#!/bin/sh\n$SQUALL_PARAM_CALL\ntrue\n"
+        calls = {
+            "sbatch next.sh": False,
+            "scontrol requeue 1": False,
+            "scontrol -d show job 1": True,
+            "sbatch --version": True,
+            "salloc --help": True,
+        }
+        with (
+            tempfile.TemporaryDirectory() as name,
+            local_cluster("--server-count=1", "--workers=1", "--slots=6") as cluster,
+            cluster.client() as client,
+        ):
+            Path(name, "job").write_text(script)
+            command = [str(SQUALL), "submit", f"--cluster={cluster.folder}"]
+            command += [f"--sbatch={name}/job", "--product=call=" + ",".join(calls)]
+            sweep = subprocess.check_output(command, text=True).strip()
+            client.wait(sweep)
+
+            passed = [job.state is State.SUCCEEDED for job in client.results(sweep)]
+            self.assertEqual(list(calls.values()), passed)
+            self.assertIn("--sbatch-ignore sbatch", client.logs(f"{sweep}:1"))
+
+    def test_a_script_tests_the_build_that_it_would_under_slurm(self) -> None:
+        scripts = {
+            "module load candidate; true": False,
+            "use_build candidate; true": False,
+            "module() { :; }; module load candidate": True,
+            "no-such-tool; [ $? = 127 ]": True,
+            '[ "$(simulator)" = candidate ]': True,
+            'cd build; PATH=/usr/bin:/bin; [ "$(srun simulator)" = candidate ]': True,
+            "echo FAIL; ! grep -q FAIL slurm-$SLURM_JOB_ID.out": False,
+        }
+        with (
+            tempfile.TemporaryDirectory() as name,
+            local_cluster("--server-count=1", "--workers=1", "--slots=6") as cluster,
+            cluster.client() as client,
+        ):
+            Path(name, "build").mkdir()
+            Path(name, "build/simulator").write_text("#!/bin/sh\necho candidate\n")
+            Path(name, "build/simulator").chmod(0o755)
+            cases = "".join(f"{i}) {text} ;;\n" for i, text in enumerate(scripts))
+            Path(name, "job").write_text(f"#!/bin/bash\ncase $SLURM_ARRAY_TASK_ID in\n{cases}esac")
+            command = [str(SQUALL), "submit", f"--cluster={cluster.folder}", "--array=0-6"]
+            command += [f"--sbatch={name}/job", f"--cwd={name}"]
+            here = {
+                "PATH": f"{name}/build:{os.environ['PATH']}",
+                "BASH_FUNC_use_build%%": "() { :; }",
+            }
+            sweep = subprocess.check_output(command, text=True, env=os.environ | here).strip()
+            client.wait(sweep)
+
+            passed = [job.state is State.SUCCEEDED for job in client.results(sweep)]
+            self.assertEqual(list(scripts.values()), passed)
+
     def test_no_directive_for_files_changes_a_verdict(self) -> None:
         scripts = {
             "sleep 99 & trap '' TERM; kill 0": True,

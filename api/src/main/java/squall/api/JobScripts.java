@@ -1,7 +1,6 @@
 package squall.api;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,7 +12,13 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import squall.api.OtherSchedulers.Need;
+import squall.api.shell.Arguments;
+import squall.api.shell.Code;
+import squall.api.shell.Command;
+import squall.api.shell.ShellCode;
+import squall.api.shell.Word;
 
 /**
  * Refuses scripts that could pass without having tested: those that were saved on Windows, or
@@ -23,18 +28,8 @@ import squall.api.OtherSchedulers.Need;
  * <p>Each method throws IllegalArgumentException, with a message for the user.
  */
 public final class JobScripts {
-  private static final Splitter STATEMENTS =
-      Splitter.on(CharMatcher.anyOf(";&|()`\n").precomputed());
-  private static final Splitter WORDS =
-      Splitter.on(CharMatcher.anyOf(" \t\"'").precomputed()).omitEmptyStrings();
-  private static final Pattern SHELL = Pattern.compile("(?:.*/)?" + Script.SHELL);
-  private static final Pattern OPTION_WITH_SCRIPT = Pattern.compile("-[abd-z]*+c[a-z]*+");
-  private static final Set<String> BEFORE_PROGRAM =
-      Set.of("exec", "env", "time", "nice", "nohup", "timeout", "if", "then", "else", "do");
-  private static final CharMatcher OPTION_OR_NUMBER = CharMatcher.anyOf("-0123456789");
-  private static final Pattern QUOTED = Pattern.compile("'[^']*+'|\"[^\"]*+\"");
-  private static final Pattern JOB_FOLDER = Pattern.compile("^(\\.|\\$\\w++|\\$\\{[^}]*+})/");
-  private static final Pattern OWN_FOLDER = Pattern.compile("\\$\\((?:dirname|pwd)[^()]*+\\)\"?");
+  private static final Pattern JOB_FOLDER = Pattern.compile("^(\\.|\\$\\{[^}]*+})/");
+  private static final CharMatcher RETURN = CharMatcher.is('\r');
   private static final Pattern CUT_VARIABLE = Pattern.compile("\\$\\{?SQUALL_PARAM_\\w*+\\p{L}");
 
   private final String indexes;
@@ -66,10 +61,11 @@ public final class JobScripts {
     List<Script> own = new ArrayList<>();
     addOwn("The setup script", job.getSetupScript(), true, own);
     addOwn("The finally script", job.getFinallyScript(), true, own);
-    int inline = findRuns(command);
-    for (int i = 0; i < command.size(); i++) {
-      addOwn("The command", command.get(i), i == inline, own);
-    }
+    Arguments arguments = new Arguments(command);
+    findRuns(arguments);
+    List<Code> inline = arguments.firstShell() < 0 ? List.of() : Code.in(arguments);
+    String code = inline.stream().filter(Code::isShell).map(Code::text).findFirst().orElse("");
+    command.forEach(word -> addOwn("The command", word, word.equals(code), own));
     while (!unchecked.isEmpty()) {
       checkText(unchecked.remove());
     }
@@ -92,10 +88,25 @@ public final class JobScripts {
       own.add(script);
       if (text.indexOf('\r') >= 0 || text.startsWith("\ufeff")) {
         // What is in quotes may be data, and there is no file to ship as it is.
-        new Script(name, QUOTED.matcher(text).replaceAll("''"), isShell).checkEncoding(false);
+        new Script(name, withoutQuoted(text), isShell).checkEncoding(false);
       }
       unchecked.add(script);
     }
+  }
+
+  /** The text itself, unless each of its carriage returns is in a string. */
+  private static String withoutQuoted(String text) {
+    int quoted =
+        ShellCode.read(text).commands().stream()
+            .flatMap(it -> Stream.concat(it.assignments().stream(), it.words().stream()))
+            .flatMap(word -> word.parts().stream())
+            .mapToInt(
+                part ->
+                    part instanceof Word.Text it && it.quoting() != Word.Quoting.NONE
+                        ? RETURN.countIn(it.text())
+                        : 0)
+            .sum();
+    return quoted == RETURN.countIn(text) ? RETURN.removeFrom(text) : text;
   }
 
   private void addShipped(Script script) {
@@ -116,11 +127,16 @@ public final class JobScripts {
     }
     boolean hasOthers = files.size() > (files.containsKey(script.name()) ? 1 : 0);
     if (script.isShell() && hasOthers) {
-      // Neither a continued line nor an array starts a command.
-      String text = script.text().replace("\\\n", " ").replace("=(", " ");
-      text = text.contains("$(") ? OWN_FOLDER.matcher(text).replaceAll(".") : text;
-      for (String statement : STATEMENTS.split(text)) {
-        findRuns(WORDS.splitToList(statement));
+      for (Command command : ShellCode.withInner(ShellCode.read(script.text()).commands())) {
+        Arguments arguments = command.arguments();
+        findRuns(arguments);
+        if (arguments.firstShell() >= 0
+            && arguments.shellsScript() < 0
+            && Code.in(arguments).isEmpty()) {
+          command.redirections().stream()
+              .filter(it -> it.operator().equals("<"))
+              .forEach(it -> noteRun(it.target().text(), false));
+        }
       }
     }
   }
@@ -142,51 +158,23 @@ public final class JobScripts {
     return !String.join(" ", command).strip().endsWith(script);
   }
 
-  /** Notes the files that one command runs. Gives the place of the script of its "sh -c", or -1. */
-  private int findRuns(List<String> words) {
-    boolean isProgram = !files.isEmpty();
-    for (int i = 0; i < words.size() && !words.get(i).startsWith("#"); i++) {
-      String word = words.get(i);
-      if ((word.endsWith("sh") && SHELL.matcher(word).matches())
-          || (isProgram && (word.equals(".") || word.equals("source")))) {
-        return findShellsScript(words, i + 1);
-      }
-      if (isProgram && !mayPrecedeProgram(word)) {
-        isProgram = false;
-        if (word.contains("/")) {
-          noteRun(word, true);
-        }
-      }
+  /** Notes the files that one command runs. */
+  private void findRuns(Arguments arguments) {
+    if (files.isEmpty()) {
+      return;
     }
-    return -1;
-  }
-
-  /** As in "A=b timeout -k 1 9m ./a". */
-  private static boolean mayPrecedeProgram(String word) {
-    return BEFORE_PROGRAM.contains(word)
-        || word.contains("=")
-        || OPTION_OR_NUMBER.indexIn(word) == 0;
-  }
-
-  private int findShellsScript(List<String> words, int first) {
-    boolean isInline = false;
-    for (int i = first; i < words.size(); i++) {
-      String word = words.get(i);
-      if (word.startsWith("-") || word.startsWith("+") || word.equals("<")) {
-        isInline |= OPTION_WITH_SCRIPT.matcher(word).matches();
-        i += word.endsWith("o") || word.endsWith("O") ? 1 : 0; // As in "-o pipefail".
-      } else if (isInline) {
-        return i;
-      } else {
-        noteRun(word, false);
-        break;
-      }
+    String program = arguments.get(arguments.program());
+    if (program.contains("/")) {
+      noteRun(program, true);
     }
-    return -1;
+    int script = arguments.shellsScript();
+    if (script >= 0) {
+      noteRun(arguments.get(script), false);
+    }
   }
 
   /** Text that names no interpreter is run by a shell. */
-  private void noteRun(String word, boolean asProgram) {
+  void noteRun(String word, boolean asProgram) {
     File file = files.get(JOB_FOLDER.matcher(word).replaceFirst(""));
     if (file == null || (asProgram && !file.getExecutable()) || !run.add(file.getPath())) {
       return;

@@ -1,12 +1,14 @@
 package squall.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static squall.api.shell.Arguments.SHELL;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import squall.api.shell.ShellCode;
 
 /**
  * Text that a job runs.
@@ -15,13 +17,10 @@ import java.util.stream.Stream;
  * @param text for a file, one character for each byte
  */
 public record Script(String name, String text, boolean isShell) {
-  static final String SHELL = "(?:a|ba|da|k|z|c|tc)?sh";
-
   private static final String BYTE_ORDER_MARK = "(?:\\xEF\\xBB\\xBF|\\xFF\\xFE|\\xFE\\xFF)";
   private static final Pattern MARKED = Pattern.compile(BYTE_ORDER_MARK + "|\\uFEFF");
   private static final Pattern SHEBANG = Pattern.compile(BYTE_ORDER_MARK + "?#! */");
-  private static final Pattern SHELL_SHEBANG =
-      Pattern.compile(SHEBANG + ".*\\b" + SHELL + "\\b(?!/)");
+  static final Pattern SHELL_SHEBANG = Pattern.compile(SHEBANG + ".*\\b" + SHELL + "\\b(?!/)");
   private static final Pattern SHELL_NAME =
       Pattern.compile("\\.(" + SHELL + "|sbatch|slurm|pbs|sge|lsf)$");
   private static final Pattern OTHER_NAME =
@@ -64,18 +63,18 @@ public record Script(String name, String text, boolean isShell) {
     return linesWith(word).findAny().isPresent();
   }
 
-  /** Its lines, without their comments. */
+  /** Its lines, without their comments, or those of other languages' code in a shell's. */
   public Stream<String> code() {
-    return text.lines().map(line -> COMMENT.matcher(line).replaceFirst(""));
+    String code = isShell ? ShellCode.read(text).withoutComments() : text;
+    return code.lines().map(line -> COMMENT.matcher(line).replaceFirst(""));
   }
 
   public Stream<String> linesWith(String word) {
     if (!text.contains(word)) {
       return Stream.empty();
     }
-    return text.lines()
+    return code()
         .filter(line -> line.contains(word))
-        .map(line -> COMMENT.matcher(line).replaceFirst(""))
         .filter(Pattern.compile("(?<!\\w)" + Pattern.quote(word) + "(?!\\w)").asPredicate());
   }
 

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,7 +30,20 @@ class InlineCodeTest {
           docker,run,--entrypoint,sh,fw:4.2,-c,r {test} % a;true    % boot
           docker,run,--entrypoint=sh,fw:4.2,-c,r {test} % a;true    % boot
           su,-s,/bin/sh,ci.bot,-c,run {test}            % a;true    % boot
-          sh,-c,x=$(run "{test}")                       % a;b       % a b
+          sh,-c,x=$(run "{test}")                       % a$b       % a b;c
+          sh,-c,trap 'rm x' 0; grep -e "a" "{test} b"   % a"b       % a b(1)
+          sh,-c,awk '{print}' x; echo -e "is {test}."   % a"b       % a b(1)
+          sh,-c,trap "rm {test}" EXIT                   % a b       % a
+          sh,-c,eval "run {test}"                       % a b       % a
+          sh,-c,echo "run {test}" | sh                  % a;true    % a
+          sh,-c,$SHELL -c "run {test}"                  % a b       % a
+          sh,-c,x=`run '{test}'`                        % a`b       % a b
+          sh,-c,python3 -c "run('{test}')"              % it's      % a (b)
+          python3,-c,run({test})                        % 2024-1-5  % -1.5e-3
+          python3,-c,run({test})                        % 0 or 1    % Mode.FAST
+          python3,-c,run(n={test})                      % [1-2]     % [1, -2]
+          python3,-c,import {test}                      % a;b       % a.b
+          python3,-c,os.system("run {test}")            % a;true    % a
           sh,-c,ssh rig "run '{test}'"                  % $a        % a b
           sh,-c,cd a && {test} > log; check             % run # 1   % run 'a' | tee b
           sh,-c,{test} --seed 1                         % true;     % ./boot
@@ -104,6 +116,31 @@ class InlineCodeTest {
     assertThat(accepted).isGreaterThan(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "x=$(printf %s. \"{test}\"); printf %s \"$x\"",
+        "x=`printf %s. '{test}'`; printf %s \"$x\"",
+        "eval \"printf %s. '{test}'\"",
+        "sh -c 'printf %s. \"{test}\"'",
+        "trap 'printf %s. \"{test}\"' EXIT",
+        "sh <<E\nprintf %s. '{test}'\nE",
+        "cat <<'E'\nit's {test}\nE",
+        "# it's\ncase a in a) printf %s. \"${x:-{test}}\";; esac"
+      })
+  void soDoesEachShellThatReadsItAgain(String script) throws IOException {
+    String expected = run(script, "VALUE");
+    int accepted = 0;
+    for (char letter : "= #;&|<>()$`\\\"'\n*~".toCharArray()) {
+      String value = "a" + letter + "b";
+      if (accepts(List.of("sh", "-c", script), value)) {
+        accepted++;
+        assertThat(run(script, value)).isEqualTo(expected.replace("VALUE", value));
+      }
+    }
+    assertThat(accepted).isGreaterThan(4);
+  }
+
   @Test
   void aShellIsNeitherAdvisedNorLetToReadAVariableThatIsNotAscii() {
     InlineCode code = new InlineCode(List.of("sh", "-c", "run {Prüfung}"), List.of("Prüfung"));
@@ -118,14 +155,9 @@ class InlineCodeTest {
     scripts.check(job.setCommand(2, "echo \"$SQUALL_PARAM_T…\"").build());
   }
 
-  /** See journal/bugs/checks-of-scripts-misread-some.md. */
   @Test
-  @Tag("known-issue")
   void aQuotedValueMayHaveABlankAfterATrap() {
-    boolean accepted = accepts(List.of("sh", "-c", "trap \"rm x\" EXIT; echo \"{test}\""), "a b");
-
-    assertThatThrownBy(() -> assertThat(accepted).as("accepted").isTrue())
-        .hasMessageContaining("accepted");
+    assertThat(accepts(List.of("sh", "-c", "trap \"rm x\" EXIT; echo \"{test}\""), "a b")).isTrue();
   }
 
   private static String run(String script, String value) throws IOException {

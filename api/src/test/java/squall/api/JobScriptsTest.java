@@ -126,6 +126,7 @@ class JobScriptsTest {
         "run ${SQUALL_INDEX:-${SGE_TASK_ID}}",
         "os.environ['SGE_TASK_ID'] = os.environ['SQUALL_INDEX']",
         "run $SQUALL_INDEX # was SGE_TASK_ID",
+        "run $SQUALL_INDEX # it's not SGE_TASK_ID",
         "run $MY_SGE_TASK_ID"
       })
   void aScriptMaySetTheIndexItself(String script) {
@@ -162,6 +163,7 @@ class JobScriptsTest {
                 refusal(job("timeout", "9", "bash", "-eo", "pipefail", "a"), file("a", CRLF)),
                 refusal(job("sh", "-c", "cd . && A=b ./a"), file("a", CRLF)),
                 refusal(job("./a.sh"), file("a.sh", ". ./fw.conf"), file("fw.conf", CRLF)),
+                refusal(job("sh", "-c", "until ! ./a; do :; done"), file("a", CRLF)),
                 refusal(job("./a.py"), file("a.py", "#!/usr/bin/python3\r\n")),
                 refusal(job("sh", "-c", CRLF)),
                 refusal(job("true").setSetupScript(CRLF))))
@@ -190,6 +192,7 @@ class JobScriptsTest {
                 refusal(
                     job("sh", "-c", "all=(\n./cases.csv\n)"), data.clone().setExecutable(false)),
                 refusal(job("./a"), file("a", "#!/bin/sh\nunpack $0\nexit\n\0\r\n")),
+                refusal(job("sh", "-c", "echo 'see (./cases.csv)'"), data),
                 refusal(job("printf", "GET /\r\n"))))
         .containsOnly("");
   }

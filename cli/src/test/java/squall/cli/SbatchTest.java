@@ -1,16 +1,15 @@
 package squall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +123,8 @@ class SbatchTest {
   void aScriptThatWouldNotRunAsWrittenIsRefused() throws IOException {
     assertThat(submit("set -e\r\nfalse\r\n").err()).contains("carriage returns");
     assertThat(submit("run $SLURM_ARRAY_TASK_ID").err()).contains("needs --array");
+    assertThat(submit("seed=$((SLURM_JOB_ID % 1000))").err()).contains("no number");
+    assertThat(submit("#SBATCH -o /logs/%03a\nrun $SLURM_JOB_ID $((1 + 2))").exitCode()).isZero();
     assertThat(submit("run ${SLURM_ARRAY_TASK_ID:-1}").exitCode()).isZero();
   }
 
@@ -176,6 +177,12 @@ class SbatchTest {
         "tests/run.sh\nexport FW=golden\ntests/run.sh",
         "FW=unexported\ntests/run.sh",
         "if [ -n \"$1\" ]; then\nFW=$1\nfi\nrun $FW",
+        "(FW=a); x && FW=b; case $1 in a) FW=c;; esac; run $FW",
+        "f() { local FW=a; }; g() { x && return; FW=a; }; f; g; run $FW",
+        "FW=unexported; sh -c 'run $FW'",
+        "set -a; set +a; FW=unexported; tests/run.sh",
+        "f() { run $FW; }; trap f EXIT",
+        "cp tests/run.sh mine; ./mine",
         "make test"
       })
   void aVariableThatIsSetHereAndReadThereIsNotDropped(String lines) throws IOException {
@@ -253,14 +260,79 @@ class SbatchTest {
     assertThat(submit("#$ -t 1-4\nrun $SGE_TASK_ID").err()).contains("'#$ -t 1-4'");
   }
 
-  /** See journal/bugs/checks-of-scripts-misread-some.md. */
-  @Test
-  @Tag("known-issue")
-  void aScriptThatSubmitsAnotherInAConditionIsRefused() throws IOException {
-    int exitCode = submit("if sbatch next.sh; then echo sent; fi").exitCode();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "if sbatch next.sh; then echo sent; fi",
+        "X=1 sbatch next.sh",
+        "case $1 in a) ! /usr/bin/sbatch next.sh;; esac",
+        "ls *.job | xargs -n 1 sbatch",
+        "id=$(sbatch <next.sh)",
+        "trap 'scontrol requeue 1' USR1",
+        "sbatch \"$0\""
+      })
+  void aScriptThatSubmitsAnotherInAConditionIsRefused(String lines) throws IOException {
+    Desk.Run run = submit(lines);
 
-    assertThatThrownBy(() -> assertThat(exitCode).as("the refusal").isNotZero())
-        .hasMessageContaining("the refusal");
+    assertThat(run.exitCode()).isNotZero();
+    assertThat(run.err()).contains("--sbatch-ignore s");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cp src/*.sh \"$TMPDIR\"; tar cf all.tar src/*.sh",
+        "for f in src/*.sh; do cp \"$f\" kept/; done",
+        "cat <<END\nUsage:\n  sbatch job.sbatch, or src/all.sh\nEND",
+        "echo \"usage:\n  sbatch job.sbatch\" >&2",
+        "[ -n \"$SLURM_JOB_ID\" ] || exec sbatch \"$0\"",
+        "cd src && ./build.sh",
+        "cp -r src work; cd work; ./build.sh",
+        "awk '{ n++; if (n) print }' list\nFW=own\nrun $FW",
+        ". src/settings\nrun $FW",
+        "set -a\n. src/settings\nset +a\nsrc/test.sh",
+        "if x; then FW=a; elif y; then FW=b; else FW=c; fi; run $FW",
+        "case $1 in a) FW=a;; *) FW=b;; esac; run $FW",
+        "go() { run $FW; }; choose() { FW=a; }; choose; go",
+        "FW=own src/test.sh"
+      })
+  void aSoundScriptIsAccepted(String lines) throws IOException {
+    Path source = Files.createDirectory(script.resolveSibling("src"));
+    Files.writeString(source.resolve("all.sh"), "sbatch job.sbatch");
+    Files.writeString(source.resolve("build.sh"), "true");
+    Files.writeString(source.resolve("test.sh"), "run $FW");
+    Files.writeString(source.resolve("settings"), "FW=own");
+    Files.writeString(Files.createDirectory(source.resolve("win")).resolve("build.sh"), "a\r\n");
+    here.put("FW", "candidate");
+
+    for (String option : List.of("--input=src=" + source, "--cwd=" + script.getParent())) {
+      Desk.Run run = submit(lines, option, "--dry-run");
+      assertThat(run.exitCode()).as(run.err()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '%',
+      textBlock =
+          """
+          bash,{test}                          % src/NAME.sh
+          bash,src/{test}.sh                   % NAME
+          sh,-c,cd src && ./$SQUALL_PARAM_TEST % NAME.sh
+          sh,-c,{test}                         % bash src/NAME.sh 1
+          """)
+  void aScriptThatOnlyARowNamesIsChecked(String command, String value) throws IOException {
+    Path source = Files.createDirectory(script.resolveSibling("src"));
+    Files.writeString(source.resolve("sound.sh"), "true\n");
+    Files.writeString(source.resolve("faulty.sh"), "set -e\r\n");
+    String[] start = {"submit", "--dry-run", "--input=src=" + source, "--each=" + script};
+    String[] words = ObjectArrays.concat(start, command.split(",", -1), String.class);
+    String rows = "test\n" + (value.replace("NAME", "sound") + "\n").repeat(2_000);
+
+    Files.writeString(script, rows);
+    assertThat(cluster.desk().run(words).exitCode()).isZero();
+    Files.writeString(script, rows + value.replace("NAME", "faulty"));
+    assertThat(cluster.desk().run(words).err()).contains("src/faulty.sh has carriage returns");
   }
 
   @Test

@@ -17,6 +17,7 @@ import picocli.CommandLine.Parameters;
 import squall.api.Files;
 import squall.api.Ids;
 import squall.api.JobsGrpc;
+import squall.api.NamedScripts.Row;
 import squall.api.RerunRequest;
 import squall.api.Selector;
 import squall.api.Sizes;
@@ -29,7 +30,6 @@ import squall.cli.output.Text;
 import squall.cli.select.Filter;
 import squall.cli.select.Pairs;
 import squall.cli.select.Selectors;
-import squall.cli.slurm.GivenFiles;
 import squall.cli.submit.InputOptions;
 import squall.cli.submit.ShippedFiles;
 import squall.cli.submit.Submission;
@@ -127,8 +127,11 @@ final class RerunCommand extends ClientCommand {
     Sweep original = client.sweep(selector.getId());
     List<String> earlier = original.getRerunsList();
     if (inputs.areGiven()) {
-      inputs.read(original.getColumnsList(), () -> rows(client, request.build()));
-      new GivenFiles(request.getFiles(), inputs.toCheck()).checkInputs(original.getJob(), "");
+      Iterable<Row> rows = () -> rows(client, request.build());
+      inputs.read(original.getColumnsList(), rows);
+      inputs
+          .scripts(request.getFiles())
+          .check(original.getJob(), "", original.getColumnsList(), rows);
       request.addAllInputs(inputs.upload(client, terminal));
     }
     String rerun = submission.send(terminal, key -> rerun(client, request.setKey(key).build()));
@@ -155,7 +158,7 @@ final class RerunCommand extends ClientCommand {
   }
 
   /** The jobs that the rerun will have. */
-  private static Iterator<InputOptions.Row> rows(SquallClient client, RerunRequest request) {
+  private static Iterator<Row> rows(SquallClient client, RerunRequest request) {
     Selector.Builder chosen = request.getSelector().toBuilder();
     if (Selectors.states(request.getSelector()).isEmpty()) {
       chosen.putWhere("state", "failed");
@@ -166,7 +169,7 @@ final class RerunCommand extends ClientCommand {
           Map<String, String> params = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
           params.putAll(job.getParamsMap());
           params.putAll(request.getSetMap());
-          return new InputOptions.Row(job.getIndex(), new HashMap<>(params));
+          return new Row(job.getIndex(), new HashMap<>(params));
         });
   }
 

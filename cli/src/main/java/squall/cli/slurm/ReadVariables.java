@@ -1,127 +1,234 @@
 package squall.cli.slurm;
 
-import com.google.common.collect.Maps;
-import java.util.ArrayList;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import squall.api.NamedScripts;
 import squall.api.Script;
+import squall.api.shell.Arguments;
+import squall.api.shell.Block;
+import squall.api.shell.Code;
+import squall.api.shell.Command;
+import squall.api.shell.ShellCode;
+import squall.cli.slurm.VariableUses.Fact;
 
-/** Finds the variables that scripts expect from their environment. */
+/** Finds the variables that scripts expect from their environment, as they read before they set. */
 final class ReadVariables {
   /**
    * @param hasDefault the script gives it one, or tests whether it is set
    */
   record Read(String script, String name, boolean hasDefault) {}
 
-  private static final String NAME = "([A-Za-z_]\\w*+)";
+  private static final int MOST_NESTED = 100;
 
-  /** In a shell, in a Makefile, or by the usual calls of other languages. */
-  private static final Pattern READ =
-      Pattern.compile(
-          "(?:\\$[{(]?[#!]?|(?:-v|printenv)"
-              + " \"?|(?i:env|environ)(?:\\.get|\\.fetch)?[(\\[{]\\s*+[\"']?|process\\.env\\.|(?=\\b\\w++"
-              + " *+\\?=)|[\"'](?=\\w++[\"'] (?:not )?in os\\.environ))"
-              + NAME);
+  /** The read gets the environment's value unless the fact holds by then. */
+  private record Need(Read read, Fact fact) {}
 
-  private static final Pattern ARITHMETIC = Pattern.compile("\\(\\((?:[^()]|\\([^()]*+\\))*+");
-  private static final Pattern WORD = Pattern.compile("\\b" + NAME);
+  /** The commands of a script, or of one of its functions. */
+  private record Body(Script script, List<Command> commands) {}
 
-  /** One that is indented may be in a branch, and one before a command is only for that. */
-  private static final Pattern ASSIGNMENT =
-      Pattern.compile(
-          "(?:export |readonly |declare (?:-\\w++ )?)?"
-              + NAME
-              + "(=(?:[^\\s\"'(;]++|\"[^\"]*+\"|'[^']*+'|\\([^()]*+\\))*+(?=\\s*+(?:;|&&|$))| ++:?="
-              + " .*)");
+  private final NamedScripts named;
+  private final Map<String, Body> functions = new HashMap<>();
+  private final Map<Body, Walk> walks = new HashMap<>();
+  private final Map<Script, Walk> scripts = new HashMap<>();
+  private int nested;
 
-  private static final Pattern OWN =
-      Pattern.compile("\\b(?:for (?:\\(\\( ?)?|local |read (?:-r )?)" + NAME);
-
-  // Of what may not run.
-  private static final Pattern OPENS =
-      Pattern.compile(
-          "(?:^|[;&|]|\\b(?:then|else|do)"
-              + " )\\s*+(?:if|ifn?(?:eq|def)|case|for|while|until)\\s|\\{\\s*+$");
-  private static final Pattern CLOSES =
-      Pattern.compile("(?:^|[;&])\\s*+(?:fi|endif|esac|done)\\b|^\\s*+}");
-
-  private ReadVariables() {}
-
-  /** The first script runs the others, which therefore have what it has exported by then. */
-  static List<Read> in(Helpers helpers) {
-    List<Read> reads = new ArrayList<>();
-    Map<String, Integer> exportedAt = new HashMap<>();
-    boolean isFirst = true;
-    for (var helper : helpers.found.entrySet()) {
-      Set<String> known =
-          new HashSet<>(Maps.filterValues(exportedAt, at -> at <= helper.getValue()).keySet());
-      reads.addAll(in(helper.getKey(), known, isFirst ? exportedAt : new HashMap<>()));
-      isFirst = false;
-    }
-    return reads;
+  private ReadVariables(NamedScripts named) {
+    this.named = named;
   }
 
-  private static List<Read> in(Script script, Set<String> known, Map<String, Integer> exportedAt) {
-    List<Read> reads = new ArrayList<>();
-    List<String> lines = script.code().toList();
-    long depth = 0;
-    for (int number = 0; number < lines.size(); number++) {
-      String line = lines.get(number);
-      if (script.isShell() || script.name().endsWith("akefile")) {
-        known.addAll(setIn(line, depth > 0));
+  /** Those of the {@code others} that it does not name are taken to run at the script's end. */
+  static List<Read> in(Script main, NamedScripts named, List<Script> others) {
+    ReadVariables reader = new ReadVariables(named);
+    Walk walk = reader.walk(main);
+    walk.finish();
+    for (Script script : Iterables.concat(named.all(), others)) {
+      if (!reader.scripts.containsKey(script)) {
+        walk.start(reader.walk(script), walk.end);
       }
-      if (depth == 0 && line.matches("(.*; *)?(export|declare -x) .*")) {
-        for (String name : names(WORD, line).filter(known::contains).toList()) {
-          exportedAt.putIfAbsent(name, number);
+    }
+    return walk.needs.stream().map(Need::read).distinct().toList();
+  }
+
+  private Walk walk(Script script) {
+    Walk walk = scripts.get(script);
+    if (walk == null) {
+      walk = new Walk(script);
+      scripts.put(script, walk);
+      walk.over(named.commands(script));
+      if (!script.isShell()) {
+        walk.readOtherLanguage();
+      }
+    }
+    return walk;
+  }
+
+  private Walk walk(Body function) {
+    Walk walk = walks.get(function);
+    if (walk == null) {
+      walk = new Walk(function.script());
+      walks.put(function, walk);
+      walk.steps(function.commands());
+    }
+    return walk;
+  }
+
+  /** What some commands need of whatever runs them, and what they leave for it. */
+  private final class Walk {
+    final Set<Need> needs = new LinkedHashSet<>();
+
+    /** What surely holds after them. */
+    final Set<Fact> end = new HashSet<>();
+
+    private final Script script;
+    private final SetMultimap<Block, Fact> facts = HashMultimap.create();
+    private final Set<String> locals = new HashSet<>();
+
+    /** Functions and traps, which may run though no command is seen to call them. */
+    private final Set<Body> later = new LinkedHashSet<>();
+
+    private boolean exportsAll;
+    private boolean mayHaveReturned;
+
+    Walk(Script script) {
+      this.script = script;
+    }
+
+    void over(List<Command> commands) {
+      ListMultimap<String, Command> bodies = Multimaps.index(commands, it -> it.block().function());
+      for (String name : bodies.keySet()) {
+        if (!name.isEmpty()) {
+          Body body = new Body(script, bodies.get(name));
+          functions.put(name, body);
+          later.add(body);
         }
       }
-      depth += OPENS.matcher(line).results().count();
-      depth = Math.max(0, depth - CLOSES.matcher(line).results().count());
-      readIn(line)
-          .filter(known::add)
-          .forEach(name -> reads.add(new Read(script.name(), name, hasDefault(script, name))));
+      steps(bodies.get(""));
     }
-    return reads;
-  }
 
-  /** Those whose earlier values this line makes irrelevant. */
-  private static List<String> setIn(String line, boolean inBranch) {
-    Matcher assignment = ASSIGNMENT.matcher(line);
-    if (!inBranch
-        && assignment.lookingAt()
-        && readIn(assignment.group(2)).noneMatch(assignment.group(1)::equals)) {
-      return List.of(assignment.group(1));
+    void steps(List<Command> commands) {
+      if (nested++ < MOST_NESTED) {
+        commands.forEach(this::step);
+      }
+      nested--;
     }
-    return names(OWN, line)
-        .filter(
-            name ->
-                !Pattern.compile("\\b" + name + "(=| in )[^;]*\\b" + name + "\\b")
-                    .matcher(line)
-                    .find())
-        .toList();
-  }
 
-  private static Stream<String> readIn(String line) {
-    Stream<String> sums = ARITHMETIC.matcher(line).results().map(MatchResult::group);
-    return Stream.concat(names(READ, line), sums.flatMap(sum -> names(WORD, sum)));
-  }
+    void readOtherLanguage() {
+      VariableUses.readBy(script).forEach(name -> needs.add(need(name)));
+      named.namedBy(script).forEach(helper -> start(walk(helper), end));
+    }
 
-  private static Stream<String> names(Pattern pattern, String text) {
-    return pattern.matcher(text).results().map(match -> match.group(1));
-  }
+    void finish() {
+      for (Body body : List.copyOf(later)) {
+        if (!walks.containsKey(body)) {
+          include(walk(body), end);
+        }
+      }
+    }
 
-  /** It matters only for Slurm's own. */
-  private static boolean hasDefault(Script script, String name) {
-    String optional =
-        "\\{V:?[-=+]|-[znv] \"?\\$?\\{?V\\b|(?:get|getenv)\\([\"']V[\"']|V[\"'] (not )?in ";
-    return name.startsWith("SLURM")
-        && Pattern.compile(optional.replace("V", name)).matcher(script.text()).find();
+    /** Another process has only what is exported. */
+    void start(Walk other, Set<Fact> known) {
+      other.finish();
+      for (Need need : List.copyOf(other.needs)) {
+        Fact.both(need.fact().name()).stream()
+            .filter(fact -> !known.contains(fact))
+            .forEach(fact -> needs.add(new Need(need.read(), fact)));
+      }
+    }
+
+    private void include(Walk other, Set<Fact> known) {
+      List.copyOf(other.needs).stream()
+          .filter(it -> !known.contains(it.fact()))
+          .forEach(needs::add);
+      later.addAll(other.later);
+    }
+
+    private void step(Command command) {
+      Set<Fact> known = new HashSet<>();
+      for (Block block = command.block(); block != null; block = block.outer()) {
+        known.addAll(facts.get(block));
+      }
+      List<Code> inner = Code.givenTo(command).stream().filter(Code::isShell).toList();
+      for (String name : VariableUses.readBy(command, inner.isEmpty())) {
+        if (!known.contains(new Fact(name, false))) {
+          needs.add(need(name));
+        }
+      }
+      known.addAll(VariableUses.givenToProgram(command));
+      call(command, known);
+      // What this shell expands, the inner one gets as text.
+      VariableUses.readBy(command, false).forEach(name -> known.addAll(Fact.both(name)));
+      inner.forEach(code -> readInner(code, command, known));
+      exportsAll = VariableUses.exportsAllAfter(command, exportsAll);
+      locals.addAll(VariableUses.madeLocalBy(command));
+      mayHaveReturned |= command.arguments().get(0).equals("return");
+      VariableUses.setBy(command).forEach(fact -> establish(fact, command.block()));
+    }
+
+    private void call(Command command, Set<Fact> known) {
+      Arguments arguments = command.arguments();
+      Set<Script> helpers = named.namedBy(command);
+      Body function = functions.get(arguments.get(0));
+      if (function != null) {
+        include(walk(function), known);
+        adopt(walk(function), command.block());
+      }
+      for (Script helper : helpers) {
+        if (!arguments.sources()) {
+          start(walk(helper), known);
+          continue;
+        }
+        include(walk(helper), known);
+        if (helpers.size() == 1) {
+          adopt(walk(helper), command.block());
+        }
+      }
+    }
+
+    private void readInner(Code code, Command command, Set<Fact> known) {
+      Body body = new Body(script, ShellCode.read(code.text()).commands());
+      switch (command.arguments().get(0)) {
+        case "trap" -> later.add(body);
+        case "eval" -> {
+          include(walk(body), known);
+          adopt(walk(body), command.block());
+        }
+        default -> start(walk(body), known);
+      }
+    }
+
+    private void adopt(Walk other, Block block) {
+      List.copyOf(other.end).stream()
+          .filter(fact -> !other.locals.contains(fact.name()))
+          .forEach(fact -> establish(fact, block));
+    }
+
+    private void establish(Fact fact, Block where) {
+      if (exportsAll && !fact.isExport()) {
+        establish(new Fact(fact.name(), true), where);
+      }
+      for (Block block = where; block != null; block = block.outer()) {
+        facts.put(block, fact);
+        if (block.outer() == null && !mayHaveReturned) {
+          end.add(fact);
+        }
+        if (!facts.containsEntry(block.alternative(), fact)) {
+          break;
+        }
+      }
+    }
+
+    private Need need(String name) {
+      Read read = new Read(script.name(), name, VariableUses.hasDefault(script, name));
+      return new Need(read, new Fact(name, false));
+    }
   }
 }

@@ -1,8 +1,6 @@
 package squall.cli.slurm;
 
-import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Sets;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -10,13 +8,15 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.File;
 import squall.api.Files;
+import squall.api.GivenFiles;
 import squall.api.JobSpec;
 import squall.api.Limits;
+import squall.api.NamedScripts;
 import squall.api.OtherSchedulers;
 import squall.api.ReportSource;
 import squall.api.Script;
@@ -25,15 +25,8 @@ import squall.cli.output.Text;
 
 /** A script for sbatch, and the job that runs it unchanged. */
 public final class SlurmScript {
-  private static final Pattern ONE_TASK = Pattern.compile("\\s(-n ?|--ntasks[= ])1\\b");
-
-  /** What only describes the job is harmless. */
-  private static final Pattern NEEDS_SLURM =
-      Pattern.compile(
-          "(?:^|[;&|(`{]|\\btrap [\"']|\\b(?:then|else|do|exec) )\\s*+"
-              + "(sbatch|salloc|scontrol(?! ++show ++(?!host)))\\s");
-
-  static final String OWN_FOLDER = ".slurm/";
+  private static final Pattern DEFAULT_OUTPUT = Pattern.compile("slurm-.{1,80}\\.out");
+  private static final String OWN_FOLDER = ".slurm/";
 
   private final List<String> ignored;
   private final String name;
@@ -62,7 +55,7 @@ public final class SlurmScript {
     header = new Header(data.toStringUtf8(), ignored);
     translation = new Translation(header, hasCwd, typedSlots);
     changesFolder = !hasCwd && header.values.containsKey(Directive.CHDIR);
-    if (translation.tasks() > 1 && !script.linesWith("srun").allMatch(ONE_TASK.asPredicate())) {
+    if (translation.tasks() > 1 && !SlurmCommands.runsOneTaskAtATime(script)) {
       header.refusals.add("--ntasks=%d: srun runs one task here".formatted(translation.tasks()));
     }
     if (!header.refusals.isEmpty()) {
@@ -82,7 +75,7 @@ public final class SlurmScript {
   }
 
   /** Adds the script, and what stands in for Slurm on the worker. */
-  public Files addTo(Files others) throws IOException {
+  public Files addTo(Files others, JobSpec job, Map<String, String> here) throws IOException {
     Files.Builder all = others.toBuilder().clearFiles();
     for (File file : others.getFilesList()) {
       if (!file.getPath().equals(name)) {
@@ -91,7 +84,15 @@ public final class SlurmScript {
         throw CliException.usage("The script and another file are both %s. Rename one.", name);
       }
     }
+    for (String command : SlurmCommands.LACKED) {
+      if (!ignored.contains(command)) {
+        all.addFiles(shipped(OWN_FOLDER + "bin/" + command, resource("lacked.sh")));
+      }
+    }
+    String submitter = SubmittersShell.lines(job, header.exportsAll() ? here : Map.of(), ignored);
     return all.addFiles(shipped(name, data))
+        .addFiles(shipped(OWN_FOLDER + "submitter.sh", ByteString.copyFromUtf8(submitter)))
+        .addFiles(shipped(OWN_FOLDER + "unknown", resource("lacked.sh")))
         .addFiles(shipped(OWN_FOLDER + "job.sh", resource("job.sh")))
         .addFiles(shipped(OWN_FOLDER + "bin/srun", resource("srun.sh")))
         .build();
@@ -102,19 +103,19 @@ public final class SlurmScript {
    *
    * @param others the files that are shipped beside it
    * @param indexes of its array, if it is one
-   * @param here the submitter's variables
    */
-  public JobSpec wrap(
-      JobSpec given,
-      Files others,
-      boolean isSweep,
-      @Nullable String indexes,
-      Map<String, String> here)
+  public JobSpec wrap(JobSpec given, Files others, boolean isSweep, @Nullable String indexes)
       throws IOException {
     JobSpec job = given.getName().isEmpty() ? given.toBuilder().setName(name).build() : given;
-    Helpers scripts =
-        new Helpers(script, new GivenFiles(others, ImmutableListMultimap.of()), job.getCwd());
-    var variables = new SlurmVariables(header, ReadVariables.in(scripts), job, translation.tasks());
+    NamedScripts named = new NamedScripts(job, null, new GivenFiles(others, List.of()));
+    named.follow(script);
+    SlurmVariables variables = variables(job, named, others);
+    if (!ignored.contains("output")
+        && Stream.concat(Stream.of(script), named.all().stream())
+            .flatMap(Script::code)
+            .anyMatch(DEFAULT_OUTPUT.asPredicate())) {
+      translation.writeDefaultOutput();
+    }
     if (isSweep) {
       variables.setSweep(indexes);
     }
@@ -126,7 +127,7 @@ public final class SlurmScript {
     start += "run " + shown(job) + streamsAndArguments();
     return job.toBuilder()
         .clearEnv()
-        .putAllEnv(variables.checked(job, standIns(), here))
+        .putAllEnv(variables.with(job))
         .clearCommand()
         .addAllCommand(List.of("sh", "-c", start, "sbatch", "./" + name))
         .addAllCommand(job.getCommandList())
@@ -137,24 +138,32 @@ public final class SlurmScript {
     return " " + translation.streams() + " \"$@\"";
   }
 
-  /** For the wrapped job, once its inputs have been found. */
-  public void checkHelpers(JobSpec job, GivenFiles given, Map<String, String> here)
+  /**
+   * For the wrapped job, once its inputs have been found.
+   *
+   * @param others the files that are shipped beside it
+   * @param here the submitter's variables
+   */
+  public void checkHelpers(
+      JobSpec job,
+      Files others,
+      NamedScripts named,
+      Iterable<NamedScripts.Row> rows,
+      Map<String, String> here)
       throws IOException {
-    Helpers helpers = new Helpers(script, given, job.getCwd());
-    var _ =
-        new SlurmVariables(header, ReadVariables.in(helpers), job, translation.tasks())
-            .checked(job, standIns(), here);
-    for (Script helper : Sets.filter(helpers.found.keySet(), Script::isShell)) {
-      for (MatchResult call :
-          helper.code().flatMap(line -> NEEDS_SLURM.matcher(line).results()).toList()) {
-        if (!ignored.contains(call.group(1))) {
-          throw CliException.usage(
-              "%s runs %s, which Squall's jobs lack, so it could pass without its work. Remove"
-                  + " that, or if it does not matter add --sbatch-ignore %2$s.",
-              helper.name(), call.group(1));
-        }
-      }
-    }
+    named.follow(script);
+    named.followRows(rows);
+    variables(job, named, others).check(job, standIns(), here);
+    SlurmCommands.refuseLacked(script, ignored);
+    named.all().forEach(helper -> SlurmCommands.refuseLacked(helper, ignored));
+  }
+
+  private SlurmVariables variables(JobSpec job, NamedScripts named, Files others)
+      throws IOException {
+    List<Script> shipped =
+        others.getFilesList().stream().flatMap(file -> Script.of(file).stream()).toList();
+    return new SlurmVariables(
+        header, ReadVariables.in(script, named, shipped), job, translation.tasks());
   }
 
   private static String standIns() throws IOException {

@@ -10,7 +10,7 @@ import squall.cli.output.Text;
 
 /** Reads values as Slurm writes them. Each method throws IllegalArgumentException with a reason. */
 final class SlurmValues {
-  private static final Pattern FILE_PART = Pattern.compile("%(\\d?)(.?)|[^%]++");
+  private static final Pattern FILE_PART = Pattern.compile("%(\\d{0,2})(.?)|[^%]++");
 
   private SlurmValues() {}
 

@@ -99,13 +99,19 @@ final class SlurmVariables {
     }
   }
 
+  /** These with the job's own. */
+  Map<String, String> with(JobSpec job) {
+    env.putAll(job.getEnvMap());
+    return env;
+  }
+
   /**
-   * Gives these with the job's own.
+   * Refuses the job if it reads a variable that it would not get.
    *
    * @param standIns the scripts that set more of Slurm's variables on the worker
    * @param here the submitter's variables
    */
-  Map<String, String> checked(JobSpec job, String standIns, Map<String, String> here) {
+  void check(JobSpec job, String standIns, Map<String, String> here) {
     env.putAll(job.getEnvMap());
     Set<String> setOnWorker =
         SLURMS.matcher(standIns).results().map(MatchResult::group).collect(Collectors.toSet());
@@ -120,7 +126,6 @@ final class SlurmVariables {
         checkMayBeUnset(read, setOnWorker);
       }
     }
-    return env;
   }
 
   private void checkIsNotDropped(Read read, Map<String, String> here) {

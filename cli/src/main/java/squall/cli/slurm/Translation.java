@@ -61,6 +61,14 @@ final class Translation {
     return String.join(" ", openMode, output, error == null ? output : error);
   }
 
+  /** Slurm's own choice, for a script that names none. */
+  void writeDefaultOutput() {
+    if (!header.values.containsKey(Directive.OUTPUT)) {
+      writesFiles = true;
+      output = SlurmValues.fileWord("slurm-%j.out");
+    }
+  }
+
   private void add(Directive directive) {
     String value = header.values.get(directive);
     try {

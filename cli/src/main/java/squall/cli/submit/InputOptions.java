@@ -1,7 +1,5 @@
 package squall.cli.submit;
 
-import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,7 +10,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import squall.api.Columns;
+import squall.api.Files;
+import squall.api.GivenFiles.Candidate;
 import squall.api.Input;
+import squall.api.InputScripts;
+import squall.api.NamedScripts.Row;
 import squall.cli.CliException;
 import squall.cli.Terminal;
 import squall.cli.output.TransferLine;
@@ -20,15 +22,11 @@ import squall.client.SquallClient;
 import squall.client.files.FileSets;
 import squall.client.files.InputUpload;
 import squall.client.files.JobFiles;
-import squall.client.files.LocalFile;
 import squall.client.files.LocalInput;
 
 /** Gathers what --input names, uploads it, and keeps it in the store until it is closed. */
 public final class InputOptions {
   private static final String OF_JOB = "job:";
-
-  /** One job of a sweep. */
-  public record Row(int index, Map<String, String> params) {}
 
   @Option(
       names = "--input",
@@ -97,13 +95,16 @@ public final class InputOptions {
     }
   }
 
-  /** The files that were read and are to be checked, by their paths in a job's folder. */
-  public ListMultimap<String, LocalFile> toCheck() {
-    ListMultimap<String, LocalFile> files = LinkedListMultimap.create();
-    Maps.filterKeys(local, name -> !asIs.contains(name))
-        .values()
-        .forEach(input -> input.forEachFile(files::put));
-    return files;
+  /** The files that were read and are to be checked. */
+  List<Candidate> toCheck() {
+    return Maps.filterKeys(local, name -> !asIs.contains(name)).values().stream()
+        .flatMap(input -> input.inJobFolder().stream())
+        .toList();
+  }
+
+  /** The check of the scripts among what was read. */
+  public InputScripts scripts(Files shipped) {
+    return new InputScripts(shipped, toCheck(), "add --input-as-is NAME");
   }
 
   /** Uploads what was read, and returns all the inputs, by name. */

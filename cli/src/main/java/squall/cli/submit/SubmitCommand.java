@@ -16,15 +16,17 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import squall.api.Files;
 import squall.api.FleetsGrpc;
+import squall.api.GivenFiles;
 import squall.api.JobScripts;
 import squall.api.JobSpec;
+import squall.api.NamedScripts;
+import squall.api.NamedScripts.Row;
 import squall.api.Placeholders;
 import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.slurm.FirstWrapper;
-import squall.cli.slurm.GivenFiles;
 import squall.cli.slurm.SbatchOption;
 import squall.cli.slurm.SlurmScript;
 import squall.client.SquallClient;
@@ -89,7 +91,8 @@ final class SubmitCommand implements Callable<Integer> {
     if (command.isEmpty() && script.isEmpty()) {
       throw CliException.usage("No command is given. Try: squall submit -- echo hello");
     }
-    Files shipped = files.read();
+    Files own = files.read();
+    Files shipped = own;
     JobSpec spec =
         job.toSpec(command, terminal).toBuilder()
             .setImage(image.resolve(inputs))
@@ -98,9 +101,8 @@ final class SubmitCommand implements Callable<Integer> {
     Set<String> ownVariables = spec.getEnvMap().keySet();
     Optional<FirstWrapper> wrapper = script.map(it -> new FirstWrapper(it, ownVariables));
     if (script.isPresent()) {
-      spec =
-          script.get().wrap(spec, shipped, sweep.isChosen(), sweep.array(), terminal.environment());
-      shipped = script.get().addTo(shipped);
+      spec = script.get().wrap(spec, shipped, sweep.isChosen(), sweep.array());
+      shipped = script.get().addTo(own, spec, terminal.environment());
       script.get().warnings().forEach(terminal::warn);
     }
     try (Plan plan = sweep.plan(terminal, spec, job.columns(), shipped)) {
@@ -108,15 +110,16 @@ final class SubmitCommand implements Callable<Integer> {
         Placeholders.check(spec, plan.columns());
       }
       String indexes = plan instanceof Plan.Array array ? array.request().getIndexes() : "";
-      inputs.read(
-          plan instanceof Plan.OfSweep ? plan.columns() : null,
-          () -> plan.all().map(it -> new InputOptions.Row(it.index(), plan.params(it))).iterator());
-      GivenFiles given = new GivenFiles(shipped, inputs.toCheck());
+      List<String> columns = plan instanceof Plan.OfSweep ? plan.columns() : null;
+      Iterable<Row> rows =
+          () -> plan.all().map(it -> new Row(it.index(), plan.params(it))).iterator();
+      inputs.read(columns, rows);
       if (script.isPresent()) {
-        script.get().checkHelpers(spec, given, terminal.environment());
+        NamedScripts named = new NamedScripts(spec, columns, new GivenFiles(own, inputs.toCheck()));
+        script.get().checkHelpers(spec, own, named, rows, terminal.environment());
       }
       new JobScripts(shipped, indexes).check(spec);
-      given.checkInputs(spec, indexes);
+      inputs.scripts(shipped).check(spec, indexes, columns, rows);
       Advice.local(plan, shipped.getFilesList()).forEach(terminal::warn);
       if (dryRun) {
         plan.checkWithoutCluster();

@@ -10,7 +10,9 @@ SLURMD_NODENAME=$(uname -n) SLURM_JOB_UID=$(id -u) SLURM_JOB_GID=$(id -g)
 SLURM_JOB_USER=$(id -un 2>/dev/null) SLURM_JOB_START_TIME=$(date +%s)
 export SLURMD_NODENAME SLURM_JOB_UID SLURM_JOB_GID SLURM_JOB_USER SLURM_JOB_START_TIME
 export SLURM_JOB_NODELIST="$SLURMD_NODENAME" SLURM_NODELIST="$SLURMD_NODENAME"
-export PATH="$SQUALL_JOB_DIR/.slurm/bin:$PATH"
+# shellcheck source=/dev/null
+. "$SQUALL_JOB_DIR/.slurm/submitter.sh"
+export PATH="$SQUALL_JOB_DIR/.slurm/bin:${_path:+$_path:}$PATH"
 [ -z "$SQUALL_INDEX" ] || export SLURM_ARRAY_JOB_ID="${SQUALL_JOB_ID%%:*}"
 [ "$SQUALL_ATTEMPT" = 1 ] || export SLURM_RESTART_COUNT=$((SQUALL_ATTEMPT - 1))
 [ -z "$SQUALL_RESOURCE_GPU" ] ||
@@ -24,12 +26,18 @@ need_submit_dir() {
   exit 1
 }
 
-# A login shell resets PATH, so bash gets srun as a function too. env would take a script with a
-# "=" in its name for a variable, so nice starts it.
+# A login shell resets PATH, so bash gets the stand-ins as functions too. env would take a script
+# with a "=" in its name for a variable, so nice starts it.
 start() {
   # shellcheck disable=SC2016
-  exec sh -c 'exec env SLURM_TASK_PID=$$ SQUALL_SBATCH_PID=$$ "$@"' sbatch \
-    'BASH_FUNC_srun%%=() { "$SQUALL_JOB_DIR/.slurm/bin/srun" "$@"; }' nice -n 0 "$@"
+  set -- 'BASH_FUNC_command_not_found_handle%%=() { "$SQUALL_JOB_DIR/.slurm/unknown" "$@"; }' \
+    nice -n 0 "$@"
+  for _tool in "$SQUALL_JOB_DIR"/.slurm/bin/*; do
+    _tool=${_tool##*/}
+    set -- "BASH_FUNC_$_tool%%=() { \"\$SQUALL_JOB_DIR/.slurm/bin/$_tool\" \"\$@\"; }" "$@"
+  done
+  # shellcheck disable=SC2016
+  exec sh -c 'exec env SLURM_TASK_PID=$$ SQUALL_SBATCH_PID=$$ "$@"' sbatch "$@"
 }
 
 # Prints how many bytes a file has before the script starts.

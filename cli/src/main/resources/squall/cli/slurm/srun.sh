@@ -9,15 +9,19 @@ while :; do
     -n | --ntasks) [ "$2" = 1 ] || break && tasks=1 && shift 2 ;;
     -N1 | --nodes=1 | --ntasks-per-node=1) shift ;;
     -N | --nodes | --ntasks-per-node) [ "$2" = 1 ] || break && shift 2 ;;
-    -c | --cpus-per-task) shift 2 || exit ;;
-    -c[0-9]* | --cpus-per-task=* | --cpu[-_]bind=* | --mem=* | --exclusive | --exact) shift ;;
+    -c | --cpus-per-task) export SLURM_CPUS_PER_TASK="$2" && shift 2 || exit ;;
+    -c[0-9]* | --cpus-per-task=*) export SLURM_CPUS_PER_TASK="${1##*[c=]}" && shift ;;
+    --cpu[-_]bind=* | --mem=* | --exclusive | --exact) shift ;;
     -u | --unbuffered | -l | --label) shift ;;
     -*) break ;;
     *)
       [ "$tasks" = 1 ] && [ $# -gt 0 ] || break
       export SLURM_NTASKS=1 SLURM_NPROCS=1 SLURM_TASKS_PER_NODE=1 SLURM_PROCID=0 SLURM_TASK_PID=$$
       export SLURM_STEP_NUM_TASKS=1 SLURM_STEP_TASKS_PER_NODE=1 SLURM_STEP_NUM_NODES=1
-      exec "$@"
+      program=$1
+      shift
+      command -v "$program" >/dev/null || [ ! -f "$program" ] || program=./$program
+      exec "$program" "$@"
       ;;
   esac
 done

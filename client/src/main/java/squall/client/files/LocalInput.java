@@ -4,19 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import squall.api.Columns;
+import squall.api.GivenFiles.Candidate;
 import squall.api.Input;
 import squall.api.Limits;
 
@@ -65,21 +67,29 @@ public final class LocalInput {
   }
 
   /** By their paths in a job's folder, where each row may find another. */
-  public void forEachFile(BiConsumer<String, LocalFile> visitor) {
+  public List<Candidate> inJobFolder() {
+    List<Candidate> files = new ArrayList<>();
     for (String place : places.isEmpty() ? Set.of(input.getPath()) : places) {
       String folder = place.isEmpty() ? "" : place + "/";
       if (byPath.containsKey(place)) {
-        visitor.accept(input.getName(), byPath.get(place));
+        files.add(candidate(input.getName(), byPath.get(place)));
       }
       byPath
           .subMap(folder, folder + Character.MAX_VALUE)
           .forEach(
               (path, file) -> {
                 if (!path.endsWith("/")) {
-                  visitor.accept(input.getName() + "/" + path.substring(folder.length()), file);
+                  files.add(
+                      candidate(input.getName() + "/" + path.substring(folder.length()), file));
                 }
               });
     }
+    return files;
+  }
+
+  private static Candidate candidate(String path, LocalFile file) {
+    return new Candidate(
+        path, file.executable(), true, () -> Channels.newInputStream(file.source().open()));
   }
 
   /** Differs if any of their files is another, or has been touched. */

@@ -289,13 +289,7 @@ final class Staging {
   /** The command is not known yet. */
   private static void markSyntax(Row row, BitSet marks) {
     for (int column = 0; column < row.getValuesCount(); column++) {
-      if (InlineCode.Place.mayBreakAny(row.getValues(column))) {
-        for (InlineCode.Place place : InlineCode.Place.values()) {
-          if (place.isBrokenBy(row.getValues(column))) {
-            marks.set(place.mark(column));
-          }
-        }
-      }
+      InlineCode.Place.markBroken(column, row.getValues(column), marks);
     }
   }
 
