@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import squall.replication.Tuning;
 import squall.simulation.check.Check;
 import squall.simulation.check.History;
+import squall.simulation.check.SpinWatch;
 import squall.simulation.client.Archivist;
 import squall.simulation.client.Campaign;
 import squall.simulation.client.Fate;
@@ -30,9 +31,6 @@ import squall.simulation.fault.Nemesis;
 
 /** One seed's run: a storm of faults under load, then a calm in which every job must end. */
 final class Trial {
-  /** In a second. A loop that never rests makes 95,000. */
-  private static final int SPINNING_STEPS = 80_000;
-
   private static final int READ_GAP_MS = 40;
   private static final int RESCUE_SLOTS = 48;
   private static final int LAST_SUBMISSIONS_MS = 3_000;
@@ -82,7 +80,7 @@ final class Trial {
 
   private void play() {
     stage.trace().note("%s", plan);
-    watchForSpinning();
+    SpinWatch.start(stage.world(), stage.trace());
     Follower follower =
         plan.following() ? new Follower(stage, new Wire(stage, simulation.servers())) : null;
     Nemesis nemesis = new Nemesis(stage, simulation.servers(), workers);
@@ -143,20 +141,6 @@ final class Trial {
     if (nemesis.declaredALoss()) {
       steerer.waiveLosses(simulation.truth()::mayLackRuns);
     }
-  }
-
-  /** Tasks take next to no time, so no other check sees one that only queues itself again. */
-  private void watchForSpinning() {
-    long before = stage.world().steps();
-    stage.after(
-        1_000,
-        () -> {
-          long steps = stage.world().steps() - before;
-          stage
-              .trace()
-              .require(steps < SPINNING_STEPS, Check.BOUNDED, "%d tasks ran in a second.", steps);
-          watchForSpinning();
-        });
   }
 
   private void runPipelinesUnderFaults(Nemesis nemesis) {

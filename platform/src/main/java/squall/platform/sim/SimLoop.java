@@ -21,6 +21,9 @@ final class SimLoop implements Loop {
   private final Runnable turn = this::takeTurn;
   private boolean turnDue;
 
+  /** How many of the first tasks have waited for a pause or a stall. */
+  private int held;
+
   SimLoop(
       World world, String name, @Nullable Run run, boolean waitsForDisk, RandomGenerator random) {
     this.world = world;
@@ -83,8 +86,13 @@ final class SimLoop implements Loop {
 
   private void takeTurn() {
     if (run != null && (!run.mayRun(waitsForDisk) || run.host().disk().hangs(name))) {
+      held = tasks.size();
       turnDue = false;
       return;
+    }
+    if (held > 0) {
+      held--;
+      world.noteHeldStep();
     }
     long syncsBefore = syncs();
     try {

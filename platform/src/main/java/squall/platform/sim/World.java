@@ -40,6 +40,7 @@ public final class World {
   private long nowMicros;
   private long eventsQueued;
   private long steps;
+  private long heldSteps;
 
   public World(long seed) {
     chance = new SplittableRandom(seed);
@@ -82,6 +83,15 @@ public final class World {
   /** How many tasks have run. */
   public long steps() {
     return steps;
+  }
+
+  /** How many of those had waited for a pause or a stall to end. */
+  public long heldSteps() {
+    return heldSteps;
+  }
+
+  void noteHeldStep() {
+    heldSteps++;
   }
 
   /** For a trace: the host and the loop whose task is running, or empty. */
