@@ -29,6 +29,16 @@ class RehearsalTest(FaultTest):
         cluster.await_health()
         self.assert_serves(cluster)
 
+    @KnownIssue("rehearsal-stops-the-cluster", "gone back in time")
+    def test_a_note_from_a_rehearsal_stops_no_cluster_that_was_down(self) -> None:
+        cluster = self.stopped_and_copied()
+
+        self.rehearse(cluster)
+
+        cluster.start("a")
+        cluster.await_health()
+        self.assert_serves(cluster)
+
     @KnownIssue("latest-disks-do-not-end-the-wait", "the latest disk serves")
     def test_the_latest_disk_ends_the_wait_though_a_lease_ran_out_on_the_old(self) -> None:
         cluster = self.cluster("a", "--partitions", 1, "--lease", "20s")

@@ -90,17 +90,20 @@ class InputsTest extends Bench {
     assertThat(store.object("u1f1")).exists();
   }
 
+  /** After the two seconds that the known issues admit. */
   @Test
   void aJobThatBeganBeforeTheStoreWasSetCannotSeeIt() throws Exception {
     assertThat(outside("echo secret > store/object")).isTrue();
     Job job =
         start(
                 script(
-                    "echo up; for _ in $(seq 400); do [ -e $DIR/store/object ] && sleep 0.05; done;"
+                    "echo up; until [ -e $DIR/go ]; do sleep 0.05; done;"
+                        + " for _ in $(seq 40); do [ -e $DIR/store/object ] && sleep 0.05; done;"
                         + " cat $DIR/store/*"))
             .saying("up");
 
     runner.hideStore(store.object("").toString());
+    assertThat(outside("touch go")).isTrue();
 
     assertThat(job.end().output()).contains("No such file").doesNotContain("secret");
   }
