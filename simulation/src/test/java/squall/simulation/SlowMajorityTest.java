@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Lease;
 import squall.platform.sim.Host.Crash;
+import squall.platform.sim.SimNetwork;
 import squall.simulation.client.SimWorker;
 import squall.simulation.cluster.Setup;
 import squall.simulation.cluster.SimServer;
@@ -103,6 +104,27 @@ final class SlowMajorityTest {
     assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) == 0)).isBetween(15_000L, 20_000L);
     lab.sim.runFor(2 * LEASE_MS);
     assertThat(lab.stillHeldBy(workers)).isEqualTo(10 * 2);
+  }
+
+  /** The checks are not told that commits are slow, since no disk or processor is. */
+  @Test
+  void aLeaseLastsFromTheArrivalOfARenewalThatIsSlowToCommit() {
+    Lab lab = new Lab(Setup.standard(1));
+    lab.submit(Lab.ENDLESS);
+    Lease lease = lab.lease(1).getFirst();
+    SimServer leader = lab.leaderOf(0);
+    SimNetwork network = lab.stage.world().network();
+    for (int delayMs = 50; delayMs <= 1_200; delayMs += 50) {
+      network.setDelay(delayMs, delayMs + 1);
+      lab.sim.runFor(200);
+    }
+
+    long sentMs = lab.stage.nowMs();
+    var _ = lab.callAt(leader, Lab.renew(lease));
+    network.setDelay(1, 2);
+
+    assertThat(lab.msUntil(() -> !lab.isLive(lease))).isLessThan(LEASE_MS - 2_000);
+    assertThat(lab.stage.nowMs() - sentMs).isGreaterThan(LEASE_MS - 250);
   }
 
   @Test

@@ -150,6 +150,11 @@ public final class Audit {
     }
   }
 
+  /** A leader has proposed a command of its own. */
+  void proposed(int partition, ByteString command) {
+    leases.get(partition).proposed(command);
+  }
+
   /** The first replica to apply an entry has done so. */
   void committed(int partition, long index, ByteString command, boolean byLeader) {
     Reference reference = truth.partition(partition);
@@ -175,7 +180,7 @@ public final class Audit {
             .toList();
     cuts.committed(partition, index);
     granted.forEach(grant -> grant.forEach(cuts::granted));
-    leases.get(partition).applied(shipments, replies, reference.justChanged(), byLeader);
+    leases.get(partition).applied(command, shipments, replies, reference.justChanged(), byLeader);
     granted.forEach(starts::granted);
   }
 }

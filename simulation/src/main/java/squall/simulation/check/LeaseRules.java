@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -50,7 +51,7 @@ final class LeaseRules {
 
   /** {@code shipment} is that of its grant, or 0 once it has been renewed. */
   private record Renewed(
-      long atWorkingMs, long atCalmMs, long shipment, long grantedMs, long atMs) {}
+      int nextTick, long atWorkingMs, long atCalmMs, long shipment, long grantedMs, long atMs) {}
 
   private final World world;
   private final Trace trace;
@@ -66,6 +67,9 @@ final class LeaseRules {
 
   private final Set<Held> secondRuns = new HashSet<>();
 
+  /** The leases that carried a failure which leaves their jobs no other try. */
+  private final Set<Held> recordingFailures = new HashSet<>();
+
   /** For each job with {@code at_most_once}, the epoch under which it may have started. */
   private final Map<JobId, Integer> onlyStarts = new HashMap<>();
 
@@ -77,6 +81,12 @@ final class LeaseRules {
   private long workingMs;
 
   private long lastEntryMs;
+
+  /** The working time at which each of the leaders' own commands was proposed, until it commits. */
+  private final Map<ByteString, Long> proposedMs = new HashMap<>();
+
+  /** The same for each tick in the log. A renewal had reached the leader by the next one's. */
+  private final List<Long> ticksProposedMs = new ArrayList<>();
 
   /**
    * When a replica that was leading was last the first to apply an entry. A roll call does not
@@ -117,19 +127,34 @@ final class LeaseRules {
         });
   }
 
+  void proposed(ByteString command) {
+    proposedMs.put(command, workingMs + sinceLastEntryMs());
+  }
+
+  private long sinceLastEntryMs() {
+    return Math.min(inFlightMs, world.nowMs() - lastEntryMs);
+  }
+
   /** Takes an entry in the order in which it was applied: a kind of command at a time. */
   void applied(
-      List<Shipment> shipments, List<Replies> replies, boolean movedJobs, boolean byLeader) {
-    long gapMs = Math.min(inFlightMs, world.nowMs() - lastEntryMs);
+      ByteString command,
+      List<Shipment> shipments,
+      List<Replies> replies,
+      boolean movedJobs,
+      boolean byLeader) {
     // An election's cost is the new leader's own figure, so it counts only as far as it can be
     // true.
     long unledMs =
         Math.min(shipments.getFirst().commands().getUnledMs(), world.nowMs() - ledMs + inFlightMs);
-    workingMs += Math.max(gapMs, unledMs);
+    workingMs += Math.max(sinceLastEntryMs(), unledMs);
     boolean opensTerm = shipments.getFirst().commands().hasRollCall();
     ledMs = byLeader && !opensTerm ? world.nowMs() : ledMs;
     lastEntryMs = world.nowMs();
     List<Commands> all = shipments.stream().map(Shipment::commands).toList();
+    long atMs = requireNonNullElse(proposedMs.remove(command), workingMs);
+    if (all.getFirst().hasTickMs()) {
+      ticksProposedMs.add(atMs);
+    }
     lossDeclared |= all.getFirst().getRollCall().getLossTerm() > 0;
     forEachPair(shipments.stream(), replies.stream(), this::renewals);
     forEachPair(shipments.stream(), replies.stream(), this::checkpoints);
@@ -172,7 +197,8 @@ final class LeaseRules {
   }
 
   private Renewed renewedNow(long shipment, long grantedMs) {
-    return new Renewed(workingMs, calmMs, shipment, grantedMs, world.nowMs());
+    return new Renewed(
+        ticksProposedMs.size(), workingMs, calmMs, shipment, grantedMs, world.nowMs());
   }
 
   private void checkpoints(Shipment shipment, Replies replies) {
@@ -194,6 +220,11 @@ final class LeaseRules {
       if (replies.getFinishes(i) == Ruling.RULING_ACCEPTED && end.hasForReview()) {
         underReview.put(lease.job, end.getForReview().getExitCode());
         trace.count("results sent for review", 1);
+      }
+      if (recordingFailures.contains(lease)
+          && now(lease).getState() == JobState.JOB_STATE_SUCCEEDED
+          && now(lease).getResult().getEpoch() == lease.epoch) {
+        trace.fail(Check.VERDICTS, lease + " was to record a failure, and passed its job.", null);
       }
       if (replies.getFinishes(i) != Ruling.RULING_ACCEPTED) {
         trace.count("stale reports refused", 1);
@@ -231,6 +262,9 @@ final class LeaseRules {
     if (granted.getSecondRun()) {
       secondRuns.add(lease);
     }
+    if (carriesLastFailure(granted)) {
+      recordingFailures.add(lease);
+    }
     Verdict earned = provisional.get(lease.job);
     boolean once = granted.getSpec().getAtMostOnce();
     boolean livedThroughLoss = lossDeclared && lease.epoch > 1;
@@ -252,6 +286,14 @@ final class LeaseRules {
     trace.count("results passed to the next holder", granted.hasProvisional() ? 1 : 0);
   }
 
+  private static boolean carriesLastFailure(Lease lease) {
+    int exitCode = lease.getProvisional().getExitCode();
+    return exitCode != 0
+        && lease.getSpec().getRetries() == 0
+        && !lease.getSpec().getRetryOnList().contains(exitCode)
+        && !lease.getSpec().getSkipOnList().contains(exitCode);
+  }
+
   private boolean expired(Held lease, Renewed renewed) {
     if (now(lease).getState() == JobState.JOB_STATE_RUNNING) {
       return false;
@@ -260,7 +302,7 @@ final class LeaseRules {
     trace.count("leases that ran out", 1);
     trace.note("%s ran out", lease);
     trace.require(
-        lastedMs >= leaseMs - inFlightMs,
+        lastedMs >= leaseMs - inFlightMs || lastedFromItsArrival(renewed),
         Check.LEASE_LASTS,
         "%s ran out after %d ms, outages aside.",
         lease,
@@ -281,6 +323,12 @@ final class LeaseRules {
           attempt.getLeastRunMs(),
           knownMs);
     }
+  }
+
+  /** However slowly its renewal was committed. A tick counts the time before its proposal. */
+  private boolean lastedFromItsArrival(Renewed renewed) {
+    return renewed.nextTick < ticksProposedMs.size()
+        && workingMs - ticksProposedMs.get(renewed.nextTick) >= leaseMs - Partition.TICK_MS;
   }
 
   /** A failure may reach its sweep's limit, and so cancel other jobs. */

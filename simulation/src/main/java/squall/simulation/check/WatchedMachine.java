@@ -1,5 +1,6 @@
 package squall.simulation.check;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import squall.api.Job;
 import squall.core.model.Codecs;
 import squall.core.proto.HintsQuery;
@@ -73,6 +75,21 @@ final class WatchedMachine implements ReplicatedStateMachine {
   }
 
   @Override
+  public boolean didWork() {
+    return machine.didWork();
+  }
+
+  @Override
+  public boolean looksLikeWork(ByteString command) {
+    return machine.looksLikeWork(command);
+  }
+
+  @Override
+  public @Nullable Fingerprint fingerprint() {
+    return machine.fingerprint();
+  }
+
+  @Override
   public void query(ByteString query, Consumer<ByteString> answer) {
     machine.query(query, answer);
   }
@@ -106,7 +123,18 @@ final class WatchedMachine implements ReplicatedStateMachine {
   public void lead(Leadership leadership) {
     audit.trace().count("elections", 1);
     leads = true;
-    machine.lead(leadership);
+    machine.lead(watched(leadership));
+  }
+
+  private Leadership watched(Leadership real) {
+    return Reflection.newProxy(
+        Leadership.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("propose")) {
+            audit.proposed(partition, (ByteString) arguments[0]);
+          }
+          return method.invoke(real, arguments);
+        });
   }
 
   @Override

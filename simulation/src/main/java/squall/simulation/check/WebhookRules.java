@@ -25,7 +25,7 @@ public final class WebhookRules {
     }
     trace.count("ends told to a webhook", 1);
     String id = eventId.substring(0, eventId.indexOf('_'));
-    ended.add(id);
+    trace.require(ended.add(id), Check.WEBHOOKS, "The end of %s came under two IDs.", id);
     Counts counts = truth.counts(id);
     boolean right = !body.contains("\"passed\":true") || truth.everPassed(id) == counts.getTotal();
     trace.require(JobCounts.allEnded(counts) && right, Check.WEBHOOKS, "It was told %s", body);
