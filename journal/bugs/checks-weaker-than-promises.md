@@ -25,7 +25,20 @@ Three more were loosened while those were mended. A model that reviewed the chan
 
 The new bound on elections was itself too tight, as seeds 3057 and 140201552 showed. It took a term's roll call for the end of its election, whose cost comes in the next entry, and so counted only 2 s of any.
 
-Each of four mended rules also has a planted bug: `cancel-drops-a-failure`, `kept-failure-ignored`, `input-takes-later-runs` and `withheld-save-outlives-a-run`. No seed caught the last until their broken machines saved as they failed.
+A second model then read the changes that the first had made itself, or had not seen.
 
-**Left.** Of the three [seeds](../past-runs/seeds-of-0.4.0.md) that failed by the simulation's own faults, two have their causes mended.
-`LEASE_LASTS` still counts from a renewal's commit, so one that takes over 2 s on lossy links raises a false alarm. That errs on the strict side, once in 36,000 seeds.
+| Check | It let pass | Now |
+|---|---|---|
+| `kept-failure-ignored` | No check of verdicts caught it, only one of reads | `VERDICTS` fails if a lease that carried a last failure passes its job |
+| `WebhookRules` | One end under two IDs, once IDs named their branches | Each end has one ID |
+| `InputsTest` | A job that saw a new store for 20 s | The two seconds that the known issues admit |
+| `CommitsTest` | Any partition for a real ID, as it came to use its own IDs | `RunCommandTest` has the real ones |
+| `test_rehearsals` | A cluster that was down during a rehearsal. Its expected failure was deleted | It is back |
+| `WatchedMachine` | Any fault in what counts as work, or in outvoting by hashes. Seeds ran the interface's defaults in their place | It passes on every call, which `WatchedMachineTest` holds it to |
+
+Four mended rules have planted bugs that seeds catch: `cancel-drops-a-failure`, `kept-failure-ignored`, `input-takes-later-runs` and `withheld-save-outlives-a-run`. No seed caught the last until their broken machines saved as they failed.
+Seeds have no setups, cases or exports, and lose no majority, so the planted bugs of the other mended rules each name a test.
+
+The three [seeds](../past-runs/seeds-of-0.4.0.md) that failed by the simulation's own faults have their causes mended.
+The last was 120011985, where `LEASE_LASTS` counted from a renewal's commit, which took over 2 s on lossy links. A lease that ends too early by that count now passes only if it lasted its whole term from the renewal's arrival.
+The check bounds that by its own clock, at the proposal of the next tick. The seed passes at its own commit, and `SlowMajorityTest` has the case.

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,8 +22,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "simulation/plant-bugs",
     sortOptions = false,
-    description = "Runs seeds on each bug of simulation/bugs, until the check that it names fails.")
+    description =
+        "Plants each bug of simulation/bugs, and runs its check or test until that fails.")
 public final class PlantBugs implements Callable<Integer> {
+  /** Begins the line in which {@code RunTests} names a test that has failed. */
+  static final String FAILED_TEST = "Failed test: ";
+
   private static final Pattern FAILURE = Pattern.compile("Seed (\\d+): (\\w+)");
   private static final int LINE_CHARS = 120;
 
@@ -62,15 +67,8 @@ public final class PlantBugs implements Callable<Integer> {
     for (PlantedBug bug : bugs) {
       System.out.printf("%-32s ", bug.name());
       try (VariantBuild build = new VariantBuild(bug.variant(), sources)) {
-        Multiset<String> others = TreeMultiset.create();
-        long first = Math.min(seeds, FIRST_SEEDS);
-        boolean found =
-            isCaught(bug, build.simulate(true, range(bug, 1, first)), others)
-                || isCaught(bug, build.simulate(false, range(bug, first + 1, seeds)), others);
-        if (found) {
+        if (bug.isForSeeds() ? aSeedCatches(bug, build) : aTestCatches(bug, build)) {
           caught++;
-        } else {
-          System.out.printf("NOT CAUGHT by %s. Other failures: %s%n", bug.check(), others);
         }
       } catch (IOException e) {
         System.out.println("NOT CAUGHT. " + e.getMessage());
@@ -78,6 +76,40 @@ public final class PlantBugs implements Callable<Integer> {
     }
     System.out.printf("%d of %d bugs were caught.%n", caught, bugs.size());
     return caught == bugs.size() ? 0 : 1;
+  }
+
+  private boolean aSeedCatches(PlantedBug bug, VariantBuild build) throws IOException {
+    Multiset<String> others = TreeMultiset.create();
+    long first = Math.min(seeds, FIRST_SEEDS);
+    boolean found =
+        isCaught(bug, build.simulate(true, range(bug, 1, first)), others)
+            || isCaught(bug, build.simulate(false, range(bug, first + 1, seeds)), others);
+    if (!found) {
+      System.out.printf("NOT CAUGHT by %s. Other failures: %s%n", bug.caughtBy(), others);
+    }
+    return found;
+  }
+
+  private static boolean aTestCatches(PlantedBug bug, VariantBuild build) throws IOException {
+    Optional<String> test = firstFailure(build.test(bug.caughtBy()));
+    if (test.isPresent() && firstFailure(VariantBuild.testUnchanged(test.get())).isPresent()) {
+      throw new IOException("This fails without the bug too, so mend it first: " + test.get());
+    }
+    System.out.println(test.orElse("NOT CAUGHT by " + bug.caughtBy() + "."));
+    return test.isPresent();
+  }
+
+  private static Optional<String> firstFailure(ProcessBuilder tests) throws IOException {
+    Process process = tests.redirectErrorStream(true).start();
+    try (BufferedReader lines = process.inputReader()) {
+      return lines
+          .lines()
+          .filter(line -> line.startsWith(FAILED_TEST))
+          .map(line -> line.substring(FAILED_TEST.length()))
+          .findFirst();
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   private List<String> range(PlantedBug bug, long first, long last) {
@@ -99,7 +131,7 @@ public final class PlantBugs implements Callable<Integer> {
         if (!failure.lookingAt()) {
           continue;
         }
-        if (failure.group(2).equals(bug.check().name())) {
+        if (failure.group(2).equals(bug.caughtBy())) {
           process.destroyForcibly();
           if (Trial.run(Long.parseLong(failure.group(1)), null).failure() != null) {
             throw new IOException("This fails without the bug too, so mend it first: " + line);

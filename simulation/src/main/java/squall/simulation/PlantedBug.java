@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import squall.simulation.check.Check;
 
 /**
- * A file of {@code simulation/bugs}: a faulty variant, and the check that must catch it.
+ * A file of {@code simulation/bugs}: a faulty variant, and what must catch it.
  *
+ * @param caughtBy a check of the seeds, a class of tests, or {@code CLASS.METHOD}
  * @param only a pattern for the plans of the seeds that can show it, or empty for all
  */
-record PlantedBug(Variant variant, Check check, String only) {
-  private static final Pattern CHECK = Pattern.compile("(?m)^Caught by: (\\w+)$");
+record PlantedBug(Variant variant, String caughtBy, String only) {
+  private static final Pattern CHECK = Pattern.compile("(?m)^Caught by: ([\\w.]+)$");
   private static final Pattern ONLY = Pattern.compile("(?m)^Only in: (.+)$");
 
   static List<PlantedBug> all() throws IOException {
@@ -31,13 +31,14 @@ record PlantedBug(Variant variant, Check check, String only) {
         }
         Matcher only = ONLY.matcher(text);
         bugs.add(
-            new PlantedBug(
-                Variant.read(file),
-                Check.valueOf(check.group(1)),
-                only.find() ? only.group(1) : ""));
+            new PlantedBug(Variant.read(file), check.group(1), only.find() ? only.group(1) : ""));
       }
     }
     return bugs;
+  }
+
+  boolean isForSeeds() {
+    return !caughtBy.contains("Test");
   }
 
   String name() {

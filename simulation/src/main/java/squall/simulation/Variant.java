@@ -61,14 +61,21 @@ record Variant(String name, List<Edit> edits) {
   /** The text of each of the product's source files. */
   static Map<Path, String> sources() throws IOException {
     Map<Path, String> sources = new HashMap<>();
-    for (String module : MODULES) {
-      try (Stream<Path> files = Files.walk(checkout().resolve(module).resolve("src/main/java"))) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
-          sources.put(file, Files.readString(file));
-        }
-      }
+    for (Path file : files(MODULES, "main")) {
+      sources.put(file, Files.readString(file));
     }
     return sources;
+  }
+
+  /** The "main" or "test" sources of some modules. */
+  static List<Path> files(List<String> modules, String kind) throws IOException {
+    List<Path> all = new ArrayList<>();
+    for (String module : modules) {
+      try (Stream<Path> files = Files.walk(checkout().resolve(module, "src", kind, "java"))) {
+        files.filter(Files::isRegularFile).forEach(all::add);
+      }
+    }
+    return all;
   }
 
   /** The files that it changes, with their new texts. */

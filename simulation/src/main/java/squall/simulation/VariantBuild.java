@@ -17,6 +17,10 @@ import javax.tools.ToolProvider;
 /** The classes that a {@link Variant} changes, in a scratch folder. All others are this build's. */
 final class VariantBuild implements AutoCloseable {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
+  private static final String RUN_TESTS = "squall.simulation.RunTests";
+
+  /** What the modules' tests add to the class path. */
+  private static final String TESTS = System.getProperty("squall.tests", "");
 
   private final Path folder;
 
@@ -40,12 +44,26 @@ final class VariantBuild implements AutoCloseable {
 
   /** A {@link Simulator} with these classes. A {@code brief} one has no optimising compiler. */
   ProcessBuilder simulate(boolean brief, List<String> arguments) {
+    return java(
+        brief, List.of(folder.toString(), CLASS_PATH), Simulator.class.getName(), arguments);
+  }
+
+  /** Runs the tests of a {@code CLASS}, or one {@code CLASS.METHOD}, with these classes. */
+  ProcessBuilder test(String name) {
+    return java(true, List.of(folder.toString(), CLASS_PATH, TESTS), RUN_TESTS, List.of(name));
+  }
+
+  static ProcessBuilder testUnchanged(String name) {
+    return java(true, List.of(CLASS_PATH, TESTS), RUN_TESTS, List.of(name));
+  }
+
+  private static ProcessBuilder java(
+      boolean brief, List<String> classPath, String main, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.add("-XX:TieredStopAtLevel=" + (brief ? 1 : 4));
-    command.addAll(
-        List.of("-cp", folder + File.pathSeparator + CLASS_PATH, Simulator.class.getName()));
+    command.addAll(List.of("-cp", String.join(File.pathSeparator, classPath), main));
     command.addAll(arguments);
     return new ProcessBuilder(command);
   }

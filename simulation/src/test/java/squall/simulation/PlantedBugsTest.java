@@ -37,7 +37,25 @@ final class PlantedBugsTest {
 
   @Test
   void everyCheckHasABugThatItMustCatch() throws IOException {
-    assertThat(PlantedBug.all()).extracting(PlantedBug::check).contains(Check.values());
+    assertThat(PlantedBug.all())
+        .filteredOn(PlantedBug::isForSeeds)
+        .extracting(bug -> Check.valueOf(bug.caughtBy()))
+        .contains(Check.values());
+  }
+
+  @Test
+  void everyOtherBugNamesATest() throws IOException {
+    List<String> modules = List.of("core", "replication", "server", "worker", "simulation");
+    List<String> files =
+        Variant.files(modules, "test").stream().map(file -> file.getFileName().toString()).toList();
+
+    assertThat(PlantedBug.all())
+        .filteredOn(
+            bug ->
+                !bug.isForSeeds()
+                    && !files.contains(bug.caughtBy().replaceFirst("\\..*|$", ".java")))
+        .extracting(PlantedBug::name)
+        .isEmpty();
   }
 
   @Test

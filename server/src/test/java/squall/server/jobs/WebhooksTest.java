@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,22 @@ class WebhooksTest {
     assertThat(eventOfRerun(id(sweep).setIndexes("1"), _ -> SKIP)).contains("\"passed\":true");
     desk.waive(id(sweep + ":2"), "known");
     assertThat(eventOfRerun(id(sweep), _ -> SKIP)).contains("\"passed\":true");
+  }
+
+  @Test
+  void aJobThatEndsAgainAfterALossHasAnotherEventId() {
+    desk.submit(job("true").setNotify("ci"));
+    List<Runnable> copies =
+        IntStream.range(0, 4).mapToObj(i -> cluster.partition(i).copy()).toList();
+    desk.run(_ -> 0);
+    cluster.advance(5_000);
+
+    copies.forEach(Runnable::run);
+    cluster.advance(10_000);
+    desk.run(_ -> 1);
+    cluster.advance(30_000);
+
+    assertThat(posted.keySet()).hasSize(2);
   }
 
   /** It takes ten events a second, in order, even those that nobody waits for any more. */
