@@ -79,7 +79,8 @@ class LostNoticesTest {
     JobId dependant = dependant("sweep", sweep);
     TestPartition third = shards.get(2);
 
-    for (int round = 0; round < 1_010; round++) {
+    // A round of questions can take two of these, and 1,000 uneven ones would end the wait.
+    for (int step = 0; step < 2_100; step++) {
       shards.forEach(second::deliverParcel);
       List.of(first, third).forEach(from -> from.deliverParcel(second));
     }

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.LeaseRequest;
@@ -358,27 +360,34 @@ class DispatchTest {
     assertThat(other.granted).map(Lease::getJobId).containsExactlyInAnyOrderElementsOf(failedIds);
   }
 
-  /** The machine has time for 300 tries while one setup's bar lasts. */
-  @Test
-  void aSoundSetupIsTriedBehindAnyNumberOfFailingOnes() {
+  /** The machine has time for only so many tries while one setup's bar lasts. */
+  @ParameterizedTest
+  @CsvSource({"0, 300", "3, 200"})
+  void aSoundSetupIsTriedBehindAnyNumberOfFailingOnes(int roundsBefore, int tries) {
     JobSpec.Builder job = job("q", FOR_EVER_MS).setSetupScript("fetch");
     fleet.submit(
         IntStream.range(0, 400).mapToObj(i -> job.putEnv("SEED", "" + i).build()).toList());
     cluster.advance(2_000);
+    for (int round = 0; round < roundsBefore; round++) {
+      failSetups(tries);
+    }
     String sound = fleet.submit(job("q", FOR_EVER_MS).setSetupScript("true"), 1).getFirst();
-    var leases = cluster.front(0).leases();
-    var pull = LeaseRequest.newBuilder().setWorker("m").setSlots(300).build();
 
     for (int round = 0; round < 4 && fleet.job(sound).getEpoch() == 0; round++) {
-      for (Lease lease : cluster.call(leases::acquire, pull).getLeasesList()) {
-        var release =
-            ReleaseRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
-        cluster.call(leases::release, release.setOutcome(Outcome.OUTCOME_SETUP_FAILED).build());
-      }
-      cluster.advance(2_000);
+      failSetups(tries);
     }
 
     assertThat(fleet.job(sound).getEpoch()).isPositive();
+  }
+
+  private void failSetups(int count) {
+    var leases = cluster.front(0).leases();
+    var pull = LeaseRequest.newBuilder().setWorker("m").setSlots(count).build();
+    for (Lease lease : cluster.call(leases::acquire, pull).getLeasesList()) {
+      var release = ReleaseRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
+      cluster.call(leases::release, release.setOutcome(Outcome.OUTCOME_SETUP_FAILED).build());
+    }
+    cluster.advance(2_000);
   }
 
   private static SetFleetRequest brake(boolean on) {
