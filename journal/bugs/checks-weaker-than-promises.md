@@ -38,8 +38,9 @@ A second model then read the changes that the first had made itself, or had not 
 
 Four mended rules have planted bugs that seeds catch: `cancel-drops-a-failure`, `kept-failure-ignored`, `input-takes-later-runs` and `withheld-save-outlives-a-run`. No seed caught the last until their broken machines saved as they failed.
 Seeds have no setups, cases or exports, and lose no majority, so the planted bugs of the other mended rules each name a test.
-Two of those tests passed with their fixes taken out, and now fail. `aDependantWaitsForARerunOnItsWay…` stopped short of the 1,000 rounds that it was to outlast.
+Three of those tests passed with their fixes taken out, and now fail. `aDependantWaitsForARerunOnItsWay…` stopped short of the 1,000 rounds that it was to outlast.
 `aSoundSetupIsTriedBehind…` submitted its sound job before any setup had failed, so that job came first anyway.
+`aLongAttemptCountsThough…` had its young jobs in another partition than the long one.
 
 The three [seeds](../past-runs/seeds-of-0.4.0.md) that failed by the simulation's own faults have their causes mended.
 The last was 120011985, where `LEASE_LASTS` counted from a renewal's commit, which took over 2 s on lossy links. A lease that ends too early by that count now passes only if it lasted its whole term from the renewal's arrival.

@@ -104,7 +104,10 @@ class UsageTest {
     fleet.add(1, 32);
     fleet.submit(job("q", 600_000), 1);
     cluster.advance(60_000);
-    fleet.submit(job("q", 600_000).setSlots(1), 31);
+    // One call's jobs could all miss the long one's partition.
+    for (int i = 0; i < 31; i++) {
+      fleet.submit(job("q", 600_000), 1);
+    }
     cluster.advance(25_000);
 
     assertThat(slotSeconds()).isBetween(52.0, 56.0);
