@@ -1,13 +1,13 @@
-# After a malformed report, a whole passing one fails
+# After a malformed report, a whole passing one failed
 
-seams-5. Found by a model that tested the latest fixes. **Open.**
+seams-5. Found by a model that tested the latest fixes.
 
-**How it shows.** A JUnit report is cut between `<testcase>` and its `<skipped/>`, or is written twice into one file. The retry writes a whole, passing report, and fails. 0.4.0 passes it.
+**How it showed.** A JUnit report was cut between `<testcase>` and its `<skipped/>`, or was written twice into one file. The retry wrote a whole, passing report, and failed. A report in UTF-32 was no longer read.
 
-**Cause.** `XmlText` counts opening tags, so "(unread cases)" asks for more passes than the suite has.
+**Cause.** Opening tags were counted, so "(unread cases)" asked for more passes than the suite has. Java has no charset by the parser's name for UTF-32.
 
-**Left to try.** No fix has been tried. Count distinct, closed cases, without forgetting one that was cut before its failure.
+**Fix.** `CaseTags` reads a malformed report a second time. It counts a case once the text shows its end or its failure, and only once if the report begins again. The largest count of any copy would not do: two different reports in one file owe their sum.
 
-**Also seen.** A report in UTF-32 is no longer read, as Java has no charset "ISO-10646-UCS-4". No test shows that yet.
+**Test.** `EarlierFailuresTest.aWholePassingReportClearsAMalformedOne` and the one after it, and `ReadersTest.aReportIsReadInTheEncodingThatItDeclares`.
 
-**Test.** `EarlierFailuresTest.aWholePassingReportClearsAMalformedOne`, which is expected to fail.
+**Cost.** A case that was cut before its verdict is not owed, like those that were cut off whole.

@@ -26,6 +26,9 @@ public final class CaseNames {
 
   private static final Pattern INVOCATION = Pattern.compile("(?:\\(\\))?\\[\\d++]$");
 
+  /** Follows the name of a class that has parameters. */
+  private static final Pattern OF_CLASS_INVOCATION = Pattern.compile("\\[\\d++][.$]");
+
   private CaseNames() {}
 
   /** Without the numbers that tell namesakes apart. */
@@ -89,6 +92,8 @@ public final class CaseNames {
       char next = stem.charAt(end);
       if (next == '.'
           || next == '$'
+          || (next == '['
+              && OF_CLASS_INVOCATION.matcher(stem).region(end, stem.length()).lookingAt())
           || stem.startsWith(PROGRAM, end)
           || stem.startsWith(SUBTEST, end)) {
         scopes.add(stem(stem.substring(0, end)));

@@ -143,6 +143,9 @@ final class Tests {
         for (String outer : scopes.subList(0, scopes.size() - 1)) {
           ranInScope.merge(new Scope(outer, id.places()), ran, Integer::sum);
         }
+        if (!test.one.getSuite().isEmpty()) {
+          ranInScope.merge(new Scope(test.one.getSuite(), List.of()), ran, Integer::sum);
+        }
         for (String invoked : CaseNames.invokedBy(stem)) {
           CaseId place = new CaseId(0, id.number(), id.places());
           add(test, OF_CASE + invoked, Entry.Kind.INVOKED, place, 0, test.mark);

@@ -4,7 +4,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.CaseReport;
 import squall.api.FailedCases;
 import squall.api.Retries;
 import squall.core.filter.Fold;
@@ -21,8 +23,17 @@ import squall.core.state.Started;
 public final class FailedRuns {
   private FailedRuns() {}
 
-  /** As in a lease. */
+  /** As their workers listed them. Commands decide by this, so it must replay unchanged. */
   public static Map<String, FailedCases> of(PartitionView state, Started job) {
+    return gather(state, job, CaseReport::getFailedCases);
+  }
+
+  static Map<String, FailedCases> forLease(PartitionView state, Started job) {
+    return gather(state, job, OldReports::owed);
+  }
+
+  private static Map<String, FailedCases> gather(
+      PartitionView state, Started job, Function<CaseReport, FailedCases> owed) {
     if (!job.batch.settings().shape().getReports()) {
       return Map.of();
     }
@@ -46,7 +57,7 @@ public final class FailedRuns {
             id,
             record.hasFailureBeforeCancel()
                 ? record.getFailureBeforeCancel().getFailedCases()
-                : ObjectReads.stored(state, other.id, record).getReport().getFailedCases());
+                : owed.apply(ObjectReads.stored(state, other.id, record).getReport()));
         record.getEarlierList().stream()
             .filter(it -> it.hasFailedCases() && Retries.isFailure(it, other.spec()))
             .forEach(it -> runs.put(id + " epoch " + it.getEpoch(), it.getFailedCases()));

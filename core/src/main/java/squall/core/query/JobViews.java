@@ -103,7 +103,7 @@ public final class JobViews {
             .setAttempt(job.epoch() - job.skippedEpochs())
             .setTtlMs(state.now().leaseMs())
             .setLosses(job.losses());
-    FailedRuns.of(state, job).forEach(own::putFailedRuns);
+    FailedRuns.forLease(state, job).forEach(own::putFailedRuns);
     state.attempts(job).forEach(own::addAttempts);
     if (batch.header().hasSweep()) {
       own.setIndex(job.index).putAllParams(params).addAllCommand(command(batch, job.index, params));

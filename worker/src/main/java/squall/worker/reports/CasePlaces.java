@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,6 +68,8 @@ final class CasePlaces {
   private final Multiset<String> skipsInScope = HashMultiset.create();
   private final Multiset<String> unrunInScope = HashMultiset.create();
 
+  private final Set<String> skippedStandIns = new HashSet<>();
+
   CasePlaces(List<Found> all) {
     this.all = all;
     Set<String> scopes =
@@ -79,7 +82,9 @@ final class CasePlaces {
       own.ifPresent(scope -> reportsInScope.put(scope, found.report));
       if (own.isEmpty()) {
         names.add(found.name);
-      } else if (!skipped && found.origin.kind() == Origin.Kind.BEFORE_OTHERS) {
+      } else if (skipped) {
+        skippedStandIns.add(found.name);
+      } else if (found.origin.kind() == Origin.Kind.BEFORE_OTHERS) {
         unrunInScope.add(own.get());
       }
       for (String scope : scopes.isEmpty() ? List.<String>of() : CaseNames.scopesOf(found.name)) {
@@ -130,6 +135,9 @@ final class CasePlaces {
       } else if (scope.isPresent()) {
         // It shares the places of the cases that it stands for.
         one.addAllPlaces(places(found, "", 0, reportsInScope.get(scope.get()).size() == 1));
+        if (one.getFixture() && skippedStandIns.contains(found.name)) {
+          one.setMostSkipped(skipsInScope.count(scope.get()));
+        }
       } else {
         String number = found.name.substring(CaseNames.stem(found.name).length());
         int before = spots.add(found.spot(), 1);
@@ -166,9 +174,14 @@ final class CasePlaces {
       places.add(hash("source " + report.source + within));
     }
     if (alone && found.origin.kind() == Origin.Kind.QUALIFIED) {
-      places.add(hash("anywhere " + number));
+      places.add(anywhere(number));
     }
     return places;
+  }
+
+  /** The place of a case that has no namesake. */
+  static int anywhere(String number) {
+    return hash("anywhere " + number);
   }
 
   static int hash(String text) {

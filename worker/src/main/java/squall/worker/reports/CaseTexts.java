@@ -33,6 +33,9 @@ final class CaseTexts {
   }
 
   Case.Builder withScope(Case.Builder one) {
+    if (!one.getSuite().isEmpty()) {
+      one.setSuite(name(one.getSuite()));
+    }
     return one.hasScope() ? one.setScope(name(one.getScope())) : one;
   }
 

@@ -159,12 +159,60 @@ final class EarlierFailures {
       withRan(failed, listed);
     } else {
       withRan(failed, ran(cases)).setKeysEach(each).addAllKeys(scopes);
+      List<Integer> stretches = stretches(cases);
+      if (!scopes.isEmpty() && scopes.size() + stretches.size() <= MOST_KEYS) {
+        failed.addAllStretches(stretches);
+      }
     }
     cases.stream()
         .filter(EarlierFailures::isSkipped)
-        .limit(MOST_KEYS - failed.getKeysCount())
+        .limit(MOST_KEYS - failed.getKeysCount() - failed.getStretchesCount())
         .forEach(it -> failed.addSkipped(CasePlaces.hash(it.getName())));
     return failed.build();
+  }
+
+  private static List<Integer> stretches(List<Case> cases) {
+    List<Integer> pairs = new ArrayList<>();
+    int from = 0;
+    for (int to = 0; to <= cases.size(); to++) {
+      if (to == cases.size() || cases.get(to).getFixture()) {
+        List<String> ran = ran(cases.subList(from, to));
+        if (!ran.isEmpty()) {
+          pairs.addAll(List.of(ran.size(), digest(ran, ran.size())));
+        }
+        from = to;
+      }
+    }
+    return pairs;
+  }
+
+  /** Each must follow the last, so that no pass answers for two namesakes. */
+  private static boolean meetsStretches(FailedCases failed, List<String> passed) {
+    if (failed.getStretchesCount() == 0) {
+      return false;
+    }
+    int[] sums = new int[passed.size() + 1];
+    for (int i = 0; i < passed.size(); i++) {
+      sums[i + 1] = sums[i] + CasePlaces.hash(passed.get(i));
+    }
+    int end = 0;
+    for (List<Integer> pair : Lists.partition(failed.getStretchesList(), 2)) {
+      int count = Math.clamp(pair.getFirst(), 0, sums.length);
+      end += count;
+      while (end < sums.length && sums[end] - sums[end - count] != pair.getLast()) {
+        end++;
+      }
+      if (end >= sums.length) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The digest of 0.4.0, which has no `listed`, leaves out subtests. */
+  private static boolean meetsWithoutSubtests(FailedCases failed, List<String> passed) {
+    List<String> parents = passed.stream().filter(it -> !it.contains(CaseNames.SUBTEST)).toList();
+    return failed.getListed() == 0 && digest(parents, failed.getRan()) == failed.getRanDigest();
   }
 
   private static FailedCases.Builder withRan(FailedCases.Builder failed, List<String> ran) {
@@ -183,6 +231,9 @@ final class EarlierFailures {
           || CaseNames.invokedBy(one.getName()).stream().anyMatch(stems::contains)) {
         byId.add(one, i);
       }
+      if (!one.getSuite().isEmpty() && !isSkipped(one)) {
+        passesInScope.add(CaseId.of(one.getSuite(), List.of()), 1);
+      }
       for (String scope : Iterables.filter(CaseNames.scopesOf(one.getName()), scopes::contains)) {
         if (isSkipped(one)) {
           skipsInScope.add(scope);
@@ -196,10 +247,7 @@ final class EarlierFailures {
   private void holdTo(String run, FailedCases failed) {
     for (Case owed : named(failed)) {
       Optional<Integer> same = byId.find(owed);
-      boolean cleared =
-          CaseNames.scope(owed)
-              .map(scope -> fills(scope, owed))
-              .orElse(same.isPresent() && !isSkipped(cases.get(same.get())));
+      boolean cleared = isCleared(owed, same.map(cases::get));
       same.filter(it -> cleared != isSkipped(cases.get(it))).ifPresent(repeated::set);
       if (!cleared) {
         standing.putIfAbsent(owed, run);
@@ -209,12 +257,27 @@ final class EarlierFailures {
     boolean meetsRest =
         failed.getWhole()
             || digest(passed, failed.getRan()) == failed.getRanDigest()
-            || meetsListed(failed);
+            || meetsListed(failed)
+            || meetsStretches(failed, passed)
+            || meetsWithoutSubtests(failed, passed);
     if (!meetsKeys(failed)) {
       problem = "it did not pass all that failed in %s, whose failure stands".formatted(run);
     } else if (!passesAny(run) || !meetsRest) {
       problem = "it did not pass all that ran in %s, whose failure stands".formatted(run);
     }
+  }
+
+  /** What this run says under the very name decides, even for a stand-in. */
+  private boolean isCleared(Case owed, Optional<Case> same) {
+    Optional<String> scope = CaseNames.scope(owed);
+    if (same.filter(EarlierFailures::isSkipped).isPresent()) {
+      // Unless a namesake was skipped beside the failure too.
+      return owed.hasMostSkipped()
+          && scope.filter(it -> !it.isEmpty() && fills(it, owed)).isPresent();
+    }
+    return scope
+        .map(it -> fills(it, owed) || (it.isEmpty() && same.isPresent()))
+        .orElse(same.isPresent());
   }
 
   /** Since that run or attempt failed. */
@@ -234,9 +297,13 @@ final class EarlierFailures {
   private boolean meetsKeys(FailedCases failed) {
     Set<Integer> wanted = new HashSet<>(failed.getKeysList());
     Set<Integer> met = new HashSet<>();
+    Set<Integer> skippedScopes = new HashSet<>();
     for (int i = 0; i < cases.size() && !wanted.isEmpty(); i++) {
       Case one = cases.get(i);
       if (isSkipped(one)) {
+        if (one.hasScope()) {
+          placesOrNone(one).forEach(place -> skippedScopes.add(keyOfScope(one.getScope(), place)));
+        }
         continue;
       }
       if (ownKeys(one).anyMatch(wanted::contains)) {
@@ -245,7 +312,8 @@ final class EarlierFailures {
       Stream.concat(ownKeys(one), keysOfScopes(one)).filter(wanted::contains).forEach(met::add);
     }
     return Lists.partition(failed.getKeysList(), Math.max(1, failed.getKeysEach())).stream()
-        .allMatch(any -> any.stream().anyMatch(met::contains));
+        .allMatch(
+            any -> any.stream().anyMatch(key -> met.contains(key) && !skippedScopes.contains(key)));
   }
 
   /** It may run cases that were skipped, wherever they lie among the rest. */
@@ -273,6 +341,7 @@ final class EarlierFailures {
     Case.Builder brief =
         Case.newBuilder()
             .setName(one.getName())
+            .setSuite(one.getState() == CaseState.CASE_STATE_PASSED ? one.getSuite() : "")
             .addAllPlaces(one.getPlacesList())
             .setLeastInScope(one.getLeastInScope());
     CaseNames.scope(one).ifPresent(brief::setScope);
@@ -298,8 +367,14 @@ final class EarlierFailures {
   }
 
   private static Stream<Integer> keysOfScopes(Case one) {
-    return CaseNames.scopesOf(one.getName()).stream()
-        .flatMap(scope -> placesOrNone(one).map(place -> keyOfScope(scope, place)));
+    Stream<Integer> ofSuite =
+        one.getSuite().isEmpty()
+            ? Stream.of()
+            : Stream.of(0, CasePlaces.anywhere("")).map(place -> keyOfScope(one.getSuite(), place));
+    return Stream.concat(
+        ofSuite,
+        CaseNames.scopesOf(one.getName()).stream()
+            .flatMap(scope -> placesOrNone(one).map(place -> keyOfScope(scope, place))));
   }
 
   private static Stream<Integer> placesOrNone(Case one) {

@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.CodedOutputStream;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import squall.api.Case;
@@ -43,6 +47,7 @@ final class FailureSet {
   private static final Case UNLISTED = Case.getDefaultInstance();
 
   private final Map<Long, Case> byKey = new LinkedHashMap<>();
+  private final Set<Long> pinned = new HashSet<>();
   private int bytes;
   private boolean tooMany;
 
@@ -65,13 +70,56 @@ final class FailureSet {
     put(inAnyReport ? key & NAME_BITS : key, failed);
   }
 
-  /** For a stand-in of which nothing tells the cases. Only {@link #removeUnscoped} clears it. */
-  void addUnscoped(Case failed, String report) {
-    put(key(UNSCOPED, report), failed);
+  /** The ID of a stand-in of which nothing tells the cases, but that one is at this position. */
+  static String idOfUnscoped(int position) {
+    return UNSCOPED + position;
   }
 
-  void removeUnscoped(String report) {
-    remove(UNSCOPED, report);
+  void addUnscoped(Case failed, int position, String report) {
+    put(key(idOfUnscoped(position), report), failed);
+  }
+
+  /** Its listed stand-ins, by the stems of their names. */
+  Map<String, FailureSet> standIns() {
+    Map<String, FailureSet> byStem = new HashMap<>();
+    byKey.forEach(
+        (key, failed) -> {
+          if (failed.getFixture()) {
+            byStem
+                .computeIfAbsent(CaseNames.stem(failed.getName()), _ -> new FailureSet())
+                .put(key, failed);
+          }
+        });
+    return byStem;
+  }
+
+  /** Those that a case of this report may decide. */
+  FailureSet in(String report) {
+    FailureSet set = new FailureSet();
+    byKey.forEach(
+        (key, failed) -> {
+          long place = key & ~NAME_BITS;
+          if (place == 0 || place == hash(report)) {
+            set.put(key, failed);
+          }
+        });
+    return set;
+  }
+
+  /** Adds these, and lets nothing remove them. */
+  void pin(FailureSet other) {
+    addAll(other);
+    pinned.addAll(other.byKey.keySet());
+  }
+
+  /** Even if they are pinned. */
+  void removeAll(FailureSet other) {
+    pinned.removeAll(other.byKey.keySet());
+    other.byKey.keySet().forEach(this::drop);
+  }
+
+  boolean hasAnyOf(FailureSet other) {
+    return !Collections.disjoint(byKey.keySet(), other.byKey.keySet());
   }
 
   /** It stands until the job writes that report again. */
@@ -116,12 +164,26 @@ final class FailureSet {
   /** So have the fixtures of the suites and the program around it. */
   void removeScopesOf(String name, String report) {
     if (!byKey.isEmpty()) {
-      CaseNames.scopesOf(name).forEach(scope -> remove(key(idOfScope(scope), report)));
+      for (String scope : CaseNames.scopesOf(name)) {
+        remove(key(idOfScope(scope), report));
+        // Surefire may give a nested class a report of its own, beside that of the class around it.
+        int nested = scope.isEmpty() ? -1 : report.lastIndexOf(scope + "$");
+        if (nested >= 0) {
+          remove(key(idOfScope(scope), report.substring(0, nested) + scope + ".xml"));
+        }
+      }
     }
   }
 
   private void remove(long key) {
-    bytes -= bytes(byKey.remove(key)) + bytes(byKey.remove(key & NAME_BITS));
+    drop(key);
+    drop(key & NAME_BITS);
+  }
+
+  private void drop(long key) {
+    if (!pinned.contains(key)) {
+      bytes -= bytes(byKey.remove(key));
+    }
   }
 
   void retainAll(FailureSet other) {

@@ -1,7 +1,12 @@
 package squall.worker.reports;
 
+import static java.nio.charset.StandardCharsets.UTF_32BE;
+import static java.nio.charset.StandardCharsets.UTF_32LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.io.ByteSource;
 import com.google.common.primitives.Doubles;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
@@ -9,7 +14,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
-import java.io.SequenceInputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.UnsupportedCharsetException;
 import java.util.ArrayList;
@@ -23,6 +27,7 @@ import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import squall.api.Case;
+import squall.api.CaseNames;
 import squall.api.CaseReports;
 import squall.api.CaseState;
 
@@ -55,7 +60,7 @@ public final class JunitReader {
   /** As for {@link StandIns#inAnyFormat}. */
   private boolean isLate;
 
-  /** Its cases so far, as {@link XmlText#countRan} counts them. */
+  /** Its cases so far, as {@link CaseTags} counts them. */
   private int ran;
 
   private JunitReader(Meter input, XmlText text, String source, CaseSink cases)
@@ -81,25 +86,34 @@ public final class JunitReader {
    * Adds a report's cases to the list, and any fault of it under the name {@code source}. Returns
    * false if it is cut short or unreadable.
    */
-  public static boolean read(InputStream report, String source, CaseSink cases) throws IOException {
-    byte[] head = report.readNBytes(DECLARATION_BYTES);
-    Meter input = new Meter(new SequenceInputStream(new ByteArrayInputStream(head), report));
-    XmlText text = new XmlText(Reader.nullReader());
+  public static boolean read(ByteSource report, String source, CaseSink cases) throws IOException {
+    Charset charset = UTF_8;
     JunitReader reader = null;
-    try {
-      String encoding =
-          parsers().createXMLStreamReader(new ByteArrayInputStream(head)).getEncoding();
-      text = new XmlText(new InputStreamReader(input, Charset.forName(encoding)));
-      reader = new JunitReader(input, text, source, cases);
+    try (Meter input = new Meter(report.openStream())) {
+      charset = charset(report.slice(0, DECLARATION_BYTES).read());
+      reader =
+          new JunitReader(input, new XmlText(new InputStreamReader(input, charset)), source, cases);
       reader.readDocument();
       return true;
     } catch (XMLStreamException | UnsupportedCharsetException e) {
       String why = String.valueOf(e.getMessage()).replaceAll("(?s)^.*Message: |\\.$", "");
       cases.fail(source + CaseReports.UNREAD + why);
-      input.bytes = Long.MIN_VALUE; // Nothing more is held in memory.
-      cases.onUnread(text.countRan() - (reader == null ? 0 : reader.ran));
+      try (Reader text = report.asCharSource(charset).openStream()) {
+        cases.onUnread(CaseTags.countRan(text) - (reader == null ? 0 : reader.ran));
+      }
       return false;
     }
+  }
+
+  /** The parser has a name for UTF-32 that Java lacks, and misreads its byte order mark. */
+  private static Charset charset(byte[] head) throws XMLStreamException {
+    for (Charset wide : List.of(UTF_32BE, UTF_32LE)) {
+      if (new String(head, wide).startsWith("<")) {
+        return wide;
+      }
+    }
+    return Charset.forName(
+        parsers().createXMLStreamReader(new ByteArrayInputStream(head)).getEncoding());
   }
 
   private void readDocument() throws XMLStreamException {
@@ -200,6 +214,11 @@ public final class JunitReader {
     if (found.getName().isEmpty()) {
       addNameless(found, members);
       return;
+    }
+    if (className.contains("$")
+        && !suites.isEmpty()
+        && !CaseNames.scopesOf(className).contains(suites.getLast())) {
+      found.setSuite(suites.getLast());
     }
     members.any = true;
     members.inScope |= found.getName().startsWith(members.name + ".");

@@ -153,9 +153,7 @@ public record ReportFiles(
     if (isStale(file)) {
       cases.fail(name + " is older than the job");
     } else if (!isTap) {
-      try (InputStream in = bytes(file).openStream()) {
-        JunitReader.read(in, name, cases);
-      }
+      JunitReader.read(bytes(file), name, cases);
     } else if (!TapReader.read(lines(file, ended), name, cases)) {
       cases.fail(name + " holds no TAP");
     }

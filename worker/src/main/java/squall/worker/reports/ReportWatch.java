@@ -3,11 +3,12 @@ package squall.worker.reports;
 import com.google.common.collect.Lists;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
-import java.io.InputStream;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +35,20 @@ public final class ReportWatch {
 
   private static final String CUT_SHORT = "It was cut short at the save, and not written again";
 
+  private static final String AFTER_NAMESAKE =
+      "A namesake before it failed, and only their order tells them apart";
+
   private final UnaryOperator<String> mask;
 
   /** A report that the job names in full must be there at its end anyway. */
   private final Predicate<ReportSource> mayBeLeftOut;
 
   private final FailureSet inherited;
+  private final Map<String, FailureSet> inheritedStandIns;
+
+  /** Those that 0.4.0 saved, which knew a case by its name alone. */
+  private final FailureSet byNameAlone;
+
   private final int fromEpoch;
   private final boolean resumes;
 
@@ -63,9 +72,12 @@ public final class ReportWatch {
     List<ReportSource> sources =
         Lists.transform(lease.getSpec().getReportsList(), ReportSource::parse);
     mayBeLeftOut = it -> !sources.contains(it) && sources.stream().anyMatch(ReportFiles::isPattern);
-    inherited = FailureSet.of(lease.getCheckpoint().getFailures());
+    SavedFailures saved = lease.getCheckpoint().getFailures();
+    byNameAlone = saved.getFullyNamed() ? new FailureSet() : FailureSet.of(saved);
+    inherited = FailureSet.of(saved);
     inherited.addAll(ReleasedFailures.of(lease));
     earlier.addAll(inherited);
+    inheritedStandIns = inherited.standIns();
     fromEpoch = ReleasedFailures.anyIn(lease) ? lease.getEpoch() : 0;
     resumes = lease.hasCheckpoint();
     hasFailedItself =
@@ -102,6 +114,7 @@ public final class ReportWatch {
     SavedFailures found =
         all.encode().toBuilder()
             .setFromEpoch(fromEpoch)
+            .setFullyNamed(all.size() > 0 && !earlier.hasAnyOf(byNameAlone))
             .setOfOtherRuns(fromEpoch != 0 && !hasFailedItself)
             .build();
     return isFull() ? found.toBuilder().setTooMany(true).build() : found;
@@ -159,8 +172,10 @@ public final class ReportWatch {
   private void forgetNames() {
     names = 0;
     for (Report report : reports.values()) {
-      report.plain.texts.forgetNames();
-      report.byProve.texts.forgetNames();
+      for (Tally tally : List.of(report.plain, report.byProve)) {
+        tally.texts.forgetNames();
+        tally.plainNames.forgetNames();
+      }
     }
   }
 
@@ -180,8 +195,8 @@ public final class ReportWatch {
 
     Report(ReportSource source) {
       this.source = source;
-      plain = new Tally(source.place());
-      byProve = new Tally(source.place());
+      plain = new Tally(source);
+      byProve = new Tally(source);
       tap = new GrowingTap(plain, byProve);
     }
 
@@ -202,9 +217,7 @@ public final class ReportWatch {
         tap.readOn(bytes, file.bytes());
         isWhole = tap.isWhole();
       } else {
-        try (InputStream in = bytes.slice(0, file.bytes()).openStream()) {
-          isWhole = JunitReader.read(in, source.place(), plain);
-        }
+        isWhole = JunitReader.read(bytes.slice(0, file.bytes()), source.place(), plain);
       }
       lastRead = file;
     }
@@ -213,18 +226,34 @@ public final class ReportWatch {
       Tally tally = tap.isByProve() ? byProve : plain;
       FailureSet all = new FailureSet();
       all.addAll(tally.failures);
+      tally.lastNamesakes.values().forEach(last -> all.add(last.one, last.id, tally.report, false));
       tap.showFailedSubtests((found, origin) -> tally.show(all, found, origin));
       return all;
     }
   }
+
+  private record Namesake(Case one, String id) {}
 
   private final class Tally implements CaseSink {
     final String report;
     final CaseTexts texts = new CaseTexts(mask);
     final FailureSet failures = new FailureSet();
 
-    Tally(String report) {
-      this.report = report;
+    final boolean isTap;
+    final CaseTexts plainNames = new CaseTexts(mask);
+    final Set<String> failedIds = new HashSet<>();
+
+    /** By the ID of a failed case, without its number. A later attempt must run as many. */
+    final Map<String, Namesake> lastNamesakes = new LinkedHashMap<>();
+
+    /** Of the present case, from 1. Always 0 in JUnit, which need not keep the order of running. */
+    int position;
+
+    int lastRanAt;
+
+    Tally(ReportSource source) {
+      report = source.place();
+      isTap = source.isTap();
     }
 
     @Override
@@ -234,24 +263,59 @@ public final class ReportWatch {
       }
       names++;
       String name = texts.name(found.getName());
-      String id = texts.uniqueName(id(name, origin));
-      if (found.getState() != CaseState.CASE_STATE_SKIPPED && !found.hasScope()) {
-        earlier.removeScopesOf(name, report);
-        if (!resumes) {
-          earlier.removeUnscoped(report);
-        }
-        // A resumed program may count from 1 again. Only the same plan shows that it began anew.
-        if (!resumes || !origin.plans().contains(Origin.NO_PLAN)) {
-          earlier.remove(id, report);
-          CaseNames.invokedBy(name).forEach(test -> earlier.remove(id(test, origin), report));
-        }
+      String unnumbered = id(name, origin);
+      String id = texts.uniqueName(unnumbered);
+      position += isTap ? 1 : 0;
+      if (found.getState() == CaseState.CASE_STATE_SKIPPED) {
+        standInsNamed(name).ifPresent(earlier::pin);
+        return;
       }
-      if (found.getState() == CaseState.CASE_STATE_FAILED && !isFull()) {
+      if (!found.hasScope()) {
+        onRan(name, id, found.getSuite(), origin);
+      }
+      if (isFull()) {
+        return;
+      }
+      String numbered = name + id.substring(unnumbered.length());
+      if (found.getState() == CaseState.CASE_STATE_FAILED) {
+        failedIds.add(unnumbered);
+        lastNamesakes.remove(unnumbered);
         failed -= failures.size();
-        String number = id.substring(id(name, origin).length());
-        keep(failures, found.setName(name + number), id, origin);
+        keep(failures, found.setName(numbered), id, origin);
         failed += failures.size();
+      } else if (!found.hasScope() && failedIds.contains(unnumbered)) {
+        Case.Builder owed =
+            Case.newBuilder().setName(numbered).setState(CaseState.CASE_STATE_FAILED);
+        lastNamesakes.put(unnumbered, new Namesake(owed.setMessage(AFTER_NAMESAKE).build(), id));
       }
+    }
+
+    /** Clears the earlier failures that this case answers for. */
+    private void onRan(String name, String id, String suite, Origin origin) {
+      lastRanAt = position;
+      standInsNamed(name).ifPresent(earlier::removeAll);
+      earlier.removeScopesOf(name, report);
+      if (!suite.isEmpty()) {
+        earlier.removeScopesOf(texts.name(suite), report);
+      }
+      if (!resumes) {
+        earlier.remove(FailureSet.idOfUnscoped(0), report);
+        earlier.remove(FailureSet.idOfUnscoped(position), report);
+      }
+      // A resumed program may count from 1 again. Only the same plan shows that it began anew.
+      if (!resumes || !origin.plans().contains(Origin.NO_PLAN)) {
+        earlier.remove(id, report);
+        CaseNames.invokedBy(name).forEach(test -> earlier.remove(id(test, origin), report));
+        if (byNameAlone.size() > 0) {
+          earlier.remove(plainNames.uniqueName(name), report);
+        }
+      }
+    }
+
+    /** What is said under a stand-in's very name decides it, whatever else is in its scope. */
+    private Optional<FailureSet> standInsNamed(String name) {
+      return Optional.ofNullable(inheritedStandIns.get(CaseNames.stem(name)))
+          .map(it -> it.in(report));
     }
 
     private static String id(String name, Origin origin) {
@@ -263,7 +327,8 @@ public final class ReportWatch {
       String message = texts.line(found.getMessage(), CaseTexts.MESSAGE_CHARS);
       Case kept = texts.withScope(found).setMessage(message).clearDetail().build();
       if (!origin.isPlaced() && kept.getScope().isEmpty()) {
-        set.addUnscoped(kept, report);
+        set.addUnscoped(
+            kept, origin.kind() == Origin.Kind.BEFORE_OTHERS ? position : lastRanAt, report);
       } else {
         // unittest may write its stand-ins to a report of their own.
         set.add(kept, id, report, !origin.isPlaced());

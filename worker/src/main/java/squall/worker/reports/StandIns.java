@@ -84,7 +84,7 @@ final class StandIns {
       mark(found, empty.group(1) + empty.group(2));
       return origin;
     }
-    boolean isFile = FILE_OF_NODE.matcher(ownName).matches();
+    boolean isFile = origin.kind() == Origin.Kind.LOCAL && FILE_OF_NODE.matcher(ownName).matches();
     boolean isSetUp = (isFile && !isLate) || SET_UP.matcher(ownName).matches();
     if (!isFile && !isSetUp && !TEARDOWN.matcher(ownName).matches()) {
       return origin;

@@ -1,6 +1,5 @@
 package squall.worker.reports;
 
-import com.google.common.io.CharStreams;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.CharBuffer;
@@ -9,13 +8,13 @@ import java.util.regex.Pattern;
 
 /**
  * A report's text, with a visible sign for each character that XML forbids. Many tools copy those
- * from a test's output. It also counts the cases' tags, for a parser that gives up before them.
+ * from a test's output.
  */
 final class XmlText extends Reader {
   private static final Pattern SUSPECT =
       Pattern.compile(
           "[\\x00-\\x08\\x0b\\x0c\\x0e-\\x1f\\ufeff\\ufffe\\uffff]"
-              + "|&#(?:(\\d{1,8})|x(\\p{XDigit}{1,7}));|<(?:testcase|skipped)[\\s/>]");
+              + "|&#(?:(\\d{1,8})|x(\\p{XDigit}{1,7}));");
 
   private static final int LONGEST_MATCH = 12;
   private static final int CHUNK_CHARS = 8_192;
@@ -29,17 +28,8 @@ final class XmlText extends Reader {
   /** What may be the start of a match. */
   private String held = "";
 
-  private int cases;
-  private int skips;
-
   XmlText(Reader raw) {
     this.raw = raw;
-  }
-
-  /** Reads to the end. Returns how many cases of the whole text seem to have run. */
-  int countRan() throws IOException {
-    CharStreams.exhaust(this);
-    return cases - skips;
   }
 
   @Override
@@ -50,22 +40,18 @@ final class XmlText extends Reader {
         return -1;
       }
       String text = held + new String(chunk, 0, Math.max(0, count));
-      int last = Math.max(text.lastIndexOf('&'), text.lastIndexOf('<'));
+      int last = text.lastIndexOf('&');
       int end =
           count >= 0 && last >= Math.max(0, text.length() - LONGEST_MATCH) ? last : text.length();
       held = text.substring(end);
-      ready = CharBuffer.wrap(SUSPECT.matcher(text.substring(0, end)).replaceAll(this::replace));
+      ready = CharBuffer.wrap(SUSPECT.matcher(text.substring(0, end)).replaceAll(XmlText::replace));
     }
     int count = Math.min(most, ready.remaining());
     ready.get(into, offset, count);
     return count;
   }
 
-  private String replace(MatchResult found) {
-    if (found.group().startsWith("<")) {
-      var _ = found.group().startsWith("<testcase") ? cases++ : skips++;
-      return "$0";
-    }
+  private static String replace(MatchResult found) {
     int code =
         found.group(1) != null
             ? Integer.parseInt(found.group(1))
@@ -80,7 +66,8 @@ final class XmlText extends Reader {
     return isNone ? "\ufffd" : code == BYTE_ORDER_MARK ? "" : "$0";
   }
 
-  /** The parser calls this when it gives up, but the rest is still to be counted. */
   @Override
-  public void close() {}
+  public void close() throws IOException {
+    raw.close();
+  }
 }

@@ -2,7 +2,6 @@ package squall.worker.reports;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
@@ -16,7 +15,6 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +66,11 @@ class EarlierFailuresTest {
           a.xml=[pytest;-/m/collection failure;+h/a;] | a.xml=[pytest;~/m/collection skipped;+h/a;] | a.xml=[pytest;+m/b;]
           a.xml=[Board;~Board/b;-/;];[Host;+Host/a;] | a.xml=[Board;~Board/b;];[Host;+Host/a;] | a.xml=[Board;+Board/b;]
           a.xml=-B/initializationError & b.xml=+B/x | a.xml=~B/x & b.xml=+B/x | a.xml=+B/x & b.xml=+B/x
+          a.xml=+B/b()[1];-B/executionError | a.xml=+B/b()[1];~B/executionError | a.xml=+B/b()[1];+B/b()[2]
+          a.xml=+B/b()[1];-B/executionError;~B/executionError | a.xml=+B/b()[1];~B/executionError;~B/executionError | a.xml=+B/b()[1];+B/b()[2];~B/executionError
+          a.xml=[S;-S/initializationError;] | a.xml=[S;~C$N/b;];[T;+C$N/b;] | a.xml=[S;+C$N/b;];[T;+C$N/b;]
+          a.xml=[S;-S/initializationError;] | a.xml=[S;~S[1]/b;+T/b;] | a.xml=[S;+S[1]/b;]
+          a.tap=1..2;not ok /w/f.js;ok c # SKIP | a.tap=1..2;ok /w/f.js # SKIP;ok c | a.tap=1..1;ok /w/f.js
           a.xml=-C/e(int);+C/a | a.xml=~C/e(int)[1];+C/a | a.xml=~C/e(int)[1];+C/e(int)[2]
           a.xml=-C/argv;+C/argv[0] | a.xml=+C/argv[0] | a.xml=+C/argv
           a.xml=-C/pins;+C/pins()[1] | a.xml=~C/pins;+C/a | a.xml=+C/pins()[1][1]
@@ -159,7 +162,6 @@ class EarlierFailuresTest {
   }
 
   @Test
-  @Tag("known-issue")
   void aWholePassingReportClearsAMalformedOne() throws IOException {
     String whole = xml("+C/a;+C/b;~C/c");
     String cutInPass = whole.substring(0, whole.indexOf("name='b'"));
@@ -168,9 +170,36 @@ class EarlierFailuresTest {
 
     for (String malformed : List.of(whole.substring(0, whole.indexOf("<skipped")), whole + whole)) {
       CaseReport rerun = run("a.xml=" + whole, run("a.xml=" + malformed, null).getFailedCases());
-      assertThatThrownBy(() -> assertThat(CaseReports.fails(rerun)).isFalse())
-          .isInstanceOf(AssertionError.class);
+      assertThat(CaseReports.fails(rerun)).isFalse();
     }
+  }
+
+  @Test
+  void aMalformedReportStillOwesEachCaseThatItShowsToHaveRun() throws IOException {
+    String whole = xml("+C/a;+C/b;-C/c");
+    for (String malformed :
+        List.of(
+            whole.substring(0, whole.indexOf(" message")),
+            xml("+C/a;+C/b;~C/c") + whole,
+            xml("+C/a") + xml("+C/b;-C/c"))) {
+      FailedCases owed = run("a.xml=" + malformed, null).getFailedCases();
+      assertThat(run("a.xml=+C/a;+C/b;~C/c", owed)).matches(CaseReports::fails);
+      assertThat(run("a.xml=+C/a;+C/b;+C/c", owed)).matches(it -> !CaseReports.fails(it));
+    }
+  }
+
+  @Test
+  void afterManyFailuresAMendedSetUpMayAddItsCasesAmongThem() throws IOException {
+    String many = IntStream.range(0, 300).mapToObj(i -> "@C/block" + i).collect(joining(";"));
+    String all = "a.xml=" + many + ";%s;" + many.replace('C', 'D');
+    FailedCases owed =
+        run(all.replace('@', '-').formatted("-B/initializationError"), null).getFailedCases();
+    String passes = all.replace('@', '+');
+
+    assertThat(run(passes.formatted("+B/x;+B/y"), owed)).matches(it -> !CaseReports.fails(it));
+    assertThat(run(passes.formatted("~B/x"), owed)).matches(CaseReports::fails);
+    assertThat(run(passes.formatted("+B/x;+B/y").replace("+D/block7;", ""), owed))
+        .matches(CaseReports::fails);
   }
 
   /** Surefire's own rerun of a factory that failed midway lists its first tests again. */

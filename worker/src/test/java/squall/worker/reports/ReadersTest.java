@@ -146,7 +146,17 @@ class ReadersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"UTF-8", "ISO-8859-1", "UTF-16", "UTF-16LE", "windows-1252"})
+  @ValueSource(
+      strings = {
+        "UTF-8",
+        "ISO-8859-1",
+        "UTF-16",
+        "UTF-16LE",
+        "windows-1252",
+        "UTF-32",
+        "UTF-32LE",
+        "X-UTF-32LE-BOM"
+      })
   void aReportIsReadInTheEncodingThatItDeclares(Charset encoding) throws IOException {
     String xml =
         "<?xml version='1.0' encoding='%s'?><testsuite><testcase name='grö&#223;e'/></testsuite>"
@@ -183,7 +193,7 @@ class ReadersTest {
         "<testsuite name='B'><testcase classname='B' name='b' result='skipped'"
             + " timestamp='%sT00:00:00.000'><skipped/></testcase></testsuite>".formatted(day);
     CaseList cases = new CaseList(UnaryOperator.identity());
-    JunitReader.read(ByteSource.wrap(xml.getBytes(UTF_8)).openStream(), "a.xml", cases);
+    JunitReader.read(ByteSource.wrap(xml.getBytes(UTF_8)), "a.xml", cases);
     cases.settle(failed);
 
     assertThat(cases.report().getFailedCases().getCasesList())
@@ -209,7 +219,7 @@ class ReadersTest {
   private static CaseReport read(String name, ByteSource bytes) throws IOException {
     CaseList cases = new CaseList(UnaryOperator.identity());
     if (name.endsWith("xml")) {
-      JunitReader.read(bytes.openStream(), name, cases);
+      JunitReader.read(bytes, name, cases);
     } else if (!TapReader.read(bytes, name, cases)) {
       cases.fail("no TAP");
     }

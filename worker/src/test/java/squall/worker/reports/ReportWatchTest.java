@@ -214,8 +214,78 @@ class ReportWatchTest {
     assertThat(end("a.tap", "ok - crc\n".repeat(500)).getTooMany()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "not ok r;ok r;, ok r;, 1",
+    "not ok r;ok r;, ok r # SKIP;ok r;, 1",
+    "not ok r;ok r;, ok r;ok r;, 0",
+    "ok /w/a.js;not ok /w/b.js;, ok /w/b.js # SKIP;ok /w/a.js;, 1",
+    "ok a;not ok setup_file failed;, ok a;ok b # skip;ok c;, 1",
+    "ok a;not ok setup_file failed;, ok a;ok b;ok c # skip;, 0",
+    "ok a;not ok teardown_file failed;, ok a;, 0"
+  })
+  void afterAHandBackNoOtherCaseAnswersForTheFailedOne(String before, String after, int standing)
+      throws IOException {
+    handBack(before.replace(';', '\n'));
+    assertThat(end("a.tap", after.replace(';', '\n')).getKeysCount()).isEqualTo(standing);
+  }
+
+  @Test
+  void aCaseThatIsNamedLikeAFileIsClearedByItsOwnPass() throws IOException {
+    save("a.tap", "not ok /w/a.js\nnot ok /w/b.js\n");
+    resume();
+    assertThat(save("a.tap", "ok /w/b.js\n")).containsExactly("/w/a.js");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"B, executionError", "/w/usb.js, /w/usb.js"})
+  void aSkipUnderTheFailedNameOutweighsThePassesAroundIt(String owner, String name)
+      throws IOException {
+    String report =
+        "<testsuite><testcase classname='B' name='a'/><testcase classname='%s' name='%s'><error/></testcase><testcase classname='B' name='c'/></testsuite>"
+            .formatted(owner, name);
+    handBack("a.xml", report);
+    assertThat(end("a.xml", report.replace("<error", "<skipped")).getKeysCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TEST-S$N.xml, S$N, S$N, 0",
+    "TEST-S.xml, S, C$N, 0",
+    "TEST-S.xml, T, C$N, 1",
+    "other-S$N.xml, S$N, S$N, 1"
+  })
+  void aNestedClassClearsTheSetUpAroundIt(String path, String suite, String owner, int standing)
+      throws IOException {
+    save(
+        "TEST-S.xml",
+        "<testsuite name='S'><testcase classname='S'><error/></testcase></testsuite>");
+    resume();
+    String report =
+        "<testsuite name='%s'><testcase classname='%s' name='b'/></testsuite>"
+            .formatted(suite, owner);
+    assertThat(end(path, report).getKeysCount()).isEqualTo(standing);
+  }
+
+  @Test
+  void whatAnOlderReleaseSavedIsClearedByName() throws IOException {
+    FailureSet old = new FailureSet();
+    for (String name : List.of("1", "2")) {
+      old.add(Case.newBuilder().setName(name).build(), name, "a.tap", false);
+    }
+    lease.getCheckpointBuilder().setFailures(old.encode());
+    resume();
+    assertThat(save("a.tap", "1..2\nok 1\n")).containsExactly("2");
+    resume();
+    assertThat(save("a.tap", "1..2\nok 1\nok 2\n")).isEmpty();
+  }
+
   private void handBack(String text) throws IOException {
-    var shown = watch.forRelease(watch.atSave(write("a.tap", text))).orElseThrow();
+    handBack("a.tap", text);
+  }
+
+  private void handBack(String name, String text) throws IOException {
+    var shown = watch.forRelease(watch.atSave(write(name, text))).orElseThrow();
     lease.setEpoch(2).addAttemptsBuilder().setEpoch(1).setFailedCases(shown);
     resume();
   }
