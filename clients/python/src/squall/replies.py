@@ -138,6 +138,7 @@ class Counts:
         filtered_by_state: The selection named states, so jobs that did not pass may be left out.
         cases: For a whole sweep with `reports`: the cases in the results of its own jobs.
         delete_mark: For a queue whose jobs have ended: changes if any of them is deleted.
+        skipped_failure: A rerun among them skipped a test whose failure stands.
     """
 
     total: int
@@ -152,6 +153,7 @@ class Counts:
     waived: int = 0
     cases: CaseCounts | None = None
     delete_mark: int = field(default=0, repr=False, compare=False)
+    skipped_failure: bool = False
 
     @property
     def ended(self) -> bool:
@@ -161,9 +163,10 @@ class Counts:
     def all_succeeded(self) -> bool:
         """A gate: every job has succeeded, or its failure is waived.
 
-        It is false also if there are no jobs, or if they were chosen by their state.
+        It is false also if there are no jobs, and with `filtered_by_state` or `skipped_failure`.
         """
-        return self.succeeded + self.waived == self.total > 0 and not self.filtered_by_state
+        tell_all = not (self.filtered_by_state or self.skipped_failure)
+        return self.succeeded + self.waived == self.total > 0 and tell_all
 
     @staticmethod
     def from_json(counts: Json) -> "Counts":
@@ -175,6 +178,7 @@ class Counts:
             filtered_by_state=counts.get("filteredByState", False),
             cases=cases,
             delete_mark=int(counts.get("deleteMark", 0)),
+            skipped_failure=counts.get("skippedFailure", False),
         )
 
 

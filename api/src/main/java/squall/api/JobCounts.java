@@ -33,7 +33,8 @@ public final class JobCounts {
         .setFlaky(sum.getFlaky() + more.getFlaky())
         .setSkipped(sum.getSkipped() + more.getSkipped())
         .setWaived(sum.getWaived() + more.getWaived())
-        .setProvisional(sum.getProvisional() + more.getProvisional());
+        .setProvisional(sum.getProvisional() + more.getProvisional())
+.setSkippedFailure(sum.getSkippedFailure() || more.getSkippedFailure());
   }
 
   public static boolean hasEnded(Job job) {
@@ -51,6 +52,7 @@ public final class JobCounts {
   public static boolean allSucceeded(Counts counts) {
     return counts.getTotal() > 0
         && counts.getSucceeded() + counts.getWaived() == counts.getTotal()
+        && !counts.getSkippedFailure()
         && !counts.getFilteredByState();
   }
 

@@ -226,9 +226,16 @@ class CampaignTest {
     var skipped = cluster.squall("rerun", sweep, "--wait");
     assertThat(skipped.exitCode()).isOne();
     assertThat(skipped.err()).contains("It skipped a test that has not passed");
-    cluster.squall("rerun", sweep, "--set=fw=b", "--wait").ok();
+    String rerun = skipped.out().strip();
+    assertThat(cluster.squall("wait", rerun).exitCode()).isOne();
+    assertThat(cluster.squall("wait", rerun, "--with-reruns").exitCode()).isOne();
+    assertThat(cluster.squall("wait", rerun, "--where=fw=a").exitCode()).isOne();
+    String other = cluster.squall("rerun", sweep, "--set=fw=b", "--wait").ok();
     cluster.squall("waive", sweep, "--reason=known").ok();
     cluster.squall("rerun", sweep, "--wait").ok();
+    cluster.squall("wait", rerun).ok();
+    cluster.squall("delete", sweep).ok();
+    cluster.squall("rerun", other, "--state=succeeded", "--wait").ok();
   }
 
   @Test

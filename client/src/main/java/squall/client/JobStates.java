@@ -22,6 +22,7 @@ public final class JobStates {
         .setSkipped(sweep.getSkipped())
         .setWaived(sweep.getWaived())
         .setProvisional(sweep.getProvisional())
+        .setSkippedFailure(sweep.getSkippedFailure())
         .build();
   }
 
@@ -49,7 +50,7 @@ public final class JobStates {
 
   /**
    * A gate: every job has succeeded, or its failure is waived. It is false also if there are no
-   * jobs, or if they were chosen by their state.
+   * jobs, if they were chosen by their state, or if a rerun among them skipped a failed test.
    */
   public static boolean allSucceeded(Counts counts) {
     return JobCounts.allSucceeded(counts);

@@ -60,11 +60,13 @@ function verdict(sweep) {
   const lateMs = number(sweep.outlook?.lateMs);
   const late =
     sweep.outlook?.pace === "PACE_OVERDUE" ? "overdue" : `ended ${duration(lateMs)} late`;
-  const passed = !failed && !waived && !cancelled && !unfinished && skipped < number(counts.total);
+  const untested = sweep.skippedFailure || skipped >= number(counts.total);
+  const passed = !failed && !waived && !cancelled && !unfinished && !untested;
   return [
     lateMs > 0 ? badge(late, "bad") : "",
     passed ? badge(skipped ? "passed" : "all passed", lateMs > 0 ? "plain" : "good") : "",
     failed ? badge(`${count(failed)} failed`, "bad") : "",
+    sweep.skippedFailure ? badge("skipped a failed test", "bad") : "",
     waived ? badge(`${count(waived)} failed and waived`, "warn") : "",
     cancelled ? badge(`${count(cancelled)} cancelled`, "plain") : "",
     cancelled && sweep.cancelReason ? muted(sweep.cancelReason) : "",

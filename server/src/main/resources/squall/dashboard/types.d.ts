@@ -61,6 +61,7 @@ export interface Sweep extends Counts, Numbers<"submittedMs"> {
   job?: JobSpec;
   submittedBy?: string;
   mayLackRuns?: boolean;
+  skippedFailure?: boolean;
   cases?: CaseCounts;
   /** The page adds it to a sweep that has reruns: the counts by which the gate goes. */
   withReruns?: Counts;

@@ -29,14 +29,6 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
     Verdict verdict = await(terminal, client, Selectors.of(id));
     terminal.note(verdict.summary());
     verdict.advise(terminal);
-    if (verdict.job == null && verdict.counts.getSkipped() > 0) {
-      Optional<Job> run = new Outages(terminal).read(() -> SkippedFailures.find(client, id));
-      if (run.isPresent()) {
-        terminal.note(
-            "It skipped a test that has not passed, so " + run.get().getId() + " stands.");
-        return ExitCode.FAILED;
-      }
-    }
     return verdict.exitCode();
   }
 
@@ -85,6 +77,9 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
 
   /** Points at what to look at next. */
   void advise(Terminal terminal) {
+    if (counts.getSkippedFailure()) {
+      terminal.note("It skipped a test that has not passed, so that test's earlier run stands.");
+    }
     if (job != null && !job.getCancelReason().isEmpty()) {
       terminal.note("Reason: " + job.getCancelReason());
     } else if (counts.getFailed() > counts.getWaived() && job == null) {

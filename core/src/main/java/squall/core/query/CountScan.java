@@ -52,6 +52,7 @@ final class CountScan extends Scan {
     if (whole) {
       Batch only = family.original();
       JobCounts.add(counts, only.counts(state.isHeld(only.queue())));
+      noteSkips(only, only.skipped());
     }
     return whole;
   }
@@ -61,7 +62,13 @@ final class CountScan extends Scan {
     for (Family.Share share : family.pick(window, selection)) {
       if (!share.jobs().isEmpty()) {
         JobCounts.add(counts, selection.count(share));
+        noteSkips(share.batch(), share.jobs());
       }
     }
+  }
+
+  private void noteSkips(Batch sweep, RoaringBitmap among) {
+    counts.setSkippedFailure(
+        counts.getSkippedFailure() || Family.skippedFailure(state, sweep, among, selection));
   }
 }

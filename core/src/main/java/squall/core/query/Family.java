@@ -146,8 +146,20 @@ public record Family(List<Batch> members) {
 
   /** Whether a member skipped a test that would fail a gate. */
   boolean skippedFailure(Batch member, Selection selection) {
-    return !member.skipped().isEmpty()
-        && failing(member.skipped(), selection).stream()
+    return skippedFailure(member, member.skipped(), selection);
+  }
+
+  /** The same among some of a batch's jobs, if it is a rerun, going by all its relatives. */
+  static boolean skippedFailure(PartitionView state, Batch batch, RoaringBitmap among, Selection selection) {
+    return !batch.skipped().isEmpty()
+        && batch.header().getSweep().getRerunOf() != 0
+        && new Family(state.relatives(batch))
+            .skippedFailure(batch, RoaringBitmap.and(among, batch.skipped()), selection);
+  }
+
+  private boolean skippedFailure(Batch member, RoaringBitmap skips, Selection selection) {
+    return !skips.isEmpty()
+        && failing(skips, selection).stream()
             .map(
                 run ->
                     Fold.sameTests(selection.jobsOf(run.batch), selection.jobsOf(member), run.jobs))

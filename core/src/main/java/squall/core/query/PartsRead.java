@@ -1,5 +1,6 @@
 package squall.core.query;
 
+import squall.core.proto.Filter;
 import static java.util.Comparator.comparingInt;
 
 import com.google.protobuf.ByteString;
@@ -31,6 +32,7 @@ final class PartsRead extends Read {
           comparingInt(Bucket.Kind::memoryMib));
 
   private final PartitionView state;
+  private final RowFilters rowFilters;
   private final PartsQuery query;
 
   // For the last part's detail: the jobs that had started when it was counted, and their ages.
@@ -39,7 +41,8 @@ final class PartsRead extends Read {
   private boolean hasMoreLengths;
   private final ArrayDeque<Long> reruns = new ArrayDeque<>();
 
-  PartsRead(PartitionView state, PartsQuery query) {
+  PartsRead(PartitionView state, RowFilters rowFilters, PartsQuery query) {
+    this.rowFilters = rowFilters;
     this.state = state;
     this.query = query;
   }
@@ -73,6 +76,10 @@ final class PartsRead extends Read {
             !batch.cancelledFor(Fold.LOST).isEmpty() || !batch.cancelledAfterFailure().isEmpty());
     part.setMayLackRuns(state.mayLackRuns(batch)).setAwaitsWaiver(state.awaitsWaiver(batch));
     part.setBlocked(batch.blocked()).setCounts(batch.counts(state.isHeld(batch.queue())));
+    if (query.getHeader() && batch.hasEnded() && !batch.skipped().isEmpty()) {
+      Selection all = rowFilters.selection(Filter.getDefaultInstance());
+      part.getCountsBuilder().setSkippedFailure(Family.skippedFailure(state, batch, batch.skipped(), all));
+    }
     List<Bucket.Kind> startable =
         batch.buckets().stream().map(Bucket::kind).filter(batch::isStartable).toList();
     EXTREMES.stream()

@@ -45,7 +45,7 @@ public final class Queries {
       case FOLLOW -> new CompletionLogRead(state, rowFilters, query.getFollow());
       case USAGE -> new UsageRead(state, query.getUsage());
       case TAIL -> new CompletionLogTail(state, query.getTail());
-      case PARTS -> new PartsRead(state, query.getParts());
+      case PARTS -> new PartsRead(state, rowFilters, query.getParts());
       case SWEEPS -> new SweepsRead(state, query.getSweeps());
       default -> inOneStep(reply -> answer(query, reply));
     };

@@ -74,22 +74,12 @@ public record Deliveries(
             });
   }
 
-  /**
-   * A rerun may have skipped a failure, unless its original passes. After a loss, a count that
-   * would pass is refused.
-   */
+  /** After a loss, a count that would pass is refused. */
   private CompletableFuture<Boolean> hasPassed(Sweep sweep) {
     return counting
         .count(Selector.newBuilder().setId(sweep.getId()).setWithReruns(true).build())
         .get()
-        .thenCompose(
-            counts ->
-                JobCounts.allSucceeded(counts)
-                        && counts.getSkipped() > 0
-                        && !sweep.getRerunOf().isEmpty()
-                    ? unlessDeleted(
-                        sweep(sweep.getRerunOf(), false).thenCompose(this::hasPassed), true)
-                    : completedFuture(JobCounts.allSucceeded(counts)))
+        .thenApply(JobCounts::allSucceeded)
         .exceptionallyCompose(
             failure ->
                 Refusal.Kind.CONFLICT.explains(failure)

@@ -176,6 +176,7 @@ public final class SweepReads {
         .setSkipped(toIntExact(counts.getSkipped()))
         .setWaived(toIntExact(counts.getWaived()))
         .setProvisional(toIntExact(counts.getProvisional()))
+        .setSkippedFailure(counts.getSkippedFailure())
         .setMayLackRuns(standing.mayLackRuns())
         .setCancelReason(
             Collections.max(
