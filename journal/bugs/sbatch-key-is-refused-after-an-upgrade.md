@@ -12,4 +12,4 @@ steward-3. Found by a model that tested the operator's tools.
 
 **Test.** `CampaignTest.aKeyedSbatchOfAnotherReleaseGetsItsFirstId`.
 
-**Cost.** Up to four more calls after such a refusal. A submission that the new command itself refuses as unsound is refused before its key is looked up.
+**Cost.** Up to four more calls after such a refusal.

@@ -239,6 +239,18 @@ class CampaignTest {
   }
 
   @Test
+  void aRepeatGetsItsFirstIdThoughItWouldNowBeRefused(@TempDir Path desk) throws IOException {
+    String input = "--input=t.sh=" + Files.writeString(desk.resolve("t.sh"), "true\r\n");
+    String start = "submit --queue=repeats " + input;
+    String first =
+        cluster.squall((start + " --key=crlf --input-as-is=t.sh sh t.sh").split(" ")).ok();
+
+    assertThat(cluster.squall((start + " --key=crlf sh t.sh").split(" ")).ok()).isEqualTo(first);
+    assertThat(cluster.squall((start + " --key=crlf bash t.sh").split(" ")).err()).contains(first);
+    assertThat(cluster.squall((start + " --key=new sh t.sh").split(" ")).err()).contains("CRLF");
+  }
+
+  @Test
   void deletingByAnExportTakesJustWhatItHolds(@TempDir Path desk) throws IOException {
     String sweep = cluster.squall("submit --queue old --array 1-2 -- true".split(" ")).ok();
     String job = cluster.squall("submit --queue old -- true".split(" ")).ok();

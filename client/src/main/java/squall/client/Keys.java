@@ -1,5 +1,7 @@
 package squall.client;
 
+import squall.api.JobsGrpc;
+import squall.api.UsedKeys;
 import java.security.SecureRandom;
 import java.util.Base64;
 import squall.api.ActRequest;
@@ -34,6 +36,16 @@ public final class Keys {
     byte[] bits = new byte[15];
     Source.RANDOM.nextBytes(bits);
     return "k" + Base64.getUrlEncoder().encodeToString(bits);
+  }
+
+  /** Whether a submission has it. One with no jobs is always refused, and first for its key. */
+  public static boolean isUsed(SquallClient client, String key) {
+    try {
+      client.call(JobsGrpc.getSubmitMethod(), SubmitRequest.newBuilder().setKey(key).build());
+      return false;
+    } catch (SquallException refusal) {
+      return UsedKeys.firstId(String.valueOf(refusal.getMessage())).isPresent();
+    }
   }
 
   private static String orRandom(String given) {

@@ -18,12 +18,14 @@ final class RowChecks {
   private RowChecks() {}
 
   /** Checks the columns now, and returns the check of one row. */
-  static Consumer<List<String>> of(SubmitSweepRequestOrBuilder sweep, List<String> columns) {
+  static Consumer<List<String>> of(
+      SubmitSweepRequestOrBuilder sweep, List<String> columns, NewSubmissionChecks checks) {
     Columns.check(columns);
+    InlineCode code = new InlineCode(sweep.getJob().getCommandList(), columns);
     return durations("--timeout", sweep.getJob().getTimeoutColumn(), columns)
         .andThen(durations("--estimate", sweep.getOptions().getEstimateColumn(), columns))
         .andThen(settings(sweep.getOptions(), columns))
-        .andThen(new InlineCode(sweep.getJob().getCommandList(), columns)::checkRow);
+        .andThen(row -> checks.run(() -> code.checkRow(row)));
   }
 
   private static Consumer<List<String>> settings(SweepOptions options, List<String> columns) {

@@ -40,6 +40,10 @@ public final class Submission {
 
   @Mixin private JsonOption json = new JsonOption();
 
+  @Nullable String key() {
+    return key;
+  }
+
   boolean wantsJson() {
     return json.wanted();
   }

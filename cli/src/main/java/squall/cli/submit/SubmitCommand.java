@@ -105,21 +105,28 @@ final class SubmitCommand implements Callable<Integer> {
       shipped = script.get().addTo(own, spec, terminal.environment());
       script.get().warnings().forEach(terminal::warn);
     }
-    try (Plan plan = sweep.plan(terminal, spec, job.columns(), shipped)) {
+    return checkAndSubmit(spec, own, shipped, wrapper);
+  }
+
+  /** {@code own} are the shipped files without a Slurm script and its wrapper. */
+  private int checkAndSubmit(JobSpec spec, Files own, Files shipped, Optional<FirstWrapper> wrapper)
+      throws IOException, InterruptedException {
+    var checks = new NewSubmissionChecks(dryRun ? null : submission.key(), connection);
+    try (Plan plan = sweep.plan(terminal, spec, job.columns(), shipped, checks)) {
       if (plan instanceof Plan.OfSweep) {
-        Placeholders.check(spec, plan.columns());
+        checks.run(() -> Placeholders.check(spec, plan.columns()));
       }
       String indexes = plan instanceof Plan.Array array ? array.request().getIndexes() : "";
       List<String> columns = plan instanceof Plan.OfSweep ? plan.columns() : null;
       Iterable<Row> rows =
           () -> plan.all().map(it -> new Row(it.index(), plan.params(it))).iterator();
       inputs.read(columns, rows);
-      if (script.isPresent()) {
+      if (wrapper.isPresent()) {
         NamedScripts named = new NamedScripts(spec, columns, new GivenFiles(own, inputs.toCheck()));
-        script.get().checkHelpers(spec, own, named, rows, terminal.environment());
+        wrapper.get().script().checkHelpers(spec, own, named, rows, terminal.environment());
       }
-      new JobScripts(shipped, indexes).check(spec);
-      inputs.scripts(shipped).check(spec, indexes, columns, rows);
+      checks.run(() -> new JobScripts(shipped, indexes).check(spec));
+      checks.run(() -> inputs.scripts(shipped).check(spec, indexes, columns, rows));
       Advice.local(plan, shipped.getFilesList()).forEach(terminal::warn);
       if (dryRun) {
         plan.checkWithoutCluster();

@@ -86,7 +86,9 @@ final class SweepChoice {
   }
 
   /** Reads whatever the options name, and checks all that can be checked here. */
-  Plan plan(Terminal terminal, JobSpec job, SweepOptions byRow, Files files) throws IOException {
+  Plan plan(
+      Terminal terminal, JobSpec job, SweepOptions byRow, Files files, NewSubmissionChecks checks)
+      throws IOException {
     long kinds = Stream.of(array != null, each != null, !product.isEmpty()).filter(b -> b).count();
     if (kinds > 1) {
       throw CliException.usage("Give only one of --array, --each and --product.");
@@ -132,7 +134,7 @@ final class SweepChoice {
               new Mentions(job, files)
                   .and(estimates.mentioned())
                   .and(Lists.transform(RowSetting.ALL, setting -> setting.column(byRow))));
-      Rows rows = file.read(columns -> RowChecks.of(request, columns));
+      Rows rows = file.read(columns -> RowChecks.of(request, columns, checks));
       return new Plan.Table(
           request.setJob(withExactColumn(job, rows.columns())).build(), rows, estimates);
     }
@@ -147,11 +149,14 @@ final class SweepChoice {
     request.setJob(withExactColumn(job, axes.stream().map(Axis::getName).toList()));
     Plan.Product all = new Plan.Product(request.clone().addAllProduct(axes).build());
     InlineCode code = new InlineCode(job.getCommandList(), all.columns());
-    axes.forEach(axis -> axis.getValuesList().forEach(it -> code.checkValue(axis.getName(), it)));
+    axes.forEach(
+        axis ->
+            axis.getValuesList()
+                .forEach(it -> checks.run(() -> code.checkValue(axis.getName(), it))));
     if (!estimates.areGiven() && !RowSetting.anyIn(byRow)) {
       return all;
     }
-    Rows rows = Rows.ofProduct(axes, RowChecks.of(request, all.columns()));
+    Rows rows = Rows.ofProduct(axes, RowChecks.of(request, all.columns(), checks));
     return new Plan.Table(request.build(), rows, estimates);
   }
 

@@ -42,6 +42,15 @@ class WrongPassesTest {
     assertRefused(400, () -> send(rerun.clearSet())).contains("must not clear a failure");
   }
 
+  @Test
+  void aKeyIsLookedUpBeforeAnUnsoundSweepIsRefused() {
+    String first = desk.submit(product(2, 1).setKey("used"));
+    var unsound = product(2, 1).setJob(job("sh", "-c", "run $SGE_TASK_ID"));
+
+    assertRefused(409, () -> desk.submit(unsound.setKey("used"))).contains(first);
+    assertRefused(400, () -> desk.submit(unsound.setKey("new"))).contains("SGE_TASK_ID");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 2_000})
   void noRowPutsSyntaxIntoAShellsScript(int count) {

@@ -36,7 +36,7 @@ import squall.server.objects.FileSettings;
 final class PlainJobs {
   private final Token token;
   private final SubmittedFiles files;
-  private final JobScripts scripts;
+  private final LateRefusal late;
   private final SharedSettings shared;
   private final Submit.Builder submit = Submit.newBuilder();
   private final Digest digest = new Digest();
@@ -45,27 +45,32 @@ final class PlainJobs {
   private JobSpec last = JobSpec.getDefaultInstance();
   private ByteString lastSettings = ByteString.EMPTY;
 
+  private JobScripts scripts = new JobScripts(Files.getDefaultInstance(), "");
   private JobSpec spec = JobSpec.getDefaultInstance();
   private RowPages commands = new RowPages();
 
-  private PlainJobs(Files shipped, Token token, SharedSettings shared) {
+  private PlainJobs(Files shipped, Token token, SharedSettings shared, LateRefusal late) {
     this.shared = shared;
     files = SubmittedFiles.of(shipped);
-    scripts = Checks.parsed(() -> new JobScripts(shipped, ""));
+    this.late = late;
+    if (shipped.getFilesCount() > 0) {
+      late.check(() -> scripts = new JobScripts(shipped, ""));
+    }
     this.token = token;
   }
 
   /** The order to save a submission, with its digest. */
-  static Order.Builder order(SubmitRequest request, Token token, SharedSettings shared) {
+  static Order.Builder order(
+      SubmitRequest request, Token token, SharedSettings shared, LateRefusal late) {
     List<ByteString> given = UnparsedJobs.of(request);
     if (given.isEmpty()) {
-      throw INVALID.because("The submission has no `jobs`.");
+      late.refuse("The submission has no `jobs`.");
     }
     Checks.atMost(
         "Jobs in one submission (split it, or make it a sweep)",
         given.size(),
         Limits.JOBS_IN_SUBMISSION);
-    PlainJobs jobs = new PlainJobs(request.getFiles(), token, shared);
+    PlainJobs jobs = new PlainJobs(request.getFiles(), token, shared, late);
     jobs.addAll(given);
     jobs.endBatch();
     return Order.newBuilder()
@@ -88,6 +93,7 @@ final class PlainJobs {
       boolean startsRun = row == null && (before == null || differ(before, job));
       next = startsRun && i + 1 < jobs.size() ? JobParts.parse(jobs.get(i + 1)) : null;
       boolean alone = startsRun && (next == null || differ(job, next));
+      boolean wasSound = late.reason() == null;
       try {
         if (row != null) {
           addLikeLast(row);
@@ -96,6 +102,9 @@ final class PlainJobs {
         }
       } catch (Refusal refusal) {
         throw refusal.kind().because("In jobs[" + i + "]: " + refusal.getMessage());
+      }
+      if (wasSound && late.reason() != null) {
+        late.refuse("In jobs[" + i + "]: " + late.reason());
       }
       before = job;
     }
@@ -155,13 +164,13 @@ final class PlainJobs {
     JobSpec spec = settings.header.getSpec();
     Predicate<String> isSet =
         name -> own.containsEnv(name) || settings.variableNames.contains(name);
-    Checks.passes(() -> scripts.check(spec, own.getCommandList(), isSet));
+    late.check(() -> scripts.check(spec, own.getCommandList(), isSet));
     Specs.checkWords(own.getCommandList());
     Specs.checkOwn(own, spec.getSecretsList());
   }
 
   private void add(JobSpec job) {
-    Checks.passes(() -> scripts.check(job));
+    late.check(() -> scripts.check(job));
     Specs.checkCommand(job);
     byte[] bytes = job.toByteArray();
     int split = new FieldCursor(bytes, 0).skipAll(JobSpec.COMMAND_FIELD_NUMBER);
@@ -175,7 +184,7 @@ final class PlainJobs {
   }
 
   private void addLikeLast(CommandRow row) {
-    Checks.passes(() -> scripts.check(last, row.words(), last::containsEnv));
+    late.check(() -> scripts.check(last, row.words(), last::containsEnv));
     Specs.checkWords(row.words());
     Specs.checkSize(row.bytes().size() + lastSettings.size());
     commands.add(row.bytes());

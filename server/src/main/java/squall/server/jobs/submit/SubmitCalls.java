@@ -50,8 +50,9 @@ public final class SubmitCalls {
   }
 
   public Supplier<CompletableFuture<SubmitReply>> submit(SubmitRequest request, Token token) {
+    LateRefusal late = new LateRefusal();
     Order order =
-        PlainJobs.order(request, token, shared)
+        PlainJobs.order(request, token, shared, late)
             .setKey(hashKey(request.getKey()))
             .setCall(IdempotencyKeys.call(request.getCallId()))
             .setBy(token.getName())
@@ -59,7 +60,10 @@ public final class SubmitCalls {
     Submit submit = order.getSubmit();
     return () ->
         intake
-            .save(intake.home(order.getKey()), order, () -> privacy.checkInputs(token, submit))
+            .save(
+                intake.home(order.getKey()),
+                order,
+                late.or(() -> privacy.checkInputs(token, submit)))
             .thenApply(reply -> ids(submit, reply));
   }
 
@@ -70,7 +74,8 @@ public final class SubmitCalls {
   public Supplier<CompletableFuture<SubmitSweepReply>> submitSweep(
       SubmitSweepRequest request, Token token) {
     SubmittedFiles files = SubmittedFiles.of(request.getFiles());
-    BatchHeader.Builder header = SweepHeaders.of(request, files.digest(), token);
+    LateRefusal late = new LateRefusal();
+    BatchHeader.Builder header = SweepHeaders.of(request, files.digest(), token, late);
     Order order =
         Order.newBuilder()
             .setKey(hashKey(request.getKey()))
@@ -86,7 +91,8 @@ public final class SubmitCalls {
         intake.saveSweep(
             intake.home(order.getKey()),
             order,
-            () -> contents.get().thenCompose(submit -> privacy.checkInputs(token, submit)));
+            late.or(
+                () -> contents.get().thenCompose(submit -> privacy.checkInputs(token, submit))));
   }
 
   public Supplier<CompletableFuture<SubmitSweepReply>> rerun(RerunRequest request, Token token) {

@@ -45,7 +45,8 @@ final class SweepHeaders {
   private SweepHeaders() {}
 
   /** For staged rows, the caller adds their ID and the size of the largest. */
-  static BatchHeader.Builder of(SubmitSweepRequest request, String filesDigest, Token token) {
+  static BatchHeader.Builder of(
+      SubmitSweepRequest request, String filesDigest, Token token, LateRefusal late) {
     Specs.checkCommand(request.getJob());
     JobSpec spec = Specs.complete(request.getJob(), filesDigest, token).build();
     SweepOptions options = request.getOptions();
@@ -63,12 +64,12 @@ final class SweepHeaders {
     }
     sweep.setSpread(Table.isSpread(sweep.getTotal(), options));
     checkTimeoutColumn(spec.getTimeoutColumn(), sweep);
-    Checks.passes(() -> new JobScripts(request.getFiles(), request.getIndexes()).check(spec));
-    Checks.passes(() -> Placeholders.check(spec, sweep.getColumnsList()));
+    late.check(() -> new JobScripts(request.getFiles(), request.getIndexes()).check(spec));
+    late.check(() -> Placeholders.check(spec, sweep.getColumnsList()));
     Checks.passes(() -> Placeholders.refuse("the key", request.getKey(), sweep.getColumnsList()));
     InlineCode code = new InlineCode(spec.getCommandList(), sweep.getColumnsList());
     for (Axis axis : sweep.getProductList()) {
-      Checks.passes(() -> axis.getValuesList().forEach(it -> code.checkValue(axis.getName(), it)));
+      late.check(() -> axis.getValuesList().forEach(it -> code.checkValue(axis.getName(), it)));
     }
     BatchHeader.Builder header =
         BatchHeader.newBuilder()

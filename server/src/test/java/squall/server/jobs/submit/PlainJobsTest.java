@@ -179,7 +179,12 @@ class PlainJobsTest {
     try {
       SubmitRequest request = (SubmitRequest) UnparsedJobs.parseRequest(keyed, wire);
       assertThat(request.getKey()).isEqualTo("key");
-      return PlainJobs.order(request, TOKEN, shared);
+      LateRefusal late = new LateRefusal();
+      Order.Builder order = PlainJobs.order(request, TOKEN, shared, late);
+      if (late.reason() != null) {
+        throw Refusal.Kind.INVALID.because(late.reason());
+      }
+      return order;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
