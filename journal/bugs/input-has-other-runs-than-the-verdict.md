@@ -13,4 +13,4 @@ A sweep that an earlier release deleted has no such record, and goes by its newe
 
 **Cost.** One record for a deleted sweep with outputs and reruns. The outputs of a deleted rerun with other parameters now also stay while its original's are in use.
 
-**Its case** reads the right runs, but still fails in its second half. There the one run that counts has no file, and the case expects an empty folder. The job is failed by name instead, as for any source with no outputs, since a step that is given nothing could pass on nothing.
+**An empty source.** The case's second half still failed: its test keeps only a dump on failure, and had passed, so the report was failed with "Submit it with --output". Such a source now gives an empty folder. Any other that has no files still fails the job, since a step that is given nothing could pass on nothing. So does a deleted one, whose settings are gone. That check also missed every job of a sweep but a machine's first, which left the empty list in the cache. Test: `FilesTest.aSourceThatKeepsOnlyDumpsMayHaveNoneButNoOtherMay`.

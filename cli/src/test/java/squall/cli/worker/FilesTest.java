@@ -22,6 +22,19 @@ class FilesTest extends OnACluster {
   private static final String AWAIT = "until [ -e $DIR/go ]; do sleep 0.05; done; ";
 
   @Test
+  void aSourceThatKeepsOnlyDumpsMayHaveNoneButNoOtherMay() throws Exception {
+    yard.worker("w", "--slots", "1");
+    for (String keeps : List.of("--output-on-failure=dump", "--name=nothing")) {
+      String tests = yard.submit("true", "--array=1-1", keeps);
+      String report = yard.submit("[ -d runs ]", "--array=1-2", "--input=runs=job:" + tests);
+
+      assertThat(yard.endedSweep(report))
+          .map(job -> job.getState() == JobState.JOB_STATE_SUCCEEDED)
+          .containsOnly(keeps.contains("dump"));
+    }
+  }
+
+  @Test
   void aBuildReachesItsTestsAndTheirFilesComeBack() throws Exception {
     yard.worker("w", "--slots", "4");
     write("vectors/good.txt", "pass");

@@ -40,11 +40,16 @@ public record InputFiles(List<StoredFile> files, boolean isFolder) {
 
   /** The same, for an input that must be there. */
   public static InputFiles require(Input input, List<StoredFile> set, String path) throws Unfit {
-    if (set.isEmpty() && !input.getJob().isEmpty()) {
-      throw new Unfit(input.getJob() + " has no outputs. Submit it with --output");
-    }
     String source = input.getJob().isEmpty() ? "the upload" : input.getJob();
     return select(set, path).orElseThrow(() -> new Unfit(source + " has no file " + path));
+  }
+
+  /** Refuses a source that left nothing, since a step that is given nothing could pass on it. */
+  public static void requireSome(Input input, int files) throws Unfit {
+    if (files == 0) {
+      throw new Unfit(
+          input.getJob() + " has no outputs: it names none with --output, or no run that counts has stored any");
+    }
   }
 
   /** Refuses a source that is too large to list. */

@@ -90,6 +90,9 @@ public final class InputListings {
       }
       InputFiles.requireFew(input, files.size(), MOST_FILES);
       request.setCursor(page.get().getCursor());
+      if (request.getCursor().isEmpty() && !page.get().getMayBeEmpty()) {
+        InputFiles.requireSome(input, files.size());
+      }
     } while (!request.getCursor().isEmpty());
     return FileSets.sorted(files);
   }
