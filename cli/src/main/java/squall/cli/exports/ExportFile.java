@@ -38,7 +38,8 @@ import squall.cli.output.Text;
 
 /** Reads an export once, from start to end, and refuses it unless it is whole. */
 public final class ExportFile {
-  public static final int FORMAT = 1;
+  /** 2 is laid out as 1, but has fields without which its verdicts would be misread. */
+  public static final int FORMAT = 2;
 
   private static final int GZIP_FIRST_BYTE = 0x1f;
   private static final int BLOCKS_IN_HAND = 12;
@@ -167,7 +168,7 @@ public final class ExportFile {
       case Other _ -> {}
       case OtherFormat(int format) ->
           throw CliException.usage(
-              "%s is an export of format %d, but this version reads format %d. Use a later Squall.",
+              "%s is an export of format %d, but this version reads up to format %d. Use a later Squall.",
               file, format, FORMAT);
       case Foreign _ -> throw outOfPlace();
     }

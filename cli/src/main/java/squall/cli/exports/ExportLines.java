@@ -73,7 +73,7 @@ final class ExportLines {
     for (String name = nextField(); !name.isEmpty(); name = nextField()) {
       switch (name) {
         case "format" -> {
-          if (json.getIntValue() != ExportFile.FORMAT) {
+          if (json.getIntValue() < 1 || json.getIntValue() > ExportFile.FORMAT) {
             return new OtherFormat(json.getIntValue());
           }
         }
