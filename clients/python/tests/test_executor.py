@@ -218,6 +218,63 @@ if __name__ == "__main__":
         os._exit(0)
 """
 
+SPAWNING = """
+import multiprocessing, os, subprocess, sys, squall
+
+def build():
+    return os.environ.get("FW", "stable")
+
+def in_a_child(method, call):
+    with multiprocessing.get_context(method).Pool(1) as children:
+        return children.apply(call)
+
+def in_another_python():
+    return subprocess.call([sys.executable, "-c", "import os; os.getenv('BOARD')"])
+
+if __name__ == "__main__":
+    with squall.Executor() as pool, squall.Executor(env={"FW": "new"}) as told:
+        for way in "spawn", "forkserver":
+            missed = pool.submit(in_a_child, way, build)
+            named, sound = told.submit(in_a_child, way, build), pool.submit(in_a_child, way, int)
+            print(type(missed.exception()).__name__, named.result(), sound.result())
+        print(type(pool.submit(in_another_python).exception()).__name__)
+"""
+
+LOADED_BY_PATH = """
+import importlib.util, pathlib, sys, squall
+sys.dont_write_bytecode = True
+
+if __name__ == "__main__":
+    file = pathlib.Path(__file__).with_name("suite.py")
+    file.write_text("def version(): return 1")
+    importlib.invalidate_caches()
+    importlib.util.find_spec("suite")
+    file.write_text("def version(): return 2")
+    spec = importlib.util.spec_from_file_location("suite", file)
+    sys.modules["suite"] = suite = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(suite)
+    file.write_text("def version(): return 3")
+    with squall.Executor() as pool:
+        print(pool.submit(suite.version).result())
+"""
+
+INTERRUPTED_IN_AN_OUTAGE = """
+import os, signal, threading, time, squall
+
+class CutOff(squall.Client):
+    def cancel(self, jobs):
+        os.kill(os.getpid(), signal.SIGINT)
+        threading.Event().wait()
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with squall.Executor(client=CutOff(), queue="cut-off") as pool:
+        pool.submit(time.sleep, 999)
+        pool.submit(abs, 1).result()
+        signal.alarm(60)
+        raise KeyboardInterrupt
+"""
+
 SOUND_COPIES = """
 import os, subprocess, squall
 # Usage: main.py $BUILD
@@ -353,6 +410,21 @@ class ExecutorTest(unittest.TestCase):
         count = "len(__import__('unittest').main(exit=False).result.failures)"
         done = self.run_script(SUITE.replace("submit(failures)", f"submit(eval, {count!r})"))
         self.assertEqual("1\n", done.stdout, done.stderr)
+
+    def test_no_variable_is_missed_in_silence_by_a_spawned_child(self) -> None:
+        done = self.run_script(SPAWNING, FW="new", BOARD="b2")
+        expected = ["RuntimeError new 0", "RuntimeError new 0", "RuntimeError"]
+        self.assertEqual(expected, done.stdout.splitlines(), done.stderr)
+
+    def test_a_module_that_is_loaded_by_its_path_is_shipped_as_it_was_then(self) -> None:
+        done = self.run_script(LOADED_BY_PATH)
+        self.assertEqual("2\n", done.stdout, done.stderr)
+
+    def test_a_second_ctrl_c_ends_the_program_in_an_outage(self) -> None:
+        self.addCleanup(self.client.cancel, Selection(queue="cut-off"))
+        done = self.run_script(INTERRUPTED_IN_AN_OUTAGE)
+        self.assertEqual(-signal.SIGINT, done.returncode, done.stderr)
+        self.assertIn("squall cancel --queue cut-off --where executor=", done.stderr)
 
     def test_a_variable_fails_only_the_calls_that_may_have_read_it(self) -> None:
         done = self.run_script(SOUND_COPIES, BUILD="7", MODE="fancy", BOARD="b2", TOKEN="t")

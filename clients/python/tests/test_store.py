@@ -10,7 +10,8 @@ import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from squall import errors
+from squall import _downloads, errors
+from squall._file_sets import StoredFile
 from squall._inputs import LocalFile
 from squall._json import Json
 from squall._store import Store, StoreDownError
@@ -77,6 +78,26 @@ class StoreTest(unittest.TestCase):
             for stored in upload.files(files)["files"]:
                 data = bucket.objects.get(stored["object"], b"")
                 self.assertEqual(hashlib.sha256(data).hexdigest(), stored["sha256"], seed)
+
+    def test_damage_is_final_only_once_the_servers_name_the_same_place_again(self) -> None:
+        (self.dir / "README").touch()
+        (self.dir / "half").write_bytes(b"wrong")
+        (self.dir / "whole").write_bytes(b"right")
+        file = StoredFile("out", 5, hashlib.sha256(b"right").hexdigest(), object="f1")
+        places: list[str] = []
+
+        def call(_route: str, request: Json) -> Json:
+            if request.get("afterDamage") and len(places) > 1:
+                places.pop(0)
+            return {"urls": [(self.dir / places[0]).as_uri()], "folder": f"{self.dir}/README"}
+
+        store = Store(call, 60, None)
+        self.addCleanup(store.close)
+        places[:] = ["half"]
+        self.assertEqual(1, len(_downloads.into(store, self.dir, [file])))
+        places[:] = ["gone", "half", "whole"]
+        self.assertEqual([], _downloads.into(store, self.dir, [file]))
+        self.assertEqual(b"right", (self.dir / "out").read_bytes())
 
     def test_an_upload_that_is_never_joined_gives_up(self) -> None:
         (path := self.dir / "a").write_bytes(b"1")

@@ -23,6 +23,12 @@ IMPORTING = "SQUALL_IMPORTING_MAIN"
 # In Base64, this fits a result's data.
 _SMALL_ANSWER_BYTES = 12_000
 _PROCESS_STARTS = {"subprocess.Popen", "os.system", "os.exec", "os.posix_spawn"}
+_MISSED_FILE = ".squall-missed"
+_WATCH_CHILD = """
+import zipimport
+exec(zipimport.zipimporter(arguments[1]).get_code("__main__"))
+_Withheld(*arguments)
+"""
 _COPIERS = {"os", "collections.abc", "copy"}
 
 
@@ -105,12 +111,16 @@ class _Withheld:
     It misses one by looking it up, by copying the environment, or by a shell that may read it.
     """
 
-    def __init__(self, context: dict[str, Any], program: str) -> None:
+    def __init__(self, context: dict[str, Any], program: str, flags: str) -> None:
         withheld = context["withheld"]
         self._checksums = {name: it for name, it in withheld.items() if name not in os.environ}
         self._places = {name: place for place, name in enumerate(self._checksums)}
-        # A flag for each, which the call's forked children share.
-        self._missed = mmap.mmap(-1, 1 + len(self._places))
+        if not self._checksums:
+            return
+        # A flag for each, which the call's children share.
+        with open(flags, "a+b") as file:
+            file.truncate(len(self._places))
+            self._missed = mmap.mmap(file.fileno(), 0)
         kind: Any = type(os.environ)
         look_up, iterate = kind.__getitem__, kind.__iter__
 
@@ -142,9 +152,16 @@ class _Withheld:
                 own = arguments[-1] if isinstance(arguments[-1], dict) else os.environ
                 self._miss(name for name in context["in_shells"] if name not in own)
 
-        if self._checksums:
-            kind.__getitem__, kind.get, kind.__iter__ = noting_look_up, noting_get, noting_iterate
-            sys.addaudithook(note_process)
+        kind.__getitem__, kind.get, kind.__iter__ = noting_look_up, noting_get, noting_iterate
+        sys.addaudithook(note_process)
+        self._arguments = context, program, flags
+        spawn: Any = importlib.import_module("multiprocessing.spawn")
+        prepare = spawn.get_preparation_data
+        spawn.get_preparation_data = lambda name: prepare(name) | {"squall": self}
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """A spawned child unpickles this first of all, before it has the parent's `sys.path`."""
+        return exec, (_WATCH_CHILD, {"__name__": "squall-runner", "arguments": self._arguments})
 
     def _miss(self, names: Iterable[str]) -> None:
         for name in self._places.keys() & names:
@@ -166,7 +183,7 @@ class _Withheld:
 def _main() -> int:
     main, store, inline = sys.argv[1:]
     context = json.loads(zipimport.zipimporter(sys.argv[0]).get_data(CONTEXT_FILE))
-    withheld = _Withheld(context, sys.argv[0])
+    withheld = _Withheld(context, sys.argv[0], f"{os.environ['SQUALL_JOB_DIR']}/{_MISSED_FILE}")
     secrets = context["secrets"]
     sys.argv[:] = context["argv"]
     where = os.environ["SQUALL_JOB_DIR"], os.environ["SQUALL_RESULT"], bool(store)

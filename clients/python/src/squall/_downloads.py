@@ -10,7 +10,7 @@ from typing import BinaryIO
 
 from . import _file_sets, errors
 from ._file_sets import StoredFile
-from ._json import Json
+from ._json import Json, present
 from ._store import CHUNK_BYTES, AbsentError, Read, Store
 
 _PART_BYTES = 16 << 20
@@ -26,20 +26,25 @@ def listed(store: Store, result: Json) -> list[StoredFile]:
         return [StoredFile.from_json(file) for file in result.get("files", [])]
     listing = _file_sets.whole("the list of files", result["fileList"])
     data = b""
+    sources = _Sources(store)
 
     def read_it() -> None:
         nonlocal data
-        reply = store.call("/v1/objects/download", {"names": [listing.object]})
-        with store.get(reply["urls"][0], reply.get("folder", ""), 0, listing.bytes) as read:
+        ((url, folder),) = sources.find([listing.object])
+        with store.get(url, folder, 0, listing.bytes) as read:
             data = read(listing.bytes)
 
-    try:
-        store.persist(read_it)
-    except AbsentError as absent:
-        raise errors.DamagedError(_describe(listing, str(absent))) from None
-    if hashlib.sha256(data).hexdigest() != listing.sha256:
-        raise errors.DamagedError(_describe(listing, "does not match its digest"))
-    return _file_sets.parse(data)
+    while True:
+        try:
+            store.persist(read_it)
+        except AbsentError as absent:
+            damage = str(absent)
+        else:
+            if hashlib.sha256(data).hexdigest() == listing.sha256:
+                return _file_sets.parse(data)
+            damage = "does not match its digest"
+        if not sources.moved([listing.object]):
+            raise errors.DamagedError(_describe(listing, damage))
 
 
 def into(store: Store, folder: Path, files: Iterable[StoredFile]) -> list[str]:
@@ -52,12 +57,45 @@ def into(store: Store, folder: Path, files: Iterable[StoredFile]) -> list[str]:
     objects = list(by_object.values())
     for first in range(0, len(objects), _OBJECTS_IN_CALL):
         some = objects[first : first + _OBJECTS_IN_CALL]
+        sources = _Sources(store)
         while _pending(some):
-            store.persist(functools.partial(_round, store, some))
+            store.persist(functools.partial(_round, store, sources, some))
+            names = [files[0].stored.object for files in some if any(it.damage for it in files)]
+            for name in sources.moved(names):
+                for file in by_object[name]:
+                    file.forget_damage()
     damaged = [file for file in incoming if file.damage]
     for file in damaged:
         file.draft.unlink(missing_ok=True)
     return [_describe(file.stored, file.damage) for file in damaged]
+
+
+class _Sources:
+    """Where objects were read from. While a store is moved, that may be a copy which is not whole.
+
+    So damage is final only once the servers, having seen every store, name the same place again.
+    """
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._places: dict[str, str] = {}
+
+    def find(self, names: list[str], after_damage: bool = False) -> list[tuple[str, str]]:
+        """An address for each, and the marker of its folder."""
+        request = present(names=names, afterDamage=after_damage)
+        reply = self._store.call("/v1/objects/download", request)
+        urls = reply["urls"]
+        self._places |= {name: url.split("?")[0] for name, url in zip(names, urls, strict=True)}
+        folders = reply.get("folders") or [reply.get("folder", "")] * len(names)
+        return list(zip(urls, folders, strict=True))
+
+    def moved(self, damaged: list[str]) -> list[str]:
+        """Those that are now to be read elsewhere."""
+        before = dict(self._places)
+        if damaged:
+            with contextlib.suppress(errors.InvalidError):  # By servers of 0.4.0.
+                self._store.persist(functools.partial(self.find, damaged, after_damage=True))
+        return [name for name in damaged if self._places[name] != before[name]]
 
 
 class _Incoming:
@@ -112,6 +150,9 @@ class _Incoming:
             self._mismatches += 1
             self.damage = "does not match its digest" if self._mismatches == _TRIES else ""
 
+    def forget_damage(self) -> None:
+        self.damage, self._mismatches = "", 0
+
     def _set_mode_and_time(self, path: Path) -> None:
         """On a share that belongs to another user, a user may write but set neither."""
         with contextlib.suppress(PermissionError):
@@ -142,13 +183,12 @@ def _pending(objects: list[list[_Incoming]]) -> list[list[_Incoming]]:
     return [files for files in left if files]
 
 
-def _round(store: Store, objects: list[list[_Incoming]]) -> None:
+def _round(store: Store, sources: _Sources, objects: list[list[_Incoming]]) -> None:
     objects = _pending(objects)
-    reply = store.call("/v1/objects/download", {"names": [it[0].stored.object for it in objects]})
-    folders = reply.get("folders") or [reply.get("folder", "")] * len(objects)
+    places = sources.find([it[0].stored.object for it in objects])
     steps: list[Callable[[], object]] = [
         functools.partial(_receive, store, url, folder, stretch)
-        for files, url, folder in zip(objects, reply["urls"], folders, strict=True)
+        for files, (url, folder) in zip(objects, places, strict=True)
         for stretch in _stretches(files)
     ]
     store.run(steps)

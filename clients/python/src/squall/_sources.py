@@ -9,7 +9,7 @@ import sysconfig
 import threading
 import zipfile
 from collections.abc import Sequence
-from importlib.machinery import PathFinder
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -18,6 +18,7 @@ from . import _call_runner
 from ._variables import indirect_reads
 
 _SCRIPT = "__squall_main__"
+_AS_LOADED = "_squall_source"
 _STDLIB = sysconfig.get_path("stdlib") + os.sep
 _INSTALLED = {"site-packages", "dist-packages"}
 
@@ -125,7 +126,8 @@ def _own(name: str, module: object) -> _Module | None:
     file = Path(_globals(module).get("__file__") or "")
     if not _is_own(name, file):
         return None
-    source = _FOUND.pop(file) if file in _FOUND else file.read_bytes()
+    found = _FOUND.pop(file) if file in _FOUND else file.read_bytes()
+    source = getattr(_globals(module).get("__spec__"), _AS_LOADED, found)
     _IMPORTED[name] = _Module(_spec(module), file, source)
     return _IMPORTED[name]
 
@@ -184,10 +186,20 @@ def _is_installed(file: Path) -> bool:
     return str(file).startswith(_STDLIB) or bool(_INSTALLED & set(file.parts))
 
 
+def _note_source(loader: SourceFileLoader, spec: ModuleSpec) -> None:
+    """A module may be made long after it was found, or from a path with no search.
+
+    This stands in for a method that does nothing, and so leaves the making to Python.
+    """
+    if _is_own(spec.name, file := Path(loader.path)):
+        setattr(spec, _AS_LOADED, file.read_bytes())
+
+
 def _watch_imports() -> None:
     for name, module in sys.modules.copy().items():
         _own(name, module)
     sys.meta_path.insert(0, _ImportWatcher())
+    SourceFileLoader.create_module = _note_source  # type: ignore[method-assign, assignment]
 
 
 _watch_imports()

@@ -6,7 +6,8 @@ import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
-_SHELL_NAME = re.compile(r"\$\{*(\w+)")
+# Also in the code of another Python.
+_SHELL_NAME = re.compile(r"""(?:\$\{*|(?:getenv\(|environ(?:\.get\(|\[))["'])(\w+)""")
 
 
 class IndirectReads(NamedTuple):

@@ -30,6 +30,7 @@ _CALLS_IN_SUBMISSION = 1_000
 _BYTES_IN_SUBMISSION = 2 << 20
 _UNSENT_BYTES = 256 << 20
 _RECOUNT_S = 10
+_LAST_CANCEL_S = 2
 _UNFINISHED = (State.QUEUED, State.RUNNING)
 
 _LOG = logging.getLogger("squall")
@@ -76,6 +77,9 @@ class Executor(concurrent.futures.Executor):
         self._client = client or Client()
         self._jobs = CallJobs(self._client, template)
         self._selection = Selection(queue=template.queue, where=own)
+        self._cancel_command = (
+            f"squall cancel --queue {template.queue} --where executor={own['executor']}"
+        )
         cursor = next(self._client.follow(self._selection, from_now=True, brief=True)).cursor
         self._start_afresh()
         self._sender = threading.Thread(target=self._send, name="squall-calls", daemon=True)
@@ -166,10 +170,26 @@ class Executor(concurrent.futures.Executor):
         traceback: TracebackType | None,
     ) -> None:
         """Ctrl-C reaches the processes of a pool, but not jobs."""
+        if isinstance(error, KeyboardInterrupt):
+            self._cancel_all()
         try:
-            self.shutdown(cancel_futures=isinstance(error, KeyboardInterrupt))
+            self.shutdown()
         except KeyboardInterrupt:
+            self._cancel_all()
+            raise
+
+    def _cancel_all(self) -> None:
+        """Another Ctrl-C ends this for good, once the servers have taken no cancel for a while."""
+        try:
             self.shutdown(cancel_futures=True)
+        except KeyboardInterrupt:
+            _UNFINISHED_POOLS.discard(self)
+            self.shutdown(wait=False, cancel_futures=True)
+            left = len(self._to_cancel)
+            while not self._over.wait(_LAST_CANCEL_S):
+                if left == (left := len(self._to_cancel)):
+                    _LOG.warning("Jobs may run on. Stop them with: %s", self._cancel_command)
+                    break
             raise
 
     def forget_parent(self) -> None:
