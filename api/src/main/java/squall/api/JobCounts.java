@@ -34,7 +34,7 @@ public final class JobCounts {
         .setSkipped(sum.getSkipped() + more.getSkipped())
         .setWaived(sum.getWaived() + more.getWaived())
         .setProvisional(sum.getProvisional() + more.getProvisional())
-.setSkippedFailure(sum.getSkippedFailure() || more.getSkippedFailure());
+        .setSkippedFailure(sum.getSkippedFailure() || more.getSkippedFailure());
   }
 
   public static boolean hasEnded(Job job) {

@@ -38,6 +38,14 @@ class ExportTest {
   }
 
   @Test
+  void aCommandThatWouldMisreadItIsToldOfALaterFormat() {
+    export("s4qo", file);
+
+    assertThat(file).content().startsWith("{\"export\":{\"format\":2,");
+    assertThat(desk.run("status", "--from=" + file).out()).contains("1 failed");
+  }
+
+  @Test
   void anExportThatLacksAResultStopsTheDeleteAfterIt() {
     cluster.replace("s4qo", job(2, JOB_STATE_RUNNING));
 

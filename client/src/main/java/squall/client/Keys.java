@@ -1,12 +1,11 @@
 package squall.client;
 
-import squall.api.JobsGrpc;
-import squall.api.UsedKeys;
 import java.security.SecureRandom;
 import java.util.Base64;
 import squall.api.ActRequest;
 import squall.api.AddServerRequest;
 import squall.api.AddWebhookRequest;
+import squall.api.JobsGrpc;
 import squall.api.RemoveServerRequest;
 import squall.api.RemoveTeamRequest;
 import squall.api.RemoveWebhookRequest;
@@ -21,6 +20,7 @@ import squall.api.SetTeamRequest;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Token;
+import squall.api.UsedKeys;
 
 /** The keys that make it harmless to send a request twice. */
 public final class Keys {

@@ -168,7 +168,8 @@ public final class ExportFile {
       case Other _ -> {}
       case OtherFormat(int format) ->
           throw CliException.usage(
-              "%s is an export of format %d, but this version reads up to format %d. Use a later Squall.",
+              "%s is an export of format %d, but this version reads up to format %d. Use a later"
+                  + " Squall.",
               file, format, FORMAT);
       case Foreign _ -> throw outOfPlace();
     }

@@ -3,11 +3,9 @@ package squall.cli.submit;
 import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import squall.api.JobsGrpc;
-import squall.api.SubmitRequest;
-import squall.api.UsedKeys;
 import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
+import squall.client.Keys;
 import squall.client.SquallClient;
 import squall.client.SquallException;
 

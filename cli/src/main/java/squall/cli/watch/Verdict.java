@@ -1,6 +1,5 @@
 package squall.cli.watch;
 
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import squall.api.Counts;
 import squall.api.Job;

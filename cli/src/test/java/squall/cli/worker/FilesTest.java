@@ -24,8 +24,8 @@ class FilesTest extends OnACluster {
   @Test
   void aSourceThatKeepsOnlyDumpsMayHaveNoneButNoOtherMay() throws Exception {
     yard.worker("w", "--slots", "1");
-    for (String keeps : List.of("--output-on-failure=dump", "--name=nothing")) {
-      String tests = yard.submit("true", "--array=1-1", keeps);
+    for (String keeps : List.of("--output-on-failure=dump", "--output=coverage")) {
+      String tests = yard.submit("exit 77", "--array=1-1", "--skip-on=77", keeps);
       String report = yard.submit("[ -d runs ]", "--array=1-2", "--input=runs=job:" + tests);
 
       assertThat(yard.endedSweep(report))

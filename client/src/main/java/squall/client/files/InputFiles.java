@@ -47,8 +47,7 @@ public record InputFiles(List<StoredFile> files, boolean isFolder) {
   /** Refuses a source that left nothing, since a step that is given nothing could pass on it. */
   public static void requireSome(Input input, int files) throws Unfit {
     if (files == 0) {
-      throw new Unfit(
-          input.getJob() + " has no outputs: it names none with --output, or no run that counts has stored any");
+      throw new Unfit(input.getJob() + " has no outputs, since no run that counts has stored any");
     }
   }
 

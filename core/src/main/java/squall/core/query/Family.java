@@ -150,7 +150,8 @@ public record Family(List<Batch> members) {
   }
 
   /** The same among some of a batch's jobs, if it is a rerun, going by all its relatives. */
-  static boolean skippedFailure(PartitionView state, Batch batch, RoaringBitmap among, Selection selection) {
+  static boolean skippedFailure(
+      PartitionView state, Batch batch, RoaringBitmap among, Selection selection) {
     return !batch.skipped().isEmpty()
         && batch.header().getSweep().getRerunOf() != 0
         && new Family(state.relatives(batch))

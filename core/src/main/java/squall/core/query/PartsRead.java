@@ -1,6 +1,5 @@
 package squall.core.query;
 
-import squall.core.proto.Filter;
 import static java.util.Comparator.comparingInt;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.filter.Fold;
 import squall.core.model.Codecs;
+import squall.core.proto.Filter;
 import squall.core.proto.Part;
 import squall.core.proto.PartsQuery;
 import squall.core.proto.UsageHistograms;
@@ -78,7 +78,8 @@ final class PartsRead extends Read {
     part.setBlocked(batch.blocked()).setCounts(batch.counts(state.isHeld(batch.queue())));
     if (query.getHeader() && batch.hasEnded() && !batch.skipped().isEmpty()) {
       Selection all = rowFilters.selection(Filter.getDefaultInstance());
-      part.getCountsBuilder().setSkippedFailure(Family.skippedFailure(state, batch, batch.skipped(), all));
+      part.getCountsBuilder()
+          .setSkippedFailure(Family.skippedFailure(state, batch, batch.skipped(), all));
     }
     List<Bucket.Kind> startable =
         batch.buckets().stream().map(Bucket::kind).filter(batch::isStartable).toList();

@@ -49,7 +49,8 @@ public final class SourceReads {
     reply.setMissing(batch == null && !records.isDeleted(query.getBatch()));
     if (batch != null) {
       checkJudged(batch, query, reply);
-      reply.setMayBeEmpty(batch.spec().getOutputsCount() == 0 && batch.spec().getOutputsOnFailureCount() > 0);
+      reply.setMayBeEmpty(
+          batch.spec().getOutputsCount() == 0 && batch.spec().getOutputsOnFailureCount() > 0);
     }
     RoaringBitmap page = new RoaringBitmap();
     Succession.Builder withFiles = Succession.newBuilder();

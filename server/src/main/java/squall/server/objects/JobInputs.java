@@ -81,7 +81,8 @@ record JobInputs(PartitionRecords records) {
                   + " its outputs would be missing. Make it pass again, and submit this job anew.")
               .formatted(source.id()));
     }
-    ResolveInputReply.Builder page = ResolveInputReply.newBuilder().setMayBeEmpty(found.getMayBeEmpty());
+    ResolveInputReply.Builder page =
+        ResolveInputReply.newBuilder().setMayBeEmpty(found.getMayBeEmpty());
     new TreeMap<>(found.getFilesMap())
         .forEach(
             (index, files) ->

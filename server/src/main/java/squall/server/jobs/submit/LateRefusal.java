@@ -1,12 +1,12 @@
 package squall.server.jobs.submit;
 
-import squall.server.jobs.input.Checks;
 import static squall.server.call.Refusal.Kind.INVALID;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.Submit;
+import squall.server.jobs.input.Checks;
 
 /**
  * Holds back a submission's refusal until its key has been looked up. It is for the checks that an
