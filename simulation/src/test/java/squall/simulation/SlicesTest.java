@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Attempt;
 import squall.api.Job;
+import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.Selector;
 import squall.api.SweepOptions;
@@ -62,6 +64,30 @@ final class SlicesTest {
               assertThat(slices.getLast().getSpentMs()).isLessThan(35_000);
             });
     lab.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"19000, JOB_STATE_FAILED", "36000, JOB_STATE_SUCCEEDED"})
+  void aSecondRunGetsOnlyWhatIsLeftOfTheTimeLimit(int timeoutMs, JobState verdict) {
+    SimWorker first = lab.worker(6);
+    Receipt sweep =
+        lab.submitSweep(
+            12,
+            SAVER,
+            it ->
+                it.getJobBuilder()
+                    .setCheckpointSignal("USR1")
+                    .setSliceMs(SLICE_MS)
+                    .setTimeoutMs(timeoutMs));
+    lab.sim.await("second slices", () -> first.started().size() >= 18);
+    lab.worker(3);
+
+    lab.sim.await("their ends", () -> lab.truth.unfinished() == 0);
+
+    assertThat(jobs(sweep)).extracting(Job::getState).containsOnly(verdict);
+    assertThat(jobs(sweep))
+        .flatMap(Job::getAttemptsList)
+        .noneMatch(it -> it.getErased() || it.getDetail().startsWith("it passed"));
   }
 
   @Test

@@ -82,6 +82,20 @@ final class TrueFailuresTest {
     assertThat(fleet.jobs()).allMatch(job -> job.getAttemptsCount() == 3);
   }
 
+  /** Each is too long for either machine, but after its save the rest would fit the faster. */
+  @Test
+  void aFasterMachinePassesNoOverrunByResumingIt() {
+    SimWorker slower = fleet.sound(16);
+    slower.decideFates(lease -> new Fate(16_000, 0, false, !lease.hasCheckpoint()));
+    fleet.submit(16, sweep -> sweep.getJobBuilder().setTimeoutMs(10_000));
+    lab.sim.await("a full machine", () -> slower.running() == 16);
+    fleet.sound(16).decideFates(_ -> new Fate(7_000, 0));
+
+    var _ = fleet.awaitVerdicts(120_000);
+    assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_FAILED);
+    assertThat(fleet.quarantined()).isZero();
+  }
+
   @Test
   void aLoneTimeoutRunsOnce() {
     fleet.passMs = 600_000;

@@ -59,8 +59,7 @@ final class HeldLease {
 
   int priority;
 
-  /** For a job with slices: how much of its time limit it had used by its last save. */
-  long spentMs;
+  final SpentTime spent;
 
   /** Kept only until the job starts, since its command and checkpoint may be large. */
   @Nullable Lease unstarted;
@@ -178,6 +177,7 @@ final class HeldLease {
     atMostOnce = lease.getSpec().getAtMostOnce();
     signalled = !atMostOnce && !lease.getSpec().getCheckpointSignal().isEmpty();
     priority = lease.getSpec().getPriority();
+    spent = new SpentTime(lease);
     signals = new TermLimits(lease);
     unstarted = lease;
   }
@@ -287,6 +287,7 @@ final class HeldLease {
   void save(Checkpoint saved) {
     checkpoint = nextCheckpoint(saved);
     sequence = checkpoint.getSequence();
+    spent.onSaveSent();
     hasStoredASave |= checkpoint.hasObject();
   }
 
@@ -369,7 +370,6 @@ final class HeldLease {
             .setUnstarted(commandAtMs == Long.MAX_VALUE || neverRan)
             .setNeverRun(atMostOnce && (neverRan || (commandAtMs == Long.MAX_VALUE && run == null)))
             .setShutDown(metShutdown && outcome == Outcome.OUTCOME_RELEASED)
-            .setSpentMs(spentMs)
             .setCpuMs(usage.cpuMs())
             .setPeakMemoryMib(usage.peakMemoryMib());
     if (outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT) {

@@ -84,11 +84,12 @@ final class LastReports {
 
   void finish(HeldLease claim, Report last) {
     if (claim.last == null) {
-      passOnSave(claim);
       if (last.hasComplete() && claim.verdict != null && claim.verdict.succeeded()) {
         claim.checkpoint = null;
+        claim.withheldSave = null;
       }
-      claim.last = unlessSecondRunPassed(withTimes(last, claim), claim);
+      passOnSave(claim);
+      claim.last = withSpentTime(unlessSecondRunPassed(withTimes(last, claim), claim), claim);
       room.freeUnstarted(claim);
       outbox.post(claim);
     }
@@ -115,6 +116,15 @@ final class LastReports {
       claim.save(claim.withheldSave);
     }
     claim.withheldSave = null;
+  }
+
+  private static Report withSpentTime(Report last, HeldLease claim) {
+    if (!last.hasRelease()) {
+      return last;
+    }
+    Report.Builder report = last.toBuilder();
+    report.getReleaseBuilder().setSpentMs(claim.spent.inReleaseMs(last.getRelease().getOutcome()));
+    return report.build();
   }
 
   private Report withTimes(Report last, HeldLease claim) {

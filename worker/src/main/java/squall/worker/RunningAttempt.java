@@ -78,6 +78,8 @@ final class RunningAttempt implements Runner.Events {
       boolean awaited = claim.withheldSave != null;
       claim.withheldSave = checkpoint;
       claim.madeProgress = true;
+      OptionalLong ranMs = claim.run == null ? OptionalLong.empty() : claim.run.ranMsAtLastSave();
+      claim.spent.onSave(ranMs.orElse(claim.ranMs(scheduler.nowMs())));
       leases.slices.onSave(claim);
       if (!awaited || !leases.blame.withholdsSaves(claim)) {
         reviewSave();

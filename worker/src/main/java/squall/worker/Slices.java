@@ -6,13 +6,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import squall.api.Attempt;
 import squall.api.Cause;
 import squall.api.DueSlices;
 import squall.api.Ids;
 import squall.api.Lease;
-import squall.api.Outcome;
 import squall.api.ReleaseRequest;
 import squall.api.Renewal;
 import squall.api.RenewalAnswer;
@@ -45,20 +42,6 @@ public final class Slices {
     this.handBacks = handBacks;
   }
 
-  /** How much of its time limit a job has used in earlier slices. A retry starts again from 0. */
-  public static long spentMs(Lease lease) {
-    long spentMs = 0;
-    for (Attempt attempt : lease.getAttemptsList()) {
-      Outcome outcome = attempt.getOutcome();
-      boolean carriesOn =
-          outcome == Outcome.OUTCOME_RELEASED
-              || outcome == Outcome.OUTCOME_LOST
-              || outcome == Outcome.OUTCOME_SETUP_FAILED;
-      spentMs = carriesOn ? Math.max(spentMs, attempt.getSpentMs()) : 0;
-    }
-    return spentMs;
-  }
-
   /** A slice that waits for a setup script begins only at {@link #onSetUp}. */
   void onStart(HeldLease claim, Lease lease) {
     if (lease.getSpec().getSliceMs() > 0) {
@@ -86,12 +69,9 @@ public final class Slices {
     }
   }
 
-  /** Only time whose work is saved counts against the time limit of later slices. */
   void onSave(HeldLease claim) {
     Slice slice = running.isEmpty() ? null : running.get(claim);
     if (slice != null) {
-      OptionalLong ranMs = claim.run == null ? OptionalLong.empty() : claim.run.ranMsAtLastSave();
-      claim.spentMs = slice.spentBeforeMs + ranMs.orElse(scheduler.nowMs() - slice.beganMs);
       slice.savedSinceAsked = true;
     }
   }
@@ -142,7 +122,6 @@ public final class Slices {
   private final class Slice {
     private final HeldLease claim;
     private final long lengthMs;
-    private final long spentBeforeMs;
 
     /** When its first lease would have been granted, had it never waited since. */
     private final long originMs;
@@ -158,12 +137,10 @@ public final class Slices {
     Slice(HeldLease claim, Lease lease) {
       this.claim = claim;
       lengthMs = lease.getSpec().getSliceMs();
-      spentBeforeMs = spentMs(lease);
       originMs = scheduler.nowMs() - lease.getHeldMs();
       exitsUnsaved =
           lease.getAttemptsList().stream()
               .anyMatch(it -> it.getCause() == Cause.CAUSE_SIGNAL_UNANSWERED);
-      claim.spentMs = spentBeforeMs;
     }
 
     long heldMs() {

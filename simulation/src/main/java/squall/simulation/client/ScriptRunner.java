@@ -19,7 +19,7 @@ import squall.simulation.cluster.Stage;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
-import squall.worker.Slices;
+import squall.worker.SpentTime;
 
 /** Runs each job's {@link Script} on timers. */
 public final class ScriptRunner implements Runner {
@@ -77,7 +77,7 @@ public final class ScriptRunner implements Runner {
     long timeoutMs = lease.getSpec().getTimeoutMs();
     if (timeoutMs > 0) {
       scheduler.schedule(
-          Math.max(0, timeoutMs - Slices.spentMs(lease)),
+          Math.max(0, timeoutMs - SpentTime.beforeMs(lease)),
           () -> copy.end(AttemptResult.of(Outcome.OUTCOME_TIMEOUT, KILLED, "")));
     }
     return copy;

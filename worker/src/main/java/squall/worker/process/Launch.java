@@ -14,7 +14,7 @@ import squall.api.Stored;
 import squall.worker.AttemptResult;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
-import squall.worker.Slices;
+import squall.worker.SpentTime;
 import squall.worker.Trouble;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.Spawner;
@@ -91,7 +91,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     var bounds =
         new ProcessTree.Bounds(
             Duration.ofMillis(site.spec.getTimeoutMs()),
-            Slices.spentMs(site.lease),
+            SpentTime.beforeMs(site.lease),
             site.spec.getMemoryMib());
     Supervisor supervisor = machine.supervisor();
     try {

@@ -256,7 +256,8 @@ class RunningTest extends Bench {
 
   @Test
   void aTimeLimitAddsUpTheSlicesSinceTheLastFailure() throws Exception {
-    Lease.Builder lease = script("sleep 1").setSpec(JobSpec.newBuilder().setTimeoutMs(600_000));
+    Lease.Builder lease = script("sleep 1");
+    lease.getSpecBuilder().setTimeoutMs(600_000).setSliceMs(60_000);
     lease.addAttemptsBuilder().setOutcome(Outcome.OUTCOME_RELEASED).setSpentMs(599_900);
     lease.addAttemptsBuilder().setOutcome(Outcome.OUTCOME_LOST);
     assertThat(run(lease).output()).endsWith("timed out after 10m.\n");
