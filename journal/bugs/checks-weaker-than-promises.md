@@ -37,7 +37,7 @@ A second model then read the changes that the first had made itself, or had not 
 | `WatchedMachine` | Any fault in what counts as work, or in outvoting by hashes. Seeds ran the interface's defaults in their place | It passes on every call, which `WatchedMachineTest` holds it to |
 
 Four mended rules have planted bugs that seeds catch: `cancel-drops-a-failure`, `kept-failure-ignored`, `input-takes-later-runs` and `withheld-save-outlives-a-run`. No seed caught the last until their broken machines saved as they failed.
-Seeds have no setups, cases or exports, and lose no majority, so the planted bugs of the other mended rules each name a test.
+`GateTrial` catches four more, of overlapping reruns, waivers and deletes. Seeds have no setups or cases, and lose no majority, so the planted bugs of the other mended rules each name a test.
 Three of those tests passed with their fixes taken out, and now fail. `aDependantWaitsForARerunOnItsWay…` stopped short of the 1,000 rounds that it was to outlast.
 `aSoundSetupIsTriedBehind…` submitted its sound job before any setup had failed, so that job came first anyway.
 `aLongAttemptCountsThough…` had its young jobs in another partition than the long one.

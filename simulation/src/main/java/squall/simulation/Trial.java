@@ -134,6 +134,9 @@ final class Trial {
     } else if (plan.caps() && plan.setup().hasRoomForManyLanes()) {
       DeviceSqueeze.play(simulation);
     }
+    if (plan.pipelines() && plan.setup().hasRoomForManyLanes()) {
+      new GateTrial(simulation, nemesis).play();
+    }
   }
 
   /** Any other mark of a loss is false, and shows in the dependants that it holds back. */

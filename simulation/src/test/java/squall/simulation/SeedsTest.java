@@ -30,6 +30,7 @@ final class SeedsTest {
             "changes of servers",
             "disks lost",
             "floods",
+            "gates held to their runs",
             "grants under a cap",
             "grants from a pool",
             "grants under a team's limit",

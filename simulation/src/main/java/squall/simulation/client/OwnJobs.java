@@ -26,7 +26,7 @@ import squall.simulation.cluster.Wire;
  * The calls of a user who runs their own jobs, out of the history checker's sight. A label keeps
  * each step's jobs from other workers, and from this one during other steps.
  */
-final class OwnJobs {
+public final class OwnJobs {
   private static final int SLOTS = 128;
 
   private final Stage stage;
@@ -34,18 +34,18 @@ final class OwnJobs {
   private final String name;
   private int keys;
 
-  OwnJobs(Stage stage, Wire wire, String name) {
+  public OwnJobs(Stage stage, Wire wire, String name) {
     this.stage = stage;
     this.wire = wire;
     this.name = name;
   }
 
-  JobSpec.Builder job(String step) {
+  public JobSpec.Builder job(String step) {
     return JobSpec.newBuilder().addCommand("step").setQueue(name).putRequire(name, step);
   }
 
   /** With no call ID, a late copy would make a deleted sweep again, which nobody would run. */
-  SubmitSweepRequest sweep(JobSpec.Builder job, String indexes) {
+  public SubmitSweepRequest sweep(JobSpec.Builder job, String indexes) {
     String key = nextKey();
     return SubmitSweepRequest.newBuilder()
         .setKey(key)
@@ -55,7 +55,7 @@ final class OwnJobs {
         .build();
   }
 
-  void submit(SubmitSweepRequest request, Consumer<String> done) {
+  public void submit(SubmitSweepRequest request, Consumer<String> done) {
     wire.<SubmitSweepReply>demand(
         "A submission",
         Check.KEYS,
@@ -63,7 +63,7 @@ final class OwnJobs {
         reply -> done.accept(reply.value().getId()));
   }
 
-  ActRequest.Builder request(Verb verb, Selector.Builder target) {
+  public ActRequest.Builder request(Verb verb, Selector.Builder target) {
     return action(verb, target.build()).setKey(nextKey());
   }
 
@@ -85,7 +85,8 @@ final class OwnJobs {
   }
 
   /** Asks for a step's jobs at least once, and runs them until it has done enough. */
-  void work(String step, BooleanSupplier enough, IntUnaryOperator exitCodeAt, Runnable done) {
+  public void work(
+      String step, BooleanSupplier enough, IntUnaryOperator exitCodeAt, Runnable done) {
     LeaseRequest.Builder request = LeaseRequest.newBuilder().setWorker(name).setSlots(SLOTS);
     LeaseRequest pull = request.putLabels(name, step).setWaitMs(100).build();
     Runnable again = choice(enough, done, () -> work(step, enough, exitCodeAt, done));
@@ -120,11 +121,11 @@ final class OwnJobs {
     wire.<Done>insist((front, caller) -> front.leases().complete(result, caller), _ -> done.run());
   }
 
-  String nextKey() {
+  public String nextKey() {
     return name + " " + ++keys;
   }
 
-  Counts counts(String sweep) {
+  public Counts counts(String sweep) {
     return stage.audit().truth().counts(sweep);
   }
 }
