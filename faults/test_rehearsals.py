@@ -39,7 +39,6 @@ class RehearsalTest(FaultTest):
         cluster.await_health()
         self.assert_serves(cluster)
 
-    @KnownIssue("latest-disks-do-not-end-the-wait", "the latest disk serves")
     def test_the_latest_disk_ends_the_wait_though_a_lease_ran_out_on_the_old(self) -> None:
         cluster = self.cluster("a", "--partitions", 1, "--lease", "20s")
         (job,) = cluster.submit({"command": ["true"]})

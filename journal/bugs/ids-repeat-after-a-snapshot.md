@@ -8,11 +8,12 @@ inherited-31. Admitted in the guarantees, and shown by a model that tried the kn
 
 **Fix.** Every new leader skips IDs, by a seed that includes the time of day. A leader whose clock is set forward, as on a resumed machine, ends its term (`ClockWatch`).
 
-**Cost.** IDs jump at each election. Setting a server's clock forward by over 2 s causes elections.
+For epochs, a partition begins a branch once most of its voters have had their clocks set forward within an hour (`Resumption`). The boot's memory keeps the clock's lead, so this also holds for a snapshot in which no server ran.
+Our first idea was a new continuity ID at each jump. But clocks are set one after another, and roll calls forgive one change at a time.
 
-**Open.** A resumed leader repeats IDs until its clock is set, since nothing on its machine differs from the first time. Epochs still repeat. To a resumed server all looks like a pause, a restart or a step of the clock. After those, epochs are promised to go on 1, 2, 3, so no rule can skip in the one case and not in the others.
+**Cost.** IDs jump at each election. Setting a server's clock forward by over 2 s causes elections. If most are set, or a lone server's machine wakes from sleep, each election for an hour counts as a reboot: epochs skip, and earlier garbage stays for a week.
+
+**Open, with no fix possible.** Until its clock is set, a resumed machine has the disk, memory and clocks that it had the first time. It must then give epoch 1 for a first lease, as promised, and so gives it again. IDs are serial numbers within a term, and repeat likewise.
 A cursor that lies unused through two losses, and disks of 0.1.0, have no test.
 
-**Tests.** `BranchesTest.twoLeadersWhoFollowOneHistoryUnbrokenShareNoId`, and `test_memory_snapshots`, whose test of epochs is expected to fail. It restores the disk and the boot's memory, but starts a new process.
-
-**Checked** by a model that reviewed the checks. It stands until the clock is set. After that, epochs could skip as IDs do. That would break the smaller promise, of 1, 2, 3, to keep the greater, and is left to try.
+**Tests.** `BranchesTest.twoLeadersWhoFollowOneHistoryUnbrokenShareNoId`, `ResumedServersTest` and `test_memory_snapshots`, where `test_no_epoch_is_given_twice` sets no clock and is expected to fail.

@@ -12,4 +12,14 @@ log-3. Found by a model that tested replication. Nothing was lost.
 
 **Cost.** 192 bytes of the boot's memory for each partition.
 
-**Open,** as lineage-7, found by a model that tested this fix. A lease that runs out on the old disks is work, since a caller may have seen its end. It could count only once an answer has shown it, but followers do not know of reads. `test_the_latest_disk_ends_the_wait_though_a_lease_ran_out_on_the_old` is expected to fail.
+## A lease that ran out on the old disks
+
+lineage-7, found by a model that tested this fix.
+
+**Cause.** A lease's end counts as work, since a caller may have seen it, so the latest disks seemed to lack some.
+
+**Fix.** The boot's memory names only the last work that someone asked for. The old disks' history is known to be false by then, and that lease runs out on the latest disks too. A caller who holds a note of its end still stops them, as after a reboot.
+
+**Test.** `test_the_latest_disk_ends_the_wait_though_a_lease_ran_out_on_the_old`.
+
+**Cost.** Each save of a replica has one more position.

@@ -8,10 +8,16 @@ inherited-4, open in part. Found by the model that designed the notes.
 
 **Fix.** Workers, the Java client and the command get as many positions as name every partition. An HTTP reply has three, since proxies allow 4 KiB of headers. A leader whose clock is set forward ends its term, and a log remembers 4,096 terms.
 
-**Open.** A resumed leader whose clock is not set can still grow past a note. An entry's hash in the position would show that, but the leader would need a stored chain of hashes for entries that it trimmed long ago. And three positions name only 36 to 70 partitions.
+A position also has 14 bits of its entry's checksum, so a resumed leader that has grown past it is found out. A server passes the last eight such positions that callers showed to the leader, since it cannot judge them itself.
+And a note names the partitions with the latest work first, not those that answered last, which idle polls had shuffled. Servers that go back lose the latest work.
 
-**Tests.** `SignedPositionsTest`, in which `threePositionsStillMissSomeOfManyPartitions` is expected to fail. `GoneBackTest.aLeaderWhoseClockIsSetForward…` and `aNoteShowsALossAfterHundredsOfTerms`.
+**Tests.** `SeenPositionsTest`, and in `GoneBackTest` `aResumedLeaderThatHasGrownPastANoteIsFoundOut`, `aLeaderWhoseClockIsSetForward…` and `aNoteShowsALossAfterHundredsOfTerms`.
 
-**Cost.** A server of many partitions signs more for each caller, within its 500 a second.
+**Cost.** A server of many partitions signs more for each caller, within its 500 a second. Each command is checksummed once more, and a position has three more bytes.
 
-**Checked** by a model that reviewed the checks. What is open is no proof. The chain of hashes has only a cost against it, and an HTTP client could gather the other positions over several replies. Both are left to try.
+**Open.** Each bound can be moved, but not removed:
+
+- To judge every note that was ever given, a server needs some bits for each entry and each term, for ever. It has them for the log that its process has seen and not trimmed, and for 4,096 terms.
+- The positions of 1,025 partitions take over 20 KiB, and proxies allow 4 KiB of headers in a reply and 8 KiB in a request. A client could gather them over several replies. But it would have to show them all before each answer, since behind a proxy nothing tells it that the server has changed.
+
+`SignedPositionsTest.threePositionsStillMissSomeOfManyPartitions` is expected to fail.

@@ -21,6 +21,7 @@ So the rule was a guess that could cost a verdict, and it narrowed a promise. Th
 
 **Open.** Work on a copy that shares a caller or the store stops the real cluster until `cluster trust NAME --accept-loss`. [The protection of the store's files](copy-deletes-the-real-outputs.md) does not rest on spells, and stays.
 
-**Left to try.** Let the operator say that a copy is one when starting it, so that it signs as another cluster.
+**Why no default can mend it.** Servers [now know](copy-deletes-the-real-outputs.md) when all of them run on copies, but not whether that is a rehearsal or a move. The failing test and `RehearsalTest.machinesThatNeverStopAfterAMoveAreFoundOut` take the same steps, and want opposite answers.
+A copy could refuse all calls until an operator says which it is. That would stop every cluster whose containers or machines are made anew around their disks, which must recover by itself. An operator who says so unasked has a way already: a restored backup signs as another cluster.
 
 **Tests.** `test_a_note_from_a_rehearsal_stops_no_cluster_that_served_meanwhile` is expected to fail. `RehearsalTest` has the losses that any fix must still find out.

@@ -59,6 +59,7 @@ public final class Partition {
   private final StateHashes hashes;
   private boolean overdue;
   private boolean didWork;
+  private boolean didAskedWork;
   private StateHashes.@Nullable Comparison comparison;
 
   private Partition(State state) {
@@ -129,7 +130,8 @@ public final class Partition {
       forEach(entry, replies, (from, to) -> addHints(from.commands(), to));
     }
     comparison = commands.hasCheck() ? hashes.check(commands.getCheck()) : null;
-    didWork = !Upkeep.isAllOf(entry) || (commands.hasTickMs() && hintsChangedAfter(index - 1));
+    didAskedWork = !Upkeep.isAllOf(entry);
+    didWork = didAskedWork || (commands.hasTickMs() && hintsChangedAfter(index - 1));
     state.endEntry();
     return replies;
   }
@@ -137,6 +139,11 @@ public final class Partition {
   /** Whether the last entry was more than {@link Upkeep}, or was a tick that moved a job. */
   public boolean didWork() {
     return didWork;
+  }
+
+  /** Whether it was more than {@link Upkeep}. */
+  public boolean didAskedWork() {
+    return didAskedWork;
   }
 
   /**

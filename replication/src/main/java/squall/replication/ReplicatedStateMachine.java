@@ -28,6 +28,11 @@ public interface ReplicatedStateMachine {
     return true;
   }
 
+  /** The same, but not for what only the passing of time did, such as a lease's end. */
+  default boolean didAskedWork() {
+    return didWork();
+  }
+
   /** The same, as far as an entry shows before it is applied. */
   default boolean looksLikeWork(ByteString command) {
     return true;

@@ -52,6 +52,27 @@ class GoneBackTest {
     assertWaits("a");
   }
 
+  /** Two runs of one seed are one cluster, until it is resumed from a snapshot of its memory. */
+  @Test
+  void aResumedLeaderThatHasGrownPastANoteIsFoundOut() {
+    SimCluster lost = SimCluster.of(3, 2, 3);
+    lost.propose(lost.box("a"), 0, 777, _ -> {});
+    lost.world.runFor(1_000);
+    cluster.write(box("a"), 1);
+    List<CommitPosition> own = box("a").node().seenPositions();
+    cluster.write(box("a"), 30);
+    own.forEach(box("a").node()::requirePosition);
+    assertServes("a");
+
+    CommitPosition note = positionOfFirst(lost.box("a"));
+    assertThat(note.getTermId()).isEqualTo(positionOfFirst(box("a")).getTermId());
+    box("a").node().requirePosition(note);
+
+    assertWaits("a", "b");
+    bootOn(powerDownAndCopy());
+    assertWaits("a", "b");
+  }
+
   @Test
   void aNoteShowsALossAfterHundredsOfTerms() {
     List<CommitPosition> seen = rollBackAWhileCIsAway();

@@ -72,6 +72,11 @@ final class Run implements Platform, Network {
   }
 
   @Override
+  public long bootMs() {
+    return world.nowMs();
+  }
+
+  @Override
   public String bootPlace() {
     return host.address() + "/" + host.machine();
   }

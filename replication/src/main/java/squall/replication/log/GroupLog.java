@@ -188,12 +188,25 @@ public final class GroupLog {
             .setTermId(start.getId())
             .setOverruledMs(start.getOverruledMs())
             .setVotersIndex(votersIndexAt(index))
+            .setCheck(checkAt(index))
             .build());
   }
 
   /** Whether a position is among the entries up to an index, or too old to tell. */
   public boolean includes(CommitPosition position, long through) {
-    return position.getIndex() <= through && !terms.contradicts(position, through);
+    return position.getIndex() <= through
+        && !terms.contradicts(position, through)
+        && !hasAnotherAt(position);
+  }
+
+  /** Whether it is certain that the entry of that index and term is another command. */
+  public boolean hasAnotherAt(CommitPosition position) {
+    int own = holds(position.getIndex(), position.getTerm()) ? checkAt(position.getIndex()) : 0;
+    return own != 0 && position.getCheck() != 0 && own != position.getCheck();
+  }
+
+  private int checkAt(long index) {
+    return index > baseIndex ? entry(index).check() : 0;
   }
 
   /** Whether it is certain that a position is among the entries up to an index. */

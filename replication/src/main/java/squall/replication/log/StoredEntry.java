@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import squall.replication.log.Segment.Place;
 import squall.replication.wire.EntryKind;
@@ -13,11 +14,14 @@ import squall.replication.wire.TermStart;
 
 /** One entry of a group's log. Its body is on the heap until it is synced, then in a file. */
 public final class StoredEntry {
+  private static final int CHECKS = (1 << 14) - 1;
+
   private final long index;
   private final int term;
   private final EntryKind kind;
   private final int size;
   private @Nullable ByteString body;
+  private int check;
   @Nullable Place place;
 
   /** A running total of the log's bytes, up to and including this entry. */
@@ -29,6 +33,7 @@ public final class StoredEntry {
     this.kind = kind;
     this.size = body.size();
     this.body = body;
+    noteCheck(body);
   }
 
   StoredEntry(LogRecord record, Place place) {
@@ -93,7 +98,22 @@ public final class StoredEntry {
   }
 
   ByteString body() throws IOException {
-    return body != null ? body : requireNonNull(place).readBody();
+    ByteString whole = body != null ? body : requireNonNull(place).readBody();
+    noteCheck(whole);
+    return whole;
+  }
+
+  /** A hash of its command that takes two bytes. It is 0 until this process has had the body. */
+  int check() {
+    return check;
+  }
+
+  private void noteCheck(ByteString whole) {
+    if (check == 0 && kind == EntryKind.ENTRY_KIND_COMMAND) {
+      CRC32C crc = new CRC32C();
+      whole.asReadOnlyByteBufferList().forEach(crc::update);
+      check = 1 + (int) (crc.getValue() % CHECKS);
+    }
   }
 
   /** The body, if it is still on the heap. */

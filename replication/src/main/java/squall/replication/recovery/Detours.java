@@ -10,8 +10,8 @@ import squall.replication.wire.Detour;
 /**
  * Lets the latest disks come back after old ones were found out. The old disks' history has raised
  * the {@link SyncWatermark}, so the latest would seem to have lost entries. While the cluster is
- * known to have gone back, the boot's memory therefore also says what work that history has. To a
- * disk that has all of it the mark means nothing, and it starts as after a reboot.
+ * known to have gone back, the boot's memory therefore also says what work was asked of that
+ * history. To a disk that has all of it the mark means nothing, and it starts as after a reboot.
  */
 final class Detours {
   /** One byte of length, and the longest {@link Detour}. */
@@ -53,7 +53,7 @@ final class Detours {
     if (seat.marks.foundOut()) {
       Detour.Builder detour = Detour.newBuilder().setThrough(log.syncedRank().position());
       seat.missing.proof().ifPresent(detour::setMissing);
-      seat.owner.workThrough(log.synced()).ifPresent(detour::setWork);
+      seat.owner.askedThrough(log.synced()).ifPresent(detour::setWork);
       byte[] bytes = detour.build().toByteArray();
       // A kill leaves all of it or nothing.
       VarHandle.storeStoreFence();

@@ -57,8 +57,10 @@ final class MissingWork {
           seat,
           position.getIndex(),
           position.getTerm());
-      proof = position;
-      seat.storage.amend(identity -> identity.putMissing(seat.group, position));
+      CommitPosition lasting =
+          log.hasAnotherAt(position) ? position.toBuilder().setDiffers(true).build() : position;
+      proof = lasting;
+      seat.storage.amend(identity -> identity.putMissing(seat.group, lasting));
     }
   }
 
@@ -94,6 +96,6 @@ final class MissingWork {
         own != null
             && (position.getOverruledMs() < own.getOverruledMs()
                 || position.getTerm() < LossTerms.firstOfBlock(own.getTerm()));
-    return !givenUp && !log.includes(position, through);
+    return !givenUp && (position.getDiffers() || !log.includes(position, through));
   }
 }

@@ -58,6 +58,9 @@ public final class Recovery {
     /** The last entry that did work, or is not past this index and looks as if it will. */
     Optional<CommitPosition> workThrough(long index);
 
+    /** The same, but for what only the passing of time did. */
+    Optional<CommitPosition> askedThrough(long index);
+
     /** Deletes its copy, and goes on as if its disk had been empty. */
     void startOver();
 

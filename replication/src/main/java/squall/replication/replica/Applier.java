@@ -42,6 +42,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   private final BufferedKeyspace keyspace;
   private final ReplicatedStateMachine machine;
   private final LastWork work;
+  private final LastWork asked;
   private @Nullable Audience audience;
 
   /** The last save begun. */
@@ -67,7 +68,8 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     this.applied = saved.getIndex();
     this.keyspace = new BufferedKeyspace(store, new StoreKeys(seat.group, saved.getSlot()));
     this.machine = seat.site.machines.open(seat.group, seat.loop, keyspace, this);
-    this.work = new LastWork(log, machine, saved);
+    this.work = LastWork.ofAnyKind(log, machine, saved);
+    this.asked = LastWork.thatWasAsked(log, machine, saved);
   }
 
   ReplicatedStateMachine machine() {
@@ -86,6 +88,10 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   /** The last entry up to an index that did work, or looks as if it will. */
   Optional<CommitPosition> workThrough(long index) {
     return work.through(index, applied);
+  }
+
+  Optional<CommitPosition> askedThrough(long index) {
+    return asked.through(index, applied);
   }
 
   long backlogBytes() {
@@ -213,6 +219,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     }
     applied = index;
     work.applied(entry);
+    asked.applied(entry);
     if (audience != null) {
       audience.applied(index, answers);
     }
@@ -264,9 +271,11 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
             .setTerm(log.termAt(applied))
             .setMembership(log.membershipAt(applied))
             .clearWork()
+            .clearAsked()
             .clearTerms()
             .addAllTerms(log.terms().through(applied));
     work.position().ifPresent(next::setWork);
+    asked.position().ifPresent(next::setAsked);
     if (releaseThrough > saved.getReleased()) {
       next.setReleased(releaseThrough).setReleasedTerm(log.termAt(releaseThrough));
     }

@@ -1,6 +1,7 @@
 package squall.replication.replica;
 
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import squall.replication.ReplicatedStateMachine;
 import squall.replication.log.GroupLog;
@@ -20,12 +21,25 @@ final class LastWork {
 
   private final GroupLog log;
   private final ReplicatedStateMachine machine;
+  private final BooleanSupplier didWork;
   private long index;
 
   /** Made on demand. Each save asks for it, so that is before its entry can be trimmed. */
   private @Nullable CommitPosition position;
 
-  LastWork(GroupLog log, ReplicatedStateMachine machine, Saved saved) {
+  static LastWork ofAnyKind(GroupLog log, ReplicatedStateMachine machine, Saved saved) {
+    return new LastWork(log, machine, saved, machine::didWork);
+  }
+
+  /** Leaves out what only the passing of time did. */
+  static LastWork thatWasAsked(GroupLog log, ReplicatedStateMachine machine, Saved saved) {
+    Saved from = saved.hasAsked() ? saved.toBuilder().setWork(saved.getAsked()).build() : saved;
+    return new LastWork(log, machine, from, machine::didAskedWork);
+  }
+
+  private LastWork(
+      GroupLog log, ReplicatedStateMachine machine, Saved saved, BooleanSupplier didWork) {
+    this.didWork = didWork;
     this.log = log;
     this.machine = machine;
     position = saved.hasWork() ? saved.getWork() : null;
@@ -35,7 +49,7 @@ final class LastWork {
   void applied(StoredEntry entry) {
     boolean isWork =
         switch (entry.kind()) {
-          case ENTRY_KIND_COMMAND -> machine.didWork();
+          case ENTRY_KIND_COMMAND -> didWork.getAsBoolean();
           default -> looksLikeWork(entry);
         };
     if (isWork) {

@@ -58,6 +58,7 @@ public final class NodeContext {
   final Loop snapshotReader;
   final ReplicatedStateMachine.Factory machines;
   final SyncWatermarks marks;
+  final Resumption resumption;
 
   // The control loop owns these.
   private long steadyFromMs = Long.MIN_VALUE;
@@ -70,6 +71,7 @@ public final class NodeContext {
       Storage storage,
       Disk disk,
       SyncWatermarks marks,
+      Resumption resumption,
       Loop snapshotReader,
       ReplicatedStateMachine.Factory machines) {
     this.self = roster.self();
@@ -82,6 +84,7 @@ public final class NodeContext {
     this.snapshotReader = snapshotReader;
     this.machines = machines;
     this.marks = marks;
+    this.resumption = resumption;
     this.replay = new ReplayBudget(store, roster.directory().getPartitions() + 1);
     this.snapshotRoom = new SnapshotRoom(this, disk);
   }

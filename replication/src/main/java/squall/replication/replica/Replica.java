@@ -382,6 +382,11 @@ public final class Replica {
     }
 
     @Override
+    public Optional<CommitPosition> askedThrough(long index) {
+      return applier == null ? Optional.empty() : applier.askedThrough(index);
+    }
+
+    @Override
     public void startOver() {
       deleteCopy(Saved.newBuilder());
     }

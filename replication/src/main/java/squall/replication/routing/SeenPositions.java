@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import squall.replication.wire.CommitPosition;
 
 /**
@@ -17,25 +18,43 @@ public final class SeenPositions {
   /** Only positions of different terms add up, and only while the group answers nothing. */
   private static final int MAX_UNCHECKED = 8;
 
-  private record Seen(CommitPosition answered, long answeredMs, List<CommitPosition> unchecked) {
+  /**
+   * @param advancedMs when an answer last showed new work
+   * @param passed the latest that were shown, of those that another covers by its term and index.
+   *     Only the leader can tell whether its log has the same entries there
+   */
+  private record Seen(
+      CommitPosition answered,
+      long advancedMs,
+      List<CommitPosition> unchecked,
+      List<CommitPosition> passed) {
     Seen with(List<CommitPosition> positions) {
-      return new Seen(answered, answeredMs, positions);
+      return new Seen(answered, advancedMs, positions, passed);
+    }
+
+    Seen withPassed(CommitPosition position) {
+      if (position.getCheck() == 0 || position.equals(answered) || passed.contains(position)) {
+        return this;
+      }
+      Stream<CommitPosition> all = Stream.concat(Stream.of(position), passed.stream());
+      return new Seen(answered, advancedMs, unchecked, all.limit(MAX_UNCHECKED).toList());
     }
   }
 
   private final AtomicReferenceArray<Seen> groups;
 
   SeenPositions(int count) {
-    Seen nothing = new Seen(CommitPosition.getDefaultInstance(), Long.MIN_VALUE, List.of());
+    Seen nothing =
+        new Seen(CommitPosition.getDefaultInstance(), Long.MIN_VALUE, List.of(), List.of());
     groups = new AtomicReferenceArray<>(count);
     IntStream.range(0, count).forEach(group -> groups.set(group, nothing));
   }
 
-  /** The unchecked ones first, then those of the groups that answered last. */
+  /** The unchecked ones first, then those of the groups with the latest work. */
   public List<CommitPosition> all() {
     Seen[] byAge = new Seen[groups.length()];
     Arrays.setAll(byAge, groups::get);
-    Arrays.sort(byAge, (one, other) -> Long.compare(other.answeredMs, one.answeredMs));
+    Arrays.sort(byAge, (one, other) -> Long.compare(other.advancedMs, one.advancedMs));
     List<CommitPosition> all = new ArrayList<>(byAge.length);
     for (Seen seen : byAge) {
       if (!seen.unchecked.isEmpty()) {
@@ -72,6 +91,7 @@ public final class SeenPositions {
   List<CommitPosition> required(int group) {
     Seen seen = groups.get(group);
     List<CommitPosition> all = new ArrayList<>(seen.unchecked());
+    all.addAll(seen.passed());
     if (seen.answered().getIndex() > 0) {
       all.add(seen.answered());
     }
@@ -82,21 +102,25 @@ public final class SeenPositions {
   void answered(int group, CommitPosition position, List<CommitPosition> carried, long nowMs) {
     groups.updateAndGet(
         group,
-        seen ->
-            new Seen(
-                position.getTerm() < seen.answered().getTerm() && !carried.contains(seen.answered())
-                    ? seen.answered()
-                    : position,
-                nowMs,
-                seen.unchecked().isEmpty()
-                    ? seen.unchecked()
-                    : seen.unchecked().stream().filter(it -> !carried.contains(it)).toList()));
+        seen -> {
+          CommitPosition before = seen.answered();
+          boolean stale = position.getTerm() < before.getTerm() && !carried.contains(before);
+          return new Seen(
+              stale ? before : position,
+              stale || position.getIndex() == before.getIndex() ? seen.advancedMs() : nowMs,
+              without(seen.unchecked(), carried),
+              without(seen.passed(), carried));
+        });
+  }
+
+  private static List<CommitPosition> without(List<CommitPosition> all, List<CommitPosition> some) {
+    return all.isEmpty() ? all : all.stream().filter(it -> !some.contains(it)).toList();
   }
 
   private static Seen withUnchecked(Seen seen, CommitPosition position) {
     if (covers(seen.answered(), position)
         || seen.unchecked().stream().anyMatch(other -> covers(other, position))) {
-      return seen;
+      return seen.withPassed(position);
     }
     List<CommitPosition> next = new ArrayList<>(seen.unchecked());
     next.removeIf(other -> covers(position, other));

@@ -134,6 +134,11 @@ public final class PartitionMachine implements ReplicatedStateMachine {
   }
 
   @Override
+  public boolean didAskedWork() {
+    return partition.didAskedWork();
+  }
+
+  @Override
   public boolean looksLikeWork(ByteString command) {
     return !Upkeep.isAllOf(EntryLayout.decode(command));
   }
