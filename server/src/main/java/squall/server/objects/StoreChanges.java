@@ -1,5 +1,6 @@
 package squall.server.objects;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.INVALID;
 
@@ -34,7 +35,13 @@ final class StoreChanges {
    * @param here the anchors of those that are to be found in the new store
    * @param there where they still are. It is looked up only for `only`
    */
-  private record Findings(List<String> here, List<Copy> there) {}
+  private record Findings(List<String> here, List<Copy> there) {
+    /** A store that is set again has its own place's marker, even if nothing was copied back. */
+    boolean isUncopied(String anchor, Location location) {
+      return there.contains(new Copy(anchor, location))
+          && there.stream().anyMatch(it -> it.location.equals(location) && !here.contains(it.anchor));
+    }
+  }
 
   private final FrontParts parts;
   private final ObjectStore store;
@@ -210,7 +217,7 @@ final class StoreChanges {
     places.replaceAll(
         place ->
             found.here().contains(place.getAnchor()) || place.getFolder().equals(fresh.getFolder())
-                ? moved(place, fresh.getLocation(), only)
+                ? moved(place, fresh.getLocation(), it -> !only || found.isUncopied(place.getAnchor(), it))
                 : whereItStillIs(place, found.there()));
     for (Place place : List.copyOf(places)) {
       if (place.getFolder().equals(fresh.getFolder())) {
@@ -239,7 +246,7 @@ final class StoreChanges {
             .build();
   }
 
-  private static Place moved(Place place, Location to, boolean only) {
+  private static Place moved(Place place, Location to, Predicate<Location> isKept) {
     List<Location> earlier = locations(place);
     earlier.removeIf(
         it -> it.getUrl().equals(to.getUrl()) && it.getEndpoint().equals(to.getEndpoint()));
@@ -247,7 +254,7 @@ final class StoreChanges {
         .setLocation(to)
         .setCopied(place.getCopied() || !earlier.isEmpty())
         .clearEarlier()
-        .addAllEarlier(only ? List.of() : earlier)
+        .addAllEarlier(earlier.stream().filter(isKept).toList())
         .build();
   }
 

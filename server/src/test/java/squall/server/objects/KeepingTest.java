@@ -203,6 +203,24 @@ class KeepingTest {
   }
 
   @Test
+  void goingBackToAnEmptiedStoreGivesUpNothingThatWasNotCopiedBack() throws IOException {
+    Build build = build();
+    copy(depot.bucket, OTHER, _ -> true);
+    depot.setOnlyStore(OTHER);
+    for (String name : depot.bucket.names()) {
+      depot.bucket.delete(List.of(depot.bucket.stat(name)));
+    }
+
+    depot.setOnlyStore(Depot.URL);
+    depot.setOnlyStore(Depot.URL);
+    assertThat(depot.read(build.object)).isEqualTo(build.id);
+
+    copy(depot.cluster.bucket(OTHER), Depot.URL, _ -> true);
+    assertThat(depot.setOnlyStore(Depot.URL).getEarlierUrlsList()).isEmpty();
+    assertThat(depot.read(build.object)).isEqualTo(build.id);
+  }
+
+  @Test
   void anUploadThatBeganInAnotherStoreCannotBeFinished() throws IOException {
     desk.submit(job("build").addOutputs("out"));
     Uploader uploader = by(depot.lease());
