@@ -46,6 +46,15 @@ class JoiningTest(FaultTest):
         cluster.await_health()
         return cluster
 
+    def test_a_spare_of_another_release_is_not_admitted(self) -> None:
+        cluster = self.quick_cluster("a")
+        of_0_4_0 = {"url": "http://127.0.0.1:1", "peerAddress": "127.0.0.1:2", "memberKey": "k" * 43}
+
+        refused = cluster.call("a", "/v1/cluster/join", of_0_4_0)
+
+        self.assertIn("Start it with their release", str(refused.body))
+        self.assertEqual(cluster.listed(), "a")
+
     def test_all_servers_die_in_turn_and_no_worker_or_client_notices(self) -> None:
         cluster = self.quick_cluster("abc", "--tls")
         token = cluster.join_token()

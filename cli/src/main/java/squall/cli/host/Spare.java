@@ -124,6 +124,7 @@ final class Spare {
               .setHasCertificate(brought.isPresent())
               .setKey(repeatKey)
               .setRoomBytes(roomBytes)
+              .setPeerProtocol(ServerConfig.PEER_PROTOCOL)
               .build();
       try {
         JoinReply reply = client.call(AdminGrpc.getJoinMethod(), request);

@@ -23,6 +23,7 @@ import squall.server.call.Calls;
 import squall.server.call.Refusal.Kind;
 import squall.server.host.config.Addresses;
 import squall.server.host.config.ClusterConfig;
+import squall.server.host.config.ServerConfig;
 import squall.server.host.security.Tokens;
 
 /** Checks the servers that want to enter the cluster, and tells a spare what it must know. */
@@ -54,6 +55,11 @@ final class Admissions {
   /** Its name comes from its key and address, so that a repeat has the same. */
   Server checked(JoinRequest request) {
     checkKey(request.getMemberKey());
+    if (request.getPeerProtocol() != ServerConfig.PEER_PROTOCOL) {
+      throw Kind.INVALID.because(
+          "This spare could not talk to the cluster's servers, whose peer protocol is %d. Start it with their release."
+              .formatted(ServerConfig.PEER_PROTOCOL));
+    }
     String hash =
         Hashing.sha256()
             .hashString(request.getMemberKey() + request.getPeerAddress(), StandardCharsets.UTF_8)
