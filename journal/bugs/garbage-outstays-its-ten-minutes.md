@@ -12,5 +12,12 @@ The known issues admitted it (inherited-59). A model that reviewed the checks fo
 
 **Cost.** One more listing for each piece of litter.
 
-**Still open.** What only a pin kept is found by listing the whole store, and so is a late upload if the collector has moved to another server.
-`whatOnlyAPinKeptGoesInTimeFromALargeStore` shows the first, and is expected to fail.
+## After a pin, or a move of the collector
+
+**How it showed.** What only a pin had kept was found by listing the whole store. So was a late upload if the collector had moved, since the list for the second sweep was in its memory.
+
+**Fix.** Partition 0 already had the names of what pins keep, and now has those for guests' pins too. When a pin goes, they are swept (`Unpinning`). Litter stays on its partition's record until its second sweep.
+
+**Tests.** `whatOnlyAPinKeptGoesInTimeFromALargeStore` and `soItDoesThoughTheCollectorMovesBeforeIt`.
+
+**Cost.** Three more requests to the store every 20 s, for guests' pins. All litter is now listed twice, where it was at most 2,000 pieces for each partition.

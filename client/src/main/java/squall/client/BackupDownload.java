@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import squall.api.AdminGrpc;
@@ -33,9 +34,10 @@ record BackupDownload(SquallClient client, LongConsumer progress, Consumer<Strin
   }
 
   private long insist(Path draft) throws IOException {
+    String key = UUID.randomUUID().toString();
     for (int attempt = 1; ; attempt++) {
       try (OutputStream out = Files.newOutputStream(draft, TRUNCATE_EXISTING)) {
-        return download(out);
+        return download(out, key);
       } catch (SquallException e) {
         if (e.code() != Status.Code.FAILED_PRECONDITION) {
           throw e;
@@ -48,12 +50,12 @@ record BackupDownload(SquallClient client, LongConsumer progress, Consumer<Strin
     }
   }
 
-  private long download(OutputStream out) throws IOException {
+  private long download(OutputStream out, String key) throws IOException {
     long bytes = 0;
     ByteString cursor = ByteString.EMPTY;
     do {
       progress.accept(bytes);
-      BackupRequest request = BackupRequest.newBuilder().setCursor(cursor).build();
+      BackupRequest request = BackupRequest.newBuilder().setCursor(cursor).setKey(key).build();
       BackupPage page = client.call(AdminGrpc.getBackupMethod(), request);
       if (!page.getWarning().isEmpty()) {
         warnings.accept(page.getWarning());

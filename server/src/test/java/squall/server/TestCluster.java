@@ -49,6 +49,7 @@ public final class TestCluster {
   final BitSet cramped = new BitSet();
   boolean directoryDown;
   boolean mayBeCopy;
+  int leadersMoved;
 
   private final Map<String, SimBucket> buckets = new HashMap<>();
   private final Set<Integer> lackingStore = new HashSet<>();
@@ -125,6 +126,11 @@ public final class TestCluster {
   public void inherit(TestCluster original) {
     settings.putAll(original.settings);
     buckets.putAll(original.buckets);
+  }
+
+  /** Each partition counts as led by the next server. */
+  public void moveLeaders() {
+    leadersMoved++;
   }
 
   /** Boots every partition on a copy of its log, on other machines. */

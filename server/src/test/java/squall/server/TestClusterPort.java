@@ -47,7 +47,7 @@ final class TestClusterPort implements Cluster {
 
   @Override
   public boolean leadsHere(int partition) {
-    return partition % all.servers.size() == number;
+    return (partition + all.leadersMoved) % all.servers.size() == number;
   }
 
   @Override

@@ -151,7 +151,7 @@ final class FilesTrial {
         .<Set<String>>call(
             (front, caller) ->
                 Calls.whenDone(
-                    front.objects().pins().around(() -> completedFuture(rules.named())),
+                    front.objects().pins().around("", () -> completedFuture(rules.named())),
                     pinned -> {
                       caller.onNext(pinned.cut());
                       caller.onCompleted();

@@ -13,6 +13,7 @@ import squall.core.proto.Chores;
 import squall.core.proto.ChoresQuery;
 import squall.core.proto.Ended;
 import squall.core.proto.LeaseKey;
+import squall.core.proto.Litter;
 import squall.core.proto.ObjectsQuery;
 import squall.core.proto.ObjectsReply;
 import squall.core.proto.ResultFiles;
@@ -64,6 +65,9 @@ final class ObjectReads {
       case CENSUS -> reply.setCensus(records.census());
       case LAST_PINS ->
           query.getLastPins().getNamesList().forEach(it -> reply.addPins(records.lastPin(it)));
+      case PINNED_AFTER ->
+          records.scanPinned(
+              query.getPinnedAfter(), it -> reply.addPinned(it).getPinnedCount() < CHORES_IN_PAGE);
       case KIND_NOT_SET -> {}
     }
     return reply;
@@ -190,7 +194,14 @@ final class ObjectReads {
           }
           return reply.getNextDeleted() == 0;
         });
-    records.scanLitter(litter -> chores.addLitter(litter).getLitterCount() < CHORES_IN_PAGE);
+    records.scanLitter(
+        Litter.getDefaultInstance(),
+        litter ->
+            litter.getEntry() <= query.getLitterThrough()
+                && chores.addLitter(litter).getLitterCount() < CHORES_IN_PAGE);
+    records.scanLitter(
+        query.getAfterLitter(),
+        litter -> reply.addFreshLitter(litter).getFreshLitterCount() < CHORES_IN_PAGE);
     reply.setEntry(state.now().index()).setBranch(state.now().branch().getSeed());
   }
 }

@@ -285,10 +285,11 @@ public final class ObjectRecords {
     }
 
     /** Oldest first. */
-    public void scanLitter(Predicate<Litter> visitor) {
+    public void scanLitter(Litter after, Predicate<Litter> visitor) {
       int text = LITTER.length + Long.BYTES;
-      scan(
-          LITTER,
+      store.scan(
+          key(key(after), "\0"),
+          TableKeys.after(LITTER),
           (key, cause) ->
               visitor.test(
                   Litter.newBuilder()
@@ -306,6 +307,15 @@ public final class ObjectRecords {
     public long lastPin(String name) {
       byte[] stored = store.get(key(LAST_PINS, name));
       return stored == null ? 0 : Longs.fromByteArray(stored);
+    }
+
+    /** The objects that have a {@link #lastPin}, by name. */
+    public void scanPinned(String after, Predicate<String> visitor) {
+      int text = LAST_PINS.length;
+      store.scan(
+          key(LAST_PINS, after + "\0"),
+          TableKeys.after(LAST_PINS),
+          (key, _) -> visitor.test(new String(key, text, key.length - text, UTF_8)));
     }
 
     public Census census() {

@@ -209,7 +209,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         caller,
         () ->
             (cursor.isEmpty()
-                    ? pins.around(read)
+                    ? pins.around(request.getKey(), read)
                         .thenApply(it -> it.cut().toBuilder().setWarning(it.warning()).build())
                     : read.get())
                 .thenApply(

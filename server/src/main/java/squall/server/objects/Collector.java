@@ -36,6 +36,7 @@ final class Collector {
   private final ObjectStore store;
   private final BranchMarkers branches;
   private final Sweeper sweeper;
+  private final Unpinning unpinning;
   private final PartitionRecords records;
   private final StoredPositions position;
   private long wholeDueMs = Long.MIN_VALUE;
@@ -48,6 +49,7 @@ final class Collector {
     branches = new BranchMarkers(parts);
     position = new StoredPositions(parts);
     sweeper = new Sweeper(parts, pins, branches, position);
+    unpinning = new Unpinning(parts, pins, sweeper);
     records = new PartitionRecords(parts.partitions());
   }
 
@@ -55,6 +57,7 @@ final class Collector {
     IntStream.range(0, records.count()).forEach(this::startChores);
     repeat(EVERY_MS, this::sweepCheckpoints);
     repeat(EVERY_MS, this::sweepAll);
+    repeat(EVERY_MS, () -> unpinning.run().thenApply(_ -> 0.0));
     repeat(EVERY_MS, () -> position.advance().thenApply(_ -> 0.0));
   }
 
@@ -94,7 +97,7 @@ final class Collector {
         .thenApply(left -> Censuses.sum(left, 0).getObjects() * CHECKPOINT_REST_MS);
   }
 
-  /** What only a backup needed is no partition's litter, so a pin that goes ends the rest. */
+  /** A pin that goes ends the rest, since it leaves a marker and changes the count. */
   private CompletableFuture<Double> sweepAll() {
     List<BackupPin> pins = store.setting().getPinsList();
     if (parts.loop().nowMs() < wholeDueMs && pins.containsAll(knownPins)) {

@@ -8,13 +8,15 @@ import static java.util.stream.Collectors.toList;
 import static squall.server.call.Refusal.Kind.INVALID;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,9 +30,11 @@ import squall.core.proto.ObjectsReply;
 import squall.platform.Bucket.Item;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
+import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.proto.BackupPin;
 import squall.server.proto.Place;
 import squall.server.proto.StoreSetting;
+import squall.server.proto.StoreSettingOrBuilder;
 
 /**
  * Keeps the objects that backups need. A pin is set before its backup's cut, and a {@link TimeMark}
@@ -70,10 +74,14 @@ public final class Pins {
     guests = new GuestPins(store);
   }
 
-  /** Pins the objects of the backup that {@code cut} begins. Any thread may call. */
-  public <T> CompletableFuture<Pinned<T>> around(Supplier<CompletableFuture<T>> cut) {
+  /**
+   * Pins the objects of the backup that {@code cut} begins, and takes over the pins of earlier
+   * tries with the same key. Any thread may call.
+   */
+  public <T> CompletableFuture<Pinned<T>> around(String key, Supplier<CompletableFuture<T>> cut) {
+    ByteString hash = IdempotencyKeys.hash("backup", key);
     return completedFuture(true)
-        .thenComposeAsync(_ -> store.change(this::add), parts.loop())
+        .thenComposeAsync(_ -> store.change(setting -> add(setting, hash)), parts.loop())
         .thenCompose(
             setting ->
                 setting.getPlacesCount() == 0
@@ -81,7 +89,7 @@ public final class Pins {
                     : settle(setting.getPinsList().getLast(), cut.get()));
   }
 
-  private StoreSetting.Builder add(StoreSetting.Builder setting) {
+  private StoreSetting.Builder add(StoreSetting.Builder setting, ByteString key) {
     if (setting.getPlacesCount() == 0) {
       return setting;
     }
@@ -97,6 +105,7 @@ public final class Pins {
         .addPinsBuilder()
         .setNumber(number)
         .setSince(number)
+        .setKey(key)
         .setTakenMs(nowMs)
         .addAllFolders(store.ownPlaces(setting).stream().map(Place::getFolder).toList());
     return setting;
@@ -107,7 +116,33 @@ public final class Pins {
     return cut.handle((_, failure) -> failure == null)
         .thenComposeAsync(
             made -> made ? markAll(pin) : remove(id(pin)).handle((_, _) -> ""), parts.loop())
-        .thenCompose(warning -> cut.thenApply(made -> new Pinned<>(made, warning)));
+        .thenCompose(warning -> cut.thenApply(made -> new Pinned<>(made, warning)))
+        .thenCompose(
+            pinned ->
+                pinned.warning.isEmpty() && !earlierTries(pin, store.setting()).isEmpty()
+                    ? takeOver(pin).handle((_, _) -> pinned)
+                    : completedFuture(pinned));
+  }
+
+  private static List<BackupPin> earlierTries(BackupPin pin, StoreSettingOrBuilder setting) {
+    return setting.getPinsList().stream()
+        .filter(it -> !it.getKey().isEmpty() && it.getKey().equals(pin.getKey()))
+        .filter(it -> it.getNumber() < pin.getNumber())
+        .toList();
+  }
+
+  /** It then holds all that they did, since it may be a late copy's, and one of them the file's. */
+  private CompletableFuture<?> takeOver(BackupPin pin) {
+    return remove(
+        setting -> {
+          int index = setting.getPinsList().indexOf(pin);
+          List<BackupPin> tries = index < 0 ? List.of() : earlierTries(pin, setting);
+          tries.stream()
+              .mapToLong(BackupPin::getSince)
+              .min()
+              .ifPresent(since -> setting.getPinsBuilder(index).setSince(since));
+          return tries;
+        });
   }
 
   /** An own place holds everything until it has its mark, but another cluster's knows nothing. */
@@ -179,15 +214,20 @@ public final class Pins {
 
   /** One that is gone already is no error, so that the call can be repeated. */
   CompletableFuture<?> remove(String id) {
-    if (GuestPins.isId(id)) {
-      return guests.remove(id);
-    }
+    return GuestPins.isId(id)
+        ? guests.remove(id)
+        : remove(
+            setting -> setting.getPinsList().stream().filter(it -> id(it).equals(id)).toList());
+  }
+
+  private CompletableFuture<?> remove(Function<StoreSetting.Builder, List<BackupPin>> choose) {
     List<BackupPin> removed = new ArrayList<>();
     return store
         .change(
             setting -> {
-              List<BackupPin> rest = new ArrayList<>();
-              setting.getPinsList().forEach(pin -> (id(pin).equals(id) ? removed : rest).add(pin));
+              removed.addAll(choose.apply(setting));
+              List<BackupPin> rest = new ArrayList<>(setting.getPinsList());
+              rest.removeAll(removed);
               return setting.clearPins().addAllPins(rest);
             })
         .thenCompose(_ -> Calls.all(removed.stream().flatMap(this::leaveAsGuest).toList()));
@@ -202,7 +242,7 @@ public final class Pins {
 
   /** Sorts objects by whether the collector has kept them for a pin before. */
   CompletableFuture<Map<Boolean, List<Item>>> partitionByHeld(List<Item> items) {
-    if (items.isEmpty() || store.setting().getLastPin() == 0) {
+    if (items.isEmpty()) {
       return completedFuture(Map.of(true, List.of(), false, items));
     }
     return notesOn(items)
@@ -232,14 +272,7 @@ public final class Pins {
    * call, since a pin that it does not see then has a later cut.
    */
   CompletableFuture<List<Item>> unpinned(Place place, List<Item> unneeded) {
-    return store
-        .latest()
-        .thenCompose(
-            setting ->
-                setting.getLastPin() == 0
-                    ? completedFuture(unneeded)
-                    : unpinned(place, unneeded, setting))
-        .thenCompose(free -> free.isEmpty() ? completedFuture(free) : guests.unheld(place, free));
+    return store.latest().thenCompose(setting -> unpinned(place, unneeded, setting));
   }
 
   private CompletableFuture<List<Item>> unpinned(
@@ -258,16 +291,21 @@ public final class Pins {
                           .distinct()
                           .map(pin -> hold(place, pin).thenApply(it -> marks.put(pin, it) == null))
                           .toList())
-                  .thenCompose(
+                  .thenApply(
                       _ ->
-                          note(
-                              unneeded,
-                              noted,
-                              setting.getLastPin(),
-                              (item, note) ->
-                                  requireNonNull(byNote.get(note)).stream()
-                                      .anyMatch(
-                                          pin -> requireNonNull(marks.get(pin)).covers(item))));
+                          IntStream.range(0, unneeded.size())
+                              .filter(
+                                  i ->
+                                      requireNonNull(byNote.get(noted.getPins(i))).stream()
+                                          .map(pin -> requireNonNull(marks.get(pin)))
+                                          .noneMatch(mark -> mark.covers(unneeded.get(i))))
+                              .mapToObj(unneeded::get)
+                              .toList())
+                  .thenCompose(
+                      rest -> rest.isEmpty() ? completedFuture(rest) : guests.unheld(place, rest))
+                  // Guests' pins have no number here, and all of this cluster's are above 1.
+                  .thenCompose(
+                      free -> note(unneeded, noted, Math.max(1, setting.getLastPin()), free));
             });
   }
 
@@ -288,15 +326,12 @@ public final class Pins {
 
   /** Gives those that are free. */
   private CompletableFuture<List<Item>> note(
-      List<Item> unneeded, ObjectsReply noted, long lastPin, BiPredicate<Item, Long> isHeld) {
-    List<Item> free = new ArrayList<>();
+      List<Item> unneeded, ObjectsReply noted, long lastPin, List<Item> free) {
+    Set<Item> going = Set.copyOf(free);
     Map<String, Long> changes = new TreeMap<>();
     for (int i = 0; i < unneeded.size(); i++) {
       Item item = unneeded.get(i);
-      boolean held = isHeld.test(item, noted.getPins(i));
-      if (!held) {
-        free.add(item);
-      }
+      boolean held = !going.contains(item);
       if (held != (noted.getPins(i) != 0)) {
         changes.put(item.name(), held ? lastPin : 0);
       }

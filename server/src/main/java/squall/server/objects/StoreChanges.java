@@ -1,6 +1,5 @@
 package squall.server.objects;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.INVALID;
 
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import squall.api.SetStoreRequest;
 import squall.platform.Bucket;
 import squall.server.FrontParts;
@@ -39,7 +39,8 @@ final class StoreChanges {
     /** A store that is set again has its own place's marker, even if nothing was copied back. */
     boolean isUncopied(String anchor, Location location) {
       return there.contains(new Copy(anchor, location))
-          && there.stream().anyMatch(it -> it.location.equals(location) && !here.contains(it.anchor));
+          && there.stream()
+              .anyMatch(it -> it.location.equals(location) && !here.contains(it.anchor));
     }
   }
 
@@ -217,7 +218,10 @@ final class StoreChanges {
     places.replaceAll(
         place ->
             found.here().contains(place.getAnchor()) || place.getFolder().equals(fresh.getFolder())
-                ? moved(place, fresh.getLocation(), it -> !only || found.isUncopied(place.getAnchor(), it))
+                ? moved(
+                    place,
+                    fresh.getLocation(),
+                    it -> !only || found.isUncopied(place.getAnchor(), it))
                 : whereItStillIs(place, found.there()));
     for (Place place : List.copyOf(places)) {
       if (place.getFolder().equals(fresh.getFolder())) {

@@ -1,7 +1,6 @@
 package squall.server.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Verb.VERB_DELETE;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
@@ -16,8 +15,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.FileSet;
 import squall.api.Input;
 import squall.api.Lease;
@@ -94,13 +94,27 @@ class CollectorTest {
     assertThat(depot.objects()).noneMatch(name -> name.endsWith("late"));
   }
 
-  /** Only a sweep of everything finds it. See journal/object-store.md. */
   @Test
-  @Tag("known-issue")
-  void whatOnlyAPinKeptGoesInTimeFromALargeStore() {
+  void soItDoesThoughTheCollectorMovesBeforeIt() {
+    fillAndAwaitASweep(500_000);
+    desk.submit(job("build").addOutputs("out"));
+    var late = depot.ask(by(depot.lease()), NewObject.newBuilder().setLabel("late"));
+    depot.pass(100_000);
+    depot.cluster.moveLeaders();
+    depot.pass(100_000);
+
+    depot.put(late.getDestinations(0).getUrls(0), new byte[0]);
+    depot.pass(TEN_MINUTES_MS);
+
+    assertThat(depot.bucket.has(late.getDestinations(0).getName())).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatOnlyAPinKeptGoesInTimeFromALargeStore(boolean ofAGuest) {
     String id = desk.submit(job("build").addOutputs("out"));
     String pinned = depot.finish(depot.lease(), 0);
-    depot.backUp();
+    (ofAGuest ? depot.restored() : depot).backUp();
     desk.act(VERB_DELETE, id(id));
     fillAndAwaitASweep(200_000);
 
@@ -108,8 +122,23 @@ class CollectorTest {
     depot.unpin(depot.pins().getFirst());
     depot.pass(TEN_MINUTES_MS);
 
-    assertThatThrownBy(() -> assertThat(depot.bucket.has(pinned)).as("left over").isFalse())
-        .hasMessageContaining("left over");
+    assertThat(depot.bucket.has(pinned)).isFalse();
+  }
+
+  @Test
+  void aBackupThatBeginsAgainLeavesOnePinWhichHoldsForAllItsTries() {
+    String id = desk.submit(job("build").addOutputs("out"));
+    String pinned = depot.finish(depot.lease(), 0);
+    depot.backUp("monday");
+    desk.act(VERB_DELETE, id(id));
+    depot.pass(TEN_MINUTES_MS);
+
+    depot.backUp("monday");
+    depot.backUp("tuesday");
+    depot.pass(TEN_MINUTES_MS);
+
+    assertThat(depot.pins()).hasSize(2);
+    assertThat(depot.objects()).containsExactly(pinned);
   }
 
   @Test
@@ -437,7 +466,8 @@ class CollectorTest {
             .front(0)
             .objects()
             .pins()
-            .around(() -> CompletableFuture.failedFuture(Refusal.Kind.UNAVAILABLE.because("No.")));
+            .around(
+                "", () -> CompletableFuture.failedFuture(Refusal.Kind.UNAVAILABLE.because("No.")));
     depot.pass(1_000);
     assertThat(failed).isCompletedExceptionally();
     assertThat(depot.pins()).isEmpty();

@@ -88,8 +88,12 @@ final class Depot {
 
   /** Only its pin. It gives its warning. */
   String backUp() {
+    return backUp("");
+  }
+
+  String backUp(String key) {
     return cluster
-        .await(cluster.front(1).objects().pins().around(() -> completedFuture(true)))
+        .await(cluster.front(1).objects().pins().around(key, () -> completedFuture(true)))
         .warning();
   }
 
