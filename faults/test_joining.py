@@ -48,7 +48,11 @@ class JoiningTest(FaultTest):
 
     def test_a_spare_of_another_release_is_not_admitted(self) -> None:
         cluster = self.quick_cluster("a")
-        of_0_4_0 = {"url": "http://127.0.0.1:1", "peerAddress": "127.0.0.1:2", "memberKey": "k" * 43}
+        of_0_4_0 = {
+            "url": "http://127.0.0.1:1",
+            "peerAddress": "127.0.0.1:2",
+            "memberKey": "k" * 43,
+        }
 
         refused = cluster.call("a", "/v1/cluster/join", of_0_4_0)
 

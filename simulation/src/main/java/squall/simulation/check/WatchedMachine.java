@@ -80,6 +80,11 @@ final class WatchedMachine implements ReplicatedStateMachine {
   }
 
   @Override
+  public boolean didAskedWork() {
+    return machine.didAskedWork();
+  }
+
+  @Override
   public boolean looksLikeWork(ByteString command) {
     return machine.looksLikeWork(command);
   }
