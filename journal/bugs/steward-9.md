@@ -1,11 +1,13 @@
-# A job from 0.4.0 never resumes if a step of its setup fails
+# A job from 0.4.0 never resumed if a step of its setup failed
 
-steward-9. Found by a model that tested upgrades. **Open.**
+steward-9. Found by a model that tested upgrades.
 
-**How it shows.** A job with `--setup 'rm stale.lock; echo ready > state'` runs and saves under 0.4.0. Once its worker is upgraded, it stays queued. It cannot be edited, and a new job lacks its checkpoint.
+**How it showed.** A job with `--setup 'rm stale.lock; echo ready > state'` ran and saved under 0.4.0. Once its worker was upgraded, it stayed queued. It cannot be edited, and a new job lacks its checkpoint.
 
-**Cause.** The worker stops every setup at its first failing command, whenever the job was submitted.
+**Cause.** The worker stopped every setup at its first failing command, whenever the job was submitted.
 
-**Left to try.** No fix has been tried. Have the servers mark new submissions as strict, and run earlier ones as before.
+**Fix.** From log format 10, a batch with a setup is marked strict as it is accepted. The leases of the others say `lenient_setup`. The two kinds share neither a batch nor a cached setup, so no new job gets half a build.
 
-**Test.** `ScriptsTest.aSetupAcceptedByAnOlderReleaseStillRunsPastAFailingStep`, which is expected to fail.
+**Tests.** `OldSetupsTest` and `ScriptsTest.aSetupAcceptedByAnOlderReleaseStillRunsPastAFailingStep`.
+
+**Cost.** Two fields. A job that is accepted before all servers are upgraded has the old rule too.

@@ -117,6 +117,7 @@ final class BatchCommands {
     int most = settings.getLargestRowBytes();
     if (latest != null
         && state.openBatches.isOpen(latest)
+        && settings.getStrictSetup() == wouldHaveStrictSetup(settings)
         && bytes <= most
         && bytes >= most / MOST_TIMES_SMALLER) {
       return latest;
@@ -143,10 +144,15 @@ final class BatchCommands {
     if (now.format() >= 4) {
       header.setActionsBefore(state.actionsReached());
     }
+    header.setStrictSetup(wouldHaveStrictSetup(given));
     if (mayBeSealed(given)) {
       header.setRestoredMs(now.branch().getRestoredMs());
     }
     return header.setKey(order.getKey()).build();
+  }
+
+  private boolean wouldHaveStrictSetup(BatchHeader header) {
+    return now.format() >= 10 && !header.getSpec().getSetupScript().isEmpty();
   }
 
   /** A part of such a sweep never runs if a lost history may have had it. */

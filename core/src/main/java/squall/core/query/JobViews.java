@@ -102,6 +102,8 @@ public final class JobViews {
             .setEpoch(job.epoch())
             .setAttempt(job.epoch() - job.skippedEpochs())
             .setTtlMs(state.now().leaseMs())
+            .setLenientSetup(
+                !batch.header().getStrictSetup() && !batch.spec().getSetupScript().isEmpty())
             .setLosses(job.losses());
     FailedRuns.forLease(state, job).forEach(own::putFailedRuns);
     state.attempts(job).forEach(own::addAttempts);

@@ -178,8 +178,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     boolean alone = needsOwnSetup();
     // The lease's key may be that of the whole sweep, whose rows may each have another image.
     String shared = lease.getSetupKey() + " " + (imageFetch == null ? "" : imageFetch.key());
-    String key = alone ? lease.getJobId() + " " + lease.getEpoch() : shared;
-    var script = new SetupScript(machine, lease.getSpec(), files, image);
+    String key =
+        alone ? lease.getJobId() + " " + lease.getEpoch() : shared + " " + lease.getLenientSetup();
+    var script = new SetupScript(machine, lease.getSpec(), lease.getLenientSetup(), files, image);
     setup = machine.setups().join(key, script, newOutput(), this, alone);
   }
 

@@ -11,7 +11,8 @@ import squall.api.SetupScripts;
 import squall.worker.linux.SpawnRequest;
 
 /** A submission's setup script, which runs as its jobs do, among its shipped files. */
-record SetupScript(RunnerContext machine, JobSpec spec, Files files, @Nullable Image image)
+record SetupScript(
+    RunnerContext machine, JobSpec spec, boolean lenient, Files files, @Nullable Image image)
     implements SetupCache.Recipe {
   @Override
   public String name() {
@@ -30,7 +31,11 @@ record SetupScript(RunnerContext machine, JobSpec spec, Files files, @Nullable I
   public SpawnRequest command(Path folder, Path tmp) throws IOException {
     Map<String, String> variables = Environments.shared(machine.settings(), spec, tmp, image);
     variables.put("SQUALL_SETUP_DIR", folder.toString());
-    SpawnRequest command = new SpawnRequest(SetupScripts.command(spec), variables, folder);
+    SpawnRequest command =
+        new SpawnRequest(
+            lenient ? SetupScripts.lenientCommand(spec) : SetupScripts.command(spec),
+            variables,
+            folder);
     return machine.confinement().apply(command, List.of(folder, tmp), image);
   }
 }

@@ -1,7 +1,6 @@
 package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_CANCELLED;
 import static squall.api.Outcome.OUTCOME_FAILED;
 import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
@@ -13,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,14 +103,13 @@ class ScriptsTest extends Bench {
     assertThat(run(withSetup(job, echo + " > text")).succeeded()).isTrue();
   }
 
-  /** The lease has only what 0.4.0 recorded, which judged a setup by its last command. */
   @Test
-  @Tag("known-issue")
   void aSetupAcceptedByAnOlderReleaseStillRunsPastAFailingStep() throws Exception {
-    AttemptResult ending = run(withSetup("true", "rm stale.lock; echo ready > state"));
+    Lease.Builder lease =
+        withSetup("cat $SQUALL_SETUP_DIR/state", "rm stale.lock; echo ready > state");
 
-    assertThatThrownBy(() -> assertThat(ending.outcome()).isNotEqualTo(OUTCOME_SETUP_FAILED))
-        .isInstanceOf(AssertionError.class);
+    assertThat(run(lease.setLenientSetup(true)).output()).isEqualTo("ready\n");
+    assertThat(run(lease.setLenientSetup(false)).outcome()).isEqualTo(OUTCOME_SETUP_FAILED);
   }
 
   @Test
