@@ -19,11 +19,17 @@ SUBMITTER = "import squall; squall.Client().submit(squall.JobSpec(['true']))"
 
 
 class EscapeTest(WorkerTest):
-    @KnownIssue("process-outlives-its-job", "outlived its job")
     def test_a_daemon_that_changes_its_limit_on_locks_ends_with_its_job(self) -> None:
+        self.check_daemon_ends("setsid")
+
+    @KnownIssue("process-outlives-its-job", "outlived its job")
+    def test_so_does_one_that_also_drops_its_variables(self) -> None:
+        self.check_daemon_ends("env -i setsid")
+
+    def check_daemon_ends(self, launcher: str) -> None:
         self.worker()
         beats = 'touch "$0/ready"; while sleep 0.1; do echo >> "$0/beats"; done'
-        daemon = f"""setsid bash -c 'ulimit -x 99; {beats}' "$T" > /dev/null 2>&1 &"""
+        daemon = f"""{launcher} bash -c 'ulimit -x 99; {beats}' "$T" > /dev/null 2>&1 &"""
         self.output(self.script(f"({daemon}); await ready"))
         self.output(self.script("true"))
 

@@ -49,12 +49,17 @@ class ConfinedTest(WorkerTest):
     def test_a_running_job_reads_no_cluster_that_is_made_later(self) -> None:
         self.assertEqual("", self.read_later_cluster(signal.SIGCONT))
 
-    @KnownIssue("worker-starts-before-its-cluster", "'' != ")
     def test_nor_does_the_job_of_a_stalled_worker(self) -> None:
         self.assertEqual("", self.read_later_cluster(signal.SIGSTOP))
 
-    def read_later_cluster(self, to_worker: signal.Signals) -> str:
-        later = self.host.new_path("later")
+    @KnownIssue("worker-starts-before-its-cluster", "'' != ")
+    def test_not_even_if_the_cluster_is_made_among_other_files(self) -> None:
+        project = self.host.new_folder("project")
+        (project / "suite.txt").touch()
+        self.assertEqual("", self.read_later_cluster(signal.SIGSTOP, project))
+
+    def read_later_cluster(self, to_worker: signal.Signals, folder: Path | None = None) -> str:
+        later = folder or self.host.new_path("later")
         worker = self.worker(env={"HOME": str(self.host.folder)})
         job = self.script(f"""touch $T/started
             until [ -n "$seen$last" ]; do

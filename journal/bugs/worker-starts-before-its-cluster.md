@@ -19,7 +19,6 @@ runner-8, found by a model that tested the worker.
 **A job that was already running** read a cluster that was made later (store-fixes-5, by the same model). Twice a second, `Covers` now hides in running jobs whatever has come. `cluster init`, `up` and a server note an empty folder,
 and write there only once `/proc` shows that no job sees it. That costs them half a second beside running jobs. `test_a_running_job_reads_no_cluster_that_is_made_later` shows it.
 
-**Open.** They wait five seconds, and then go on with a warning, so a stalled worker's job still reads it: `test_nor_does_the_job_of_a_stalled_worker`. To refuse would let one process that has outlived its job
-keep a spare from healing the cluster. And in a folder with other things, a file can be covered only once it is there.
+**A stalled worker's job** still read it, as they went on after five seconds with a warning. They now enter that job's namespaces and cover the folder themselves, which the same user or root may: `test_nor_does_the_job_of_a_stalled_worker`. To refuse would let one process that has outlived its job keep a spare from healing the cluster.
 
-**Checked** by a model that reviewed the checks. What is open stands for a spare. `cluster init` and `up` have a user at hand and could refuse, which is left to try.
+**Open.** In a folder with other things, a file can be covered only once it is there: `test_not_even_if_the_cluster_is_made_among_other_files`. `cluster init` and `up` have a user at hand and could refuse, which is left to try. Nor does `store set` wait for workers to hide the store.

@@ -53,7 +53,10 @@ public final class ClusterNotes {
     try {
       add(real, "");
       if (isNew) {
-        awaitHidden(real, whole ? PATIENCE : Duration.ZERO);
+        if (whole) {
+          awaitHidden(real);
+        }
+        warnIfSeen(real);
       }
       return filling.run();
     } finally {
@@ -112,13 +115,19 @@ public final class ClusterNotes {
     return Files.isSymbolicLink(link);
   }
 
-  private void awaitHidden(Path target, Duration patience) throws InterruptedException {
-    Instant end = Instant.now().plus(patience);
+  /** Does it in the place of a worker that has stalled. */
+  private void awaitHidden(Path target) throws InterruptedException {
+    Instant end = Instant.now().plus(PATIENCE);
     List<Long> jobs = jobsThatSee(target);
     while (!jobs.isEmpty() && Instant.now().isBefore(end)) {
       Thread.sleep(PAUSE);
       jobs = jobsThatSee(target);
     }
+    jobs.forEach(pid -> Views.hideFromJob(pid.intValue(), target));
+  }
+
+  private void warnIfSeen(Path target) {
+    List<Long> jobs = jobsThatSee(target);
     if (!jobs.isEmpty()) {
       terminal.warn(
           "a job that is running (process %d) can read %s until its worker has hidden that."

@@ -1,6 +1,7 @@
 package squall.worker.linux;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
 import java.io.FileInputStream;
@@ -60,6 +61,14 @@ public final class Processes {
   public static long mark(int pid) {
     String limit = field(read("/proc/" + pid + "/limits"), "Max file locks");
     return Character.isDigit(limit.charAt(0)) ? Long.parseUnsignedLong(limit) : Spawner.UNMARKED;
+  }
+
+  /** A variable that it began with, or "" if it has none that we may read. */
+  public static String variable(int pid, String name) {
+    String all =
+        "\0" + new String(read("/proc/" + pid + "/environ").getBytes(ISO_8859_1), UTF_8) + "\0";
+    int at = all.indexOf("\0" + name + "=");
+    return at < 0 ? "" : all.substring(at + name.length() + 2, all.indexOf(0, at + 1));
   }
 
   /** A soft limit, by its name in /proc. The greatest long stands for none. */

@@ -6,6 +6,9 @@ import java.nio.file.Path;
 
 /** What other processes find at a real path, as far as this one may look into them. */
 public final class Views {
+  /** A mark has nineteen digits, unlike any limit that a person would set. */
+  private static final long LEAST_MARK = 1_000_000_000_000_000_000L;
+
   private Views() {}
 
   /** Whether it finds there what this process does. */
@@ -20,6 +23,17 @@ public final class Views {
   /** Whether it finds another folder there. */
   public static boolean covers(long pid, Path folder) {
     return Files.isDirectory(seenBy(pid, folder)) && !shows(pid, folder);
+  }
+
+  /** Hides a path from a process of any worker's, if it can. One with no mark is left alone. */
+  public static void hideFromJob(int pid, Path path) {
+    try {
+      if (Processes.mark(pid) >= LEAST_MARK && shows(pid, path)) {
+        Namespaces.hideFrom(pid, path);
+      }
+    } catch (IOException _) {
+      // It has ended, or it still shows the path.
+    }
   }
 
   /** A text that changes with the machine's mounts. */

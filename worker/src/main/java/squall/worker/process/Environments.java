@@ -14,6 +14,8 @@ import squall.worker.linux.SpawnRequest;
 
 /** The variables that jobs and their scripts see. docs/jobs.md lists them. */
 public final class Environments {
+  static final String JOB_DIR = "SQUALL_JOB_DIR";
+
   private static final List<String> INHERITED =
       List.of("PATH", "HOME", "USER", "LOGNAME", "LANG", "TZ");
 
@@ -67,7 +69,7 @@ public final class Environments {
     variables.put("SQUALL_EPOCH", String.valueOf(lease.getEpoch()));
     variables.put("SQUALL_ATTEMPT", String.valueOf(lease.getAttempt()));
     variables.put("SQUALL_SLOTS", String.valueOf(Math.max(1, lease.getSpec().getSlots())));
-    variables.put("SQUALL_JOB_DIR", folder.work().toString());
+    variables.put(JOB_DIR, folder.work().toString());
     variables.put("SQUALL_CHECKPOINT", folder.checkpoint().toString());
     variables.put("SQUALL_SAVER", folder.saver().toString());
     variables.put("SQUALL_RESULT", folder.result().toString());

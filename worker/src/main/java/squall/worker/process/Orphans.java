@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
 import squall.worker.linux.Child;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.Processes;
@@ -18,6 +19,7 @@ import squall.worker.linux.Processes;
  */
 final class Orphans {
   private final EventLoop loop;
+  private final IntToLongFunction markOf;
   private final BiConsumer<Long, Child.Remains> onReaped;
   private final Map<Integer, Long> marks = new HashMap<>();
   private final Map<Long, List<Integer>> living = new HashMap<>();
@@ -28,7 +30,8 @@ final class Orphans {
   private long listedInTurn = -1;
   private long listedAtMs = Long.MIN_VALUE;
 
-  Orphans(EventLoop loop, BiConsumer<Long, Child.Remains> onReaped) {
+  Orphans(EventLoop loop, IntToLongFunction markOf, BiConsumer<Long, Child.Remains> onReaped) {
+    this.markOf = markOf;
     this.loop = loop;
     this.onReaped = onReaped;
   }
@@ -42,7 +45,7 @@ final class Orphans {
     reaped.clear();
     for (int pid : Processes.orphans()) {
       Long known = marks.get(pid);
-      long mark = known != null ? known : Processes.mark(pid);
+      long mark = known != null ? known : markOf.applyAsLong(pid);
       Child.Remains remains = Child.reap(pid).orElse(null);
       if (remains != null) {
         marks.remove(pid);

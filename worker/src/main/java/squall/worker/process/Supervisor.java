@@ -1,5 +1,7 @@
 package squall.worker.process;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +21,7 @@ import squall.api.FileTrees;
 import squall.worker.linux.Child;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.EventLoop;
+import squall.worker.linux.Processes;
 import squall.worker.linux.SpawnRequest;
 import squall.worker.linux.Spawner;
 
@@ -40,7 +43,7 @@ final class Supervisor {
   private static final int METERS = 2;
   private static final long REMOVE_AGAIN_MS = 5_000;
 
-  private record Spawned(long mark, Child root, Descriptor pipe) {}
+  private record Spawned(long mark, String folder, Child root, Descriptor pipe) {}
 
   final EventLoop loop;
   final Duration grace;
@@ -53,6 +56,7 @@ final class Supervisor {
   private final ProcessTags marks;
   private final Descriptor nothing;
   private final Map<Long, ProcessTree> trees = new HashMap<>();
+  private final BiMap<Long, String> folders = HashBiMap.create();
   private final ExecutorService removers = threads("squall-remover", REMOVERS);
   private final ExecutorService inspectors = threads("squall-inspector", INSPECTORS);
   private final ExecutorService meters = threads("squall-meter", METERS);
@@ -67,7 +71,7 @@ final class Supervisor {
     this.marks = marks;
     this.grace = grace;
     starters = new Errands(loop, "squall-starter");
-    orphans = new Orphans(loop, this::charge);
+    orphans = new Orphans(loop, this::markOf, this::charge);
     sentinel = new Sentinel(loop);
     nothing = Descriptor.open(Path.of("/dev/null"));
   }
@@ -112,7 +116,9 @@ final class Supervisor {
     try (Descriptor writer = pipe.writer()) {
       writer.allowAnyUser();
       pipe.reader().neverBlock();
-      return new Spawned(mark, Spawner.spawn(command, mark, nothing, writer), pipe.reader());
+      String folder = command.environment().getOrDefault(Environments.JOB_DIR, "");
+      return new Spawned(
+          mark, folder, Spawner.spawn(command, mark, nothing, writer), pipe.reader());
     } catch (IOException | RuntimeException e) {
       pipe.reader().close();
       throw e;
@@ -124,6 +130,9 @@ final class Supervisor {
     var tree =
         new ProcessTree(this, spawned.mark(), spawned.root(), spawned.pipe(), output, listener);
     trees.put(spawned.mark(), tree);
+    if (!spawned.folder().isEmpty()) {
+      folders.forcePut(spawned.mark(), spawned.folder());
+    }
     tree.enforce(bounds);
     keepReaping();
     return tree;
@@ -208,6 +217,14 @@ final class Supervisor {
     }
   }
 
+  /** A process that has changed its limit on locks is still known by its job's folder. */
+  private long markOf(int pid) {
+    long mark = Processes.mark(pid);
+    return marks.isOurs(mark)
+        ? mark
+        : folders.inverse().getOrDefault(Processes.variable(pid, Environments.JOB_DIR), mark);
+  }
+
   private void charge(long mark, Child.Remains remains) {
     ProcessTree tree = trees.get(mark);
     if (tree != null) {
@@ -242,6 +259,7 @@ final class Supervisor {
 
   void forget(long mark) {
     trees.remove(mark);
+    folders.remove(mark);
   }
 
   private void keepReaping() {
