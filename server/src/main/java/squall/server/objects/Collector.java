@@ -17,10 +17,10 @@ import squall.server.call.Refusal;
 import squall.server.proto.BackupPin;
 
 /**
- * Says when and where the store is swept, at the server that leads partition 0. Partitions point to
- * their litter, and checkpoints are few, so the work follows the garbage and not the size of the
- * store. A slow sweep of everything finds the rest, such as a zombie's late upload, and counts. See
- * journal/object-store.md.
+ * Says when and where the store is swept, at the server that has the {@link CollectorDuty}.
+ * Partitions point to their litter, and checkpoints are few, so the work follows the garbage and
+ * not the size of the store. A slow sweep of everything finds the rest, such as a zombie's late
+ * upload, and counts. See journal/object-store.md.
  */
 final class Collector {
   private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
@@ -35,6 +35,7 @@ final class Collector {
   private final FrontParts parts;
   private final ObjectStore store;
   private final BranchMarkers branches;
+  private final CollectorDuty duty;
   private final Sweeper sweeper;
   private final Unpinning unpinning;
   private final PartitionRecords records;
@@ -50,10 +51,12 @@ final class Collector {
     position = new StoredPositions(parts);
     sweeper = new Sweeper(parts, pins, branches, position);
     unpinning = new Unpinning(parts, pins, sweeper);
+    duty = new CollectorDuty(parts);
     records = new PartitionRecords(parts.partitions());
   }
 
   void start() {
+    duty.start();
     IntStream.range(0, records.count()).forEach(this::startChores);
     repeat(EVERY_MS, this::sweepCheckpoints);
     repeat(EVERY_MS, this::sweepAll);
@@ -75,11 +78,12 @@ final class Collector {
             (long) afterMs,
             () ->
                 Calls.whenDone(
-                    parts.cluster().leadsHere(0) && !store.ownPlaces().isEmpty()
+                    duty.isHere()
                         ? position.show().thenCompose(_ -> task.get())
                         : completedFuture(0.0),
                     restMs -> repeat(EVERY_MS + restMs, task),
                     failure -> {
+                      duty.taskFailed();
                       if (!(failure instanceof Refusal)) {
                         LOG.error("The store could not be swept", failure);
                       }

@@ -347,6 +347,18 @@ class CollectorTest {
   }
 
   @Test
+  void garbageGoesThoughTheCollectorsServerAloneLacksTheStore() {
+    String id = desk.submit(job("build").addOutputs("out"));
+    depot.finish(depot.lease(), 0);
+    depot.cluster.setLacksStore(0);
+
+    desk.act(VERB_DELETE, id(id));
+    depot.pass(TEN_MINUTES_MS);
+
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
   void nothingGoesWhileItsPartitionCannotBeAsked() {
     Input input = depot.input("vectors");
     depot.cluster.partition(1).setDown(true);
