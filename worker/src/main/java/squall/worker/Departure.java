@@ -119,7 +119,8 @@ final class Departure {
       if (atOnce || dueMs <= scheduler.nowMs()) {
         claims.handBacks.require(claim, HeldLease.LEAVING);
       } else {
-        nextHandBack.setBy(dueMs);
+        // The time for uploads changes as saves grow and links are measured.
+        nextHandBack.setBy(Math.min(dueMs, scheduler.nowMs() + LOOK_AGAIN_MS));
       }
     }
   }

@@ -126,6 +126,20 @@ class StoringTest {
   }
 
   @Test
+  void alsoIfTheirTimeIsLearntAfterTheWarning() {
+    List<FakeJob> jobs = List.of(saver(), saver());
+    time.advance(100);
+    machine.worker.leave(Duration.ofMinutes(2));
+    time.advance(20_000);
+    machine.uploadMs = 15_000;
+
+    time.advance(19_000);
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_RUNNING);
+    time.advance(11_000);
+    assertThat(jobs).allMatch(job -> job.checkpoint.getSequence() == 1);
+  }
+
+  @Test
   void aWorkerThatWasToldNoTimeStaysWhileItsUploadsMove() {
     machine.storeMs = 60_000;
     machine.uploadsMove = true;
