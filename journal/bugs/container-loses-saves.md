@@ -1,6 +1,6 @@
 # A container loses its saves and result data, with no failed write
 
-inherited-2. Found by a model that tried the known issues on real processes. **Open.**
+inherited-2. Found by a model that tried the known issues on real processes. **Partly open.**
 
 **How it shows.** A job starts a container that mounts only `$SQUALL_JOB_DIR`, and runs `mkdir -p` before it saves. The files land in the container's own root, and vanish.
 
@@ -11,7 +11,12 @@ inherited-2. Found by a model that tried the known issues on real processes. **O
 | Put the files, or a link to them, in the job's folder | That [breaks `git clone .`, `git clean` and `tar .`](../job-folders.md#containers-that-mount-only-the-jobs-folder) for jobs with no container |
 | Let `$SQUALL_JOB_DIR` name the folder above | Every `$SQUALL_JOB_DIR/FILE` of 0.4.0 breaks, and a mount of `$PWD` still loses the files |
 | A path that no container can make | It must still work in one that mounts the folder above, and any such path can be made |
-| Look into containers through `/proc` | Docker's are no descendants of the job, and result data is written just before a container ends |
+
+**Mended for saves.** Every 1 to 10 s, `StraySaves` looks through `/proc` into each mount namespace of the machine, so it does not matter that Docker's are no descendants of the job. If one has the job's own folder, and a checkpoint in another folder than the worker's, the job fails and is told what to mount. To fetch that save would not do, as the next attempt's container could not read it. `StartTest.norCanOneThatMakesTheFolderOfItsCheckpoint` shows it. Docker itself was not tried.
+
+**Cost.** Such a job used to pass if no reclaim met it. One that copies its container's saves out by itself fails if the first copy comes late. Looking takes about 1% of a core at most, up to some hundred jobs.
+
+**Still open.** Result data is written just before a container ends, so no look sees it, nor a save made then. A worker without root cannot look into root's containers.
 
 **Test.** `StartTest.aContainerThatMakesTheFoldersItLacksLosesNoResultData`, which is expected to fail.
 

@@ -65,6 +65,7 @@ public final class ProcessRunner implements Runner {
             confinement,
             supervisor,
             events,
+            new StraySaves(supervisor),
             health,
             new ShippedFileCache(loop, files),
             new SetupCache(space, supervisor, workspace, health),

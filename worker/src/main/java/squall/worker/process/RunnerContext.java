@@ -12,6 +12,7 @@ record RunnerContext(
     Confinement confinement,
     Supervisor supervisor,
     FolderEvents events,
+    StraySaves straySaves,
     MachineHealth health,
     ShippedFileCache files,
     SetupCache setups,

@@ -93,6 +93,9 @@ final class SaveChannel
   void onStarted(ProcessTree started) {
     tree = started;
     failures.onStarted(started);
+    if (!sealed) {
+      site.machine.straySaves().watch(site.folder, () -> onBadSave(Decision.Breach.IN_CONTAINER));
+    }
     spawned.complete(started);
   }
 
@@ -237,6 +240,7 @@ final class SaveChannel
   /** Call it when the job's processes are gone. */
   void close(boolean byItself) {
     seal();
+    site.machine.straySaves().forget(site.folder);
     if (file != null) {
       file.close();
     }
@@ -314,10 +318,14 @@ final class SaveChannel
 
   @Override
   public void onWrittenInPlace() {
+    onBadSave(Decision.Breach.IN_PLACE);
+  }
+
+  private void onBadSave(Decision.Breach broken) {
     if (sealed) {
       savedAfterSeal = true;
     } else {
-      onBreach(Decision.Breach.IN_PLACE);
+      onBreach(broken);
     }
   }
 

@@ -18,6 +18,9 @@ import squall.worker.AttemptResult;
 
 /** Where and how a job's command starts. */
 class StartTest extends Bench {
+  private static final String MAKES_FOLDER_AND_SAVES =
+      "c=$SQUALL_CHECKPOINT; mkdir -p ${c%/*} && echo 7 > $c.new && mv $c.new $c && ";
+
   @ParameterizedTest
   @ValueSource(strings = {"exec setsid", "/bin/true; exec setsid", "exec setsid -w", "setsid"})
   void aProgramBehindSetsidGivesTheExitCode(String start) throws Exception {
@@ -80,6 +83,22 @@ class StartTest extends Bench {
     assertThat(ending.output()).contains("mount \"${SQUALL_JOB_DIR%/*}\"");
   }
 
+  @Test
+  void norCanOneThatMakesTheFolderOfItsCheckpoint() throws Exception {
+    AttemptResult ending = runWithOnlyTheJobsFolder(MAKES_FOLDER_AND_SAVES + "sleep 25");
+    assertThat(ending.succeeded()).isFalse();
+    assertThat(ending.output()).contains("mount \"${SQUALL_JOB_DIR%/*}\"");
+  }
+
+  @Test
+  void aContainerIsLeftAloneIfItsSavesArriveOrItMakesNone() throws Exception {
+    assumeTrue(outside("unshare -Urm true"), "This system has no user namespaces.");
+    Job saver = start(command("unshare", "-Urm", "sh", "-c", MAKES_FOLDER_AND_SAVES + "sleep 3"));
+    assertThat(runWithOnlyTheJobsFolder("mkdir ${SQUALL_CHECKPOINT%/*}; sleep 3").succeeded())
+        .isTrue();
+    assertThat(saver.end().succeeded()).isTrue();
+  }
+
   /**
    * The job's writes go to a file system that the worker never sees: see journal/job-folders.md.
    */
@@ -98,7 +117,9 @@ class StartTest extends Bench {
   /** As a container does, it makes up the folders above the one that it is given. */
   private AttemptResult runWithOnlyTheJobsFolder(String script) throws Exception {
     assumeTrue(outside("unshare -Urm true"), "This system has no user namespaces.");
-    String container = "mount -t tmpfs none ${PWD%/*} && mkdir $SQUALL_JOB_DIR && ";
+    String container =
+        "mount -t tmpfs none ${PWD%/*} && mkdir $SQUALL_JOB_DIR && mount -c --bind ."
+            + " $SQUALL_JOB_DIR && ";
     return run(command("unshare", "-Urm", "sh", "-c", container + script));
   }
 
