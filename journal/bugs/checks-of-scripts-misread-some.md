@@ -15,7 +15,9 @@ answers-10, answers-11, and seams-2 to -4, found by two models that tested the s
 
 **Tried on** 1,573 scripts of Debian and of this project. The reader and shfmt's parser list the same 33,530 commands but for two. With all of a script's variables set, the old check called about 1,400 of them dropped and the new one about 1,000. Each of ten that were looked up among the difference is set before it is read.
 
-**What failed.** Entering every folder that `cd /tmp/$X` might mean took minutes. A glob now enters four.
+**What failed.** Searching every folder that `cd /tmp/$X` might mean for every word took minutes. Such folders are now searched only for what is named like a script.
+
+A model that tested the new reader found where it was less careful than the patterns (shellfish-1, -6 and -7). It took a list for one value, followed a function before its variables were known, and let the first part of a pipe set a variable. It also lost a value that reached `eval` through a variable or a function. Each is mended, and has a row in those tests. The same change follows `pytest FOLDER`, `ifdef` and a look-up that spans lines.
 
 **Tests.** `ShellCodeTest`, `InlineCodeTest`, `SbatchTest` (`aSoundScriptIsAccepted`, `aScriptThatOnlyARowNamesIsChecked`, `aScriptThatSubmitsAnotherInAConditionIsRefused`), and `test_a_call_of_slurm_that_no_text_shows_ends_its_job`.
 

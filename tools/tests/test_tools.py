@@ -91,7 +91,8 @@ class SbatchTest(unittest.TestCase):
 
     def test_a_script_tests_the_build_that_it_would_under_slurm(self) -> None:
         scripts = {
-            "module load candidate; true": False,
+            "module load candidate 2>/dev/null; true": False,
+            "module purge 2>/dev/null || true": True,
             "use_build candidate; true": False,
             "module() { :; }; module load candidate": True,
             "no-such-tool; [ $? = 127 ]": True,
@@ -109,7 +110,7 @@ class SbatchTest(unittest.TestCase):
             Path(name, "build/simulator").chmod(0o755)
             cases = "".join(f"{i}) {text} ;;\n" for i, text in enumerate(scripts))
             Path(name, "job").write_text(f"#!/bin/bash\ncase $SLURM_ARRAY_TASK_ID in\n{cases}esac")
-            command = [str(SQUALL), "submit", f"--cluster={cluster.folder}", "--array=0-6"]
+            command = [str(SQUALL), "submit", f"--cluster={cluster.folder}", "--array=0-7"]
             command += [f"--sbatch={name}/job", f"--cwd={name}"]
             here = {
                 "PATH": f"{name}/build:{os.environ['PATH']}",
@@ -120,6 +121,7 @@ class SbatchTest(unittest.TestCase):
 
             passed = [job.state is State.SUCCEEDED for job in client.results(sweep)]
             self.assertEqual(list(scripts.values()), passed)
+            self.assertIn("--sbatch-ignore module", client.logs(f"{sweep}:0"))
 
     def test_no_directive_for_files_changes_a_verdict(self) -> None:
         scripts = {

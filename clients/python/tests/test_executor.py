@@ -225,6 +225,7 @@ def build():
     return os.environ.get("FW", "stable")
 
 def in_a_child(method, call):
+    os.environ["BOARD"] = "own"
     with multiprocessing.get_context(method).Pool(1) as children:
         return children.apply(call)
 
@@ -447,6 +448,8 @@ class ExecutorTest(unittest.TestCase):
             self.assertIn("['false', '***']", str(pool.submit(exec, fails).exception()))
             with self.assertRaisesRegex(ValueError, "holds the secret LICENCE"):
                 pool.submit(os.getenvb, b"LICENCE").result()
+            pops = fails.replace("['LICENCE']", ".pop('LICENCE')")
+            self.assertNotIn(LICENCE.strip(), str(pool.submit(exec, pops).exception()))
             self.assertEqual(1, pool.submit(abs, -1).result())
 
     def test_a_forked_child_gives_no_answer_and_awaits_none(self) -> None:

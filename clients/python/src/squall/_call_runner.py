@@ -79,11 +79,11 @@ def _call(main: str, inline: str, folder: str, withheld: "_Withheld") -> object:
         withheld.check()
 
 
-def _pickled(value: object, secrets: list[str]) -> bytes:
+def _pickled(value: object, secrets: dict[str, str]) -> bytes:
     """The worker would not know a secret in an encoded answer, and a mask could falsify it."""
     data = pickle.dumps(value, PROTOCOL)
-    for name in secrets:
-        if (secret := os.environ.get(name, "").strip()) and os.fsencode(secret) in data:
+    for name, secret in secrets.items():
+        if secret and os.fsencode(secret) in data:
             raise ValueError(f"The call's answer is withheld, since it holds the secret {name}.")
     return data
 
@@ -114,12 +114,14 @@ class _Withheld:
     def __init__(self, context: dict[str, Any], program: str, flags: str) -> None:
         withheld = context["withheld"]
         self._checksums = {name: it for name, it in withheld.items() if name not in os.environ}
-        self._places = {name: place for place, name in enumerate(self._checksums)}
+        self._places = {
+            name: place for place, name in enumerate(withheld) if name in self._checksums
+        }
         if not self._checksums:
             return
         # A flag for each, which the call's children share.
         with open(flags, "a+b") as file:
-            file.truncate(len(self._places))
+            file.truncate(len(withheld))
             self._missed = mmap.mmap(file.fileno(), 0)
         kind: Any = type(os.environ)
         look_up, iterate = kind.__getitem__, kind.__iter__
@@ -184,7 +186,8 @@ def _main() -> int:
     main, store, inline = sys.argv[1:]
     context = json.loads(zipimport.zipimporter(sys.argv[0]).get_data(CONTEXT_FILE))
     withheld = _Withheld(context, sys.argv[0], f"{os.environ['SQUALL_JOB_DIR']}/{_MISSED_FILE}")
-    secrets = context["secrets"]
+    # Now, since a call may take them out of its environment.
+    secrets = {name: os.environ.get(name, "").strip() for name in context["secrets"]}
     sys.argv[:] = context["argv"]
     where = os.environ["SQUALL_JOB_DIR"], os.environ["SQUALL_RESULT"], bool(store)
     # A child that the call forks may come back here too, and has no say.

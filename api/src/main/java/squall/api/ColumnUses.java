@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import squall.api.InlineCode.Place;
 import squall.api.InlineCode.Use;
 import squall.api.shell.Arguments;
@@ -72,6 +73,7 @@ final class ColumnUses {
   private void readShell(String text, int layers) {
     ShellCode code = ShellCode.read(text);
     code.comments().forEach(it -> add(text.substring(it.start(), it.end()), Place.ESCAPED));
+    addPassedOn(code.commands());
     int left = code.commands().size();
     for (Command command : code.commands()) {
       left--;
@@ -83,13 +85,48 @@ final class ColumnUses {
           add(last, Place.COMMAND_BEFORE_MORE);
         }
       }
-      command.assignments().forEach(this::add);
-      words.forEach(this::add);
-      command.redirections().forEach(it -> add(it.target()));
+      command.assignments().forEach(word -> add(word, Place.BARE));
+      // No blank or glob changes a verdict in what is only shown.
+      boolean isShown = command.arguments().get(0).equals("echo") && !command.isCaptured();
+      words.forEach(word -> add(word, isShown ? Place.UNSPLIT : Place.BARE));
+      command.redirections().forEach(it -> add(it.target(), Place.BARE));
       List<Code> inner = Code.givenTo(command);
       inner.forEach(it -> read(it, layers - 1));
       if (inner.isEmpty()) {
         addDoubtful(command, layers);
+      }
+    }
+  }
+
+  /** Code that is made of expansions may get a value from a variable, a function or an output. */
+  private void addPassedOn(List<Command> commands) {
+    String evaluated =
+        commands.stream()
+            .filter(command -> !command.arguments().get(0).equals("trap"))
+            .flatMap(command -> Code.givenTo(command).stream())
+            .filter(Code::isShell)
+            .map(Code::text)
+            .collect(Collectors.joining());
+    Set<String> functions =
+        commands.stream().map(it -> it.block().function()).collect(Collectors.toSet());
+    boolean takesVariable = Pattern.compile("\\$\\{[^}]").matcher(evaluated).find();
+    for (Command command : commands) {
+      String program = command.arguments().get(0);
+      boolean passesOn =
+          (takesVariable
+                  && !program.isEmpty()
+                  && (functions.contains(program) || program.equals("for")))
+              || (evaluated.contains("${}")
+                  && program.matches("echo|printf")
+                  && command.isCaptured());
+      List<Word> words =
+          passesOn ? command.words() : takesVariable ? command.settings() : List.of();
+      for (Word word : words) {
+        String value =
+            word.text().substring(word.assigns().isEmpty() ? 0 : word.text().indexOf('=') + 1);
+        ShellCode.read(": " + value).commands().stream()
+            .flatMap(Command::allWords)
+            .forEach(it -> add(it, Place.BARE));
       }
     }
   }
@@ -154,13 +191,13 @@ final class ColumnUses {
     OPERAND.matcher(text).results().forEach(operand -> add(operand.group(), Place.OPERAND));
   }
 
-  private void add(Word word) {
+  private void add(Word word, Place unquoted) {
     for (Word.Part part : word.allParts().toList()) {
       if (part instanceof Word.Text it) {
         add(
             it.text(),
             switch (it.quoting()) {
-              case NONE -> Place.BARE;
+              case NONE -> unquoted;
               case DOUBLE -> Place.DOUBLE_QUOTED;
               case SINGLE -> Place.SINGLE_QUOTED;
               case ESCAPES -> Place.ESCAPED;

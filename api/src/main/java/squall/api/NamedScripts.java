@@ -53,6 +53,9 @@ public final class NamedScripts {
   private static final Pattern BEFORE_FOLDER =
       Pattern.compile("cd|pushd|-C|--directory|(?:PYTHON)?PATH");
 
+  private static final List<String> TEST_MODULES =
+      List.of("/conftest.py", "/test*.py", "/*/conftest.py", "/*/test*.py");
+
   /** Where a name stands: in a shell's {@link Command}, or anywhere in another {@link Script}. */
   private record Origin(Object place, String folder) {}
 
@@ -68,6 +71,8 @@ public final class NamedScripts {
   private final Map<String, String> copiedFrom = new HashMap<>();
   private final Set<Name> byRow = new LinkedHashSet<>();
   private final List<File> ofInputs = new ArrayList<>();
+  private final Map<Command, String> inFunctions = new LinkedHashMap<>();
+  private List<String> programFolders = List.of();
   private int globs;
   private int nested;
   private long bytes;
@@ -112,13 +117,37 @@ public final class NamedScripts {
     followed.put(script, commands);
     String folder = script.name().contains("/") ? script.name() + "/.." : ".";
     nested++;
-    commands.forEach(values::learn);
-    commands.forEach(command -> follow(command, folder));
+    for (Command command : commands) {
+      if (command.block().function().isEmpty()) {
+        follow(command, folder);
+      } else {
+        values.learn(command);
+        inFunctions.put(command, folder);
+      }
+    }
+    if (nested == 1) {
+      followFunctions();
+    }
     if (!script.isShell()) {
       folders.enter(folder, "."); // Its modules import from there.
       script.code().forEach(line -> followText(line, new Origin(script, folder)));
     }
     nested--;
+  }
+
+  /** They come last, since they may be called with any value and in any folder. */
+  private void followFunctions() {
+    while (!inFunctions.isEmpty()) {
+      Map<Command, String> due = new LinkedHashMap<>(inFunctions);
+      inFunctions.clear();
+      due.forEach(this::follow);
+    }
+  }
+
+  /** Has programs and Python's modules looked for where those variables say. */
+  public void search(Map<String, String> variables) {
+    programFolders = Splitter.on(':').splitToList(variables.getOrDefault("PATH", ""));
+    followText("PYTHONPATH=" + variables.getOrDefault("PYTHONPATH", ""), new Origin(this, "."));
   }
 
   /** Follows the names that differ by row. Call it last. */
@@ -143,7 +172,7 @@ public final class NamedScripts {
   private void follow(Command outer, String folder) {
     Origin origin = new Origin(outer, folder);
     List<Command> all = ShellCode.withInner(List.of(outer));
-    all.stream().skip(1).forEach(values::learn);
+    all.forEach(values::learn);
     for (Command command : all) {
       Arguments arguments = command.arguments();
       if (arguments.copies()) {
@@ -180,6 +209,26 @@ public final class NamedScripts {
     int script = arguments.shellsScript();
     if (script >= 0) {
       values.of(command.words().get(script)).forEach(value -> look(asGlob(value), true, origin));
+    }
+    String program = arguments.get(arguments.program());
+    if (program.matches("[\\w.+-]++")) {
+      programFolders.stream()
+          .map(folder -> folder + "/" + program)
+          .filter(path -> path.startsWith("/") && new java.io.File(path).isFile())
+          .findFirst()
+          .ifPresent(path -> look(path, false, origin));
+    }
+    if (arguments.words().contains("pytest") || arguments.words().contains("unittest")) {
+      List<String> operands =
+          arguments.words().stream()
+              .dropWhile(it -> !it.matches("pytest|unittest"))
+              .skip(1)
+              .filter(it -> !it.matches("-.*|discover"))
+              .toList();
+      look("conftest.py", false, origin);
+      for (String folder : operands.isEmpty() ? List.of(".") : operands) {
+        TEST_MODULES.forEach(name -> look(folder + name, false, origin));
+      }
     }
     boolean hasInner = Code.givenTo(command).stream().anyMatch(Code::isShell);
     String before = "";

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import squall.api.GivenFiles.Candidate;
 
@@ -25,14 +26,18 @@ final class ScriptFolders {
   static final String ANYWHERE = "\0";
 
   private static final int MOST_FOLDERS = 20;
-  private static final int FOLDERS_OF_GLOB = 4;
+  private static final int MOST_GLOBS = 500;
   private static final int MOST_LOOKS = 100_000;
   private static final int MOST_MATCHES = 10_000;
+
+  private static final Pattern LIKE_A_SCRIPT =
+      Pattern.compile("\\./.+|.*(?:\\.\\w*sh|\\.p[yl]|akefile)");
 
   private final GivenFiles given;
   private final String cwd;
   private final Set<String> entered = new LinkedHashSet<>(List.of("."));
   private final Map<String, List<Candidate>> onDisk = new HashMap<>();
+  private int globs;
   private boolean isLost;
 
   /** {@code cwd} is empty if the job starts in a fresh folder. */
@@ -52,13 +57,8 @@ final class ScriptFolders {
     for (String folder : paths(name, own)) {
       if (entered.size() == MOST_FOLDERS) {
         isLost |= !entered.contains(folder);
-      } else if (given.hasFolder(folder)) {
+      } else if (given.hasFolder(folder) || shared(folder).anyMatch(Files::isDirectory)) {
         entered.add(folder);
-      } else {
-        shared(folder)
-            .filter(Files::isDirectory)
-            .limit(Math.min(FOLDERS_OF_GLOB, MOST_FOLDERS - entered.size()))
-            .forEach(it -> entered.add(it.toString()));
       }
     }
   }
@@ -80,11 +80,18 @@ final class ScriptFolders {
       alike.stream().filter(it -> depth(it) == least).forEach(found::add);
     }
     for (String path : paths) {
-      if (onDisk.size() < MOST_LOOKS || onDisk.containsKey(path)) {
+      if (onDisk.containsKey(path) || isWorthALook(path, name)) {
         found.addAll(onDisk.computeIfAbsent(path, this::filesOnDisk));
       }
     }
     return found;
+  }
+
+  /** A folder with a "*" may stand for thousands, too many to search for every word. */
+  private boolean isWorthALook(String path, String name) {
+    return path.contains("*")
+        ? (name.contains("*") || LIKE_A_SCRIPT.matcher(name).matches()) && globs++ < MOST_GLOBS
+        : onDisk.size() < MOST_LOOKS;
   }
 
   private List<Candidate> filesOnDisk(String path) {

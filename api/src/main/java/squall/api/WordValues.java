@@ -2,6 +2,9 @@ package squall.api;
 
 import static squall.api.ScriptFolders.ANYWHERE;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
@@ -21,8 +24,11 @@ import squall.api.shell.Word;
  * known is {@link ScriptFolders#ANYWHERE}, and one that differs by row is a mark for its column.
  */
 final class WordValues {
-  private static final int MOST_VALUES = 64;
-  private static final int MOST_CHARS = 1 << 16;
+  private static final int MOST_VALUES = 256;
+  private static final int MOST_IN_ALL = 10_000;
+  private static final int MOST_PARTS = 16;
+  private static final int LONGEST = 1_000;
+  private static final Splitter BLANKS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
   private static final Pattern MARK = Pattern.compile("\1(\\d{1,9})\2");
   private static final Pattern OWN_FOLDER =
       Pattern.compile("(?:dirname\\W++(?:\\w++\\W++){0,2}?|\\$\\{)(?:0|BASH_SOURCE)|^\\W*+pwd");
@@ -69,23 +75,39 @@ final class WordValues {
             });
   }
 
-  /** Notes what a command assigns, or loops over. */
+  /** Notes what a command assigns, reads or loops over. */
   void learn(Command command) {
     List<Word> words = command.words();
-    if (words.size() > 3 && words.get(0).bare().equals("for")) {
-      words.stream().skip(3).forEach(word -> variables.putAll(words.get(1).text(), of(word)));
+    String program = words.isEmpty() ? "" : words.get(0).bare();
+    if (program.equals("for")) {
+      words.stream().skip(3).forEach(word -> of(word).forEach(it -> add(words.get(1).text(), it)));
+    } else if (Set.of("read", "mapfile", "readarray").contains(program)) {
+      words.forEach(word -> add(word.text(), ANYWHERE));
     }
     for (Word word : command.settings()) {
-      of(word).forEach(it -> variables.put(word.assigns(), it.substring(it.indexOf('=') + 1)));
+      for (String setting : of(word)) {
+        String value = setting.substring(setting.indexOf('=') + 1);
+        add(word.assigns(), value.matches("\\d++") ? ANYWHERE : value); // It may count on.
+      }
     }
   }
 
-  Set<String> ofVariable(String name) {
-    return variables.get(name);
+  /** A value with blanks may be a list. */
+  private void add(String name, String value) {
+    for (String each : Iterables.concat(List.of(value.strip()), BLANKS.split(value))) {
+      boolean fits =
+          each.length() <= LONGEST
+              && variables.get(name).size() < MOST_VALUES
+              && variables.size() < MOST_IN_ALL;
+      variables.put(name, fits || variables.containsEntry(name, each) ? each : ANYWHERE);
+    }
   }
 
   /** With too many to list, its variables count as unknown. */
   List<String> of(Word word) {
+    if (word.parts().size() > MOST_PARTS) {
+      return List.of(word.text(expansion -> ANYWHERE));
+    }
     List<String> values = List.of("");
     for (Word.Part part : word.parts()) {
       List<String> ends =
@@ -95,7 +117,7 @@ final class WordValues {
       }
       List<String> longer = new ArrayList<>();
       for (String start : values) {
-        ends.forEach(end -> longer.add(start.length() < MOST_CHARS ? start + end : start));
+        ends.forEach(end -> longer.add(start + end));
       }
       values = longer;
     }
@@ -107,11 +129,9 @@ final class WordValues {
       return List.of(expansion.source().contains("/..") ? ".." : ".");
     }
     List<String> values = new ArrayList<>(variables.get(expansion.variable()));
-    String operation = new Word(expansion.inside()).text(inner -> ANYWHERE);
-    if (values.size() > MOST_VALUES || values.stream().anyMatch(it -> it.length() > MOST_CHARS)) {
-      values.clear();
-    }
-    if (values.isEmpty() || operation.matches("(?s)[%#/].*")) {
+    String operation =
+        new Word(expansion.inside()).text(inner -> ANYWHERE).replaceFirst("^\\[[^]]*+]", "");
+    if (values.isEmpty() || !operation.matches("(?s)(:?[-=?].*)?")) {
       values.add(ANYWHERE);
     }
     if (operation.matches("(?s):?[-=].+")) {

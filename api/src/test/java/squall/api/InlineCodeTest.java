@@ -39,6 +39,11 @@ class InlineCodeTest {
           sh,-c,$SHELL -c "run {test}"                  % a b       % a
           sh,-c,x=`run '{test}'`                        % a`b       % a b
           sh,-c,python3 -c "run('{test}')"              % it's      % a (b)
+          sh,-c,echo is {test} && false                 % bug #4711 % bug 4711
+          sh,-c,r() { eval "$@"; }; r "run {test}"      % a&true    % a
+          sh,-c,c="run '{test}'"; eval "$c"             % it's      % a b
+          sh,-c,eval "$(echo run "{test}")"             % a&true    % a
+          sh,-c,eval "$(tool init)"; run "{test}"       % a$b       % a&b c
           python3,-c,run({test})                        % 2024-1-5  % -1.5e-3
           python3,-c,run({test})                        % 0 or 1    % Mode.FAST
           python3,-c,run(n={test})                      % [1-2]     % [1, -2]

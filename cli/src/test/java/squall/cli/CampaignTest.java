@@ -239,6 +239,16 @@ class CampaignTest {
   }
 
   @Test
+  void aKeyedSbatchWithAnotherBuildOnItsPathIsRefused(@TempDir Path desk) throws IOException {
+    Path script = Files.writeString(desk.resolve("job"), "#!/bin/sh\ntrue $FW\n");
+    String[] words = {"submit", "--cluster=" + cluster.dir(), "--key=path", "--sbatch=" + script};
+    String first = new Desk(Map.of("PATH", "/stable")).run(words).out();
+
+    assertThat(new Desk(Map.of("PATH", "/stable", "FW", "1")).run(words).out()).isNotEmpty().isEqualTo(first);
+    assertThat(new Desk(Map.of("PATH", "/candidate")).run(words).err()).contains("used before");
+  }
+
+  @Test
   void aRepeatGetsItsFirstIdThoughItWouldNowBeRefused(@TempDir Path desk) throws IOException {
     String input = "--input=t.sh=" + Files.writeString(desk.resolve("t.sh"), "true\r\n");
     String start = "submit --queue=repeats " + input;

@@ -183,6 +183,12 @@ class SbatchTest {
         "set -a; set +a; FW=unexported; tests/run.sh",
         "f() { run $FW; }; trap f EXIT",
         "cp tests/run.sh mine; ./mine",
+        "T=(boot run); bash tests/${T[$1]}.sh",
+        "T=\"boot run\"; for t in $T; do bash tests/$t.sh; done",
+        "all() { for t in $T; do bash $t; done; }; T=tests/run.sh; all",
+        "t() { ./run.sh; }; cd tests; t",
+        "for d in ./t*/; do (cd $d && ./run.sh); done",
+        "old() { FW=a; }; old | tee log; { FW=b; } >log & run $FW",
         "make test"
       })
   void aVariableThatIsSetHereAndReadThereIsNotDropped(String lines) throws IOException {
@@ -294,6 +300,7 @@ class SbatchTest {
         "if x; then FW=a; elif y; then FW=b; else FW=c; fi; run $FW",
         "case $1 in a) FW=a;; *) FW=b;; esac; run $FW",
         "go() { run $FW; }; choose() { FW=a; }; choose; go",
+        "{ FW=own; run $FW; } 2>&1 | tee log",
         "FW=own src/test.sh"
       })
   void aSoundScriptIsAccepted(String lines) throws IOException {
@@ -333,6 +340,32 @@ class SbatchTest {
     assertThat(cluster.desk().run(words).exitCode()).isZero();
     Files.writeString(script, rows + value.replace("NAME", "faulty"));
     assertThat(cluster.desk().run(words).err()).contains("src/faulty.sh has carriage returns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simulator", "python3 -m settings", "pytest tools", "make -C tools"})
+  void whatAProgramFindsByItselfIsFollowedToo(String line) throws IOException {
+    Path tools = Files.createDirectory(script.resolveSibling("tools"));
+    Files.writeString(tools.resolve("simulator"), "#!/bin/sh\nrun $FW");
+    Files.writeString(tools.resolve("settings.py"), "os.environ.get(\n'FW')");
+    Files.writeString(tools.resolve("test_boot.py"), "NAME = 'FW'\nos.getenv(NAME)");
+    Files.writeString(tools.resolve("Makefile"), "ifdef FW\nendif");
+    here.putAll(Map.of("PATH", tools.toString(), "PYTHONPATH", tools.toString()));
+    String cwd = "--cwd=" + script.getParent();
+
+    assertThat(submit(line + " $PYTHONPATH", cwd).exitCode()).isZero();
+    here.put("FW", "candidate");
+    assertThat(submit(line, cwd).err()).contains("--env FW");
+  }
+
+  @Test
+  void aFileThatTheScriptReadsIsWrittenEvenInAFreshFolder() throws IOException {
+    for (String use : List.of("grep FAIL", "echo see")) {
+      submit("#SBATCH -o run-%j.log\n" + use + " run-$SLURM_JOB_ID.log");
+
+      String start = cluster.received(SubmitRequest.class).getLast().getJobs(0).getCommand(2);
+      assertThat(start.contains("run-")).isEqualTo(use.startsWith("grep"));
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ public final class Block {
   private final @Nullable Block outer;
   private final @Nullable Block alternative;
   private final String function;
+  boolean isShared;
 
   Block(@Nullable Block outer, @Nullable Block alternative, String function) {
     this.outer = outer;
@@ -30,6 +31,27 @@ public final class Block {
   /** The function that it is part of, or empty. */
   public String function() {
     return function;
+  }
+
+  /** Whether what it sets holds in the outer one too, as for a command that is in no pipe. */
+  public boolean isShared() {
+    return isShared;
+  }
+
+  /** Whether its script or function may end without it. */
+  public boolean isOptional() {
+    Block block = this;
+    while (block.isShared && block.outer != null) {
+      block = block.outer;
+    }
+    return block.outer != null;
+  }
+
+  /** For one command, simple or compound, until a pipe or "&" after it makes it a subshell. */
+  Block shared() {
+    Block own = inner();
+    own.isShared = true;
+    return own;
   }
 
   Block inner() {

@@ -100,7 +100,7 @@ public final class Command {
   }
 
   /** Whether its output goes on to another command or to a file. */
-  private boolean isCaptured() {
+  public boolean isCaptured() {
     return isCaptured
         || redirections.stream()
             .anyMatch(

@@ -94,7 +94,10 @@ final class CommandReader implements WordReader.Substitutions {
       } else if (nesting.awaits("esac") && !in.skip(ENDS_BRANCH).isEmpty()) {
         nesting.enterOtherBranch();
         readPatterns();
-      } else if (in.skip(";") || (!in.isAt("&>") && in.skip("&"))) {
+      } else if (in.skip(";")) {
+        nesting.endStatement();
+      } else if (!in.isAt("&>") && in.skip("&")) {
+        nesting.makeLatestASubshell();
         nesting.endStatement();
       } else if (in.isAtSum()) {
         add("((", List.of(in.sum()));
@@ -113,6 +116,7 @@ final class CommandReader implements WordReader.Substitutions {
 
   private void readPipe() {
     capture(firstOfLatest);
+    nesting.makeLatestASubshell();
     Command last = Iterables.getLast(commands, null);
     nesting.and();
     skipLines();
@@ -120,7 +124,7 @@ final class CommandReader implements WordReader.Substitutions {
   }
 
   private void readCommand() {
-    Command command = new Command(nesting.block());
+    Command command = new Command(nesting.block().shared());
     command.feeder = feeder;
     feeder = null;
     int first = commands.size();
@@ -142,7 +146,10 @@ final class CommandReader implements WordReader.Substitutions {
         command.words.add(word);
       }
     }
-    firstOfLatest = command.words.isEmpty() ? firstOfLatest : first;
+    if (!command.words.isEmpty() || !command.assignments.isEmpty()) {
+      firstOfLatest = first;
+      nesting.endCommand(command.block());
+    }
     commands.add(command);
   }
 

@@ -6,7 +6,7 @@ import java.util.Deque;
 /** Tells the {@link Block} of each command, from the keywords and operators before it. */
 final class Nesting {
   /** A compound command, and what to go back to after it. */
-  private record Open(String closer, Block list, Block block, int firstCommand) {}
+  private record Open(String closer, Block list, Block block, Block own, int firstCommand) {}
 
   private final Deque<Open> open = new ArrayDeque<>();
   private int subshells;
@@ -16,14 +16,24 @@ final class Nesting {
   private Block list;
 
   private Block block;
+  private Block ofLatest;
 
   Nesting(Block start) {
     list = start;
     block = start;
+    ofLatest = start.inner();
   }
 
   Block block() {
     return block;
+  }
+
+  void endCommand(Block own) {
+    ofLatest = own;
+  }
+
+  void makeLatestASubshell() {
+    ofLatest.isShared = false;
   }
 
   void endStatement() {
@@ -54,9 +64,10 @@ final class Nesting {
   }
 
   void open(String closer, int firstCommand) {
-    open.push(new Open(closer, list, block, firstCommand));
+    Block own = nextFunction.isEmpty() ? block.shared() : new Block(null, null, nextFunction);
+    open.push(new Open(closer, list, block, own, firstCommand));
     subshells += closer.equals(")") ? 1 : 0;
-    block = nextFunction.isEmpty() ? block : new Block(null, null, nextFunction);
+    block = own;
     list = block;
     nextFunction = "";
   }
@@ -76,6 +87,7 @@ final class Nesting {
     subshells -= closer.equals(")") ? 1 : 0;
     list = closed.list();
     block = closed.block();
+    ofLatest = closed.own();
     return closed.firstCommand();
   }
 }

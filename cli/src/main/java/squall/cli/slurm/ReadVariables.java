@@ -220,7 +220,7 @@ final class ReadVariables {
         if (block.outer() == null && !mayHaveReturned) {
           end.add(fact);
         }
-        if (!facts.containsEntry(block.alternative(), fact)) {
+        if (!block.isShared() && !facts.containsEntry(block.alternative(), fact)) {
           break;
         }
       }

@@ -20,8 +20,7 @@ final class SlurmCommands {
 
   private static final Pattern ONE_TASK = Pattern.compile("\\s(-n ?|--ntasks[= ])1\\b");
 
-  private static final Pattern ID_IN_SUM =
-      Pattern.compile("\\$\\(\\((?!.*\\$\\().*\\bSLURM_(?:ARRAY_)?JOB_?ID\\b");
+  private static final Pattern ID = Pattern.compile("\\bSLURM_(?:ARRAY_)?JOB_?ID\\b");
 
   /** What only describes the job or the command. lacked.sh has the same rule. */
   private static final Pattern HARMLESS =
@@ -56,8 +55,7 @@ final class SlurmCommands {
                 + " that, or if it does not matter add --sbatch-ignore %2$s.",
             script.name(), name);
       }
-      if (!ignored.contains("SLURM_JOB_ID")
-          && command.allWords().anyMatch(SlurmCommands::reckonsWithId)) {
+      if (!ignored.contains("SLURM_JOB_ID") && reckonsWithId(command)) {
         throw CliException.usage(
             "%s reckons with SLURM_JOB_ID, which is no number here, so every job would get the same"
                 + " sum. Use SLURM_ARRAY_TASK_ID, or add --sbatch-ignore SLURM_JOB_ID.",
@@ -66,17 +64,26 @@ final class SlurmCommands {
     }
   }
 
-  private static boolean reckonsWithId(Word word) {
-    return word.allParts()
-        .anyMatch(
-            part ->
-                part instanceof Word.Expansion it && ID_IN_SUM.matcher(it.source()).lookingAt());
+  private static boolean reckonsWithId(Command command) {
+    Stream<Word> inWords =
+        command
+            .allWords()
+            .flatMap(Word::allParts)
+            .flatMap(
+                part ->
+                    part instanceof Word.Expansion it && it.source().startsWith("$((")
+                        ? Stream.of(new Word(it.inside()))
+                        : Stream.empty());
+    boolean isSum = command.arguments().get(0).matches("let|\\(\\(");
+    return Stream.concat(inWords, isSum ? command.words().stream() : Stream.empty())
+        .map(sum -> sum.text(it -> it.source().contains("#") ? " " : " " + it.variable() + " "))
+        .anyMatch(ID.asPredicate());
   }
 
   /** Many scripts do so only when they are started outside a job. */
   private static boolean maySubmitItself(Command command) {
     Arguments arguments = command.arguments();
-    return command.block().outer() != null
+    return command.block().isOptional()
         && arguments.get(arguments.program()).equals("sbatch")
         && arguments.words().stream().anyMatch(word -> word.matches("\\$\\{(0|BASH_SOURCE)}"));
   }

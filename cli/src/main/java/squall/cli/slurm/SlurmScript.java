@@ -1,6 +1,7 @@
 package squall.cli.slurm;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.File;
@@ -25,7 +27,7 @@ import squall.cli.output.Text;
 
 /** A script for sbatch, and the job that runs it unchanged. */
 public final class SlurmScript {
-  private static final Pattern DEFAULT_OUTPUT = Pattern.compile("slurm-.{1,80}\\.out");
+  private static final Pattern ONLY_ECHOES = Pattern.compile("\\s*+echo [^;&|`(]*+");
   private static final String OWN_FOLDER = ".slurm/";
 
   private final List<String> ignored;
@@ -91,7 +93,7 @@ public final class SlurmScript {
     }
     String submitter = SubmittersShell.lines(job, header.exportsAll() ? here : Map.of(), ignored);
     return all.addFiles(shipped(name, data))
-        .addFiles(shipped(OWN_FOLDER + "submitter.sh", ByteString.copyFromUtf8(submitter)))
+        .addFiles(shipped(SubmittersShell.FILE, ByteString.copyFromUtf8(submitter)))
         .addFiles(shipped(OWN_FOLDER + "unknown", resource("lacked.sh")))
         .addFiles(shipped(OWN_FOLDER + "job.sh", resource("job.sh")))
         .addFiles(shipped(OWN_FOLDER + "bin/srun", resource("srun.sh")))
@@ -110,11 +112,12 @@ public final class SlurmScript {
     NamedScripts named = new NamedScripts(job, null, new GivenFiles(others, List.of()));
     named.follow(script);
     SlurmVariables variables = variables(job, named, others);
-    if (!ignored.contains("output")
-        && Stream.concat(Stream.of(script), named.all().stream())
-            .flatMap(Script::code)
-            .anyMatch(DEFAULT_OUTPUT.asPredicate())) {
-      translation.writeDefaultOutput();
+    if (!ignored.contains("output")) {
+      translation.writeFilesNamedIn(
+          Stream.concat(Stream.of(script), named.all().stream())
+              .flatMap(Script::code)
+              .filter(ONLY_ECHOES.asMatchPredicate().negate())
+              .collect(Collectors.joining("\n")));
     }
     if (isSweep) {
       variables.setSweep(indexes);
@@ -151,9 +154,13 @@ public final class SlurmScript {
       Iterable<NamedScripts.Row> rows,
       Map<String, String> here)
       throws IOException {
+    Map<String, String> searched =
+        SubmittersShell.searchPaths(job, header.exportsAll() ? here : Map.of());
+    named.search(searched);
     named.follow(script);
     named.followRows(rows);
-    variables(job, named, others).check(job, standIns(), here);
+    variables(job, named, others)
+        .check(job, standIns(), Maps.filterKeys(here, name -> !searched.containsKey(name)));
     SlurmCommands.refuseLacked(script, ignored);
     named.all().forEach(helper -> SlurmCommands.refuseLacked(helper, ignored));
   }
@@ -174,7 +181,7 @@ public final class SlurmScript {
   private String shown(JobSpec job) {
     if (translation.writesFiles && job.getReportsList().contains(ReportSource.OUTPUT)) {
       throw CliException.usage(
-          "%s has --output or --error, and other jobs or the script itself may overwrite such a"
+          "%s has its output go to a file, and other jobs or the script itself may overwrite such a"
               + " file, so --report tap:- could miss a failed case. Have it write the report to a"
               + " file of its own, or add --sbatch-ignore output,error --keep-log always.",
           name);

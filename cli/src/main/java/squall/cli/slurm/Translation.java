@@ -61,11 +61,17 @@ final class Translation {
     return String.join(" ", openMode, output, error == null ? output : error);
   }
 
-  /** Slurm's own choice, for a script that names none. */
-  void writeDefaultOutput() {
-    if (!header.values.containsKey(Directive.OUTPUT)) {
+  /** Has each file written that this code names: Slurm's default, or one in a fresh folder. */
+  void writeFilesNamedIn(String code) {
+    String pattern = header.values.getOrDefault(Directive.OUTPUT, "slurm-%j.out");
+    if (output.equals(NO_FILE) && SlurmValues.isNamedIn(code, pattern)) {
       writesFiles = true;
-      output = SlurmValues.fileWord("slurm-%j.out");
+      output = SlurmValues.fileWord(pattern);
+    }
+    pattern = header.values.getOrDefault(Directive.ERROR, "");
+    if (NO_FILE.equals(error) && SlurmValues.isNamedIn(code, pattern)) {
+      writesFiles = true;
+      error = SlurmValues.fileWord(pattern);
     }
   }
 
@@ -205,7 +211,7 @@ final class Translation {
     }
     options.put("--keep-log", "always");
     header.warnings.add(
-        "with no --cwd, %s is not written. 'squall logs --full' has it.".formatted(pattern));
+        "with no --cwd, %s is not kept. 'squall logs --full' has it.".formatted(pattern));
     return NO_FILE;
   }
 }

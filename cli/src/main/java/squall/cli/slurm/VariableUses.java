@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import squall.api.Script;
 import squall.api.shell.Arguments;
@@ -26,11 +27,15 @@ final class VariableUses {
   /** In a Makefile, or by the usual calls of other languages. */
   private static final Pattern READ =
       Pattern.compile(
-          "(?:\\$[{(]?|printenv"
+          "(?:\\$[{(]?|^ *+ifn?def |printenv"
               + " |(?i:env|environ)(?:\\.get|\\.fetch)?[(\\[{]\\s*+[\"']?|process\\.env\\.|(?=\\b\\w++"
               + " *+\\?=)|[\"'](?=\\w++[\"'] (?:not )?in os\\.environ))"
               + NAME);
 
+  private static final Pattern READS_BY_NAME =
+      Pattern.compile("(?:getenv\\(|environ(?:\\.get\\(|\\[))\\s*+\\w");
+  private static final Pattern QUOTED_NAME =
+      Pattern.compile("[\"'](?!SLURM)([A-Z][A-Z\\d_]++)[\"']");
   private static final Pattern WORD = Pattern.compile("\\b" + NAME);
   private static final Pattern SET_IN_SUM = Pattern.compile("^ *+" + NAME + " *+=(?!=)([^;,]*+)");
   private static final Pattern SET_IN_MAKEFILE =
@@ -97,20 +102,27 @@ final class VariableUses {
         : List.of();
   }
 
-  /** For a script that is not a shell's. */
+  /** For a script that is not a shell's. If it works out a name, any that it quotes may be one. */
   static List<String> readBy(Script script) {
+    if (script.name().endsWith("akefile") || script.name().endsWith(".mk")) {
+      return readByMakefile(script);
+    }
+    String code = script.code().collect(Collectors.joining("\n"));
+    String quoting = READS_BY_NAME.matcher(code).find() ? code : "";
+    return Stream.concat(names(READ, code), names(QUOTED_NAME, quoting)).distinct().toList();
+  }
+
+  private static List<String> readByMakefile(Script script) {
     List<String> names = new ArrayList<>();
     Set<String> known = new HashSet<>();
     int branches = 0;
     for (String line : script.code().toList()) {
-      if (script.name().endsWith("akefile")) {
-        branches += line.matches(" *ifn?(eq|def)\\b.*") ? 1 : line.matches(" *endif.*") ? -1 : 0;
-        Matcher set = SET_IN_MAKEFILE.matcher(line);
-        if (branches == 0 && set.matches() && names(READ, line).noneMatch(set.group(1)::equals)) {
-          known.add(set.group(1));
-        }
-        names(LOOP, line).forEach(known::add);
+      branches += line.matches(" *ifn?(eq|def)\\b.*") ? 1 : line.matches(" *endif.*") ? -1 : 0;
+      Matcher set = SET_IN_MAKEFILE.matcher(line);
+      if (branches == 0 && set.matches() && names(READ, line).noneMatch(set.group(1)::equals)) {
+        known.add(set.group(1));
       }
+      names(LOOP, line).forEach(known::add);
       names(READ, line).filter(known::add).forEach(names::add);
     }
     return names;

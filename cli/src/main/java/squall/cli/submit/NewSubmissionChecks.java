@@ -1,5 +1,6 @@
 package squall.cli.submit;
 
+import squall.cli.Terminal;
 import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,19 +15,30 @@ import squall.client.SquallException;
  * so its repeat goes on to the servers, which answer with the first ID or refuse it.
  */
 final class NewSubmissionChecks {
-  private final Supplier<Boolean> isRepeat;
+  interface Check<E extends Exception> {
+    void run() throws E;
+  }
 
-  NewSubmissionChecks(@Nullable String key, ConnectionOptions connection) {
+  private final Supplier<Boolean> isRepeat;
+  private final Terminal terminal;
+  private boolean hasWarned;
+
+  NewSubmissionChecks(@Nullable String key, ConnectionOptions connection, Terminal terminal) {
+    this.terminal = terminal;
     isRepeat = Suppliers.memoize(() -> key != null && isUsed(key, connection));
   }
 
-  void run(Runnable check) {
+  <E extends Exception> void run(Check<E> check) throws E {
     try {
       check.run();
-    } catch (IllegalArgumentException refusal) {
+    } catch (IllegalArgumentException | CliException refusal) {
       if (!isRepeat.get()) {
         throw refusal;
       }
+      if (!hasWarned) {
+        terminal.warn("this key is used, and a new submission would be refused: " + refusal.getMessage());
+      }
+      hasWarned = true;
     }
   }
 

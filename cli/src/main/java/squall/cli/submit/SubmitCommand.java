@@ -111,7 +111,7 @@ final class SubmitCommand implements Callable<Integer> {
   /** {@code own} are the shipped files without a Slurm script and its wrapper. */
   private int checkAndSubmit(JobSpec spec, Files own, Files shipped, Optional<FirstWrapper> wrapper)
       throws IOException, InterruptedException {
-    var checks = new NewSubmissionChecks(dryRun ? null : submission.key(), connection);
+    var checks = new NewSubmissionChecks(dryRun ? null : submission.key(), connection, terminal);
     try (Plan plan = sweep.plan(terminal, spec, job.columns(), shipped, checks)) {
       if (plan instanceof Plan.OfSweep) {
         checks.run(() -> Placeholders.check(spec, plan.columns()));
@@ -123,7 +123,8 @@ final class SubmitCommand implements Callable<Integer> {
       inputs.read(columns, rows);
       if (wrapper.isPresent()) {
         NamedScripts named = new NamedScripts(spec, columns, new GivenFiles(own, inputs.toCheck()));
-        wrapper.get().script().checkHelpers(spec, own, named, rows, terminal.environment());
+        SlurmScript script = wrapper.get().script();
+checks.run(() -> script.checkHelpers(spec, own, named, rows, terminal.environment()));
       }
       checks.run(() -> new JobScripts(shipped, indexes).check(spec));
       checks.run(() -> inputs.scripts(shipped).check(spec, indexes, columns, rows));

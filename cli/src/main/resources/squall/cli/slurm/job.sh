@@ -12,7 +12,11 @@ export SLURMD_NODENAME SLURM_JOB_UID SLURM_JOB_GID SLURM_JOB_USER SLURM_JOB_STAR
 export SLURM_JOB_NODELIST="$SLURMD_NODENAME" SLURM_NODELIST="$SLURMD_NODENAME"
 # shellcheck source=/dev/null
 . "$SQUALL_JOB_DIR/.slurm/submitter.sh"
-export PATH="$SQUALL_JOB_DIR/.slurm/bin:${_path:+$_path:}$PATH"
+export PATH="$SQUALL_JOB_DIR/.slurm/bin:$PATH"
+# For a stand-in that ends the job, since scripts discard errors.
+exec 7>&2
+SQUALL_SBATCH_ERRORS=$(readlink /proc/self/fd/7)
+export SQUALL_SBATCH_ERRORS
 [ -z "$SQUALL_INDEX" ] || export SLURM_ARRAY_JOB_ID="${SQUALL_JOB_ID%%:*}"
 [ "$SQUALL_ATTEMPT" = 1 ] || export SLURM_RESTART_COUNT=$((SQUALL_ATTEMPT - 1))
 [ -z "$SQUALL_RESOURCE_GPU" ] ||

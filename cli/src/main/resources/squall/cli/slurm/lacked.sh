@@ -14,11 +14,13 @@ asked=$*
 while [ "$name" = scontrol ] && [ $# -gt 1 ] && [ "${1#-}" != "$1" ]; do shift; done
 case "$name $1 $2" in
   "scontrol show host"*) ;;
-  "scontrol show "* | *" -V " | *" --version " | *" -h " | *" --help ")
+  "scontrol show "* | "module purge "* | "module list "* | "module avail "* | \
+    *" -V " | *" --version " | *" -h " | *" --help ")
     echo "squall: jobs have no $name." >&2
     exit 127
     ;;
 esac
+[ "$(readlink /proc/self/fd/7)" != "${SQUALL_SBATCH_ERRORS:-unknown}" ] || exec 2>&7
 echo "squall: jobs have no $name, so this one ends at: $name $asked" >&2
 echo "Remove that, or if it does not matter add --sbatch-ignore $name." >&2
 kill -KILL "${SQUALL_SBATCH_PID:-0}"
