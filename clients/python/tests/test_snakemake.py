@@ -112,6 +112,10 @@ class SnakemakeTest(unittest.TestCase):
             ("from lib import settings", "lib/settings.py", python),
             ("import lib", "lib/__init__.py", python),
             ('shell: "sh {workflow.basedir}/lib/run.sh"', "lib/run.sh", shell),
+            ('shell: "cd lib && ./run.sh"', "lib/run.sh", shell),
+            ('shell: "./build"', "build", f"#!/bin/sh\n{shell}"),
+            ('sys.path.insert(0, "lib")\nimport settings', "lib/settings.py", python),
+            ('rule a:\n shell: "FW=1 ./run.sh"\nrule b:\n shell: "./run.sh"', "run.sh", shell),
         ):
             with self.subTest(rules), mock.patch.dict(os.environ, FW="4.2"):
                 (self.folder / name).write_text(text)
@@ -126,7 +130,8 @@ class SnakemakeTest(unittest.TestCase):
         client = mock.Mock()
         with mock.patch.dict(os.environ, FW="4.2"):
             snakemake._submit(client, self.job_script('shell: "FW={params.fw} sh run.sh"'))
-        client.submit.assert_called_once()
+            snakemake._submit(client, self.job_script('shell: "for FW in a b; do run $FW; done"'))
+        self.assertEqual(2, client.submit.call_count)
 
     def test_the_profile_sets_no_variable_of_its_own(self) -> None:
         submit = Path(__file__).parents[2] / "snakemake/submit.sh"
