@@ -26,7 +26,17 @@ public final class Retries {
 
   /** After such an attempt, a skip is one more failure. */
   public static boolean isFailure(Attempt attempt, JobSpec spec) {
-    return attempt.getFailedInDoubt() || failedBeforeRelease(attempt) || usesOne(attempt, spec);
+    return attempt.getFailedInDoubt()
+        || failedBeforeRelease(attempt)
+        || failedBeforeExcuse(attempt, spec)
+        || usesOne(attempt, spec);
+  }
+
+  /** Its exit code is excused by {@code retry_on}, but the cases that it had failed are not. */
+  public static boolean failedBeforeExcuse(Attempt attempt, JobSpec spec) {
+    return attempt.getOutcome() == Outcome.OUTCOME_FAILED
+        && attempt.hasFailedCases()
+        && !usesOne(attempt, spec);
   }
 
   /** It was handed back, which uses no retry, but some of its cases had failed by then. */

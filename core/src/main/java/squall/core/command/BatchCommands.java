@@ -1,5 +1,9 @@
 package squall.core.command;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
@@ -8,10 +12,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.After;
+import squall.api.JobSpec;
 import squall.api.StoreNeeds;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.IndexRanges;
+import squall.core.model.Materials;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.BatchProgress;
 import squall.core.proto.NewBatch;
@@ -148,11 +154,30 @@ final class BatchCommands {
     if (mayBeSealed(given)) {
       header.setRestoredMs(now.branch().getRestoredMs());
     }
+    Batch original =
+        now.format() >= 10 && given.getSweep().getRerunOf() != 0
+            ? state.batches.find(given.getSweep().getRerunOf())
+            : null;
+    if (original != null) {
+      header
+          .setSpec(withSameInputs(header.getSpec(), original))
+          .getSweepBuilder()
+          .setAfterUnsettled(true);
+    }
     return header.setKey(order.getKey()).build();
   }
 
   private boolean wouldHaveStrictSetup(BatchHeader header) {
     return now.format() >= 10 && !header.getSpec().getSetupScript().isEmpty();
+  }
+
+  private JobSpec withSameInputs(JobSpec rerun, Batch original) {
+    if (rerun.getInputsList().equals(original.spec().getInputsList())) {
+      return rerun;
+    }
+    List<JobSpec> others = Lists.newArrayList(original.spec());
+    state.families.relatives(original).forEach(relative -> others.add(relative.spec()));
+    return Materials.withSameInputs(rerun, others);
   }
 
   /** A part of such a sweep never runs if a lost history may have had it. */
@@ -259,8 +284,7 @@ final class BatchCommands {
     state.objects.created(batch);
     Batch original = state.families.original(batch);
     if (original != null
-        && (now.format() >= 10
-            || Families.runSameTests(batch.header(), original.header(), now.format()))) {
+        && (now.format() >= 10 || Families.runSameTests(batch.header(), original.header()))) {
       state.objects.standsFor(batch, original);
     }
     state.ledger.admit(batch, jobs);
@@ -297,6 +321,10 @@ final class BatchCommands {
   /** Its jobs must all have ended. */
   void delete(Batch batch) {
     if (now.format() >= 10 && !batch.reruns().isEmpty() && StoreNeeds.forResult(batch.spec())) {
+      // Earlier formats left some of these out.
+      for (Batch rerun : Iterables.skip(state.families.members(batch), 1)) {
+        state.objects.standsFor(rerun, requireNonNull(state.families.original(rerun)));
+      }
       state.objects.keepSuccession(batch, sources.succession(batch, batch.all()));
     }
     ByteString rowsId = batch.header().getSweep().getRowsId();

@@ -8,7 +8,6 @@ import squall.api.Attempt;
 import squall.api.CaseReport;
 import squall.api.JobSpec;
 import squall.api.Outcome;
-import squall.api.Retries;
 import squall.core.model.FlatCheckpoints;
 import squall.core.model.MachineIds;
 import squall.core.proto.Ended;
@@ -277,7 +276,7 @@ public final class Leases {
     JobSpec spec = job.batch.spec();
     String said =
         ledger.earlierAttempts(job).reversed().stream()
-            .filter(it -> Retries.isFailure(it, spec))
+            .filter(it -> Exits.isFailure(it, spec, now.format()))
             .filter(it -> !spec.getSkipOnList().contains(it.getExitCode()))
             .map(Attempt::getDetail)
             .findFirst()

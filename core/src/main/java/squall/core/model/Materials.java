@@ -1,6 +1,6 @@
 package squall.core.model;
 
-import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import java.util.List;
 import squall.api.FileSet;
 import squall.api.Input;
@@ -11,22 +11,43 @@ import squall.api.JobSpec;
  * other materials are other tests, whatever their parameters say.
  */
 public record Materials(
-    String setupScript, String filesDigest, String folder, String image, List<Input> inputs) {
-  /** An uploaded input goes by its digest, wherever it is stored. */
+    String setupScript, String filesDigest, String folder, String image, List<String> inputs) {
   public static Materials of(JobSpec job) {
-    return of(job, EntryLayout.FORMAT);
-  }
-
-  /** As an entry of that format sees them. */
-  public static Materials of(JobSpec job, int format) {
     return new Materials(
         job.getSetupScript(),
         job.getFilesDigest(),
         job.getCwd(),
         job.getImage(),
-        format < 10
-            ? job.getInputsList()
-            : byContent(Lists.transform(job.getInputsList(), Materials::withoutFileName)));
+        job.getInputsList().stream().map(Materials::identity).toList());
+  }
+
+  private static String identity(Input input) {
+    return input.getSameAs().isEmpty()
+        ? Hashing.sha256().hashBytes(input.toByteArray()).toString()
+        : input.getSameAs();
+  }
+
+  /**
+   * Marks a new rerun's inputs as those of the first of these runs that has their content. That is
+   * settled once, since a run is held only to the failures that it is known to answer.
+   */
+  public static JobSpec withSameInputs(JobSpec rerun, List<JobSpec> others) {
+    JobSpec.Builder marked = rerun.toBuilder();
+    for (Input.Builder input : marked.getInputsBuilderList()) {
+      Input own = input.clearSameAs().build();
+      others.stream()
+          .flatMap(other -> other.getInputsList().stream())
+          .filter(other -> haveSameContent(own, other))
+          .findFirst()
+          .filter(other -> !other.equals(own))
+          .ifPresent(other -> input.setSameAs(identity(other)));
+    }
+    return marked.build();
+  }
+
+  private static boolean haveSameContent(Input one, Input other) {
+    return byContent(List.of(withoutFileName(one)))
+        .equals(byContent(List.of(withoutFileName(other))));
   }
 
   /** A job sees a lone file under the input's name, whatever it was called at home. */
@@ -35,7 +56,11 @@ public record Materials(
     return set.getFilesCount() == 1 && set.getFiles(0).getPath().equals(input.getPath())
         ? input.toBuilder()
             .clearPath()
-            .setFiles(FileSet.newBuilder().setSha256("file " + set.getFiles(0).getSha256()))
+            .setFiles(
+                FileSet.newBuilder()
+                    .setSha256(
+                        (set.getFiles(0).getExecutable() ? "program " : "file ")
+                            + set.getFiles(0).getSha256()))
             .build()
         : input;
   }
@@ -45,6 +70,7 @@ public record Materials(
         .map(
             input ->
                 input.toBuilder()
+                    .clearSameAs()
                     .setFiles(FileSet.newBuilder().setSha256(input.getFiles().getSha256()))
                     .build())
         .toList();

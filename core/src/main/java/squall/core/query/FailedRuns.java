@@ -1,14 +1,16 @@
 package squall.core.query;
 
+import com.google.common.collect.Iterables;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.Case;
+import squall.api.CaseNames;
 import squall.api.CaseReport;
 import squall.api.FailedCases;
-import squall.api.Retries;
 import squall.core.filter.Fold;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
@@ -16,6 +18,7 @@ import squall.core.model.Materials;
 import squall.core.model.Parameters;
 import squall.core.proto.Ended;
 import squall.core.state.Batch;
+import squall.core.state.Exits;
 import squall.core.state.PartitionView;
 import squall.core.state.Started;
 
@@ -37,13 +40,10 @@ public final class FailedRuns {
     if (!job.batch.settings().shape().getReports()) {
       return Map.of();
     }
-    int format = state.now().format();
+
     List<Batch> failed =
         state.failedAt(job.batch, job.index).stream()
-            .filter(
-                other ->
-                    Materials.of(other.spec(), format)
-                        .equals(Materials.of(job.batch.spec(), format)))
+            .filter(other -> Materials.of(other.spec()).equals(Materials.of(job.batch.spec())))
             .filter(
                 other ->
                     params(state, other, job.index).equals(params(state, job.batch, job.index)))
@@ -57,13 +57,27 @@ public final class FailedRuns {
             id,
             record.hasFailureBeforeCancel()
                 ? record.getFailureBeforeCancel().getFailedCases()
-                : owed.apply(ObjectReads.stored(state, other.id, record).getReport()));
+                : owed.apply(withSetUps(state, ObjectReads.stored(state, other.id, record).getReport())));
         record.getEarlierList().stream()
-            .filter(it -> it.hasFailedCases() && Retries.isFailure(it, other.spec()))
+            .filter(
+                it ->
+                    it.hasFailedCases() && Exits.isFailure(it, other.spec(), state.now().format()))
             .forEach(it -> runs.put(id + " epoch " + it.getEpoch(), it.getFailedCases()));
       }
     }
     return Collections.unmodifiableMap(runs);
+  }
+
+  /** Workers of 0.4.0 listed a failed set-up or import, but asked nothing of later runs for it. */
+  private static CaseReport withSetUps(PartitionView state, CaseReport report) {
+    if (report.getFullyNamed() || state.now().format() < 10) {
+      return report;
+    }
+    FailedCases.Builder owed = report.getFailedCases().toBuilder();
+    for (Case one : Iterables.filter(report.getCasesList(), Case::getFixture)) {
+      owed.addCasesBuilder().setName(one.getName()).setScope(CaseNames.scope(one).orElseThrow());
+    }
+    return report.toBuilder().setFailedCases(owed).build();
   }
 
   /** A cancelled run has no waiver of its own, so that of a later failure covers it. */

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.filter.Fold;
 import squall.core.model.Codecs;
-import squall.core.model.EntryLayout;
 import squall.core.proto.Succession;
 import squall.core.state.Batch;
 import squall.core.state.Families;
@@ -62,8 +61,7 @@ public record Family(List<Batch> members) {
   /** Whether an index may have several tests, so that folding looks at each job's parameters. */
   boolean comparesParameters() {
     return members.stream()
-        .anyMatch(
-            it -> !Families.runSameTests(it.header(), original().header(), EntryLayout.FORMAT));
+        .anyMatch(it -> !Families.runSameTests(it.header(), original().header()));
   }
 
   /** Which runs have stood for the original's tests at some indexes, of those that have ended. */
@@ -74,6 +72,7 @@ public record Family(List<Batch> members) {
     for (int place = 0; place < members.size(); place++) {
       all.addMembersBuilder()
           .setSweep(members.get(place).id)
+          .setAfterUnsettled(members.get(place).header().getSweep().getAfterUnsettled())
           .setSubmittedMs(members.get(place).header().getSubmittedMs())
           .setJobs(Codecs.encode(stood.get(place)));
     }
@@ -144,27 +143,22 @@ public record Family(List<Batch> members) {
     return found;
   }
 
-  /** Whether a member skipped a test that would fail a gate. */
-  boolean skippedFailure(Batch member, Selection selection) {
-    return skippedFailure(member, member.skipped(), selection);
-  }
-
-  /** The same among some of a batch's jobs, if it is a rerun, going by all its relatives. */
+  /** Whether some of a rerun's jobs skipped a test that fails a gate on all its relatives. */
   static boolean skippedFailure(
       PartitionView state, Batch batch, RoaringBitmap among, Selection selection) {
     return !batch.skipped().isEmpty()
         && batch.header().getSweep().getRerunOf() != 0
-        && new Family(state.relatives(batch))
-            .skippedFailure(batch, RoaringBitmap.and(among, batch.skipped()), selection);
+        && !new Family(state.relatives(batch)).skippedFailures(batch, among, selection).isEmpty();
   }
 
-  private boolean skippedFailure(Batch member, RoaringBitmap skips, Selection selection) {
-    return !skips.isEmpty()
-        && failing(skips, selection).stream()
+  /** Where a member skipped a test that would fail a gate. */
+  RoaringBitmap skippedFailures(Batch member, RoaringBitmap among, Selection selection) {
+    return RoaringBitmap.or(
+        failing(RoaringBitmap.and(among, member.skipped()), selection).stream()
             .map(
                 run ->
                     Fold.sameTests(selection.jobsOf(run.batch), selection.jobsOf(member), run.jobs))
-            .anyMatch(tests -> !tests.isEmpty());
+            .iterator());
   }
 
   private List<Share> failing(RoaringBitmap indexes, Selection selection) {

@@ -13,7 +13,7 @@ public record FamilyGate(Selection all) implements Prerequisites.Gate {
   }
 
   @Override
-  public boolean skippedFailure(List<Batch> family, List<Batch> some) {
-    return some.stream().anyMatch(member -> new Family(family).skippedFailure(member, all));
+  public RoaringBitmap skippedFailures(List<Batch> family, Batch member, RoaringBitmap among) {
+    return new Family(family).skippedFailures(member, among, all);
   }
 }

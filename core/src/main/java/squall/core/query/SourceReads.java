@@ -1,11 +1,11 @@
 package squall.core.query;
 
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Input;
@@ -68,12 +68,19 @@ public final class SourceReads {
             ? Objects.requireNonNullElse(records.succession(query.getBatch()), withFiles.build())
             : succession(batch, page);
     for (Succession.Member member : succession.getMembersList().reversed()) {
-      if (query.getThrough() == 0 || member.getSweep() <= query.getThrough()) {
+      if (counts(query, member.getSweep(), member.getAfterUnsettled())) {
         RoaringBitmap standing = RoaringBitmap.and(page, Codecs.bitmap(member.getJobs()));
         page.andNot(standing);
         standing.stream().forEach(index -> addFiles(member.getSweep(), index, reply));
       }
     }
+  }
+
+  /** Whether a run was there when the job that asks was freed. */
+  private static boolean counts(OutputsQuery query, long run, boolean afterUnsettled) {
+    return query.getUnsettled()
+        ? run == query.getBatch() || !afterUnsettled
+        : query.getThrough() == 0 || run <= query.getThrough();
   }
 
   /** Which runs have stood for some of a batch's jobs. */
@@ -217,9 +224,14 @@ public final class SourceReads {
     }
   }
 
-  private List<Long> members(long source) {
-    List<Long> members = new ArrayList<>(List.of(source));
-    members.addAll(records.rerunsOf(source));
+  /** Formats up to 9 recorded no rerun with a new value, though rows may have had that already. */
+  private Set<Long> members(long source) {
+    Set<Long> members = new TreeSet<>(records.rerunsOf(source));
+    members.add(source);
+    Batch batch = state.batch(source);
+    if (batch != null) {
+      state.members(batch).forEach(member -> members.add(member.id));
+    }
     return members;
   }
 
@@ -240,7 +252,10 @@ public final class SourceReads {
     long through = query.getThrough();
     RoaringBitmap asked = source.all().selectRange(query.getFrom(), query.getTo());
     List<Batch> all = family(source).members();
-    List<Batch> judged = all.stream().filter(it -> through == 0 || it.id <= through).toList();
+    List<Batch> judged =
+        all.stream()
+            .filter(it -> counts(query, it.id, it.header().getSweep().getAfterUnsettled()))
+            .toList();
     reply.setUnfinished(
         (through == 0 ? List.of(source) : judged)
             .stream()

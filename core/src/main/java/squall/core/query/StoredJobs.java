@@ -9,7 +9,6 @@ import squall.core.filter.Fold;
 import squall.core.filter.JobSet;
 import squall.core.filter.Scopes;
 import squall.core.model.BatchIds;
-import squall.core.model.Materials;
 import squall.core.model.Parameters;
 import squall.core.proto.Ended;
 import squall.core.proto.SweepDefinition;
@@ -33,11 +32,6 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
   @Override
   public JobSpec spec() {
     return batch.spec();
-  }
-
-  @Override
-  public Materials materials() {
-    return Materials.of(spec(), partition.now().format());
   }
 
   @Override

@@ -4,7 +4,6 @@ import static squall.core.model.InputRuns.EACH;
 import static squall.core.state.Prerequisites.ALL;
 
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -93,9 +92,15 @@ public final class Dependants {
    * partitions.
    */
   public void add(Batch dependant) {
-    List<After> afters = dependant.blocked ? After.of(dependant.spec()) : List.of();
+    if (dependant.blocked) {
+      List<After> afters = After.of(dependant.spec());
+      await(dependant, afters, Countdown.of(afters.size()));
+    }
+  }
+
+  private void await(Batch dependant, List<After> afters, Countdown countdown) {
     if (afters.size() > 1) {
-      store.put(TableKeys.unmet(dependant.id), Ints.toByteArray(afters.size()));
+      store.put(TableKeys.unmet(dependant.id), countdown.encode());
     }
     for (After after : afters) {
       JobId job = JobId.parse(after.id(), now.partitions);
@@ -301,8 +306,7 @@ public final class Dependants {
       DueEvents.Builder events, int event, long id, Waiting how, BiConsumer<Batch, Act> act) {
     if (!how.getWebhook().isEmpty()) {
       store.delete(TableKeys.dependant(id, event, id));
-      boolean passed =
-          events.getProblem().isEmpty() && !events.getUnjudged() && !events.getSkippedFailure();
+      boolean passed = events.getProblem().isEmpty() && !events.getUnjudged();
       webhookEvents.add(news(how.getWebhook(), id, event).setPassed(passed));
       return;
     }
@@ -317,7 +321,7 @@ public final class Dependants {
     if (event == EACH) {
       return;
     }
-    boolean last = countDown(id);
+    Countdown countdown = countDown(id, events.getThrough());
     if (dependant == null || !dependant.blocked) {
       return;
     }
@@ -329,9 +333,35 @@ public final class Dependants {
       return;
     }
     settleSource(dependant, events, event, new RoaringBitmap());
-    if (last && !waitForRoom(dependant)) {
+    if (countdown.left() == 0
+        && !asksAgain(dependant, countdown, idOf(events.getBatch(), event))
+        && !waitForRoom(dependant)) {
       act.accept(dependant, unblock(dependant));
     }
+  }
+
+  /**
+   * A sweep that answered before the last prerequisite may have been rerun since. So the sweeps are
+   * all asked again, until two rounds find the same runs.
+   */
+  private boolean asksAgain(Batch dependant, Countdown round, String last) {
+    List<After> sweeps = After.of(dependant.spec()).stream().filter(this::mayBeRerun).toList();
+    if (now.format < 10
+        || round.foundTheSameRuns()
+        || sweeps.stream().allMatch(it -> it.id().equals(last))) {
+      return false;
+    }
+    if (dependant.sources != null) {
+      batches.changed(dependant);
+      dependant.changeSources().keepOnlyEach();
+    }
+    await(dependant, sweeps, round.again(sweeps.size()));
+    return true;
+  }
+
+  private boolean mayBeRerun(After after) {
+    JobId job = JobId.parse(after.id(), now.partitions);
+    return job == null || BatchIds.isSweep(job.batch());
   }
 
   /** A prerequisite that is also a source: notes which of its runs were judged. */
@@ -390,16 +420,16 @@ public final class Dependants {
     return "it was to run after " + prerequisite + ", which " + events.getProblem();
   }
 
-  /** One of a batch's prerequisites has ended. Returns whether it was the last. */
-  private boolean countDown(long dependant) {
+  /** One of a batch's prerequisites has ended. */
+  private Countdown countDown(long dependant, long newestRun) {
     byte[] stored = store.get(TableKeys.unmet(dependant));
-    int left = stored == null ? 0 : Ints.fromByteArray(stored) - 1;
-    if (left > 1) {
-      store.put(TableKeys.unmet(dependant), Ints.toByteArray(left));
-    } else if (left == 1) {
+    Countdown next = (stored == null ? Countdown.of(1) : Countdown.decode(stored)).after(newestRun);
+    if (next.left() > 0 && !next.equals(Countdown.of(1))) {
+      store.put(TableKeys.unmet(dependant), next.encode());
+    } else if (stored != null) {
       store.delete(TableKeys.unmet(dependant));
     }
-    return left == 0;
+    return next;
   }
 
   /** Returns false if it waits again for the same room, as those behind it would. */

@@ -1,8 +1,10 @@
 package squall.core.state;
 
+import squall.api.Attempt;
 import squall.api.CaseReports;
 import squall.api.JobSpec;
 import squall.api.Outcome;
+import squall.api.Retries;
 import squall.core.proto.Verdict;
 
 /** What a job's settings make of the way in which its command ended. */
@@ -37,5 +39,11 @@ public final class Exits {
   /** Whether it would use a retry or fail the job, if it were recorded. */
   public static boolean isFailure(Started job, Verdict verdict) {
     return !passed(job, verdict) && !isExcused(job, verdict);
+  }
+
+  /** As {@link Retries#isFailure}, for an entry of some format. */
+  public static boolean isFailure(Attempt attempt, JobSpec spec, int format) {
+    return Retries.isFailure(attempt, spec)
+        && (format >= 10 || !Retries.failedBeforeExcuse(attempt, spec));
   }
 }

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.BatchIds;
-import squall.core.model.EntryLayout;
 import squall.core.model.Materials;
 import squall.core.model.Store;
 import squall.core.proto.BatchHeader;
@@ -61,20 +60,20 @@ public final class Families {
   }
 
   /** All of a sweep's family, itself included. */
-  List<Batch> relatives(Batch sweep) {
+  public List<Batch> relatives(Batch sweep) {
     return members(eldest(sweep));
   }
 
   /** Whether two members must get the same runs of their sources. */
   static boolean shareSources(Batch one, Batch other) {
-    return runSameTests(one.header(), other.header(), EntryLayout.FORMAT)
+    return runSameTests(one.header(), other.header())
         || one.header().getSweep().getSharesTestsWithList().contains(other.id)
         || other.header().getSweep().getSharesTestsWithList().contains(one.id);
   }
 
   /** Whether two members do so at every index that they share, whatever its row. */
-  public static boolean runSameTests(BatchHeader one, BatchHeader other, int format) {
-    return Materials.of(one.getSpec(), format).equals(Materials.of(other.getSpec(), format))
+  public static boolean runSameTests(BatchHeader one, BatchHeader other) {
+    return Materials.of(one.getSpec()).equals(Materials.of(other.getSpec()))
         && one.getSweep().getOverridesMap().equals(other.getSweep().getOverridesMap());
   }
 

@@ -16,11 +16,16 @@ import squall.api.SavedFailures;
  * The failures that a partition knows of a job that has not ended. Each counts until a pass or a
  * machine's conviction answers it, so neither a skip nor a cancel may drop one.
  */
-record HeardFailures(Attempts attempts, ProvisionalResults provisionals, Checkpoints checkpoints) {
+record HeardFailures(
+    ApplyContext now, Attempts attempts, ProvisionalResults provisionals, Checkpoints checkpoints) {
   boolean inEarlierAttempts(Started job) {
     return job.failures() > 0
         || Iterables.any(
-            attempts.of(job), it -> it.getFailedInDoubt() || Retries.failedBeforeRelease(it));
+            attempts.of(job),
+            it ->
+                it.getFailedInDoubt()
+                    || Retries.failedBeforeRelease(it)
+                    || (now.format >= 10 && Retries.failedBeforeExcuse(it, job.batch.spec())));
   }
 
   Optional<FailureBeforeCancel> last(Started job) {

@@ -98,7 +98,7 @@ public final class JobTransitions {
     this.checkpoints = checkpoints;
     this.attempts = attempts;
     this.provisionalResults = provisionalResults;
-    failures = new HeardFailures(attempts, provisionalResults, checkpoints);
+    failures = new HeardFailures(now, attempts, provisionalResults, checkpoints);
     this.reviews = reviews;
     this.prerequisites = prerequisites;
   }

@@ -65,6 +65,11 @@ public final class PartitionView {
     return state.families.relatives(sweep);
   }
 
+  /** A batch, its reruns and theirs. */
+  public List<Batch> members(Batch first) {
+    return state.families.members(first);
+  }
+
   /** Rises with each delete in a queue, or with an empty name in any. */
   public long deleteMark(String queue) {
     return state.deleteMarks.of(queue);

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
-import squall.api.StoreNeeds;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.InputRuns;
@@ -32,8 +31,8 @@ public final class Prerequisites {
     /** A new set of the indexes that do not pass, going by the runs that have ended. */
     RoaringBitmap notPassed(List<Batch> family, RoaringBitmap among);
 
-    /** Whether some members skipped a test that does not pass in their whole family. */
-    boolean skippedFailure(List<Batch> family, List<Batch> some);
+    /** Where a member skipped a test that does not pass in its whole family. */
+    RoaringBitmap skippedFailures(List<Batch> family, Batch member, RoaringBitmap among);
   }
 
   private final Store store;
@@ -216,15 +215,10 @@ public final class Prerequisites {
     if (!over.isEmpty() || !endings.getUnjudged().isEmpty()) {
       RoaringBitmap bad = unsuccessful(family, over, gate);
       int members = now.format >= 5 && BatchIds.isSpread(batch.id) ? family.size() : 0;
-      if (now.format >= 10 && BatchIds.isSweep(batch.id) && StoreNeeds.forResult(batch.spec())) {
+      if (now.format >= 10 && BatchIds.isSweep(batch.id)) {
         endings.setThrough(family.getLast().id);
       }
-      endings.setSkippedFailure(
-          now.format >= 10
-              && over.contains(ALL)
-              && batch.isRerun()
-              && !batch.spec().getNotify().isEmpty()
-              && gate.skippedFailure(families.relatives(batch), family));
+
       endings.setSending(
           now.format >= 10
               && members > 1
@@ -259,12 +253,19 @@ public final class Prerequisites {
     return over;
   }
 
-  private static RoaringBitmap unsuccessful(List<Batch> family, RoaringBitmap over, Gate gate) {
-    if (family.stream().allMatch(member -> member.ended == member.succeeded.getCardinality())) {
-      return new RoaringBitmap();
-    }
+  /** A skip clears no failure, so a rerun that skipped a failed test has not passed either. */
+  private RoaringBitmap unsuccessful(List<Batch> family, RoaringBitmap over, Gate gate) {
+    Batch first = family.getFirst();
     boolean whole = over.contains(ALL);
-    RoaringBitmap bad = gate.notPassed(family, whole ? family.getFirst().all() : over);
+    RoaringBitmap bad =
+        family.stream().allMatch(member -> member.ended == member.succeeded.getCardinality())
+            ? new RoaringBitmap()
+            : gate.notPassed(family, whole ? first.all() : over);
+    for (Batch member : family) {
+      if (now.format >= 10 && first.isRerun() && !member.skipped().isEmpty()) {
+        bad.or(gate.skippedFailures(families.relatives(first), member, whole ? first.all() : over));
+      }
+    }
     if (whole && !bad.isEmpty()) {
       bad.add(ALL);
     }

@@ -141,9 +141,7 @@ final class Questions {
     decide(batch, good, true, "", endings.getHeard(), decided);
     decide(batch, bad, true, problem, endings.getHeard(), decided);
     decide(batch, unjudged, false, "", endings.getHeard(), decided);
-    if (endings.getSkippedFailure()) {
-      decided.replaceAll(Questions::withSkippedFailure);
-    }
+
     // In a round that decides, each part has the same reruns.
     decided.replaceAll(events -> events.toBuilder().setThrough(endings.getThrough()).build());
     return decided;
@@ -181,7 +179,6 @@ final class Questions {
     boolean waited = endings.getWaited();
     round.setAnswers(round.getAnswers() + 1).setWaited(round.getWaited() || waited);
     round.setSending(round.getSending() || endings.getSending());
-    round.setSkippedFailure(round.getSkippedFailure() || endings.getSkippedFailure());
     if (!problem.isEmpty()) {
       round.setProblem(problem);
     }
@@ -211,18 +208,12 @@ final class Questions {
           round.getAsked(),
           decided);
     }
-    if (round.getSkippedFailure()) {
-      decided.replaceAll(Questions::withSkippedFailure);
-    }
+
     if (round.getWaited() || round.getJoined()) {
       beginRound(sweep, 0);
     } else if (!allJudged) {
       store.put(TableKeys.round(sweep), round.build().toByteArray());
     }
-  }
-
-  private static DueEvents withSkippedFailure(DueEvents events) {
-    return events.toBuilder().setSkippedFailure(true).build();
   }
 
   private static void decide(

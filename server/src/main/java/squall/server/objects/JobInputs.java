@@ -58,6 +58,9 @@ record JobInputs(PartitionRecords records) {
                   int event = job == null ? InputRuns.ALL : job.index();
                   outputs.setThrough(
                       InputRuns.through(allowed.getSourceRunsList(), source.batch(), event));
+                  outputs.setUnsettled(
+                      allowed.getSourceRunsList().stream()
+                          .noneMatch(it -> it.getSweep() == source.batch()));
                   outputs.setPassed(
                       allowed.getPassedList().contains(source.id())
                           || allowed.getPassedList().contains(BatchIds.sweepText(source.batch())));

@@ -62,6 +62,42 @@ class PipelinesTest {
     assertThat(passAll()).containsExactly(report);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, broke", "2, ''", "1100, broke", "1100, ''"})
+  void aRerunCountsWhileAnyOtherPrerequisiteRuns(int size, String failure) {
+    String tests = desk.submit(array("1-" + size));
+    passAll();
+    String slow = desk.submit(job("slow"));
+    List<Lease> other = desk.lease(1);
+    String ship = desk.submit(job("ship").addAfterAll(tests).addAfterAll(slow));
+    desk.cluster.advance(1_000);
+    desk.rerun(id(tests).setIndexes("2").putWhere("state", ENDED));
+    List<Lease> again = desk.lease(1);
+
+    desk.end(other, _ -> "");
+    desk.cluster.advance(1_000);
+    assertThat(desk.lease(1)).isEmpty();
+    desk.end(again, _ -> failure);
+
+    desk.cluster.advance(1_000);
+    assertThat(passAll()).isEqualTo(failure.isEmpty() ? List.of(ship) : List.of());
+    assertThat(state(ship)).isNotEqualTo(JobState.JOB_STATE_QUEUED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 1", ":1, 1", "'', 0"})
+  void aRerunThatSkippedAFailedTestFreesNothing(String job, int firstExitCode) {
+    String tests = desk.submit(array("1").setJob(job("test").addSkipOn(77)));
+    desk.run(_ -> firstExitCode);
+    String rerun = desk.rerun(id(tests).putWhere("state", ENDED));
+    desk.run(_ -> 77);
+
+    String ship = desk.submit(job("ship").setAfter(rerun + job));
+
+    assertThat(state(ship))
+        .isEqualTo(firstExitCode == 0 ? JobState.JOB_STATE_QUEUED : JobState.JOB_STATE_CANCELLED);
+  }
+
   @Test
   void theFirstPrerequisiteThatFailsCancelsIt() {
     String bad = desk.submit(job("bad"));

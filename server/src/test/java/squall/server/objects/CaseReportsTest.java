@@ -179,6 +179,32 @@ class CaseReportsTest {
   }
 
   @Test
+  void aRerunHearsOfAFailedSetUpThatAnEarlierReleaseOnlyListed() {
+    String sweep = desk.submit(array("1").setJob(suite));
+    var setUp = one(CaseState.CASE_STATE_FAILED).setName("Usb.setUpClass").setFixture(true);
+    depot.complete(depot.lease(), 1, Stored.newBuilder().setReport(report(0, 1).addCases(setUp)));
+
+    desk.rerun(Desk.id(sweep));
+
+    assertThat(depot.lease().getFailedRunsOrThrow(sweep + ":1").getCasesList())
+        .map(Case::getScope)
+        .containsExactly("Usb");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExcusedExitExcusesNoFailedCase(boolean caseFailed) {
+    String id = desk.submit(suite.addRetryOn(75));
+    depot.complete(depot.lease(), 75, caseFailed ? crcFailed() : Stored.newBuilder());
+    depot.pass(5_000);
+
+    depot.complete(depot.lease(), 77, Stored.newBuilder());
+
+    assertThat(desk.get(id).getState())
+        .isEqualTo(caseFailed ? JobState.JOB_STATE_FAILED : JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
   void casesThatFailedBeforeAReleaseOutlastItAndACancel() {
     String sweep = desk.submit(array("1").setJob(suite));
     FailedCases crc = crcFailed().getReport().getFailedCases();

@@ -257,6 +257,104 @@ class SourceRunsTest {
     assertThat(depot.resolve(depot.lease(), build)).containsValue(mended);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true"})
+  void jobsThatWereFreedBeforeAnUpgradeGetNoBuildFromAfterIt(int exitCode, boolean deleted) {
+    setFormat(9);
+    String build = build("1");
+    String first = depot.finish(depot.lease(), 0);
+    desk.submit(array("1").setJob(testOf(build, "1/out")));
+    Lease test = depot.lease();
+    setFormat(10);
+
+    rerun(again(build));
+    depot.finish(depot.lease(), exitCode);
+    if (deleted) {
+      desk.act(Verb.VERB_DELETE, id(build));
+    }
+
+    assertThat(depot.resolve(test, build)).containsValue(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRerunFromBeforeAnUpgradeGivesItsFilesIfTheGateCountsIt(boolean deleted) {
+    setFormat(9);
+    var sweep = array("").setJob(job("build").addOutputs("out"));
+    sweep.addProductBuilder().setName("firmware").addValues("fw1");
+    String build = desk.submit(sweep);
+    depot.finish(depot.lease(), 1);
+    String rebuild = rerun(withFirmware(build, "1", "fw1"));
+    String mended = depot.finish(depot.lease(), 0);
+    setFormat(10);
+
+    desk.submit(testOf(build, "1/out"));
+    if (deleted) {
+      List.of(build, rebuild).forEach(it -> desk.act(Verb.VERB_DELETE, id(it)));
+      depot.pass(Depot.TEN_MINUTES_MS);
+    }
+
+    assertThat(depot.resolve(depot.lease(), build)).containsValue(mended);
+  }
+
+  /** It was not held to the cases that had failed. */
+  @Test
+  void aRerunThatWasAnotherTestBeforeAnUpgradeStaysSo() {
+    setFormat(9);
+    String tests = desk.submit(array("1").setJob(job("test").addInputs(depot.input("4.2"))));
+    depot.complete(depot.lease(), 1, Stored.newBuilder());
+    rerun(again(tests).addInputs(depot.input("4.2")));
+    depot.complete(depot.lease(), 0, Stored.newBuilder());
+    setFormat(10);
+    desk.act(Verb.VERB_HOLD, id(tests));
+
+    assertThat(desk.call(JobsService::count, id(tests).setWithReruns(true).build()).getFailed())
+        .isOne();
+  }
+
+  @Test
+  void twoRerunsWithTheSameNewBytesAreOneTest() {
+    String tests = desk.submit(array("1").setJob(job("test").addInputs(depot.input("4.2"))));
+    depot.complete(depot.lease(), 0, Stored.newBuilder());
+    for (int exitCode : List.of(1, 1, 0)) {
+      rerun(again(tests).addInputs(depot.input("4.3")));
+      depot.complete(depot.lease(), exitCode, Stored.newBuilder());
+    }
+
+    assertThat(desk.call(JobsService::count, id(tests).setWithReruns(true).build()).getTotal())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void aJobGetsTheBuildThatCountsWhenItsLastWaitEnds() {
+    String build = build("1");
+    depot.finish(depot.lease(), 0);
+    String slow = desk.submit(job("slow"));
+    Lease other = depot.lease();
+    desk.submit(testOf(build, "1/out").addAfterAll(slow));
+    depot.pass(1_000);
+    rerun(again(build));
+    String second = depot.finish(depot.lease(), 0);
+
+    depot.complete(other, 0, Stored.newBuilder());
+
+    assertThat(depot.resolve(depot.lease(), build)).containsValue(second);
+  }
+
+  @Test
+  void aReportOnFailuresOnlyWaitsForItsNewSourceToEnd() {
+    String old = build("1");
+    depot.finish(depot.lease(), 1);
+    String report = desk.submit(array("1").setJob(testOf(old, "").addAfterEnded(old)));
+    depot.complete(depot.lease(), 0, Stored.newBuilder());
+    String anew = build("1");
+    String files = depot.finish(depot.lease(), 1);
+
+    rerun(again(report).addInputs(Depot.from(anew)));
+
+    assertThat(depot.resolve(depot.lease(), anew)).containsValue(files);
+  }
+
   @Test
   void testsThatNeverRanWaitForABuildThatPasses() {
     String build = build("1");

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.After;
 import squall.api.Input;
@@ -158,9 +159,11 @@ record Dependencies(Finder finder) {
         rerun.toBuilder().clearAfter().clearAfterAny().clearAfterAll().clearAfterEnded();
     for (After after : After.of(original)) {
       if (replaced.contains(after.id())) {
-        continue;
-      }
-      if (after.anyEnd()) {
+        replacementsOf(after.id(), original, rerun)
+            .map(Input::getJob)
+            .filter(source -> after.anyEnd() && !source.isEmpty())
+            .forEach(job::addAfterEnded);
+      } else if (after.anyEnd()) {
         job.addAfterEnded(after.id());
       } else {
         job.addAfterAll(after.id());
@@ -181,14 +184,18 @@ record Dependencies(Finder finder) {
 
   /** The sweep that is read index by index in place of the original's {@code after_each}, or "". */
   private String newPartner(JobSpec original, JobSpec rerun) {
-    return IntStream.range(0, original.getInputsCount())
-        .filter(place -> original.getInputs(place).getJob().equals(original.getAfterEach()))
-        .mapToObj(rerun::getInputs)
+    return replacementsOf(original.getAfterEach(), original, rerun)
         .filter(FileSettings::isByIndex)
         .map(Input::getJob)
         .filter(source -> BatchIds.parseSweep(source, finder.partitionCount()).isPresent())
         .findFirst()
         .orElse("");
+  }
+
+  private static Stream<Input> replacementsOf(String source, JobSpec original, JobSpec rerun) {
+    return IntStream.range(0, original.getInputsCount())
+        .filter(place -> original.getInputs(place).getJob().equals(source))
+        .mapToObj(rerun::getInputs);
   }
 
   private static Set<String> sources(JobSpec job) {
