@@ -38,7 +38,6 @@ class EscapeTest(WorkerTest):
 
         self.assertEqual(len(self.host.lines("beats")), len(before), "it outlived its job")
 
-    @KnownIssue("any-worker-reports-any-job", "a stranger's result")
     def test_only_the_machine_that_runs_a_job_can_report_its_result(self) -> None:
         self.worker()
         job = self.script('touch "$T/started"; await never; exit 1')

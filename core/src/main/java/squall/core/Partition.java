@@ -198,7 +198,8 @@ public final class Partition {
     IntConsumer prefetch = prefetcher(saves);
     for (int i = 0, offset = shipment.dataOffset(); i < saves.count(); offset += saves.size(i++)) {
       prefetch.accept(i);
-      Ruling ruling = leases.save(saves, i, offset, answering);
+      int secret = i < shipment.commands().getSaversCount() ? shipment.commands().getSavers(i) : 0;
+      Ruling ruling = leases.save(saves, i, offset, secret, answering);
       if (answering) {
         boolean stale = ruling == Ruling.RULING_STALE;
         replies.addSaves(stale ? leases.whyStale(saves.batch(i), saves.index(i)) : ruling);

@@ -19,4 +19,7 @@ public interface Scheduler extends Executor {
   long nowMs();
 
   RandomGenerator random();
+
+  /** A number for a new worker, which no other machine can guess. It is not 0. */
+  int secret();
 }

@@ -1,5 +1,6 @@
 package squall.worker;
 
+import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +43,11 @@ public final class ThreadScheduler implements Scheduler {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public int secret() {
+    return new SecureRandom().nextInt() | 1;
   }
 
   private void run(Runnable task) {

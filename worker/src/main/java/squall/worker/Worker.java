@@ -56,6 +56,7 @@ public final class Worker {
   private @Nullable Offer sentOffer;
   private WorkerStatus sentStatus = WorkerStatus.getDefaultInstance();
   private long instance;
+  private int secret;
   private long gatherMs;
   private long lastNewsMs;
   private boolean greeted;
@@ -91,6 +92,7 @@ public final class Worker {
 
   public void start() {
     instance = scheduler.random().nextLong();
+    secret = scheduler.secret();
     connection.open();
   }
 
@@ -219,7 +221,7 @@ public final class Worker {
     claims.blame.inquiries().forEach(message::addInquiries);
     if (!greeted) {
       greeted = true;
-      message.setHello(hello());
+      message.setHello(hello()).setSecret(secret);
     }
     if (renewals.isDue()) {
       claims.addTo(message.getRenewalBuilder().setId(renewals.send()));

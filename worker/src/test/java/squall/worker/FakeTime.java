@@ -75,6 +75,11 @@ final class FakeTime {
     }
 
     @Override
+    public int secret() {
+      return 1;
+    }
+
+    @Override
     public RandomGenerator random() {
       return random;
     }

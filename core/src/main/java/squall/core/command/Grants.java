@@ -88,7 +88,7 @@ public final class Grants {
         continue;
       }
       bytesLeft -= bytesToHold(batch, bucket);
-      Started job = ledger.start(lane, batch, bucket, grant.getWorker());
+      Started job = ledger.start(lane, batch, bucket, grant);
       left--;
       atMostOnce.onGrant(job, now.branch());
       bytesLeft -= views.leaseBytesAtMost(job);

@@ -31,7 +31,8 @@ import squall.core.state.Timers;
 
 /**
  * What may be done with a lease. Every report passes one fence: the job is running, and the epoch
- * is its current one. The lease clock decides only how soon a silent holder is replaced.
+ * is its current one. If the lease was taken with a secret, the report must have that too. The
+ * lease clock decides only how soon a silent holder is replaced.
  */
 public final class Leases {
   /** Leases expired by one tick, so that other commands get through a mass expiry. */
@@ -86,10 +87,14 @@ public final class Leases {
   }
 
   /** One with the accepted sequence changes nothing either way, so only its sender need be told. */
-  public Ruling save(FlatCheckpoints saves, int place, int dataOffset, boolean answering) {
+  public Ruling save(
+      FlatCheckpoints saves, int place, int dataOffset, int secret, boolean answering) {
     Started job = holder(saves.batch(place), saves.index(place), saves.epoch(place));
     if (job == null) {
       return Ruling.RULING_STALE;
+    }
+    if (!job.isHeldBy(secret)) {
+      return Ruling.RULING_NOT_HOLDER;
     }
     if (saves.sequence(place) > job.checkpointSequence()) {
       ledger.acceptCheckpoint(job, saves, place, dataOffset);
@@ -116,6 +121,9 @@ public final class Leases {
         keepLastWords(finish);
       }
       return Ruling.RULING_STALE;
+    }
+    if (!job.isHeldBy(finish.getHolder()) && !finish.getUndelivered()) {
+      return Ruling.RULING_NOT_HOLDER;
     }
     if (isPassWithoutFiles(job, finish)) {
       return voidPass(job, finish);

@@ -123,6 +123,7 @@ final class Reviews {
     review
         .addFailuresBuilder()
         .setWorker(machine)
+        .setHolder(job.holder())
         .setEpoch(job.epoch())
         .setFirstEpoch(firstEpoch(job, machine))
         .setWithheldSave(kept.hasWithheldSave())
@@ -255,7 +256,9 @@ final class Reviews {
     }
     Predicate<OpenFailure> asked =
         failure -> failure.getEpoch() == inquiry.getEpoch() && !Repeats.stands(failure);
-    find(job, asked).ifPresent(failure -> act(job, failure, inquiry));
+    find(job, asked)
+        .filter(failure -> failure.getHolder() == inquiry.getHolder())
+        .ifPresent(failure -> act(job, failure, inquiry));
     Optional<OpenFailure> open = find(job, asked);
     if (open.isPresent()) {
       status.setStage(stage(job)).setRefuted(open.get().getRefuted());

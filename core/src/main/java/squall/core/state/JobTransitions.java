@@ -15,6 +15,7 @@ import squall.api.Outcome;
 import squall.api.RunTime;
 import squall.core.model.FlatCheckpoints;
 import squall.core.proto.Ended;
+import squall.core.proto.Grant;
 import squall.core.proto.LaneEntry;
 import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
@@ -179,7 +180,7 @@ public final class JobTransitions {
   }
 
   /** Leases the next job of a bucket, which is at the head of the lane. */
-  public Started start(Lane lane, Batch batch, Bucket bucket, String worker) {
+  public Started start(Lane lane, Batch batch, Bucket bucket, Grant grant) {
     int index = order.next(batch, bucket);
     bucket.jobs().remove(index);
     if (batch.sliceMs() != 0) {
@@ -204,7 +205,7 @@ public final class JobTransitions {
     Branches.raiseEpoch(job, now.branch);
     job.setPriority(bucket.kind().priority());
     job.setSize(bucket.kind().slots(), bucket.kind().memoryMib());
-    job.beginAttempt(worker, now);
+    job.beginAttempt(grant, now);
     timed++;
     extendLease(job);
     countRunning(job, 1, /* restored= */ false);

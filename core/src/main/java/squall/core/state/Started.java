@@ -6,6 +6,7 @@ import squall.api.Attempt;
 import squall.api.CheckpointInfo;
 import squall.api.Limits;
 import squall.core.model.FlatCheckpoints;
+import squall.core.proto.Grant;
 import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
 import squall.core.proto.Placement;
@@ -55,9 +56,10 @@ public final class Started {
   }
 
   /** It keeps its shipment until its holder has been heard from. */
-  void beginAttempt(String worker, ApplyContext now) {
+  void beginAttempt(Grant grant, ApplyContext now) {
     setPhase(Phase.PHASE_RUNNING);
-    setWorker(worker);
+    setWorker(grant.getWorker());
+    set(Column.HOLDER, grant.getHolder());
     set(Column.STARTED_WALL_MS, now.wallMs);
     set(Column.STARTED_CLOCK_MS, now.clockMs);
     set(Column.SHIPMENT, now.shipment);
@@ -75,6 +77,15 @@ public final class Started {
 
   public String worker() {
     return page.worker(row);
+  }
+
+  /** A lease that was taken with no secret is anyone's who knows its epoch. */
+  public boolean isHeldBy(int secret) {
+    return holder() == 0 || holder() == secret;
+  }
+
+  public int holder() {
+    return (int) get(Column.HOLDER);
   }
 
   void setWorker(String worker) {

@@ -110,6 +110,11 @@ final class SimulatedMachine implements Machine, Scheduler {
   }
 
   @Override
+  public int secret() {
+    return System.identityHashCode(this) | 1;
+  }
+
+  @Override
   public RandomGenerator random() {
     return random;
   }

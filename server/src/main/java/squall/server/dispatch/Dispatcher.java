@@ -332,6 +332,7 @@ public final class Dispatcher {
                 pull.oneOff ? enoughBytes : (int) Math.min(enoughBytes, mostBytes(expectedBytes)))
             .setMinLength(LanePicker.longest(line, lane))
             .setWorker(pull.machine.getWorker())
+            .setHolder(pull.secret)
             .build();
     partitions.send(
         lane.partition(),

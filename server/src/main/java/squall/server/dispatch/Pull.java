@@ -56,6 +56,10 @@ public final class Pull {
 
   final Hello machine;
   final List<String> traits;
+
+  /** As in a WorkerMessage. It is no part of the hello, which any reader may see. */
+  public final int secret;
+
   final Taker taker;
 
   /** A single call, which knows only its free room and gets jobs strictly by age. */
@@ -88,7 +92,8 @@ public final class Pull {
   /** The room under which it is parked. */
   Parking.@Nullable Room parked;
 
-  private Pull(Hello machine, Taker taker, boolean oneOff) {
+  private Pull(Hello machine, int secret, Taker taker, boolean oneOff) {
+    this.secret = secret;
     this.machine = machine;
     traits = PlacementKeys.of(machine);
     this.taker = taker;
@@ -98,12 +103,12 @@ public final class Pull {
   }
 
   /** A pull that lasts as long as its worker's stream. It starts with no room. */
-  public static Pull standing(Hello machine, Taker taker) {
-    return new Pull(machine, taker, false);
+  public static Pull standing(Hello machine, int secret, Taker taker) {
+    return new Pull(machine, secret, taker, false);
   }
 
   public static Pull oneOff(Hello room, Taker taker) {
-    Pull pull = new Pull(room, taker, true);
+    Pull pull = new Pull(room, 0, taker, true);
     pull.addRoom(room.getSlots(), room.getMemoryMib(), UNLIMITED);
     room.getResourcesMap().forEach(pull::addResource);
     return pull;

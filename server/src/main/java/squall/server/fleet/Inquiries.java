@@ -10,7 +10,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import squall.api.Finding;
 import squall.api.Finding.Stage;
-import squall.api.Hello;
 import squall.api.Inquiry;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
@@ -24,6 +23,7 @@ import squall.core.proto.ReviewStatus;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
+import squall.server.lease.Session;
 import squall.server.lease.Sessions;
 import squall.server.proto.FitCount;
 
@@ -55,7 +55,7 @@ public final class Inquiries {
     this.machines = machines;
   }
 
-  public CompletableFuture<Finding> answer(Hello asker, Inquiry inquiry) {
+  public CompletableFuture<Finding> answer(Session asker, Inquiry inquiry) {
     Finding.Builder finding =
         Finding.newBuilder().setJobId(inquiry.getJobId()).setEpoch(inquiry.getEpoch());
     int partitions = parts.partitions().count();
@@ -68,8 +68,9 @@ public final class Inquiries {
             .setBatch(job.batch())
             .setIndex(job.index())
             .setEpoch(inquiry.getEpoch())
-            .setInstance(asker.getInstance())
-            .setSuspect(inquiry.getSuspected() ? asker.getWorker() : "")
+            .setHolder(asker.pull().secret)
+            .setInstance(asker.hello().getInstance())
+            .setSuspect(inquiry.getSuspected() ? asker.hello().getWorker() : "")
             .setStepValue(inquiry.getStepValue());
     return parts
         .partitions()

@@ -60,7 +60,8 @@ final class Delivery implements WorkerMessageReader.Visitor {
   @Override
   public void checkpoint(long reportId, JobId job, int epoch, long sequence, ByteString data) {
     try {
-      sound.add(new Sound(reportId, Reports.checkpoint(job, epoch, sequence, data)));
+      sound.add(
+          new Sound(reportId, Reports.checkpoint(job, epoch, sequence, data, to.pull().secret)));
     } catch (Refusal why) {
       refused.add(new Refused(reportId, why));
     }
@@ -101,11 +102,12 @@ final class Delivery implements WorkerMessageReader.Visitor {
 
   private CheckedReport check(Report report) {
     Reports reports = sessions.reports;
+    int secret = to.pull().secret;
     return switch (report.getKindCase()) {
-      case CHECKPOINT -> reports.checkpoint(report.getCheckpoint());
-      case COMPLETE -> reports.complete(report.getComplete());
-      case PROVISIONAL -> reports.provisional(report.getProvisional());
-      case RELEASE -> reports.release(report.getRelease(), to.hello().getInstance());
+      case CHECKPOINT -> reports.checkpoint(report.getCheckpoint(), secret);
+      case COMPLETE -> reports.complete(report.getComplete(), secret);
+      case PROVISIONAL -> reports.provisional(report.getProvisional(), secret);
+      case RELEASE -> reports.release(report.getRelease(), to.hello().getInstance(), secret);
       case KIND_NOT_SET -> throw Refusal.Kind.INVALID.because("The report is empty.");
     };
   }

@@ -32,6 +32,8 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
    */
   private static final long MAX_WAIT_MS = 20_000;
 
+  private static final int NO_SECRET = 0;
+
   private final FrontParts parts;
   private final Sessions sessions;
 
@@ -88,7 +90,7 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
         request.getId(),
         request.getEpoch(),
         false,
-        () -> sessions.reports.checkpoint(request));
+        () -> sessions.reports.checkpoint(request, NO_SECRET));
   }
 
   @Override
@@ -98,7 +100,7 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
         request.getId(),
         request.getEpoch(),
         true,
-        () -> sessions.reports.complete(request));
+        () -> sessions.reports.complete(request, NO_SECRET));
   }
 
   @Override
@@ -108,7 +110,7 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
         request.getId(),
         request.getEpoch(),
         true,
-        () -> sessions.reports.release(request, 0));
+        () -> sessions.reports.release(request, 0, NO_SECRET));
   }
 
   @Override

@@ -92,10 +92,10 @@ final class Reports {
     }
   }
 
-  CheckedReport.Checkpoint checkpoint(CheckpointRequest request) {
+  CheckedReport.Checkpoint checkpoint(CheckpointRequest request, int secret) {
     JobId job = job(request.getId());
     if (!request.hasObject() && !request.hasFailures()) {
-      return checkpoint(job, request.getEpoch(), request.getSequence(), request.getData());
+      return checkpoint(job, request.getEpoch(), request.getSequence(), request.getData(), secret);
     }
     requireSize("checkpoint", request.getData().size(), Limits.CHECKPOINT_BYTES);
     Checkpoint.Builder whole = Checkpoint.newBuilder().setData(request.getData());
@@ -112,39 +112,47 @@ final class Reports {
         request.getSequence(),
         sent.toByteString(),
         request.hasObject(),
-        request.hasFailures());
+        request.hasFailures(),
+        secret);
   }
 
-  static CheckedReport.Checkpoint checkpoint(JobId job, int epoch, long sequence, ByteString data) {
+  static CheckedReport.Checkpoint checkpoint(
+      JobId job, int epoch, long sequence, ByteString data, int secret) {
     requireSize("checkpoint", data.size(), Limits.CHECKPOINT_BYTES);
-    return checkpoint(job, epoch, sequence, data, false, false);
+    return checkpoint(job, epoch, sequence, data, false, false, secret);
   }
 
   private static CheckedReport.Checkpoint checkpoint(
-      JobId job, int epoch, long sequence, ByteString data, boolean byReference, boolean wrapped) {
+      JobId job,
+      int epoch,
+      long sequence,
+      ByteString data,
+      boolean byReference,
+      boolean wrapped,
+      int secret) {
     if (sequence <= 0) {
       throw INVALID.because("A checkpoint's sequence starts at 1, and stays below 2^63.");
     }
     return new CheckedReport.Checkpoint(
-        job, epoch, sequence, data, EntryLayout.checksum(data), byReference, wrapped);
+        job, epoch, sequence, data, EntryLayout.checksum(data), byReference, wrapped, secret);
   }
 
-  CheckedReport complete(CompleteRequest request) {
+  CheckedReport complete(CompleteRequest request, int secret) {
     Finish.Builder finish = Finish.newBuilder().setVerdict(verdict(request));
-    return finish(request.getId(), request.getEpoch(), finish);
+    return finish(request.getId(), request.getEpoch(), finish.setHolder(secret));
   }
 
-  CheckedReport provisional(CompleteRequest request) {
+  CheckedReport provisional(CompleteRequest request, int secret) {
     Verdict.Builder verdict = provisionalVerdict(request.getId(), request.getEpoch(), request);
     Finish.Builder finish = Finish.newBuilder().setVerdict(verdict).setProvisional(true);
-    return finish(request.getId(), request.getEpoch(), finish);
+    return finish(request.getId(), request.getEpoch(), finish.setHolder(secret));
   }
 
   private Verdict.Builder provisionalVerdict(String id, int epoch, CompleteRequest request) {
     Verdict.Builder verdict = verdict(request);
     if (request.hasWithheldSave()) {
       CheckedReport.Checkpoint save =
-          checkpoint(request.getWithheldSave().toBuilder().setId(id).setEpoch(epoch).build());
+          checkpoint(request.getWithheldSave().toBuilder().setId(id).setEpoch(epoch).build(), 0);
       verdict
           .getWithheldSaveBuilder()
           .setSequence(save.sequence())
@@ -208,8 +216,15 @@ final class Reports {
     return names;
   }
 
-  /** {@code instance} is from the hello of a stream, and otherwise 0. */
-  CheckedReport release(ReleaseRequest request, long instance) {
+  /** {@code instance} and {@code secret} are those of a stream, and otherwise 0. */
+  CheckedReport release(ReleaseRequest request, long instance, int secret) {
+    return finish(
+        request.getId(),
+        request.getEpoch(),
+        asFinish(request).setInstance(instance).setHolder(secret));
+  }
+
+  private Finish.Builder asFinish(ReleaseRequest request) {
     requireSize("detail", request.getDetailBytes().size(), Limits.OUTPUT_BYTES);
     Outcome outcome =
         switch (request.getOutcome()) {
@@ -239,7 +254,6 @@ final class Reports {
     Finish.Builder finish =
         Finish.newBuilder()
             .setVerdict(verdict)
-            .setInstance(instance)
             .setExited(request.hasExitCode())
             .setShutDown(request.getShutDown() && outcome == Outcome.OUTCOME_RELEASED)
             .setErased(request.getErased() && outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT)
@@ -248,7 +262,7 @@ final class Reports {
       finish.setForReview(
           provisionalVerdict(request.getId(), request.getEpoch(), request.getProvisional()));
     }
-    return finish(request.getId(), request.getEpoch(), finish);
+    return finish;
   }
 
   /**
@@ -263,7 +277,9 @@ final class Reports {
             .setUnstarted(lease.getSpec().getAtMostOnce())
             .setNeverRun(lease.getSpec().getAtMostOnce())
             .build();
-    send(release(request, 0), Reply.ignored());
+    send(
+        finish(lease.getJobId(), lease.getEpoch(), asFinish(request).setUndelivered(true)),
+        Reply.ignored());
   }
 
   /** The error for a ruling that is not an acceptance. */
@@ -271,6 +287,9 @@ final class Reports {
     return switch (ruling) {
       case RULING_NO_SUCH_JOB -> Refusal.noSuchJob(id);
       case RULING_CANCELLED -> CONFLICT.because("Job " + id + " was cancelled. Stop running it.");
+      case RULING_NOT_HOLDER ->
+          Refusal.Kind.FORBIDDEN.because(
+              "Another worker holds job " + id + ", and only it can report on it.");
       case RULING_OLD_SEQUENCE ->
           CONFLICT.because(
               "Job "

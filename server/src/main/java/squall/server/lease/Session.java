@@ -67,11 +67,11 @@ public final class Session implements Pull.Taker, Credits.Asker {
   private boolean leavesWhenMovable;
   private boolean closed;
 
-  Session(Sessions sessions, Hello hello, StreamObserver<ServerMessage> worker) {
+  Session(Sessions sessions, Hello hello, int secret, StreamObserver<ServerMessage> worker) {
     this.sessions = sessions;
     this.hello = hello;
     slots = hello.getSlots();
-    pull = Pull.standing(hello, this);
+    pull = Pull.standing(hello, secret, this);
     answers = new Answers(sessions.loop, sessions.partitions.beat(), worker, pull::awaitsGrants);
   }
 
@@ -161,7 +161,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
     if (inquiries < MOST_INQUIRIES) {
       inquiries++;
       Calls.whenDone(
-          sessions.inquiries.apply(hello(), inquiry),
+          sessions.inquiries.apply(this, inquiry),
           finding -> {
             inquiries--;
             if (!closed) {

@@ -72,7 +72,7 @@ public final class Sessions {
   /** Of the statuses that sessions keep. They may take as much as the inbox. */
   long statusBytes;
 
-  BiFunction<Hello, Inquiry, CompletableFuture<Finding>> inquiries =
+  BiFunction<Session, Inquiry, CompletableFuture<Finding>> inquiries =
       (_, _) -> new CompletableFuture<>();
 
   /** The single calls that wait for jobs. */
@@ -131,7 +131,7 @@ public final class Sessions {
     onJoin = listener;
   }
 
-  public void onInquiry(BiFunction<Hello, Inquiry, CompletableFuture<Finding>> answer) {
+  public void onInquiry(BiFunction<Session, Inquiry, CompletableFuture<Finding>> answer) {
     inquiries = answer;
   }
 

@@ -103,7 +103,8 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     if (!first.hasHello()) {
       throw Refusal.Kind.INVALID.because("The first message of a Work stream must have a hello.");
     }
-    Session created = new Session(sessions, Hellos.checked(first.getHello()), worker);
+    Session created =
+        new Session(sessions, Hellos.checked(first.getHello()), first.getSecret(), worker);
     session = created;
     sessions.mailbox.execute(() -> sessions.add(created));
     return created;

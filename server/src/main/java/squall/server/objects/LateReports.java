@@ -91,6 +91,7 @@ public final class LateReports {
         .setBatch(finish.getBatch())
         .setIndex(finish.getIndex())
         .setEpoch(finish.getEpoch())
+        .setHolder(finish.getHolder())
         .setProvisional(true)
         .setVerdict(result);
     return Optional.of(new CheckedReport.Finish(end.job(), bare.build().toByteString(), false));

@@ -20,7 +20,8 @@ public sealed interface CheckedReport {
       ByteString data,
       int crc32c,
       boolean byReference,
-      boolean wrapped)
+      boolean wrapped,
+      int secret)
       implements CheckedReport {
     private static final int LARGE_BYTES = 16 << 10;
 

@@ -41,6 +41,10 @@ final class CommandBatch {
     EntryLayout.Writer shipment = new EntryLayout.Writer();
     for (Waiting waiting : contents) {
       switch (waiting.command) {
+        case ReportRun run -> {
+          run.addTo(shipment);
+          run.savers.intStream().forEach(commands::addSavers);
+        }
         case Run run -> run.addTo(shipment);
         case GrantJobs(var grant, _) -> commands.addGrants(grant).setShipment(id);
         case Ask ask -> commands.addOrders(ask.order());

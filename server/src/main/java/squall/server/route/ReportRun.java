@@ -1,5 +1,6 @@
 package squall.server.route;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ final class ReportRun extends Run {
   private final LongArrayList reportIds = new LongArrayList();
   private ByteBuffer data;
 
+  /** Of each checkpoint: the secret of its sender. */
+  final IntArrayList savers = new IntArrayList();
+
   /** Room is made at once for the checkpoints that are expected, as growing would copy them. */
   ReportRun(Traffic traffic, Buffers buffers, int expectedBytes) {
     super(buffers);
@@ -41,6 +45,7 @@ final class ReportRun extends Run {
             records, save.sequence(), size, save.crc32c(), save.byReference(), save.wrapped());
         data = buffers.withRoom(data, size);
         save.data().copyTo(data);
+        savers.add(save.secret());
       }
       case CheckedReport.Finish finish -> {
         records = buffers.withRoom(records, finish.commands().size());

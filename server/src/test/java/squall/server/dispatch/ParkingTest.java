@@ -58,7 +58,7 @@ final class ParkingTest {
   }
 
   private Pull park(Hello.Builder machine, int freeSlots, int freeMemoryMib) {
-    Pull pull = Pull.standing(machine.build(), NOBODY);
+    Pull pull = Pull.standing(machine.build(), 0, NOBODY);
     pull.addRoom(freeSlots, freeMemoryMib, 0);
     parking.park(pull);
     return pull;

@@ -187,6 +187,11 @@ public final class SimWorker {
     }
 
     @Override
+    public int secret() {
+      return name().hashCode() | 1;
+    }
+
+    @Override
     public RandomGenerator random() {
       return stage.random();
     }

@@ -229,6 +229,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
           RULING_STALE,
           RULING_CANCELLED,
           RULING_OLD_SEQUENCE,
+          RULING_NOT_HOLDER,
           RULING_ROWS_CHANGED,
           RULING_SETTINGS_BEHIND,
           RULING_NO_SUCH_TEAM,

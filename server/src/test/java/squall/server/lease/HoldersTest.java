@@ -1,0 +1,105 @@
+package squall.server.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.server.jobs.Desk.assertRefused;
+
+import io.grpc.stub.StreamObserver;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.CheckpointRequest;
+import squall.api.CompleteRequest;
+import squall.api.Inquiry;
+import squall.api.JobState;
+import squall.api.Offer;
+import squall.api.Outcome;
+import squall.api.ReleaseRequest;
+import squall.api.Report;
+import squall.api.ServerMessage;
+import squall.api.WorkerMessage;
+import squall.server.ToyMachine;
+import squall.server.jobs.Desk;
+
+/** Only the worker that took a lease with a secret can report on it. */
+final class HoldersTest {
+  private final Desk desk = new Desk();
+  private final String id = desk.submit(Desk.job("test"));
+
+  @Test
+  void noSingleCallSavesCompletesOrReleasesIt() {
+    take(7);
+    LeasesService leases = desk.cluster.front(0).leases();
+    var save = CheckpointRequest.newBuilder().setId(id).setEpoch(1).setSequence(1).build();
+
+    assertRefused(403, () -> desk.cluster.call(leases::saveCheckpoint, save));
+    assertRefused(403, () -> desk.cluster.call(leases::complete, result(0).build()));
+    assertRefused(403, () -> desk.cluster.call(leases::release, release().build()));
+
+    assertThat(desk.get(id).getState()).isEqualTo(JobState.JOB_STATE_RUNNING);
+    assertThat(desk.get(id).hasCheckpoint()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 7, true", "7, 8, false", "7, 0, false", "0, 8, true"})
+  void anotherStreamNeedsTheSameSecret(int takenWith, int sentWith, boolean counts) {
+    take(takenWith);
+    WorkerMessage.Builder save = hello(sentWith);
+    save.addReportsBuilder().getCheckpointBuilder().setId(id).setEpoch(1).setSequence(1);
+    send(save);
+    assertThat(desk.get(id).hasCheckpoint()).isEqualTo(counts);
+
+    send(hello(sentWith).addReports(Report.newBuilder().setComplete(result(0))));
+
+    assertThat(desk.get(id).hasResult()).isEqualTo(counts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, true", "8, false"})
+  void soDoesOneThatErasesItsFailure(int secret, boolean erased) {
+    take(7);
+    var inDoubt = release().setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT).setProvisional(result(1));
+    send(hello(7).addReports(Report.newBuilder().setRelease(inDoubt)));
+
+    var erase = Inquiry.newBuilder().setJobId(id).setEpoch(1).setStep(Inquiry.Step.STEP_ERASE);
+    send(hello(secret).addInquiries(erase));
+
+    assertThat(desk.get(id).getAttempts(0).getErased()).isEqualTo(erased);
+  }
+
+  private CompleteRequest.Builder result(int exitCode) {
+    return CompleteRequest.newBuilder().setId(id).setEpoch(1).setExitCode(exitCode);
+  }
+
+  private ReleaseRequest.Builder release() {
+    return ReleaseRequest.newBuilder().setId(id).setEpoch(1);
+  }
+
+  private void take(int secret) {
+    send(hello(secret).setOffer(Offer.newBuilder().setSlots(1)));
+  }
+
+  private static WorkerMessage.Builder hello(int secret) {
+    return WorkerMessage.newBuilder()
+        .setHello(ToyMachine.hello("w", 1).setProtocol(3))
+        .setSecret(secret);
+  }
+
+  /** On a new stream. */
+  private void send(WorkerMessage.Builder message) {
+    desk.cluster.front(0).leases().work(new Deaf()).onNext(message.build());
+    desk.cluster.advance(1_000);
+  }
+
+  private static final class Deaf implements StreamObserver<ServerMessage> {
+    @Override
+    public void onNext(ServerMessage message) {}
+
+    @Override
+    public void onError(Throwable failure) {
+      throw new AssertionError(failure);
+    }
+
+    @Override
+    public void onCompleted() {}
+  }
+}
