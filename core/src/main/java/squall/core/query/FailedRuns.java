@@ -1,14 +1,11 @@
 package squall.core.query;
 
-import com.google.common.collect.Iterables;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
-import squall.api.Case;
-import squall.api.CaseNames;
 import squall.api.CaseReport;
 import squall.api.FailedCases;
 import squall.core.filter.Fold;
@@ -57,7 +54,7 @@ public final class FailedRuns {
             id,
             record.hasFailureBeforeCancel()
                 ? record.getFailureBeforeCancel().getFailedCases()
-                : owed.apply(withSetUps(state, ObjectReads.stored(state, other.id, record).getReport())));
+                : owed.apply(ObjectReads.stored(state, other.id, record).getReport()));
         record.getEarlierList().stream()
             .filter(
                 it ->
@@ -66,18 +63,6 @@ public final class FailedRuns {
       }
     }
     return Collections.unmodifiableMap(runs);
-  }
-
-  /** Workers of 0.4.0 listed a failed set-up or import, but asked nothing of later runs for it. */
-  private static CaseReport withSetUps(PartitionView state, CaseReport report) {
-    if (report.getFullyNamed() || state.now().format() < 10) {
-      return report;
-    }
-    FailedCases.Builder owed = report.getFailedCases().toBuilder();
-    for (Case one : Iterables.filter(report.getCasesList(), Case::getFixture)) {
-      owed.addCasesBuilder().setName(one.getName()).setScope(CaseNames.scope(one).orElseThrow());
-    }
-    return report.toBuilder().setFailedCases(owed).build();
   }
 
   /** A cancelled run has no waiver of its own, so that of a later failure covers it. */

@@ -178,19 +178,6 @@ class CaseReportsTest {
         .containsValue(crcFailed().getReport().getFailedCases());
   }
 
-  @Test
-  void aRerunHearsOfAFailedSetUpThatAnEarlierReleaseOnlyListed() {
-    String sweep = desk.submit(array("1").setJob(suite));
-    var setUp = one(CaseState.CASE_STATE_FAILED).setName("Usb.setUpClass").setFixture(true);
-    depot.complete(depot.lease(), 1, Stored.newBuilder().setReport(report(0, 1).addCases(setUp)));
-
-    desk.rerun(Desk.id(sweep));
-
-    assertThat(depot.lease().getFailedRunsOrThrow(sweep + ":1").getCasesList())
-        .map(Case::getScope)
-        .containsExactly("Usb");
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anExcusedExitExcusesNoFailedCase(boolean caseFailed) {
