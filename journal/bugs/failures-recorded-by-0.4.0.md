@@ -8,7 +8,7 @@ keeper-5 and keeper-6. Found by a model that tested upgrades.
 
 **Fix.** `OldReports` adds to a rerun's lease the set-ups that the stored report shows. Commands still go by the worker's own list, as the log must replay unchanged. A save says whether its keys have suites and plans, and older ones are cleared by name. An old digest of hundreds of cases is met without their subtests.
 
-**What stays.** 0.4.0 kept no name of a failed subtest, and no report of an attempt that was retried. So a skip still clears those, as it did there.
+**What stays.** 0.4.0 kept no name of a failed subtest, and no report of an attempt that was retried. So a skip still clears those, as it did there: `EarlierFailuresTest.aSkipDoesNotClearASubtestThatFailedUnderAnOlderRelease` is expected to fail.
 
 **Tests.** `OldReportsTest` and `ReportWatchTest.whatAnOlderReleaseSavedIsClearedByName`.
 

@@ -15,3 +15,5 @@ inherited-13. Found by a model that read the admitted limits, and tried them.
 **Cost.** A job that saves in mid-report and names its reports by chance or by its attempt fails after a resume. A time of eight digits or more may differ. A nameless failure before a save, with the plan at the end, needs a rerun and not a retry.
 
 **Checked** by a model that reviewed the checks. What is open stands. A sound job that keeps its results in its checkpoint, and writes its report at the end, shows the same saves and the same report.
+
+That twin is now a test: `aSoundSuiteThatWritesItsReportAtItsEndResumesAndPasses`. Whatever is done to one is done to the other. To fail it is a wrong verdict. To drop saves that no report backs, or to run it again from the start, breaks the promise that a job resumes from its latest checkpoint, and a long one would never end on machines that come and go.

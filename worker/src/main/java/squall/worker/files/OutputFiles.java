@@ -134,7 +134,7 @@ public final class OutputFiles {
             any =
                 any
                     || admits(place.real())
-                    || Files.isSymbolicLink(root.resolve(filler.apply(glob)));
+                    || Files.isSymbolicLink(root.resolve(OutputGlob.unquote(filler.apply(glob))));
             keep(root.relativize(path), place);
           }
 

@@ -92,6 +92,10 @@ public final class OutputGlob {
     return text.replaceAll("[*?\\[\\]{},\\\\]", "\\\\$0");
   }
 
+  static String unquote(String pattern) {
+    return pattern.replaceAll("\\\\(.)", "$1");
+  }
+
   private boolean endsWithAnyFolders() {
     return !parts.isEmpty() && parts.getLast().text().equals(ANY_FOLDERS);
   }

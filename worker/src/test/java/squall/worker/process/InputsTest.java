@@ -166,6 +166,16 @@ class InputsTest extends Bench {
   }
 
   @Test
+  void aRowMayNameALinkedInputWithBrackets() throws Exception {
+    assertThat(outside("mkdir s; echo one > s/1")).isTrue();
+    JobSpec.Builder spec =
+        JobSpec.newBuilder().addInputs(input("v", "1", "1")).addOutputs("{t}.bin");
+    var lease = script("ln -s v 'io[4k].bin'").setSpec(spec).setIndex(1).putParams("t", "io[4k]");
+
+    assertThat(run(lease).succeeded()).isTrue();
+  }
+
+  @Test
   void aDamagedInputFailsTheJobByNameAndBlamesNoMachine() throws Exception {
     assertThat(outside("mkdir s; echo one > s/1")).isTrue();
     Input input = input("v", "1", "1");

@@ -105,6 +105,19 @@ class ResumedReportsTest extends Bench {
         .hasMessageContaining("the verdict");
   }
 
+  /** It has the same save, report and exit code as the job above. */
+  @Test
+  void aSoundSuiteThatWritesItsReportAtItsEndResumesAndPasses() throws Exception {
+    String suite =
+        """
+        [ -e $SQUALL_CHECKPOINT ] || { save 1; echo up >&2; sleep 60 & wait; }
+        printf '1..2\\nok - crc # SKIP done before\\nok - adc\\n' > r; exit\
+        """;
+    Checkpoint saved = stopped(job("tap:r", suite));
+
+    assertThat(run(job("tap:r", suite).setCheckpoint(saved)).succeeded()).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"ok 1 - crc # SKIP, false", "ok 1 - adc, false", "ok 1 - crc, true"})
   void aCaseThatFailedBeforeAHandBackStandsToo(String line, boolean passes) throws Exception {

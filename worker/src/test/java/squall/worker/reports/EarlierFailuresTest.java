@@ -2,6 +2,7 @@ package squall.worker.reports;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -213,6 +215,27 @@ class EarlierFailuresTest {
   })
   void aCaseThatItsToolListedTwiceIsOneCase(String report, int cases) throws IOException {
     assertThat(run("a.xml=" + report, null).getCasesList()).hasSize(cases);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aRerunThatLeavesOutTheBoardWhoseSetUpFailedDoesNotPass() throws IOException {
+    FailedCases owed = run("a.xml=+B/b()[1];-B/executionError", null).getFailedCases();
+    CaseReport rerun = run("a.xml=+B/b()[1]", owed);
+
+    assertThatThrownBy(() -> assertThat(rerun).matches(CaseReports::fails))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** 0.4.0 recorded only its parent's name. */
+  @Test
+  @Tag("known-issue")
+  void aSkipDoesNotClearASubtestThatFailedUnderAnOlderRelease() throws IOException {
+    FailedCases owed = FailedCases.newBuilder().addNames("a").build();
+    CaseReport rerun = run("a.tap=1..1;    ok 1 b # SKIP;    ok 2 c;ok 1 a", owed);
+
+    assertThatThrownBy(() -> assertThat(rerun).matches(CaseReports::fails))
+        .isInstanceOf(AssertionError.class);
   }
 
   private static String draw(Random random, String marks) {
