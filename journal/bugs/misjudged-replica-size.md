@@ -13,5 +13,14 @@ A size that is too low is caught at the reserve, as before.
 
 **Cost.** None.
 
-**Open.** Where servers hold different partitions there is no such bound, and a server may need room for up to a whole store more. The true size takes a read of every large value, which was not built.
-`StoredSizesTest` is expected to fail.
+## Where servers hold different partitions
+
+There is no such bound there, so a server needed room for up to a whole store more.
+
+**Fix.** While a new copy of a partition is wanted and seems not to fit, its holders count its true size (`ReplicaSize`).
+
+**Not chosen.** To send it regardless would take a disk that is truly short down to its reserve. Samples miss a few large values among many small ones.
+
+**Test.** `RoomTest.anEstimateThatIsFarTooHighKeepsNoReplicaFromAServerWithRoom`. It replaces a test of RocksDB's own estimate, which is as wrong as before.
+
+**Cost.** One read of that partition at each holder, at up to 32 MiB a second. Values are counted unpacked, so the size may still be too high by what compression saves.

@@ -244,7 +244,9 @@ class CampaignTest {
     String[] words = {"submit", "--cluster=" + cluster.dir(), "--key=path", "--sbatch=" + script};
     String first = new Desk(Map.of("PATH", "/stable")).run(words).out();
 
-    assertThat(new Desk(Map.of("PATH", "/stable", "FW", "1")).run(words).out()).isNotEmpty().isEqualTo(first);
+    assertThat(new Desk(Map.of("PATH", "/stable", "FW", "1")).run(words).out())
+        .isNotEmpty()
+        .isEqualTo(first);
     assertThat(new Desk(Map.of("PATH", "/candidate")).run(words).err()).contains("used before");
   }
 

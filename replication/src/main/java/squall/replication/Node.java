@@ -538,6 +538,10 @@ public final class Node implements Cluster {
 
   /** This server, as its gossip sees it. */
   private final class Self implements Gossip.Owner {
+    private static final long ROOM_EVERY_MS = 2_000;
+
+    private long roomDueMs = Long.MIN_VALUE;
+
     @Override
     public Pulse.Builder describe() {
       groups.endHungCalls();
@@ -549,6 +553,10 @@ public final class Node implements Cluster {
       marks.setFoundOut(RecoveryState.anyGoneBack(roster));
       if (copies.update()) {
         rosterChanged();
+      }
+      if (control.nowMs() >= roomDueMs) {
+        roomDueMs = control.nowMs() + ROOM_EVERY_MS;
+        site.sizesInQuestion = health.shortOfRoom();
       }
       Pulse.Builder pulse = Pulse.newBuilder();
       site.snapshotRoom.describe(pulse);

@@ -116,6 +116,22 @@ class RoomTest {
         90_000, () -> a.view().partitions().stream().noneMatch(p -> p.voters().contains("d")));
   }
 
+  /** A store charges a replica that has many small values with the others' large ones. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anEstimateThatIsFarTooHighKeepsNoReplicaFromAServerWithRoom(int fitting) {
+    rest.forEach(box -> box.host.disk().setOverestimate(20));
+    rest.forEach(box -> leaveRoom(box, REPLICA_BYTES * fitting + REPLICA_BYTES / 2));
+    d.kill();
+
+    for (int i = 0; i < 900; i++) {
+      cluster.world.runFor(100);
+      assertThat(rest).allMatch(box -> box.node().freeDiskBytes() > RESERVE_BYTES);
+    }
+
+    assertThat(rest).allMatch(box -> box.node().heldHere().size() == 6 + fitting);
+  }
+
   private void addServer() {
     Box added = cluster.newBox("");
     added.start();

@@ -1,11 +1,11 @@
 package squall.cli.submit;
 
-import squall.cli.Terminal;
 import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
+import squall.cli.Terminal;
 import squall.client.Keys;
 import squall.client.SquallClient;
 import squall.client.SquallException;
@@ -36,7 +36,8 @@ final class NewSubmissionChecks {
         throw refusal;
       }
       if (!hasWarned) {
-        terminal.warn("this key is used, and a new submission would be refused: " + refusal.getMessage());
+        terminal.warn(
+            "this key is used, and a new submission would be refused: " + refusal.getMessage());
       }
       hasWarned = true;
     }

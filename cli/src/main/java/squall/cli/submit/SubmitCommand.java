@@ -124,7 +124,7 @@ final class SubmitCommand implements Callable<Integer> {
       if (wrapper.isPresent()) {
         NamedScripts named = new NamedScripts(spec, columns, new GivenFiles(own, inputs.toCheck()));
         SlurmScript script = wrapper.get().script();
-checks.run(() -> script.checkHelpers(spec, own, named, rows, terminal.environment()));
+        checks.run(() -> script.checkHelpers(spec, own, named, rows, terminal.environment()));
       }
       checks.run(() -> new JobScripts(shipped, indexes).check(spec));
       checks.run(() -> inputs.scripts(shipped).check(spec, indexes, columns, rows));

@@ -129,6 +129,16 @@ public final class ClusterHealth {
     return groups;
   }
 
+  /** The groups of which a new copy is wanted, and seems not to fit. */
+  public BitSet shortOfRoom() {
+    BitSet groups = crowdedOut();
+    up().stream()
+        .map(roster::pulse)
+        .filter(pulse -> pulse.getLackingBytes() > 0)
+        .forEach(pulse -> pulse.getAwaitingRoomList().forEach(groups::set));
+    return groups;
+  }
+
   private ServerView server(Listing listing) {
     String name = listing.getName();
     return new ServerView(

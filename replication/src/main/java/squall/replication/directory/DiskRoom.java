@@ -112,7 +112,8 @@ final class DiskRoom {
   private long largestCopy(int group) {
     return roster.names().stream()
         .filter(roster::reachable)
-        .mapToLong(server -> roster.report(server, group).getStoredBytes())
+        .map(server -> roster.report(server, group))
+        .mapToLong(copy -> copy.getStoredBytes() - copy.getExcessBytes())
         .max()
         .orElse(0);
   }

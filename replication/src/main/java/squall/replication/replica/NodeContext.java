@@ -1,5 +1,6 @@
 package squall.replication.replica;
 
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -39,6 +40,9 @@ public final class NodeContext {
   public final LongAdder snapshotsInstalled = new LongAdder();
   public final AtomicBoolean stopping = new AtomicBoolean();
   public final SnapshotRoom snapshotRoom;
+
+  /** The groups of which a copy is wanted that seems not to fit. It is replaced whole. */
+  public volatile BitSet sizesInQuestion = new BitSet();
 
   final AtomicInteger groupsLed = new AtomicInteger();
   final AtomicInteger snapshotsBeingSent = new AtomicInteger();

@@ -52,7 +52,7 @@ public final class Replica {
   private @Nullable Participant participant;
   private volatile @Nullable Report report;
   private volatile long pinnedSegment = Long.MAX_VALUE;
-  private volatile long storedBytes;
+  private final ReplicaSize size;
 
   /**
    * @param clockMs time that stands still while the loop does
@@ -67,6 +67,7 @@ public final class Replica {
       LongSupplier clockMs,
       Runnable onNewLeader) {
     this.log = new GroupLog(remains, site.log, loop, site.storage::damaged);
+    size = new ReplicaSize(site.store, remains.group());
     this.seat =
         new ReplicaContext(remains.group(), site, loop, turns, outbox, log, new Recovering());
     this.recovery = seat.recovery;
@@ -203,9 +204,8 @@ public final class Replica {
     return pinnedSegment;
   }
 
-  /** It blocks, so a disk loop calls it. */
-  void measure() {
-    storedBytes = seat.site.store.bytesOf(seat.group);
+  ReplicaSize size() {
+    return size;
   }
 
   /** Stops needing the segments up to a given one, once the store is flushed; or says not yet. */
@@ -344,7 +344,8 @@ public final class Replica {
             .setTerm(log.term())
             .setCommit(log.commit())
             .setHoldsData(!log.blank())
-            .setStoredBytes(storedBytes);
+            .setStoredBytes(size.estimated())
+            .setExcessBytes(size.excess());
     recovery.describe(next, participant != null && !participant.longLeaderless());
     log.committed().ifPresent(next::setCommitted);
     Leader leader = leader();

@@ -67,7 +67,12 @@ public final class Retention {
     freeBytes = site.snapshotRoom.measure();
     turn = (turn + 1) % CHECKS_IN_A_SURVEY;
     for (int group = turn; group < replicas.size(); group += CHECKS_IN_A_SURVEY) {
-      replicas.get(group).measure();
+      replicas.get(group).size().estimate();
+    }
+    for (int group : site.sizesInQuestion.stream().toArray()) {
+      if (replicas.get(group).size().countSome()) {
+        break;
+      }
     }
     site.snapshotTraffic.setUrgent(lastSegmentPast(0, 0.4) >= pinnedSegment());
     // A round starts past the age and goes well below it, so that rounds are few. Near the cap

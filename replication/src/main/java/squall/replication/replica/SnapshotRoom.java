@@ -189,7 +189,7 @@ public final class SnapshotRoom {
   private long size(int group) {
     Report leader = site.roster.leaderReport(group);
     return Math.max(
-        leader == null ? 0 : leader.getStoredBytes(),
+        leader == null ? 0 : leader.getStoredBytes() - leader.getExcessBytes(),
         nowMs() < outgrownUntilMs ? outgrownBytes : 0);
   }
 
