@@ -52,14 +52,41 @@ class ConfinedTest(WorkerTest):
     def test_nor_does_the_job_of_a_stalled_worker(self) -> None:
         self.assertEqual("", self.read_later_cluster(signal.SIGSTOP))
 
-    @KnownIssue("worker-starts-before-its-cluster", "'' != ")
-    def test_not_even_if_the_cluster_is_made_among_other_files(self) -> None:
+    def test_no_cluster_is_made_among_other_files_while_a_job_could_read_it(self) -> None:
         project = self.host.new_folder("project")
         (project / "suite.txt").touch()
-        self.assertEqual("", self.read_later_cluster(signal.SIGSTOP, project))
+        home = {"HOME": str(self.host.folder)}
+        self.worker(env=home)
+        job = self.script("touch $T/started; await go")
+        self.await_file("started")
 
-    def read_later_cluster(self, to_worker: signal.Signals, folder: Path | None = None) -> str:
-        later = folder or self.host.new_path("later")
+        init = ("cluster", "init", f"--dir={project}", "--server=x=127.0.0.1:9")
+        refused = self.host.run(SQUALL, *init, env=home, check=False)
+
+        self.assertEqual(["suite.txt"], [file.name for file in project.iterdir()])
+        self.assertIn("an empty --dir", refused.stderr)
+        (self.host.folder / "go").touch()
+        self.output(job)
+        self.found_in(project)
+
+    @KnownIssue("worker-starts-before-its-cluster", "the vectors")
+    def test_a_stalled_workers_job_reads_no_store_that_is_set_later(self) -> None:
+        store = self.host.new_folder("store")
+        worker = self.worker()
+        job = self.script(f"""touch $T/started; await stored
+            grep -rh vectors {store}; touch $T/looked""")
+        self.await_file("started")
+        worker.send(signal.SIGSTOP)
+        self.one.squall("store", "set", store.as_uri())
+        self.script("true", "--input", f"v={self.host.write('v', 'the vectors')}")
+        (self.host.folder / "stored").touch()
+        self.await_file("looked")
+        worker.send(signal.SIGCONT)
+
+        self.assertEqual("", self.output(job))
+
+    def read_later_cluster(self, to_worker: signal.Signals) -> str:
+        later = self.host.new_path("later")
         worker = self.worker(env={"HOME": str(self.host.folder)})
         job = self.script(f"""touch $T/started
             until [ -n "$seen$last" ]; do

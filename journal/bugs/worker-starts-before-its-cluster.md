@@ -21,4 +21,6 @@ and write there only once `/proc` shows that no job sees it. That costs them hal
 
 **A stalled worker's job** still read it, as they went on after five seconds with a warning. They now enter that job's namespaces and cover the folder themselves, which the same user or root may: `test_nor_does_the_job_of_a_stalled_worker`. To refuse would let one process that has outlived its job keep a spare from healing the cluster.
 
-**Open.** In a folder with other things, a file can be covered only once it is there: `test_not_even_if_the_cluster_is_made_among_other_files`. `cluster init` and `up` have a user at hand and could refuse, which is left to try. Nor does `store set` wait for workers to hide the store.
+**In a folder with other things,** a file can be covered only once it is there. So `cluster init` and `up` refuse such a folder while a job sees it: `test_no_cluster_is_made_among_other_files_while_a_job_could_read_it`.
+
+**Open.** A server with such a `--data` has no user at hand, and only warns. `store set` cannot reach a stalled worker's machine, and does not wait for it: `test_a_stalled_workers_job_reads_no_store_that_is_set_later`.

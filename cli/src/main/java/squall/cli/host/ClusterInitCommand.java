@@ -122,14 +122,15 @@ final class ClusterInitCommand implements Callable<Integer> {
       Optional<Backup> backup)
       throws IOException, InterruptedException {
     boolean isNew = Files.notExists(folder.root());
+    ClusterNotes notes = new ClusterNotes(terminal);
+    notes.requireHideable(folder.root());
     try {
-      new ClusterNotes(terminal)
-          .fill(
-              PrivateFiles.createFolder(folder.root()),
-              () -> {
-                folder.found(config, caFile, backup);
-                return folder;
-              });
+      notes.fill(
+          PrivateFiles.createFolder(folder.root()),
+          () -> {
+            folder.found(config, caFile, backup);
+            return folder;
+          });
     } finally {
       var _ = isNew && !folder.exists() && folder.root().toFile().delete();
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import squall.cli.CliException;
 import squall.cli.Terminal;
 import squall.worker.linux.Views;
 
@@ -43,6 +44,21 @@ public final class ClusterNotes {
   public ClusterNotes(Terminal terminal) {
     this.terminal = terminal;
     folder = terminal.localClusterDir().toAbsolutePath().resolveSibling("clusters");
+  }
+
+  /** Among other files a secret can be covered only once it is there, which is too late. */
+  public void requireHideable(Path target) throws IOException {
+    if (SecretFolders.holdsNothingElse(target) || !SecretFolders.secretsIn(target).isEmpty()) {
+      return;
+    }
+    for (long pid : jobsThatSee(target.toRealPath())) {
+      if (Views.isOfAJob((int) pid)) {
+        throw CliException.usage(
+            "%s holds other files, so a job that is running (process %d) could read the new tokens."
+                + " Give an empty --dir, or let this machine's jobs end.",
+            target, pid);
+      }
+    }
   }
 
   /** Notes a folder that exists, and fills it once workers have hidden it from running jobs. */

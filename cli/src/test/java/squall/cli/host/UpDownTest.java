@@ -41,8 +41,12 @@ class UpDownTest {
   void upWarnsThatJobsWillNotSeeOtherFilesInItsFolder() throws IOException {
     Files.createDirectories(dir.resolve("tests"));
     String port = "--port=" + Ports.reserve();
+    // The running jobs of other tests must not be this user's.
+    Map<String, String> home = Map.of("HOME", dir.resolveSibling("home").toString());
     try {
-      assertThat(Launcher.run("up", "--dir=" + dir, "--server-count=1", "--workers=0", port).err())
+      assertThat(
+              Launcher.run(home, "up", "--dir=" + dir, "--server-count=1", "--workers=0", port)
+                  .err())
           .contains("jobs cannot see into", "Squall is up");
     } finally {
       Launcher.run("down", "--dir=" + dir);

@@ -25,10 +25,14 @@ public final class Views {
     return Files.isDirectory(seenBy(pid, folder)) && !shows(pid, folder);
   }
 
+  public static boolean isOfAJob(int pid) {
+    return Processes.mark(pid) >= LEAST_MARK;
+  }
+
   /** Hides a path from a process of any worker's, if it can. One with no mark is left alone. */
   public static void hideFromJob(int pid, Path path) {
     try {
-      if (Processes.mark(pid) >= LEAST_MARK && shows(pid, path)) {
+      if (isOfAJob(pid) && shows(pid, path)) {
         Namespaces.hideFrom(pid, path);
       }
     } catch (IOException _) {
