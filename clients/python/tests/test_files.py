@@ -1,5 +1,7 @@
 """Inputs, outputs and logs, on a real cluster."""
 
+import dataclasses
+import hashlib
 import os
 import tempfile
 import unittest
@@ -8,7 +10,7 @@ from unittest.mock import ANY
 
 import squall
 from clusters import Cluster, local_cluster
-from squall import JobSpec, Selection
+from squall import ConflictError, InvalidError, JobSpec, Selection
 
 
 def shell(script: str) -> list[str]:
@@ -45,6 +47,40 @@ class FilesTest(unittest.TestCase):
         file.write_bytes(data)
         return file
 
+    def test_a_faulty_script_that_a_job_names_in_an_input_is_refused(self) -> None:
+        self.write("src/sound.sh", b"true\n")
+        self.write("src/outer.sh", b"cd src && . ./settings\n")
+        self.write("src/settings", b"set -e\r\n")
+        inputs = {"src": self.dir / "src"}
+        outer = JobSpec(["sh", "src/outer.sh"], inputs=inputs)
+        by_row = JobSpec(["sh", "src/{test}.sh"], inputs=inputs)
+
+        with self.assertRaisesRegex(InvalidError, "src/settings has carriage returns"):
+            self.client.submit(outer)
+        with self.assertRaisesRegex(InvalidError, "inputs_as_is"):
+            self.client.sweep(by_row, rows=iter([{"test": "sound"}, {"test": "outer"}]))
+        self.client.sweep(by_row, product={"test": ["sound"]})
+        first = self.client.submit(dataclasses.replace(outer, inputs_as_is=["src"]), key="as-is")
+        self.assertEqual(first, self.client.submit(outer, key="as-is"))
+
+    def test_a_rerun_is_the_same_test_if_its_job_gets_the_same_files_and_modes(self) -> None:
+        self.write("v/a/data", b"a")
+        file = self.write("v/b/data", b"b")
+        inputs = {"v": f"{self.dir}/v/{{test}}"}
+        job = JobSpec(["sh", "-c", f"grep a v/data || ls {self.dir}/later"], inputs=inputs)
+        sweep = self.client.sweep(job, product={"test": ["a", "b"]}, key="modes")
+        self.client.wait(sweep)
+        self.write("later", b"")
+
+        for mode, passes in (0o755, False), (0o644, True):
+            file.chmod(mode)
+            self.client.wait(self.client.rerun(sweep, inputs=inputs))
+            counts = self.client.wait(Selection(sweep, with_reruns=True))
+            self.assertEqual(passes, counts.all_succeeded)
+        file.chmod(0o755)
+        with self.assertRaises(ConflictError):
+            self.client.sweep(job, product={"test": ["a", "b"]}, key="modes")
+
     def test_a_tree_comes_back_as_it_went_and_a_damaged_file_is_named(self) -> None:
         self.write("in/large", os.urandom(40 << 20))
         self.write("in/é/empty", b"")
@@ -65,7 +101,14 @@ class FilesTest(unittest.TestCase):
         job = self.client.job(job_id)
         assert job.result
         uploaded = job.raw["spec"]["inputs"][0]["files"]["sha256"]
-        self.assertEqual(job.result.input_digests, {"in": uploaded})
+        found = job.result.input_digests["in"]
+        leaves = sorted(
+            str(it) for it in (self.dir / "in").rglob("*") if it.is_file() or not any(it.iterdir())
+        )
+        modes = "".join(
+            "x" if Path(it).is_file() and os.access(it, os.X_OK) else "-" for it in leaves
+        )
+        self.assertEqual(hashlib.sha256((found + modes).encode()).hexdigest(), uploaded)
         large = next(it for it in self.client.outputs(job) if it.path == "out/large")
         with next(self.cluster.folder.glob(f"objects/**/{large.object}")).open("r+b") as stored:
             stored.write(b"not what it was")

@@ -46,13 +46,15 @@ def in_order(files: Iterable[StoredFile]) -> list[StoredFile]:
     return sorted(files, key=lambda file: file.path.encode("utf-16-be"))
 
 
-def digest(files: Iterable[StoredFile]) -> str:
-    """The SHA-256 of what sha256sum would print for them."""
+def digest(files: list[StoredFile]) -> str:
+    """The SHA-256 of what sha256sum would print for them, and then of which are executable."""
     lines = hashlib.sha256()
     for file in files:
         path = file.path.replace("\\", "\\\\").replace("\n", "\\n")
         lines.update(f"{file.sha256}  {path}\n".encode())
-    return lines.hexdigest()
+    modes = "".join("x" if file.executable else "-" for file in files)
+    whole = hashlib.sha256((lines.hexdigest() + modes).encode()) if "x" in modes else lines
+    return whole.hexdigest()
 
 
 def place_of(path: str) -> str:

@@ -1,12 +1,14 @@
 """What a job's inputs stand for: files of this machine, or other jobs' outputs."""
 
+import contextlib
 import os
+import pickle
 import re
 import stat
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import IO, TypeVar
 
 from ._file_sets import place_of
 from ._json import Json, spelling
@@ -50,13 +52,13 @@ class Inputs:
 
     def __init__(self, sources: Sources | None, in_sweep: bool = False) -> None:
         self._of_jobs: list[Json] = []
-        self._local: list[_Local] = []
+        self._local: list[Local] = []
         for name, source in sorted((sources or {}).items()):
             if isinstance(source, str) and source.startswith("job:"):
                 self._of_jobs.append(_output_of(name, source.removeprefix("job:")))
             else:
                 by_row = in_sweep and isinstance(source, str) and _PLACEHOLDER.search(source)
-                self._local.append(_Local(name, os.fspath(source), bool(by_row)))
+                self._local.append(Local(name, os.fspath(source), bool(by_row)))
 
     def vary(self) -> bool:
         return any(local.by_row for local in self._local)
@@ -66,20 +68,47 @@ class Inputs:
             if local.by_row:
                 local.add_row(index, row)
 
-    def watch(self, rows: Iterable[_Row]) -> Iterator[_Row]:
+    def watch(self, rows: Iterable[_Row], copy: IO[bytes]) -> Iterator[_Row]:
+        """Also pickles them to `copy`, if they may name a script."""
         for index, row in enumerate(rows, start=1):
             self.add_row(index, row)
+            if self._local:
+                pickle.dump((index, {name: spelling(it) for name, it in row.items()}), copy)
             yield row
 
-    def to_json(self, upload: Callable[[tuple[LocalFile, ...]], Json]) -> list[Json]:
-        uploaded = [
-            {"name": it.name, "path": it.place, "files": upload(tuple(it.files.values()))}
-            for it in self._local
-        ]
+    def in_job_folder(self, but: Container[str]) -> tuple[tuple[str, LocalFile], ...]:
+        """The local files by their paths there, where each row may find another."""
+        return tuple(
+            (f"{local.name}/{inside}".rstrip("/"), file)
+            for local in self._local
+            if local.name not in but
+            for path, file in local.files.items()
+            if file.size and (inside := local.inside(path)) is not None
+        )
+
+    def to_json(self, upload: Callable[["Local"], Json]) -> list[Json]:
+        uploaded = [{"name": it.name, "path": it.place, "files": upload(it)} for it in self._local]
         return sorted(self._of_jobs + uploaded, key=lambda it: str(it["name"]))
 
 
-class _Local:
+def filled(template: str, index: int, row: Mapping[str, object]) -> str:
+    values = {name.lower(): value for name, value in row.items()} | dict(row) | {"index": index}
+
+    def value_of(braces: re.Match[str]) -> str:
+        return spelling(values.get(braces[1], values.get(braces[1].lower(), braces[0])))
+
+    return _PLACEHOLDER.sub(value_of, template)
+
+
+def watched(copy: IO[bytes]) -> Iterator[tuple[int, Mapping[str, object]]]:
+    """The rows that `Inputs.watch` has seen."""
+    copy.seek(0)
+    with contextlib.suppress(EOFError):
+        while True:
+            yield pickle.load(copy)
+
+
+class Local:
     def __init__(self, name: str, source: str, by_row: bool) -> None:
         if not source:
             raise ValueError(f"The path of the input {name} is empty.")
@@ -94,17 +123,20 @@ class _Local:
             self._add(self.place, Path(source), ())
 
     def add_row(self, index: int, row: Mapping[str, object]) -> None:
-        values = {name.lower(): value for name, value in row.items()} | dict(row) | {"index": index}
-
-        def value_of(braces: re.Match[str]) -> str:
-            return spelling(values.get(braces[1], values.get(braces[1].lower(), braces[0])))
-
-        place = place_of(_PLACEHOLDER.sub(value_of, self.place))
+        place = place_of(filled(self.place, index, row))
         if not place:
             raise ValueError(f"Job {index} has no path for the input {self.name}.")
         if place not in self._added:
             self._added.add(place)
-            self._add(place, Path(_PLACEHOLDER.sub(value_of, self.source)), ())
+            self._add(place, Path(filled(self.source, index, row)), ())
+
+    def inside(self, path: str) -> str | None:
+        """Where a job would find that path of a set below the input's name, if any would."""
+        parts = path.split("/")
+        for depth in range(len(parts) + 1):
+            if "/".join(parts[:depth]) in (self._added if self.by_row else [self.place]):
+                return "/".join(parts[depth:])
+        return None
 
     def _add(self, path: str, source: Path, above: tuple[Path, ...]) -> None:
         facts = source.stat()

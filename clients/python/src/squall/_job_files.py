@@ -1,15 +1,16 @@
 """The client's calls that move files, on top of uploads and downloads."""
 
+import contextlib
 import dataclasses
 import itertools
 import math
 import re
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
-from . import _downloads, errors
+from . import _downloads, _file_sets, errors
 from ._file_sets import StoredFile
-from ._inputs import Inputs, LocalFile
+from ._inputs import Inputs, Local, LocalFile
 from ._json import Json, present
 from ._store import Store
 from ._uploads import Upload
@@ -26,14 +27,43 @@ class Uploader:
         self._open_store = open_store
         self._upload: Upload | None = None
         self._sets: dict[tuple[LocalFile, ...], Json] = {}
+        self._listings: dict[str, list[StoredFile]] = {}
 
     def close(self) -> None:
         if self._upload:
             self._upload.close()
 
-    def fields(self, inputs: Inputs) -> Json:
-        """What to add to a JobSpec or a RerunRequest."""
-        return present(inputs=inputs.to_json(self._stored))
+    def fields(self, inputs: Inputs, earlier: Sequence[Json] = ()) -> Json:
+        """What to add to a JobSpec or a RerunRequest.
+
+        The same files have another digest if only some rows' are uploaded, or if 0.4.0 worked it
+        out. So an input takes that of an `earlier` one which gave its jobs the same files.
+        """
+
+        def upload(local: Local) -> Json:
+            files = self._stored(tuple(local.files.values()))
+            for old in earlier:
+                is_alike = (old["name"], old.get("path", "")) == (local.name, local.place)
+                if (
+                    is_alike
+                    and "files" in old
+                    and self._digest(old["files"], local) == files["sha256"]
+                ):
+                    return files | {"sha256": old["files"]["sha256"]}
+            return files
+
+        return present(inputs=inputs.to_json(upload))
+
+    def _digest(self, old: Json, local: Local) -> str:
+        if old["sha256"] not in self._listings:
+            with contextlib.closing(self._open_store()) as store:
+                try:
+                    listing = present(files=old.get("files"), fileList=old.get("list"))
+                    self._listings[old["sha256"]] = _downloads.listed(store, listing)
+                except errors.DamagedError:
+                    return ""
+        wanted = [it for it in self._listings[old["sha256"]] if local.inside(it.path) is not None]
+        return _file_sets.digest(_file_sets.in_order(wanted))
 
     def _stored(self, files: tuple[LocalFile, ...]) -> Json:
         if files not in self._sets:

@@ -30,7 +30,8 @@ from . import (
 from ._batcher import Batcher
 from ._calls import Cluster
 from ._file_sets import StoredFile
-from ._inputs import Inputs, Sources
+from ._input_checks import InputChecks
+from ._inputs import Inputs, Sources, watched
 from ._json import Json, encode, encode_with, present, spelling
 from ._server import Request
 from ._store import Progress, Store
@@ -108,9 +109,16 @@ class Client:
         self, jobs: Iterable[JobSpec], *, key: str | None = None, files: Iterable[File] = ()
     ) -> list[str]:
         """Saves up to 10,000 jobs, all or none. The same key and jobs return the same IDs."""
+        request = _submission(key, files)
+        checks = InputChecks(self.call, request)
+        drafts = [_checked(job, checks) for job in jobs]
         with self._uploader() as uploader:
-            encoded = [_encoded(job, uploader) for job in jobs]
-            return self._submit(encoded, _submission(key, files))
+
+            def submit(earlier: Sequence[Json]) -> list[str]:
+                encoded = [encode(job | uploader.fields(inputs, earlier)) for job, inputs in drafts]
+                return self._submit(encoded, request)
+
+            return checks.send(submit)
 
     def submit_async(self, job: JobSpec) -> Future[str]:
         """Saves one job in the background. Jobs submitted at about the same time share a call.
@@ -119,8 +127,9 @@ class Client:
         """
         if not job.inputs:
             return self._batcher.submit(encode(job.to_json()), job.queue)
+        draft, inputs = _checked(job, InputChecks(self.call, _submission(None, ())))
         with contextlib.ExitStack() as open_upload:
-            encoded = _encoded(job, open_upload.enter_context(self._uploader()))
+            encoded = encode(draft | open_upload.enter_context(self._uploader()).fields(inputs))
             answer = self._batcher.submit(encoded, job.queue)
             upload = open_upload.pop_all()
         answer.add_done_callback(lambda _: upload.close())
@@ -156,14 +165,22 @@ class Client:
             if options.like:
                 rows = _rows.of_indexes(request.pop("indexes"))
         inputs = Inputs(job.inputs, in_sweep=True)
+        checks = InputChecks(self.call, request)
         if rows is not None:
-            request["rows"] = self._stage(inputs.watch(rows), request, options)
-        elif inputs.vary():
-            for index, row in _jobs_of(request):
+            with tempfile.TemporaryFile() as copy:
+                request["rows"] = self._stage(inputs.watch(rows, copy), request, options)
+                checks.check(request["job"], inputs, job.inputs_as_is, lambda: watched(copy))
+        else:
+            for index, row in _jobs_of(request) if inputs.vary() else ():
                 inputs.add_row(index, row)
+            checks.check(request["job"], inputs, job.inputs_as_is, lambda: _jobs_of(request))
         with self._uploader() as uploader:
-            request["job"] |= uploader.fields(inputs)
-            return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
+
+            def submit(earlier: Sequence[Json]) -> str:
+                request["job"] |= uploader.fields(inputs, earlier)
+                return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
+
+            return checks.send(submit)
 
     def rerun(
         self,
@@ -173,6 +190,7 @@ class Client:
         setup_script: str | None = None,
         files: Iterable[File] = (),
         inputs: Sources | None = None,
+        inputs_as_is: Sequence[str] = (),
         reuse: bool = False,
         timeout_s: float | None = None,
         memory_mib: int | None = None,
@@ -184,7 +202,8 @@ class Client:
         It must not test the old value, so `setup_script` and `files` replace the original's, or
         `reuse` says that those serve for the new value too.
         `timeout_s` and `memory_mib` replace the original's, and 0 means none.
-        Each of `inputs` replaces the original's of that name, which also makes other tests.
+        Each of `inputs` replaces the original's of that name, which also makes other tests,
+        unless it gives the jobs the same files.
         """
         request = _submission(key, files) | present(selector=_selector(sweep), reuse=reuse)
         if setup_script is not None:
@@ -194,14 +213,22 @@ class Client:
             request["timeoutMs"] = math.ceil(timeout_s * 1000)
         if memory_mib is not None:
             request["memoryMib"] = memory_mib
-        new_inputs = Inputs(inputs, in_sweep=True)
-        if new_inputs.vary():
+        if not inputs:
+            return str(self._post("/v1/reruns", request, _SCAN_S)["id"])
+
+        def rows() -> Iterator[tuple[int, _rows.Row]]:
             chosen = Selection(sweep) if isinstance(sweep, str) else sweep
             where = {"state": "failed"} | {k.lower(): v for k, v in (chosen.where or {}).items()}
             for job in self.results(dataclasses.replace(chosen, where=where)):
-                new_inputs.add_row(job.index or 0, job.params | request["set"])
+                yield job.index or 0, job.params | request["set"]
+
+        new_inputs = Inputs(inputs, in_sweep=True)
+        for index, row in rows() if new_inputs.vary() else ():
+            new_inputs.add_row(index, row)
+        original = self.call(f"/v1/sweeps/{_in_path(request['selector'].get('id', ''))}")
+        InputChecks(self.call, request).check(original["job"], new_inputs, inputs_as_is, rows)
         with self._uploader() as uploader:
-            request |= uploader.fields(new_inputs)
+            request |= uploader.fields(new_inputs, original["job"].get("inputs", []))
             return str(self._post("/v1/reruns", request, _SCAN_S)["id"])
 
     def job(self, job_id: str) -> Job:
@@ -521,8 +548,10 @@ def _request(path: str, body: bytes | None, patience_s: float) -> Request:
     return Request(path, body, patience_s, _ATTEMPT_LIMIT_S * patience_s, hurried)
 
 
-def _encoded(job: JobSpec, uploader: _job_files.Uploader) -> bytes:
-    return encode(job.to_json() | uploader.fields(Inputs(job.inputs)))
+def _checked(job: JobSpec, checks: InputChecks) -> tuple[Json, Inputs]:
+    draft, inputs = job.to_json(), Inputs(job.inputs)
+    checks.check(draft, inputs, job.inputs_as_is)
+    return draft, inputs
 
 
 def _each_once(jobs: Iterator[Job]) -> Iterator[Job]:

@@ -52,6 +52,7 @@ class JobSpec:
         finally_script: For `sh -c`, run after every attempt.
         inputs: By name, what it finds read-only in its folder: a local file or folder,
             "job:ID/OUTPUT", or "job:SWEEP". A path that is a str may hold "{index}" and "{column}".
+        inputs_as_is: Names of inputs whose scripts are not checked, as with `File.as_is`.
         outputs: Globs of files in its folder to store with its result. A pass must match each.
         outputs_on_failure: More to store if it fails.
         keep_log: When to store its whole output.
@@ -93,6 +94,7 @@ class JobSpec:
     setup_script: str = ""
     finally_script: str = ""
     inputs: Mapping[str, str | os.PathLike[str]] | None = None
+    inputs_as_is: Sequence[str] = ()
     outputs: Sequence[str] = ()
     outputs_on_failure: Sequence[str] = ()
     keep_log: Literal["", "always", "failed"] = ""
@@ -105,7 +107,7 @@ class JobSpec:
 
     def __post_init__(self) -> None:
         # A str is a sequence of str, so no type checker would object.
-        for name in ("command", "secrets", *_GLOBS):
+        for name in ("command", "secrets", "inputs_as_is", *_GLOBS):
             if isinstance(value := getattr(self, name), str):
                 raise TypeError(f"{name} must be a list, such as {value.split()!r}.")
         for name in ("retry_on", "skip_on"):

@@ -43,6 +43,7 @@ public final class GivenFiles {
 
   private final NavigableMap<String, List<Candidate>> byPath = new TreeMap<>();
   private final ListMultimap<String, Candidate> byName = LinkedListMultimap.create();
+  boolean mayShareDisk = true;
 
   /** Several of the inputs' files have one path if each row finds another there. */
   public GivenFiles(Files shipped, List<Candidate> ofInputs) {
@@ -50,6 +51,13 @@ public final class GivenFiles {
       add(new Candidate(file.getPath(), file.getExecutable(), false, file.getData()::newInput));
     }
     ofInputs.forEach(this::add);
+  }
+
+  /** The same where this machine's own disk is not the submitter's. */
+  public static GivenFiles withNoDisk(Files shipped, List<Candidate> ofInputs) {
+    GivenFiles files = new GivenFiles(shipped, ofInputs);
+    files.mayShareDisk = false;
+    return files;
   }
 
   private void add(Candidate file) {

@@ -34,10 +34,14 @@ public final class InputScripts {
       String indexes,
       @Nullable List<String> columns,
       Iterable<NamedScripts.Row> rows) {
-    if (!hasInputs) {
-      return;
+    if (hasInputs) {
+      check(job, indexes, rows, new NamedScripts(job, columns, given));
     }
-    NamedScripts named = new NamedScripts(job, columns, given);
+  }
+
+  /** The same with a search of the caller's. */
+  public void check(
+      JobSpec job, String indexes, Iterable<NamedScripts.Row> rows, NamedScripts named) {
     named.follow(new Script("The setup script", job.getSetupScript(), true));
     named.followCommand(job.getCommandList());
     named.follow(new Script("The finally script", job.getFinallyScript(), true));

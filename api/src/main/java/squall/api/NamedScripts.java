@@ -29,7 +29,15 @@ import squall.api.shell.Word;
  */
 public final class NamedScripts {
   /** One job of a sweep. */
-  public record Row(int index, Map<String, String> params) {}
+  public record Row(int index, Map<String, String> params) {
+    public static Row of(int index, List<String> columns, List<String> values) {
+      Map<String, String> params = new HashMap<>();
+      for (int i = 0; i < Math.min(columns.size(), values.size()); i++) {
+        params.put(columns.get(i), values.get(i));
+      }
+      return new Row(index, params);
+    }
+  }
 
   private static final int MOST_FOLLOWED = 200;
   private static final int MOST_NESTED = 30;
@@ -73,6 +81,8 @@ public final class NamedScripts {
   private final List<File> ofInputs = new ArrayList<>();
   private final Map<Command, String> inFunctions = new LinkedHashMap<>();
   private List<String> programFolders = List.of();
+  private final Set<ScriptName> sought = new LinkedHashSet<>();
+  private final Set<Name> onPath = new LinkedHashSet<>();
   private int globs;
   private int nested;
   private long bytes;
@@ -99,6 +109,11 @@ public final class NamedScripts {
     return known != null
         ? known
         : script.isShell() ? ShellCode.read(script.text()).commands() : List.of();
+  }
+
+  /** What it has looked for, for a caller who has given it only some of the files. */
+  public CheckScriptsReply sought() {
+    return CheckScriptsReply.newBuilder().addAllNames(sought).build();
   }
 
   List<File> ofInputs() {
@@ -150,7 +165,7 @@ public final class NamedScripts {
     followText("PYTHONPATH=" + variables.getOrDefault("PYTHONPATH", ""), new Origin(this, "."));
   }
 
-  /** Follows the names that differ by row. Call it last. */
+  /** Follows the names that differ by row, and then programs on the PATH. Call it last. */
   public void followRows(Iterable<Row> rows) {
     Set<String> seen = new HashSet<>();
     int count = 0;
@@ -166,6 +181,12 @@ public final class NamedScripts {
           }
         }
       }
+    }
+    // Installed programs lead to so many others that they could use up the search.
+    for (int round = 0; round < MOST_NESTED && !onPath.isEmpty(); round++) {
+      List<Name> due = List.copyOf(onPath);
+      onPath.clear();
+      due.forEach(program -> look(program.text(), false, program.origin()));
     }
   }
 
@@ -216,7 +237,7 @@ public final class NamedScripts {
           .map(folder -> folder + "/" + program)
           .filter(path -> path.startsWith("/") && new java.io.File(path).isFile())
           .findFirst()
-          .ifPresent(path -> look(path, false, origin));
+          .ifPresent(path -> onPath.add(new Name(path, false, origin)));
     }
     if (arguments.words().contains("pytest") || arguments.words().contains("unittest")) {
       List<String> operands =
@@ -291,6 +312,7 @@ public final class NamedScripts {
   private void lookAt(String name, boolean isForShell, Origin origin) {
     if (WordValues.differsByRow(name)) {
       byRow.add(new Name(name, isForShell, origin));
+      noteSought(name, isForShell);
       return;
     }
     for (Candidate file : scriptsAt(name, isForShell && !name.contains("*"), origin.folder())) {
@@ -316,7 +338,20 @@ public final class NamedScripts {
     List<Candidate> scripts =
         folders.find(name, folder).stream().filter(file -> isScript(file, isForShell)).toList();
     tried.put(key, scripts);
+    noteSought(name, isForShell);
     return scripts;
+  }
+
+  private void noteSought(String name, boolean isForShell) {
+    String path = values.withPlaceholders(name).replace(ANYWHERE + "/", "");
+    if (!given.mayShareDisk && !path.isEmpty() && !path.contains(ANYWHERE)) {
+      sought.add(
+          ScriptName.newBuilder()
+              .setPath(path)
+              .setForShell(isForShell)
+              .setByRow(WordValues.differsByRow(name))
+              .build());
+    }
   }
 
   private boolean isScript(Candidate candidate, boolean isForShell) {

@@ -125,7 +125,8 @@ final class ScriptFolders {
   private Stream<Path> shared(String path) {
     try {
       Path whole = Path.of(cwd).resolve(path).normalize();
-      if (!whole.isAbsolute()
+      if (!given.mayShareDisk
+          || !whole.isAbsolute()
           || whole.toString().matches("/(usr|etc|bin|sbin|lib|proc|sys|dev|(tmp/)?\\*)(/.*)?")) {
         return Stream.empty();
       }

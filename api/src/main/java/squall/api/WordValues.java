@@ -46,7 +46,7 @@ final class WordValues {
     UnaryOperator<String> filler = Columns.filler(0, marks);
     marker = text -> columns == null ? text : filler.apply(text.replace("{index}", index));
     marks.forEach((column, mark) -> variables.put(Columns.variable(column), mark));
-    variables.put("SQUALL_INDEX", index);
+    variables.put("SQUALL_INDEX", columns == null ? ANYWHERE : index);
     job.getEnvMap().forEach((name, value) -> variables.put(name, marked(value)));
     List.of("PWD", "SQUALL_JOB_DIR", "SLURM_SUBMIT_DIR").forEach(name -> variables.put(name, "."));
   }
@@ -64,14 +64,23 @@ final class WordValues {
     return MARK.matcher(value).replaceAll(ANYWHERE);
   }
 
+  String withPlaceholders(String value) {
+    return filled(value, column -> "{" + column + "}", "{index}");
+  }
+
   String forRow(String value, NamedScripts.Row row) {
+    return filled(
+        value, column -> row.params().getOrDefault(column, ""), Integer.toString(row.index()));
+  }
+
+  private String filled(String value, UnaryOperator<String> ofColumn, String index) {
     return MARK.matcher(value)
         .replaceAll(
             mark -> {
               int column = Integer.parseInt(mark.group(1));
               return column < columns.size()
-                  ? Matcher.quoteReplacement(row.params().getOrDefault(columns.get(column), ""))
-                  : Integer.toString(row.index());
+                  ? Matcher.quoteReplacement(ofColumn.apply(columns.get(column)))
+                  : index;
             });
   }
 

@@ -47,7 +47,7 @@ record Pace(Duration patience, Duration limit) {
     }
     return switch (String.valueOf(method.getBareMethodName())) {
       case "Compare" -> COMPARISON;
-      case "GetJobs", "ListCases", "StageRows", "GetLogs", "FinishUpload" -> BULK;
+      case "GetJobs", "ListCases", "CheckScripts", "StageRows", "GetLogs", "FinishUpload" -> BULK;
       case "Count", "Failures", "Act", "Rerun", "SetStore" -> SCAN;
       case "AddServer",
           "Join",

@@ -23,6 +23,7 @@ import squall.api.Case;
 import squall.api.ClusterStatusRequest;
 import squall.api.CompareReply;
 import squall.api.CompareRequest;
+import squall.api.Files;
 import squall.api.FleetsGrpc;
 import squall.api.GetSweepRequest;
 import squall.api.Job;
@@ -49,6 +50,7 @@ import squall.api.Verb;
 import squall.api.Webhook;
 import squall.api.WebhooksGrpc;
 import squall.client.files.JobFiles;
+import squall.client.files.OpenInputs;
 import squall.client.files.Transfer;
 
 /**
@@ -67,6 +69,7 @@ public final class SquallClient implements AutoCloseable {
   private volatile int apiLevel;
 
   private final SubmitBatcher batcher;
+  private final InputChecks inputs = new InputChecks(this, new OpenInputs());
   private final Runnable releaseChannels;
   private volatile Runnable beforeClose = () -> {};
 
@@ -132,6 +135,7 @@ public final class SquallClient implements AutoCloseable {
 
   /** Saves one job and gives its ID. Jobs submitted at about the same time share a call. */
   public CompletableFuture<String> submitAsync(JobSpec job) {
+    inputs.check("", job, Files.getDefaultInstance());
     return batcher.submit(job);
   }
 
@@ -141,17 +145,31 @@ public final class SquallClient implements AutoCloseable {
 
   /** Saves jobs, all or none. The same key with the same jobs gives the same IDs. */
   public CompletableFuture<List<String>> submitAsync(String key, List<JobSpec> jobs) {
+    jobs.forEach(job -> inputs.check(key, job, Files.getDefaultInstance()));
     SubmitRequest request = SubmitRequest.newBuilder().setKey(key).addAllJobs(jobs).build();
     return callAsync(JobsGrpc.getSubmitMethod(), request).thenApply(SubmitReply::getIdsList);
   }
 
   public List<String> submit(String key, List<JobSpec> jobs) {
-    return await(submitAsync(key, jobs));
+    return submit(SubmitRequest.newBuilder().setKey(key).addAllJobs(jobs).build());
+  }
+
+  /** The same with shipped files. */
+  public List<String> submit(SubmitRequest request) {
+    request.getJobsList().forEach(job -> inputs.check(request.getKey(), job, request.getFiles()));
+    return inputs.send(
+        request.getJobsList(),
+        jobs ->
+            call(
+                    JobsGrpc.getSubmitMethod(),
+                    request.toBuilder().clearJobs().addAllJobs(jobs).build())
+                .getIdsList());
   }
 
   /** Saves a sweep over indexes or a product, and gives its ID. */
   public String submitSweep(SubmitSweepRequest request) {
-    return call(JobsGrpc.getSubmitSweepMethod(), request).getId();
+    inputs.check(request, null);
+    return sendSweep(request);
   }
 
   /** Saves a sweep with a job for each row, whole or not at all, and gives its ID. */
@@ -167,8 +185,19 @@ public final class SquallClient implements AutoCloseable {
       draft.getOptionsBuilder().setRowEstimates(true);
     }
     SubmitSweepRequest sweep = Keys.ensure(draft.build());
+    inputs.check(request, rows);
     RowUpload.stage(this, sweep, rows, progress);
-    return submitSweep(sweep);
+    return sendSweep(sweep);
+  }
+
+  private String sendSweep(SubmitSweepRequest request) {
+    return inputs.send(
+        List.of(request.getJob()),
+        jobs ->
+            call(
+                    JobsGrpc.getSubmitSweepMethod(),
+                    request.hasJob() ? request.toBuilder().setJob(jobs.get(0)).build() : request)
+                .getId());
   }
 
   public CompletableFuture<Job> jobAsync(String id) {
@@ -314,6 +343,11 @@ public final class SquallClient implements AutoCloseable {
   /** The same, with a transfer that tells of progress and can be cancelled. */
   public JobFiles files(Transfer transfer) {
     return new JobFiles(this, transfer);
+  }
+
+  /** For {@link JobFiles}. */
+  public OpenInputs openInputs() {
+    return inputs.open();
   }
 
   /** Follows the selected jobs, from the first that ever ended. */

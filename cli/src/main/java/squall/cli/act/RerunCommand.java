@@ -132,7 +132,7 @@ final class RerunCommand extends ClientCommand {
       inputs
           .scripts(request.getFiles())
           .check(original.getJob(), "", original.getColumnsList(), rows);
-      request.addAllInputs(inputs.upload(client, terminal));
+      request.addAllInputs(inputs.upload(client, terminal, original.getJob().getInputsList()));
     }
     String rerun = submission.send(terminal, key -> rerun(client, request.setKey(key).build()));
     inputs.close();

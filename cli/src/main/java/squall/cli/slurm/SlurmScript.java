@@ -115,7 +115,7 @@ public final class SlurmScript {
     if (!ignored.contains("output")) {
       translation.writeFilesNamedIn(
           Stream.concat(Stream.of(script), named.all().stream())
-              .flatMap(Script::code)
+              .flatMap(Script::statements)
               .filter(ONLY_ECHOES.asMatchPredicate().negate())
               .collect(Collectors.joining("\n")));
     }

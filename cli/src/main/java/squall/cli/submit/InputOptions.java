@@ -107,8 +107,12 @@ public final class InputOptions {
     return new InputScripts(shipped, toCheck(), "add --input-as-is NAME");
   }
 
-  /** Uploads what was read, and returns all the inputs, by name. */
-  public List<Input> upload(SquallClient client, Terminal terminal) throws IOException {
+  /**
+   * Uploads what was read, and returns all the inputs, by name. {@code replaced} are those of a
+   * rerun's original.
+   */
+  public List<Input> upload(SquallClient client, Terminal terminal, List<Input> replaced)
+      throws IOException {
     List<Input> inputs = new ArrayList<>();
     try (TransferLine line = new TransferLine(terminal, client, "uploaded")) {
       for (Input input : draft()) {
@@ -120,7 +124,7 @@ public final class InputOptions {
               upload != null
                   ? upload
                   : line.files().upload(List.copyOf(local.values()), records(terminal));
-          inputs.add(upload.add(files));
+          inputs.add(line.files().asBefore(upload.addAsIs(files), replaced, files::covers));
         }
       }
     }

@@ -15,7 +15,6 @@ import squall.api.Axis;
 import squall.api.Columns;
 import squall.api.Files;
 import squall.api.JobSpec;
-import squall.api.JobsGrpc;
 import squall.api.Limits;
 import squall.api.Row;
 import squall.api.SubmitRequest;
@@ -88,7 +87,7 @@ sealed interface Plan extends Closeable {
       if (!shipped.equals(Files.getDefaultInstance())) {
         request.setFiles(shipped);
       }
-      return client.call(JobsGrpc.getSubmitMethod(), request.build()).getIds(0);
+      return client.submit(request.build()).getFirst();
     }
   }
 

@@ -143,7 +143,10 @@ final class SubmitCommand implements Callable<Integer> {
   private int submit(SquallClient client, Plan plan, Files shipped, Optional<FirstWrapper> wrapper)
       throws IOException, InterruptedException {
     JobSpec complete =
-        plan.job().toBuilder().clearInputs().addAllInputs(inputs.upload(client, terminal)).build();
+        plan.job().toBuilder()
+            .clearInputs()
+            .addAllInputs(inputs.upload(client, terminal, List.of()))
+            .build();
     CompletableFuture<Optional<String>> misfit =
         client
             .callAsync(FleetsGrpc.getFitMethod(), complete)

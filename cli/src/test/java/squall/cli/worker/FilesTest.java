@@ -1,6 +1,7 @@
 package squall.cli.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
 import static squall.api.Outcome.OUTCOME_LOST;
@@ -13,9 +14,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import squall.api.Input;
 import squall.api.Job;
+import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.cli.testing.Launcher;
+import squall.client.SquallClient;
+import squall.client.files.FileSets;
+import squall.client.files.InputUpload;
 
 /** Files between users, real workers and the store of `squall up`. */
 class FilesTest extends OnACluster {
@@ -31,6 +37,48 @@ class FilesTest extends OnACluster {
       assertThat(yard.endedSweep(report))
           .map(job -> job.getState() == JobState.JOB_STATE_SUCCEEDED)
           .containsOnly(keeps.contains("dump"));
+    }
+  }
+
+  @Test
+  void aRerunIsTheSameTestIfItsJobGetsTheSameFilesAndModes() throws Exception {
+    yard.worker("w", "--slots", "2");
+    write("v/a/data", "a");
+    write("v/b/data", "b");
+    String input = "--input=v=" + yard.dir + "/v/{test}";
+    String sweep =
+        yard.submit("grep a v/data || ls " + yard.dir + "/later", "--product=test=a,b", input);
+    yard.endedSweep(sweep);
+    write("later", "");
+
+    for (boolean differs : List.of(true, false)) {
+      assertThat(yard.dir.resolve("v/b/data").toFile().setExecutable(differs, false)).isTrue();
+      cluster.squall("rerun", sweep, input, "--wait").ok();
+      assertThat(cluster.squall("wait", sweep, "--with-reruns").exitCode())
+          .isEqualTo(differs ? 1 : 0);
+    }
+  }
+
+  @Test
+  void theJavaClientRefusesAFaultyScriptUnlessItRepeatsAnOlderSubmission() throws Exception {
+    write("src/test.sh", "set -e\r\n");
+    assertThat(yard.dir.resolve("src/test.sh").toFile().setExecutable(true)).isTrue();
+    try (SquallClient client = cluster.connect();
+        InputUpload upload = client.files().upload()) {
+      Input input = upload.add("src", yard.dir.resolve("src"));
+      var job =
+          JobSpec.newBuilder()
+              .addCommand("src/test.sh")
+              .putRequire("never", "run")
+              .addInputs(input);
+      List<JobSpec> now = List.of(job.build());
+      job.getInputsBuilder(0)
+          .getFilesBuilder()
+          .setSha256(FileSets.digest(input.getFiles().getFilesList()));
+      List<String> first = client.submit("older", List.of(job.build()));
+
+      assertThatThrownBy(() -> client.submit("new", now)).hasMessageContaining("carriage returns");
+      assertThat(client.submit("older", now)).isEqualTo(first);
     }
   }
 

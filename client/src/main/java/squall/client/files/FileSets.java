@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import squall.api.FileSet;
 import squall.api.ObjectRef;
 import squall.api.Result;
@@ -28,6 +29,13 @@ public final class FileSets {
       digest.update((file.getSha256() + "  " + path + "\n").getBytes(UTF_8));
     }
     return Sha256.hex(digest);
+  }
+
+  /** What tells one input from another: that digest, and which files are executable. */
+  static String identity(List<StoredFile> files) {
+    String modes =
+        files.stream().map(it -> it.getExecutable() ? "x" : "-").collect(Collectors.joining());
+    return modes.contains("x") ? Sha256.of((digest(files) + modes).getBytes(UTF_8)) : digest(files);
   }
 
   public static List<StoredFile> sorted(List<StoredFile> files) {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import squall.api.Input;
@@ -24,9 +26,13 @@ public final class InputUpload implements AutoCloseable {
   private final UploadRecord record;
   private final Uploads uploads;
   private final Transfer transfer;
+  private final OpenInputs open;
+  private final List<Input> toCheck = new ArrayList<>();
   private final CountDownLatch closed = new CountDownLatch(1);
 
-  InputUpload(Calls calls, UploadRecord record, Transfer transfer) throws IOException {
+  InputUpload(Calls calls, UploadRecord record, Transfer transfer, OpenInputs open)
+      throws IOException {
+    this.open = open;
     this.record = record;
     this.transfer = transfer;
     AtomicReference<Uploader> uploader = new AtomicReference<>(Uploader.getDefaultInstance());
@@ -56,7 +62,16 @@ public final class InputUpload implements AutoCloseable {
     return add(LocalInput.of(name, source));
   }
 
+  /** The client's submissions refuse a faulty script that their job names in it. */
   public Input add(LocalInput local) throws IOException {
+    Input input = addAsIs(local);
+    open.local.put(input, local);
+    toCheck.add(input);
+    return input;
+  }
+
+  /** For scripts that are meant to have Windows line ends, or are another scheduler's. */
+  public Input addAsIs(LocalInput local) throws IOException {
     try {
       return local.input().toBuilder().setFiles(uploads.files(local.files(), transfer)).build();
     } catch (StoreUnavailableException | InterruptedIOException | SquallException e) {
@@ -67,6 +82,7 @@ public final class InputUpload implements AutoCloseable {
 
   @Override
   public void close() {
+    toCheck.forEach(open.local::remove);
     record.remove();
     closed.countDown();
   }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import squall.api.Ids;
 import squall.api.Input;
@@ -58,7 +59,7 @@ public final class JobFiles {
 
   /** Begins an upload of inputs. */
   public InputUpload upload() throws IOException {
-    return new InputUpload(client::call, new UploadRecord(), transfer);
+    return new InputUpload(client::call, new UploadRecord(), transfer, client.openInputs());
   }
 
   /**
@@ -69,7 +70,17 @@ public final class JobFiles {
    */
   public InputUpload upload(List<LocalInput> inputs, Path records) throws IOException {
     Path file = records.resolve(LocalInput.identity(inputs));
-    return new InputUpload(client::call, new UploadRecord(file), transfer);
+    return new InputUpload(client::call, new UploadRecord(file), transfer, client.openInputs());
+  }
+
+  /**
+   * An uploaded input, marked as the same as an earlier one if it is, as for a rerun.
+   *
+   * @param isWanted such as {@link LocalInput#covers}
+   */
+  public Input asBefore(Input input, List<Input> earlier, Predicate<String> isWanted)
+      throws IOException {
+    return new SameInputs(downloads, transfer).asBefore(input, earlier, isWanted);
   }
 
   /** A job's outputs, also if they are too many for its result to list. */

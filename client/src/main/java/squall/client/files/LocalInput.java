@@ -87,6 +87,16 @@ public final class LocalInput {
     return files;
   }
 
+  /** Whether its jobs would get a file at that path of a set. */
+  public boolean covers(String path) {
+    for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
+      if (places.contains(path.substring(0, end))) {
+        return true;
+      }
+    }
+    return places.isEmpty();
+  }
+
   private static Candidate candidate(String path, LocalFile file) {
     return new Candidate(
         path, file.executable(), true, () -> Channels.newInputStream(file.source().open()));

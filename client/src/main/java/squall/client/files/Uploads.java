@@ -86,7 +86,7 @@ public final class Uploads {
             : FileSet.newBuilder().setList(store(listed.toByteArray(), transfer));
     return set.setCount(stored.size())
         .setBytes(stored.stream().mapToLong(StoredFile::getBytes).sum())
-        .setSha256(FileSets.digest(stored))
+        .setSha256(FileSets.identity(stored))
         .build();
   }
 

@@ -151,13 +151,15 @@ class TransferTest {
     Path record = out.resolveSibling("record");
     store.faults = number -> number == 1 ? Fault.NONE : Fault.THROTTLED;
     Transfer impatient = new Transfer(Duration.ZERO, _ -> {});
-    try (InputUpload first = new InputUpload(store, new UploadRecord(record), impatient)) {
+    try (InputUpload first =
+        new InputUpload(store, new UploadRecord(record), impatient, new OpenInputs())) {
       assertThatThrownBy(() -> first.add(input)).isInstanceOf(StoreUnavailableException.class);
     }
 
     store.faults = _ -> Fault.NONE;
     store.place = "new-";
-    try (InputUpload second = new InputUpload(store, new UploadRecord(record), transfer)) {
+    try (InputUpload second =
+        new InputUpload(store, new UploadRecord(record), transfer, new OpenInputs())) {
       download(second.add(input).getFiles());
     }
 
@@ -222,12 +224,14 @@ class TransferTest {
     Path record = out.resolveSibling(LocalInput.identity(List.of(input)));
     store.faults = number -> number <= 3 ? Fault.NONE : Fault.THROTTLED;
     Transfer impatient = new Transfer(Duration.ZERO, _ -> {});
-    try (InputUpload first = new InputUpload(store, new UploadRecord(record), impatient)) {
+    try (InputUpload first =
+        new InputUpload(store, new UploadRecord(record), impatient, new OpenInputs())) {
       assertThatThrownBy(() -> first.add(input)).isInstanceOf(StoreUnavailableException.class);
     }
 
     store.faults = _ -> Fault.NONE;
-    try (InputUpload second = new InputUpload(store, new UploadRecord(record), transfer)) {
+    try (InputUpload second =
+        new InputUpload(store, new UploadRecord(record), transfer, new OpenInputs())) {
       FileSet set = second.add(input).getFiles();
       assertThat(store.movedBytes).hasValue(LARGE);
       download(set);

@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.ActReply;
 import squall.api.ActRequest;
+import squall.api.CheckScriptsReply;
+import squall.api.CheckScriptsRequest;
 import squall.api.Checkpoint;
 import squall.api.Counts;
 import squall.api.ExplainReply;
@@ -59,6 +61,7 @@ import squall.server.jobs.read.Listing;
 import squall.server.jobs.read.Privacy;
 import squall.server.jobs.read.SweepListing;
 import squall.server.jobs.read.SweepReads;
+import squall.server.jobs.submit.ScriptChecks;
 import squall.server.jobs.submit.SubmitCalls;
 import squall.server.objects.ListedFiles;
 import squall.server.webhooks.Deliveries;
@@ -109,6 +112,16 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   @Override
   public void submit(SubmitRequest request, StreamObserver<SubmitReply> caller) {
     answer(caller, () -> submissions.submit(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void checkScripts(CheckScriptsRequest request, StreamObserver<CheckScriptsReply> caller) {
+    answer(
+        caller,
+        () -> {
+          var reply = CompletableFuture.completedFuture(ScriptChecks.check(request));
+          return () -> reply;
+        });
   }
 
   @Override

@@ -24,6 +24,11 @@ final class Examples {
               "{'job':" + JOB + ",'indexes':'1-9','options':{'maxFailures':5}}",
               "{'job':" + TIMED + ",'product':[{'name':'limit','values':['1h']}]}",
               "{'job':" + TIMED + ",'key':'$N','rows':" + ROWS + "}");
+      case "CheckScripts" ->
+          List.of(
+              "{'job':"
+                  + JOB
+                  + ",'isSweep':true,'columns':['t'],'rows':{'1':{'values':['a.sh']}},'inputs':[{'path':'a.sh'}]}");
       case "StageRows" ->
           List.of("{'key':'$N','rowSet':" + ROWS + ",'rows':[{'values':['x','1h']}]}");
       case "Rerun" ->

@@ -70,6 +70,7 @@ class TokenTableTest {
         .containsExactlyInAnyOrder(
             "Submit",
             "CancelJob",
+            "CheckScripts",
             "StageRows",
             "SubmitSweep",
             "Rerun",
