@@ -10,4 +10,7 @@ witness-1, found by a model that tested gates and suites.
 
 **Test.** `ComparisonTest.eachCaseHasItsLatestResultAmongTheRuns`.
 
+**That fix caused** juror-1, found by a model that tested it. With the first run's passes kept, a rerun could skip the cases of a failed teardown, and nothing was missing.
+Such a failure now stands until its cases run again, and a new sweep's run that crashed vouches for no case: `aFailedTeardownStandsUntilItsCasesRunAgain`.
+
 **Cost.** The stored lists of replaced runs are read too, and a baseline that lacks one is refused.

@@ -250,7 +250,9 @@ final class Tests {
         byEnd.add(later < 0 ? byEnd.size() : later, next);
       }
       LatestCases latest = new LatestCases();
-      byEnd.forEach(it -> latest.addReplaced(it.job, it.cases.join()));
+      // Any case of a run that crashed may be the cause, so the new sweep must run them all again.
+      byEnd.forEach(
+          it -> latest.addReplaced(it.job, it.cases.join(), !isNew || CaseReports.explain(it.job)));
       latest.add(run.job, run.cases.join());
       latest.all().forEach(it -> give(it.job, it.one, it.mark));
       boolean anyFlaky =

@@ -135,6 +135,27 @@ class ComparisonTest {
         .containsExactlyElementsOf(Splitter.on(';').omitEmptyStrings().split(breaches));
   }
 
+  @ParameterizedTest
+  @CsvSource({"~m.b, 1", "+m.b, 0", "-m=m, 1"})
+  void aFailedTeardownStandsUntilItsCasesRunAgain(String again, int newFailures) {
+    request.setCases(true);
+    add("s1", 1, "t", "failed", "-a", "+m.b");
+    add("s2", 1, "t", "failed", "-a", "+m.b", "-m=m");
+    add("s3", 1, "t", "failed", "-a", again);
+
+    assertThat(changes(50)).filteredOn(it -> it.startsWith("new_failures")).hasSize(newFailures);
+  }
+
+  @Test
+  void aRunThatCrashedVouchesForNoCaseThatItsRerunSkips() {
+    request.setCases(true);
+    add("s1", 1, "t", "failed", "-a", "+b");
+    add("s2", 1, "t", "failed", "+b");
+    add("s3", 1, "t", "failed", "-a", "~b");
+
+    assertThat(changes(50)).contains("missing tb passed>skipped");
+  }
+
   @Test
   void aCaseThatOnlyTheFirstRunPassedIsNotMissing() {
     request.setCases(true);
