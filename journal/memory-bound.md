@@ -67,8 +67,4 @@ so a few ticks' worth of lanes, 200 each, may still pass.
 
 - The first measure in `MemoryTest` was 576 bytes a job. The rest was the cache of commands, still filling.
 - Counting a lane for every submission in flight would refuse a burst of single ones during a failover. Only submissions of several batches count.
-
-## What is left
-
-- A sweep's sets of indexes count once it has a started job. [One entry starts at most 8 MiB of them](bugs/lead-sparse-indexes.md), but each partition can do so at once.
-  A model tried to overrun a heap that way (inherited-52), with 30 to 60 sweeps of 30,000 scattered indexes, thousands of calls at once, and 12 to 48 simulated partitions. By their own estimates, started jobs took 48 to 64% of heaps of 32 and 64 MiB, where their share is 40%, and never all of it.
+- [Sweeps of scattered indexes](bugs/lead-sparse-indexes.md) took ten times their estimate, so a trial that went by the estimates showed nothing.

@@ -8,4 +8,6 @@ any number of them, before any server could hear that memory was short.
 The first grant of a batch now counts its stretches toward the 8 MiB that one entry may grant. See
 `MemoryTest.oneEntryStartsOnlyAFewSweepsOfScatteredIndexes`. It costs the entry format 4.
 
-**Left,** as inherited-52. That bound is for one partition, and [all of a server's can reach it at once](../memory-bound.md). This is from reading: nobody has tried to overrun a heap so, and it has no test.
+**That was not enough** (inherited-52). A real server with 256 MiB died for lack of memory when eight calls asked for jobs of 150 such sweeps.
+All its partitions could reach that bound at once, and the estimate that pauses grants left out the two objects of each stretch, which are nine tenths of such a set.
+The partitions now share the bound, and the estimate has those objects. The first alone only put off the death. See `MemoryTest.eachOfManyPartitionsStartsFewerAndSaysWhatTheyTake`.

@@ -42,6 +42,7 @@ import squall.core.proto.Hints;
 import squall.core.proto.HintsQuery;
 import squall.core.proto.JobsQuery;
 import squall.core.proto.LaneHint;
+import squall.core.proto.MemoryUse;
 import squall.core.proto.NewBatch;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
@@ -318,6 +319,10 @@ public final class TestPartition {
 
   public JobId submitOne(JobSpec.Builder spec) {
     return new JobId(submit(jobs(spec, 1)), 0);
+  }
+
+  public MemoryUse memory() {
+    return steady.partition.memory();
   }
 
   public Hints hints() {

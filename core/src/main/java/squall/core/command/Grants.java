@@ -39,6 +39,12 @@ public final class Grants {
       };
 
   private long bytesLeft;
+
+  /**
+   * For the batches that an entry starts. All of a server's partitions may start theirs at once.
+   */
+  private long setBytesLeft;
+
   private int skipsLeft;
 
   public Grants(
@@ -57,6 +63,7 @@ public final class Grants {
 
   public void beginEntry() {
     bytesLeft = ENTRY_BYTES;
+    setBytesLeft = ENTRY_BYTES / now.partitions;
     skipsLeft = SKIPS_IN_ENTRY;
   }
 
@@ -87,7 +94,12 @@ public final class Grants {
         skipsLeft--;
         continue;
       }
-      bytesLeft -= bytesToHold(batch, bucket);
+      long setBytes = bytesToHold(batch, bucket);
+      if (setBytes > 0 && setBytesLeft <= 0 && now.format() >= 10) {
+        break;
+      }
+      setBytesLeft -= setBytes;
+      bytesLeft -= setBytes;
       Started job = ledger.start(lane, batch, bucket, grant);
       left--;
       atMostOnce.onGrant(job, now.branch());

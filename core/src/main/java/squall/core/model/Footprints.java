@@ -1,5 +1,6 @@
 package squall.core.model;
 
+import org.roaringbitmap.RoaringBitmap;
 import squall.api.Axis;
 import squall.api.JobSpec;
 import squall.core.proto.BatchHeader;
@@ -21,6 +22,11 @@ public final class Footprints {
   public static final int USAGE = 4_000;
 
   public static final int QUEUE = 720;
+
+  /**
+   * The objects that a set of indexes has for each further stretch of 65,536 in which it has any.
+   */
+  private static final int STRETCH = 64;
 
   private static final int LANE = 720;
 
@@ -49,6 +55,12 @@ public final class Footprints {
       texts += axis.getValuesCount();
     }
     return HEADER + 2L * header.getSerializedSize() + MAP_ENTRY * entries + TEXT * texts;
+  }
+
+  public static long of(RoaringBitmap jobs) {
+    return INDEX_SET
+        + jobs.getLongSizeInBytes()
+        + STRETCH * Math.max(0L, jobs.getContainerCount() - 1);
   }
 
   /** Of the lane and the queue in which such jobs wait. */

@@ -760,7 +760,7 @@ public final class Batch {
   }
 
   private static long footprint(RoaringBitmap jobs) {
-    return jobs.isEmpty() ? 0 : Footprints.INDEX_SET + jobs.getLongSizeInBytes();
+    return jobs.isEmpty() ? 0 : Footprints.of(jobs);
   }
 
   private int cancelledCount() {

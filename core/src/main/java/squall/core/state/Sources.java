@@ -77,7 +77,7 @@ final class Sources {
 
   long footprint() {
     return runs.values().stream()
-        .mapToLong(jobs -> 2 * Footprints.INDEX_SET + jobs.getLongSizeInBytes())
+        .mapToLong(jobs -> Footprints.INDEX_SET + Footprints.of(jobs))
         .sum();
   }
 

@@ -61,7 +61,7 @@ final class Waivers {
   }
 
   long footprint() {
-    return (byNumber.size() + 1L) * Footprints.INDEX_SET + 2 * jobs.getLongSizeInBytes();
+    return (byNumber.size() - 1L) * Footprints.INDEX_SET + 2 * Footprints.of(jobs);
   }
 
   private void list(RoaringBitmap waived) {

@@ -83,6 +83,26 @@ final class MemoryTest {
         .allMatch(granted -> granted.getLeasesCount() > 0);
   }
 
+  @Test
+  void eachOfManyPartitionsStartsFewerAndSaysWhatTheyTake() {
+    TestPartition scattered = new TestPartition(0, 12);
+    scattered.fidgets = false;
+    var sweep = SweepDefinition.newBuilder().setIndexes("0-2000000000:65536");
+    IntStream.range(0, 3).forEach(_ -> scattered.submit(TestPartition.sweep(spec(), sweep)));
+    Commands.Builder round = Commands.newBuilder();
+    scattered
+        .hints()
+        .getLanesList()
+        .forEach(lane -> round.addGrantsBuilder().setLane(lane.getId()).setCount(1));
+
+    assertThat(scattered.apply(round).getGrantsList())
+        .filteredOn(granted -> granted.getLeasesCount() > 0)
+        .hasSize(1);
+    assertThat(scattered.memory().getStartedBytes())
+        .as("two objects of 24 bytes for each index")
+        .isGreaterThan(30_000 * 48);
+  }
+
   /** Submits and leases jobs that each have a name and 80 variables, in this entry and the next. */
   private void run(int entry) {
     JobSpec.Builder spec = spec();
