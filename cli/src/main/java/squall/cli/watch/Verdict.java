@@ -2,6 +2,7 @@ package squall.cli.watch;
 
 import org.jspecify.annotations.Nullable;
 import squall.api.Counts;
+import squall.api.Ids;
 import squall.api.Job;
 import squall.api.Selector;
 import squall.cli.ExitCode;
@@ -55,6 +56,12 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
   private static Verdict read(SquallClient client, Selector selector) {
     if (Selectors.isOneJob(selector)) {
       Job job = client.job(selector.getId());
+      if (job.hasIndex() && job.getResult().getSkipped()) {
+        // Only a count says whether it skipped a test that stands as failed.
+        Selector.Builder inSweep = Selectors.of(Ids.sweepOf(job.getId())).toBuilder();
+        inSweep.setIndexes(Integer.toString(job.getIndex()));
+        return new Verdict(selector, Selectors.count(client, inSweep.build()), job);
+      }
       return new Verdict(selector, JobStates.counts(job), job);
     }
     return new Verdict(selector, Selectors.count(client, selector), null);

@@ -66,8 +66,7 @@ public record Family(List<Batch> members) {
 
   /** Which runs have stood for the original's tests at some indexes, of those that have ended. */
   public Succession succession(RoaringBitmap indexes, Selection selection) {
-    var ended = members.stream().map(selection::jobsOf).map(StoredJobs::ended).toList();
-    List<RoaringBitmap> stood = Fold.succession(ended, indexes);
+    List<RoaringBitmap> stood = Fold.succession(ended(selection), indexes);
     Succession.Builder all = Succession.newBuilder();
     for (int place = 0; place < members.size(); place++) {
       all.addMembersBuilder()
@@ -153,19 +152,35 @@ public record Family(List<Batch> members) {
 
   /** Where a member skipped a test that would fail a gate. */
   RoaringBitmap skippedFailures(Batch member, RoaringBitmap among, Selection selection) {
-    return RoaringBitmap.or(
-        failing(RoaringBitmap.and(among, member.skipped()), selection).stream()
-            .map(
-                run ->
-                    Fold.sameTests(selection.jobsOf(run.batch), selection.jobsOf(member), run.jobs))
-            .iterator());
+    RoaringBitmap skips = RoaringBitmap.and(among, member.skipped());
+    if (skips.isEmpty()) {
+      return skips;
+    }
+    StoredJobs own = selection.jobsOf(member);
+    RoaringBitmap failedInDeleted = new RoaringBitmap();
+    for (Batch other : members) {
+      RoaringBitmap noted = RoaringBitmap.and(skips, other.skippedDeletedFailure());
+      failedInDeleted.or(Fold.sameTests(selection.jobsOf(other), own, noted));
+    }
+    RoaringBitmap found = new RoaringBitmap();
+    for (var run : Fold.of(ended(selection), failedInDeleted)) {
+      RoaringBitmap untested = RoaringBitmap.and(run.jobs(), run.member().batch().skipped());
+      found.or(Fold.sameTests(run.member(), own, untested));
+    }
+    for (Share run : failing(skips, selection)) {
+      found.or(Fold.sameTests(selection.jobsOf(run.batch), own, run.jobs));
+    }
+    return found;
+  }
+
+  private List<StoredJobs> ended(Selection selection) {
+    return members.stream().map(selection::jobsOf).map(StoredJobs::ended).toList();
   }
 
   private List<Share> failing(RoaringBitmap indexes, Selection selection) {
     RoaringBitmap inDoubt = new RoaringBitmap();
     members.forEach(member -> inDoubt.or(notPassed(member, indexes)));
-    var ended = members.stream().map(selection::jobsOf).map(StoredJobs::ended).toList();
-    return Fold.of(ended, inDoubt).stream()
+    return Fold.of(ended(selection), inDoubt).stream()
         .map(run -> new Share(run.member().batch(), notPassed(run.member().batch(), run.jobs())))
         .toList();
   }

@@ -49,8 +49,9 @@ public final class SourceReads {
     reply.setMissing(batch == null && !records.isDeleted(query.getBatch()));
     if (batch != null) {
       checkJudged(batch, query, reply);
-      reply.setMayBeEmpty(
-          batch.spec().getOutputsCount() == 0 && batch.spec().getOutputsOnFailureCount() > 0);
+      reply.setMayBeEmpty(ObjectRecords.keepsOnlyDumps(batch.spec()));
+    } else {
+      reply.setMayBeEmpty(records.keptOnlyDumps(query.getBatch()));
     }
     RoaringBitmap page = new RoaringBitmap();
     Succession.Builder withFiles = Succession.newBuilder();

@@ -87,6 +87,7 @@ public final class Batch {
   private RoaringBitmap skipped;
   private RoaringBitmap finallyFailed;
   private RoaringBitmap cancelledAfterFailure;
+  private RoaringBitmap skippedDeletedFailure;
   @Nullable Waivers waivers;
   @Nullable Sources sources;
   private Map<String, RoaringBitmap> cancelledByReason = Map.of();
@@ -190,6 +191,7 @@ public final class Batch {
     skipped = indexes(progress.getSkipped());
     finallyFailed = indexes(progress.getFinallyFailed());
     cancelledAfterFailure = indexes(progress.getCancelledAfterFailure());
+    skippedDeletedFailure = indexes(progress.getSkippedDeletedFailure());
     waivers = progress.getWaivedCount() == 0 ? null : new Waivers(progress.getWaivedList());
     sources = progress.getSourcesCount() == 0 ? null : new Sources(progress.getSourcesList());
     reruns = header.hasSweep() ? new ArrayList<>(progress.getRerunsList()) : List.of();
@@ -214,6 +216,7 @@ public final class Batch {
             .setSkipped(Codecs.encode(skipped))
             .setFinallyFailed(Codecs.encode(finallyFailed))
             .setCancelledAfterFailure(Codecs.encode(cancelledAfterFailure))
+            .setSkippedDeletedFailure(Codecs.encode(skippedDeletedFailure))
             .setDeleted(Codecs.encode(deleted))
             .setAsOf(asOf)
             .addAllSources(sources())
@@ -538,6 +541,10 @@ public final class Batch {
     cancelledAfterFailure = with(cancelledAfterFailure, index);
   }
 
+  void setSkippedDeletedFailure(RoaringBitmap jobs) {
+    skippedDeletedFailure = jobs;
+  }
+
   void addFailedAfter(String newer, RoaringBitmap jobs) {
     failedAfter = failedAfter.isEmpty() ? new TreeMap<>() : failedAfter;
     failedAfter.computeIfAbsent(newer, _ -> new RoaringBitmap()).or(jobs);
@@ -596,6 +603,7 @@ public final class Batch {
   int footprint() {
     long sets = footprint(succeeded) + footprint(failed) + footprint(flaky) + footprint(skipped);
     sets += footprint(finallyFailed) + footprint(cancelledAfterFailure) + footprint(deleted);
+    sets += footprint(skippedDeletedFailure);
     sets += waivers == null ? 0 : waivers.footprint();
     sets += sources == null ? 0 : sources.footprint();
     for (Bucket bucket : buckets) {
@@ -792,6 +800,11 @@ public final class Batch {
   /** Part of those that were cancelled. */
   public RoaringBitmap cancelledAfterFailure() {
     return cancelledAfterFailure;
+  }
+
+  /** Skips of tests that stood as failed when another run of them was last deleted. */
+  public RoaringBitmap skippedDeletedFailure() {
+    return skippedDeletedFailure;
   }
 
   /** Whether that job has failed, or was cancelled after a failure. */

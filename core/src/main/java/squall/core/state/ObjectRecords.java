@@ -100,6 +100,7 @@ public final class ObjectRecords {
       DeletedSource.Builder deleted =
           DeletedSource.newBuilder().setBatch(batch.id).setEntry(now.index);
       deleted.addAllOriginals(originals(batch.id));
+      deleted.setMayBeEmpty(now.format >= 10 && keepsOnlyDumps(batch.spec()));
       store.put(key(DELETED, batch.id), deleted.build().toByteArray());
     }
   }
@@ -205,6 +206,11 @@ public final class ObjectRecords {
     store.put(key(Litter.newBuilder().setEntry(now.index).setPrefix(prefix).build()), cause);
   }
 
+  /** As a source, it may have no files. */
+  public static boolean keepsOnlyDumps(JobSpec job) {
+    return job.getOutputsCount() == 0 && job.getOutputsOnFailureCount() > 0;
+  }
+
   /** The folders that a job's inputs come from. */
   public static List<String> sources(JobSpec job) {
     return job.getInputsCount() == 0
@@ -297,6 +303,11 @@ public final class ObjectRecords {
                       .setEntry(TableKeys.lastNumber(Arrays.copyOf(key, text)))
                       .setPrefix(new String(key, text, key.length - text, UTF_8))
                       .build()));
+    }
+
+    public boolean keptOnlyDumps(long deletedBatch) {
+      DeletedSource deleted = read(key(DELETED, deletedBatch), DeletedSource.parser());
+      return deleted != null && deleted.getMayBeEmpty();
     }
 
     public boolean isDeleted(long batch) {

@@ -3,6 +3,7 @@ package squall.core.state;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.BatchIds;
@@ -161,6 +162,21 @@ public final class Prerequisites {
     store.put(TableKeys.deleted(batch.id), Codecs.encode(bad).toByteArray());
     batch.awaited.forEach(
         (to, events) -> tell(to, batch.id, events, bad, Endings.newBuilder().setWaited(true)));
+    if (now.format >= 10) {
+      keepSkippedFailures(family, gate);
+    }
+  }
+
+  /** The reruns that outlast their original must not pass for lack of its failures. */
+  private void keepSkippedFailures(List<Batch> family, Gate gate) {
+    for (Batch member : family.subList(1, family.size())) {
+      RoaringBitmap skips = gate.skippedFailures(family, member, member.skipped());
+      if (!skips.equals(member.skippedDeletedFailure())) {
+        Batch rerun = Objects.requireNonNull(batches.find(member.id));
+        batches.changed(rerun);
+        rerun.setSkippedDeletedFailure(skips);
+      }
+    }
   }
 
   /**

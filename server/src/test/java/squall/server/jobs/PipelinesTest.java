@@ -99,6 +99,25 @@ class PipelinesTest {
   }
 
   @Test
+  void norDoesItOnceItsOriginalIsDeletedUntilARerunPasses() {
+    String tests = desk.submit(array("1").setJob(job("test").addSkipOn(77)));
+    desk.run(_ -> 1);
+    String rerun = desk.rerun(id(tests));
+    desk.run(_ -> 77);
+    desk.act(Verb.VERB_DELETE, id(tests));
+
+    for (int exitCode : List.of(77, 0)) {
+      assertThat(state(desk.submit(job("ship").setAfter(rerun))))
+          .isEqualTo(JobState.JOB_STATE_CANCELLED);
+      desk.rerun(id(rerun).putWhere("state", ENDED));
+      desk.run(_ -> exitCode);
+    }
+
+    assertThat(state(desk.submit(job("ship").setAfter(rerun))))
+        .isEqualTo(JobState.JOB_STATE_QUEUED);
+  }
+
+  @Test
   void theFirstPrerequisiteThatFailsCancelsIt() {
     String bad = desk.submit(job("bad"));
     desk.run(_ -> 1);

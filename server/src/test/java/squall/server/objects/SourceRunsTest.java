@@ -24,6 +24,7 @@ import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.RerunRequest;
+import squall.api.ResolveInputRequest;
 import squall.api.Stored;
 import squall.api.Verb;
 import squall.core.model.JobId;
@@ -353,6 +354,23 @@ class SourceRunsTest {
     rerun(again(report).addInputs(Depot.from(anew)));
 
     assertThat(depot.resolve(depot.lease(), anew)).containsValue(files);
+  }
+
+  @Test
+  void aDeletedSourceThatKeptOnlyDumpsMayStillHaveNone() {
+    String tests = desk.submit(array("1").setJob(job("test").addOutputsOnFailure("out")));
+    depot.complete(depot.lease(), 0, Stored.newBuilder());
+    desk.submit(testOf(tests, ""));
+    desk.act(Verb.VERB_DELETE, id(tests));
+    Lease report = depot.lease();
+
+    var request =
+        ResolveInputRequest.newBuilder()
+            .setJobId(report.getJobId())
+            .setEpoch(report.getEpoch())
+            .setSource(tests);
+
+    assertThat(depot.call(ObjectsService::resolveInput, request.build()).getMayBeEmpty()).isTrue();
   }
 
   @Test
