@@ -6,6 +6,6 @@ inherited-57. Admitted in the manual, and seen by models that ran the rig past c
 
 **Cause.** A connection with many calls waiting is left unread, since to refuse each would take the time that others' calls need.
 
-**Left to try.** Refuse a call before parsing it. There was no time for it. A cold cluster's refusals do come with a hint, and so keep the promise.
+**Why it stays.** A loop refuses up to 10,000 such reads a second. A cheaper refusal would only raise that figure, since a caller can always send more than a server can read. `aFloodOfReadsIsMostlyLeftUnread` asks for the opposite at the same rate for each connection, to keep the loop for submissions. A cold cluster's refusals do come with a hint, and so keep the promise.
 
 **Test.** `LastingOverloadTest.eachReadOfAFloodIsAnsweredOrRefusedInTheStatedTime`, which is expected to fail.
