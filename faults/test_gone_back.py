@@ -46,8 +46,12 @@ def snapshot(cluster: Cluster, *folders: Path) -> Callable[[], None]:
 
     def put_back() -> None:
         for folder, copy in copies.items():
-            shutil.rmtree(folder)
+            later = folder.rename(cluster.host.new_path("later"))
             shutil.copytree(copy, folder, symlinks=True)
+            # A rollback keeps this file's inode, by which a server would know a copy.
+            for lock in later.glob(".lock"):
+                lock.replace(folder / lock.name)
+            shutil.rmtree(later)
 
     return put_back
 

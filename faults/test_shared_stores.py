@@ -62,6 +62,28 @@ class SharedStoreTest(FaultTest):
         until(lambda: not output.exists() or time.monotonic() > end, 420, "the collector has been")
         self.assertTrue(output.exists(), "the copy has deleted the real cluster's output")
 
+    def test_a_copy_at_the_real_path_holds_earlier_files_with_no_reboot(self) -> None:
+        cluster = self.cluster("a")
+        store = self.host.new_folder("store")
+        cluster.squall("store", "set", store.as_uri())
+        cluster.worker("--slots", 1)
+        cluster.await_state(
+            cluster.submitted("--output", "o", "--", "sh", "-c", "id>o"), "succeeded"
+        )
+        cluster.stop("a", signal.SIGTERM)
+        shutil.copytree(cluster.data("a").rename(cluster.home / "real"), cluster.data("a"))
+        output = next(store.glob("*/outputs/*/*/*"))
+        earlier, later = output.with_name("0-98-unneeded"), output.with_name("0-99-unneeded")
+        earlier.touch()
+        later.touch()
+        os.utime(later, (time.time() + 3600,) * 2)
+
+        cluster.start("a")
+
+        until(lambda: not later.exists(), 120, "the copy's collector has swept")
+        cluster.stop("a", signal.SIGTERM)
+        self.assertTrue(earlier.exists(), "the copy has deleted what came before it")
+
     def start_copy(self, real: Cluster) -> Cluster:
         """It takes itself for server a, listens where b would, and is told to go on regardless."""
         rehearsal = copy.copy(real)

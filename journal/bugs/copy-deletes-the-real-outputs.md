@@ -19,11 +19,11 @@ Each server writes a position before its first addresses of a minute, so no uplo
 
 **How it showed.** If the real cluster had not run since the copy was made, or for a week, no position of its held anything. A job that was deleted at the copy lost its files.
 
-**Fix.** A disk notes its machine and its lock file's inode (`Provenance`), and one of 0.4.0 tells its machine and path by its boot memory's place. A server that finds itself elsewhere, or on a blank disk, may be a copy's until it has caught up beside one that is sure.
+**Fix.** A disk notes its machine and its lock file's path and inode (`Provenance`), and one of 0.4.0 tells its machine and path by its boot memory's place. A server that finds itself elsewhere, or on a blank disk, may be a copy's until it has caught up beside one that is sure.
 While it may, no hold runs out and no delete overrides one. Nothing tells a copy from a move of all servers at once, so that takes `squall store adopt`.
 
 **Not chosen.** To refuse all calls until then would also stop a cluster whose containers came back under new host names. A wrong guess here costs only space.
-A clone that matches in machine ID, host name, network cards and inodes passes for the original after a rollback, where a delete counts.
+A clone that matches in machine ID, host name, network cards, path and inodes passes for the original after a rollback, where a delete counts.
 
 **Tests.** `test_a_delete_at_the_copy_of_a_stopped_cluster_takes_no_file_of_that`, `ProvenanceTest` and `AdoptionTest`.
 

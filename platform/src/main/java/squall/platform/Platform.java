@@ -44,7 +44,7 @@ public interface Platform {
   /** Whether another boot memory than this run's may still lie at a place. */
   boolean bootMemoryMayRemainAt(String place);
 
-  /** Tells this data folder, on this machine, from its copies. A reboot or a rename keeps it. */
+  /** Tells this data folder, on this machine, from its copies. A reboot keeps it. */
   String home() throws IOException;
 
   /** Whether a {@link #bootPlace} of any boot was this machine's, for a folder of this name. */

@@ -137,9 +137,9 @@ public final class RealPlatform implements Platform, AutoCloseable {
   @Override
   public String home() throws IOException {
     // It is never written, so its time is steady even where Java can give only the last change's.
-    Path file = folder.path().resolve(LOCK);
+    Path file = folder.path().resolve(LOCK).toRealPath();
     Map<String, Object> traits = new TreeMap<>(Files.readAttributes(file, "unix:ino,creationTime"));
-    return bootMemory.place().machine() + " " + traits.values();
+    return bootMemory.place().machine() + " " + file + " " + traits.values();
   }
 
   @Override

@@ -81,23 +81,23 @@ class RealContractTest extends PlatformContract {
   }
 
   @Test
-  void aCopyOfTheFolderIsAnotherHomeButARenamedOneIsNot() throws Exception {
+  void aCopyOfTheFolderIsAnotherHomeThoughItHasTheSameInodesOrPath() throws Exception {
     Platform first = start(0);
     var _ = first.bootMemory("marks", 8);
     String home = first.home();
     String place = first.bootPlace();
     stop(0);
-    assertThat(start(0).isOwnBootPlace(place)).isTrue();
+    Platform again = start(0);
+    assertThat(again.home()).isEqualTo(home);
+    assertThat(again.isOwnBootPlace(place)).isTrue();
     stop(0);
 
-    shell("cp -a server0 server1");
-    Platform copy = start(1);
-    assertThat(copy.home()).isNotEqualTo(home);
-    assertThat(copy.isOwnBootPlace(place)).isFalse();
-    stop(1);
+    shell("mv server0 server1; cp -a server1 server0");
 
-    shell("rm -r server1; mv server0 server1");
-    assertThat(start(1).home()).isEqualTo(home);
+    Platform likeAClonedVolume = start(1);
+    assertThat(likeAClonedVolume.home()).isNotEqualTo(home);
+    assertThat(likeAClonedVolume.isOwnBootPlace(place)).isFalse();
+    assertThat(start(0).home()).isNotEqualTo(home);
   }
 
   private int shell(String script) throws Exception {

@@ -69,6 +69,9 @@ public final class SyncWatermarks {
     places.add(place);
     if (!sameBoot) {
       marks.forEach(SyncWatermark::drop);
+    }
+    // A copy at the original's path has its boot memory, and must still begin a branch.
+    if (!sameBoot || storage.hasNewHome()) {
       marks.forEach(SyncWatermark::endContinuity);
       storage.noteBoot(memory.getLong(0), places);
     } else if (!places.equals(before)) {

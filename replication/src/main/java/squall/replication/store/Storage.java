@@ -54,6 +54,7 @@ public final class Storage {
   private final SharedStore store;
   private final AtomicReference<@Nullable Identity> unwritten = new AtomicReference<>();
   private final AtomicBoolean holdsSetAside = new AtomicBoolean();
+  private final boolean hasNewHome;
   private volatile Identity identity;
   private List<Remains> groups;
 
@@ -79,6 +80,7 @@ public final class Storage {
         onDisk.orElse(fresh.setClusterId(config.clusterId()).setSelf(config.self()).build());
     identity =
         Provenance.arrive(found, platform).setFounding(false).setOnlyCopy(onlyCopy(found)).build();
+    hasNewHome = !found.getHome().isEmpty() && !found.getHome().equals(identity.getHome());
     quarantine.setOnlyCopy(identity.getOnlyCopy());
     Opened opened = openOrSetAside(found);
     if (onDisk.isEmpty()) {
@@ -96,6 +98,11 @@ public final class Storage {
   /** The disk may not have the latest changes yet. */
   public Identity identity() {
     return identity;
+  }
+
+  /** Whether this start found it in another folder than the last did. See {@link Provenance}. */
+  public boolean hasNewHome() {
+    return hasNewHome;
   }
 
   /** Only during the start. It blocks until the disk has it. */
