@@ -5,8 +5,9 @@ import shutil
 import sys
 
 from driver.processes import Process
-from driver.waiting import until
+from driver.waiting import eventually, until
 
+from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 # Runs a command with a folder covered by a mount that nobody serves, so every call to it hangs.
@@ -74,6 +75,19 @@ class StoreTest(WorkerTest):
         self.one.squall("store", "set", copy.as_uri(), "--only")
 
         self.assertEqual("the input", self.output(job))
+
+    @KnownIssue("warden-4", "takes no job")
+    def test_a_machine_that_lacks_only_an_earlier_store_runs_jobs_of_the_new_one(self) -> None:
+        old = self.script("cat in", self.input)
+        self.one.squall("store", "set", self.host.new_folder("next").as_uri())
+        self.worker_without_store()
+        self.one.await_state(old, "running")
+        until(lambda: self.one.state(old) == "queued", 120, "the job is handed back")
+        self.one.squall("cancel", old)
+
+        job = self.script("echo built > out", "--output=out")
+
+        self.assertTrue(eventually(lambda: self.one.state(job) != "queued", 40), "it takes no job")
 
     def test_jobs_leave_a_machine_whose_mount_hangs(self) -> None:
         if not os.access("/dev/fuse", os.W_OK):

@@ -61,17 +61,16 @@ final class StraySaves {
         });
   }
 
-  /** A job that has a checkpoint may carry its container's saves out by itself. */
   private static boolean hasStraySave(JobFolder own, List<String> roots) {
-    return !Files.exists(own.checkpoint())
-        && roots.stream().anyMatch(it -> isStray(own, new JobFolder(Path.of(it + own.root()))));
+    return roots.stream().anyMatch(it -> isStray(own, new JobFolder(Path.of(it + own.root()))));
   }
 
+  /** A job that has a checkpoint may carry its container's saves out by itself. */
   private static boolean isStray(JobFolder own, JobFolder seen) {
     try {
       return Files.exists(seen.checkpoint())
           && !Files.isSameFile(seen.exchange(), own.exchange())
-          && Files.isSameFile(seen.work(), own.work());
+          && !Files.exists(own.checkpoint());
     } catch (IOException _) {
       return false;
     }

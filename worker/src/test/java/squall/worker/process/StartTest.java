@@ -117,9 +117,7 @@ class StartTest extends Bench {
   /** As a container does, it makes up the folders above the one that it is given. */
   private AttemptResult runWithOnlyTheJobsFolder(String script) throws Exception {
     assumeTrue(outside("unshare -Urm true"), "This system has no user namespaces.");
-    String container =
-        "mount -t tmpfs none ${PWD%/*} && mkdir $SQUALL_JOB_DIR && mount -c --bind ."
-            + " $SQUALL_JOB_DIR && ";
+    String container = "mount -t tmpfs none ${PWD%/*} && mkdir $SQUALL_JOB_DIR && ";
     return run(command("unshare", "-Urm", "sh", "-c", container + script));
   }
 
