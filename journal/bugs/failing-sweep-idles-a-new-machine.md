@@ -1,9 +1,16 @@
-# A failing sweep idles a new machine
+# A failing sweep idled a machine
 
-inherited-50. A machine fails sixteen jobs or more in a row, while every other machine that fits is full. It takes no work of any kind for up to an hour, or until one of them has room.
+inherited-50. A machine failed sixteen jobs in a row, while every other machine that fitted was full. It took no work of any kind for up to an hour.
 
-**Cause.** It looks just like a broken machine, so its failures wait for a second run. [No rule can tell the two apart](leases-5.md).
+**Cause.** It looks just like a broken machine, so its failures wait for a second run. The servers could not leave out one sweep, as small ones share a lane.
 
-**Left to try.** Bar the machine only from like work. A server's lines mix the sweeps of a queue, so it cannot yet leave one out.
+**Fix.** After 20 s the worker bars that sweep (`SweepBars`), whose failures then no longer stop its intake. The partitions first move the sweep to lanes of its own, so work behind it in the same queue is reached.
 
-**Test.** `TrueFailuresTest.aFailingSweepOnANewMachineStillWaitsForAFullOne`.
+**Tests.** `TrueFailuresTest.otherWorkRunsWhileFailingSweepsWaitForAFullMachine`, `aSweepThatStopsFailingGoesOnBesideAFullMachine` and `BrokenMachinesTest.oneTakesFewJobsOfManySweepsWhileTheFleetIsFull`.
+
+**Cost.** Beside a full fleet, a machine that fails everything takes about 100 jobs of five sweeps, and not 20. They fail if it leaves unjudged.
+
+**Still open.**
+
+- The sweep's own verdicts wait. [No rule can tell the two cases apart](leases-5.md). To trust the machine once other work passes would fail a whole sound sweep on one that lacks its library.
+- Single jobs, and a fifth sweep, still stop all work. With no bound, a broken machine would take some jobs of every sweep. `otherWorkRunsBehindManyFailingSweepsToo` is expected to fail.

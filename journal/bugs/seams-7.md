@@ -1,11 +1,13 @@
-# A sound machine is quarantined because another is busy
+# A sound machine was quarantined because another was busy
 
-seams-7. Found by a model that tested the latest fixes. **Open.**
+seams-7. Found by a model that tested the latest fixes.
 
-**How it shows.** Sixty at-most-once jobs truly fail, while the only other machine runs one long job. After 195 s, 20 are still queued beside four idle slots. 0.4.0 ends them within 35 s.
+**How it showed.** Sixty at-most-once jobs truly failed, while the only other machine ran one long job. The first machine then took only trials, of any work.
 
-**Cause.** `Blame.isLeftToOthers` counts other machines that have no room. It is a cost of keeping a broken machine from failing all such jobs.
+**Cause.** A quarantine was the only way to keep a broken machine from failing all such jobs.
 
-**Left to try.** No fix has been tried. Wait far less than an hour if no other machine has taken such a job.
+**Fix.** Until like work passes elsewhere, the machine is only [barred from that sweep](failing-sweep-idles-a-new-machine.md). The rest of the sweep still waits, for the reason given there.
 
-**Test.** `TrueFailuresTest.aFailingSweepThatMayRunOnlyOnceQuarantinesNoSoundMachine`, which is expected to fail.
+**Test.** `TrueFailuresTest.aFailingSweepThatMayRunOnlyOnceQuarantinesNoSoundMachine`.
+
+**Cost.** A broken machine fails about 20 jobs of each of four more sweeps before it is quarantined.

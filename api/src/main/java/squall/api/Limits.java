@@ -119,6 +119,9 @@ public final class Limits {
   public static final int USAGE_DAYS = 400;
   public static final int USAGE_ROWS = 10_000;
 
+  /** By one machine. One that fails everything takes some jobs of each. */
+  public static final int BARRED_SWEEPS = 4;
+
   private Limits() {}
 
   /**

@@ -131,6 +131,44 @@ final class BrokenMachinesTest {
     awaitRightVerdicts();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, true, 1", "true, true, 60", "true, false, 60"})
+  void oneThatPassesOtherWorkDrainsNoSweep(boolean once, boolean fleetIsFull, int tooMany) {
+    var _ = fleetIsFull ? fleet.full(90_000) : fleet.sound(2);
+    fleet.broken(4);
+    fleet.passMs = 1_000;
+    fleet.failMs = 300;
+    fleet.submit(150, sweep -> sweep.getJobBuilder().setAtMostOnce(once));
+    fleet.runOtherWork(80);
+
+    var _ = fleet.awaitVerdicts(300_000);
+    assertThat(fleet.misjudged().size()).isLessThan(tooMany);
+  }
+
+  @Test
+  void oneTakesFewJobsThatPreempt() {
+    fleet.full(30_000);
+    SimWorker machine = fleet.broken(4);
+    fleet.passMs = 500;
+    fleet.submit(100, sweep -> sweep.getJobBuilder().setPriority(1).setPreempt(true));
+
+    fleet.lab.sim.runFor(28_000);
+    assertThat(machine.started().size()).isLessThan(30);
+    awaitRightVerdicts();
+  }
+
+  @Test
+  void oneTakesFewJobsOfManySweepsWhileTheFleetIsFull() {
+    fleet.full(200_000);
+    SimWorker machine = fleet.broken(4);
+    fleet.passMs = 500;
+    IntStream.range(0, 8).forEach(_ -> fleet.submit(40));
+
+    fleet.lab.sim.runFor(190_000);
+    assertThat(machine.started().size()).isLessThan(120);
+    awaitRightVerdicts();
+  }
+
   @Test
   void oneOnWhichEveryTestHangsIsFound() {
     fleet.failMs = 600_000;

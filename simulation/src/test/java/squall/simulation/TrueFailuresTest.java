@@ -354,7 +354,6 @@ final class TrueFailuresTest {
   }
 
   @Test
-  @Tag("known-issue")
   void aFailingSweepThatMayRunOnlyOnceQuarantinesNoSoundMachine() {
     fleet.full(Integer.MAX_VALUE);
     fleet.sound(4);
@@ -362,8 +361,71 @@ final class TrueFailuresTest {
     fleet.submit(60, sweep -> sweep.getJobBuilder().setAtMostOnce(true));
     var _ = fleet.awaitVerdicts(120_000);
 
-    assertThatThrownBy(() -> assertThat(fleet.quarantined()).isZero())
-        .hasMessageContaining("but was: 1");
+    assertThat(fleet.quarantined()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 200, false", "1, 200, true", "1, 1100, false", "3, 80, false", "3, 80, true"})
+  void otherWorkRunsWhileFailingSweepsWaitForAFullMachine(int sweeps, int jobs, boolean once) {
+    fleet.full(100_000);
+    fleet.sound(4);
+    fleet.fails = _ -> true;
+    for (int i = 0; i < sweeps; i++) {
+      fleet.submit(jobs, sweep -> sweep.getJobBuilder().setAtMostOnce(once));
+    }
+    List<String> failing = fleet.jobs().stream().map(Job::getId).toList();
+    fleet.fails = lease -> failing.contains(lease.getJobId());
+    fleet.submit(4);
+
+    lab.sim.runFor(90_000);
+    assertThat(fleet.jobs())
+        .filteredOn(job -> job.getState() == JobState.JOB_STATE_SUCCEEDED)
+        .hasSize(4);
+    assertThat(fleet.runs).isLessThan(40 + 30 * sweeps);
+    awaitRightVerdicts(200_000);
+  }
+
+  /** See journal/bugs/failing-sweep-idles-a-new-machine.md. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("known-issue")
+  void otherWorkRunsBehindManyFailingSweepsToo(boolean once) {
+    fleet.full(Integer.MAX_VALUE);
+    fleet.sound(4);
+    fleet.fails = _ -> true;
+    for (int i = 0; i < 6; i++) {
+      fleet.submit(40, sweep -> sweep.getJobBuilder().setAtMostOnce(once));
+    }
+    lab.sim.runFor(100_000);
+    String other = lab.submit(Script.lasting(100));
+    lab.sim.runFor(10_000);
+
+    assertThatThrownBy(() -> assertThat(lab.job(other).hasResult()).as("other work").isTrue())
+        .hasMessageContaining("other work");
+  }
+
+  @Test
+  void aFailingSweepThatMayRunOnlyOnceEndsOnMachinesThatPassOtherWork() {
+    fleet.fails = _ -> true;
+    IntStream.range(0, 3).forEach(_ -> fleet.sound(2));
+    fleet.submit(600, sweep -> sweep.getJobBuilder().setAtMostOnce(true));
+    fleet.runOtherWork(60);
+
+    awaitRightVerdicts(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSweepThatStopsFailingGoesOnBesideAFullMachine(boolean once) {
+    fleet.full(Integer.MAX_VALUE);
+    fleet.sound(4);
+    fleet.passMs = 500;
+    fleet.fails = _ -> true;
+    fleet.submit(100, sweep -> sweep.getJobBuilder().setAtMostOnce(once));
+    lab.sim.runFor(25_000);
+    fleet.fails = _ -> false;
+
+    awaitRightVerdicts(40_000);
   }
 
   @Test

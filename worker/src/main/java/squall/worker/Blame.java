@@ -53,6 +53,7 @@ final class Blame {
   private final FailureReports reports;
   private final Runnable onChange;
   private final MachineQuarantine quarantine;
+  private final SweepBars bars;
   private final Alarm alarm;
   private final Map<String, ProvisionalFailure> byJob = new LinkedHashMap<>();
   private final List<Inquiry> inquiries = new ArrayList<>();
@@ -64,6 +65,7 @@ final class Blame {
   private final Set<WorkKind> broken = new HashSet<>();
 
   private final PassesElsewhere passesElsewhere = new PassesElsewhere();
+  private final FailingSweeps sweeps = new FailingSweeps();
   private int failedInARow;
 
   /** How many of those were no second runs, which may fail by what another machine saved. */
@@ -77,6 +79,9 @@ final class Blame {
 
   /** The longest wait for another machine that has run out since then. */
   private long waitedInVainMs;
+
+  /** For so long it counts as failing a sweep that leaves no failure open. */
+  private long failsAtMostOnceUntilMs = Long.MIN_VALUE;
 
   private @Nullable WorkKind suspectedFor;
 
@@ -103,6 +108,7 @@ final class Blame {
     this.reports = reports;
     this.onChange = onChange;
     quarantine = new MachineQuarantine(scheduler, observer, onChange);
+    bars = new SweepBars(scheduler);
     alarm = new Alarm(scheduler, this::review);
   }
 
@@ -122,13 +128,30 @@ final class Blame {
 
   boolean isInDoubt() {
     return (failedInARow >= SEVERAL && slowest != null && slowest.lease.atMostOnce)
-        || (!byJob.isEmpty() && open().anyMatch(it -> it.referred || failedInARow >= SEVERAL));
+        || !bars.isEmpty()
+        || scheduler.nowMs() < failsAtMostOnceUntilMs
+        || (!byJob.isEmpty() && open().anyMatch(it -> it.referred || isOneOfSeveral(it)));
   }
 
-  /** Whether it has failed enough to be judged by. Failures that stand earn it more. */
+  private boolean isOneOfSeveral(ProvisionalFailure failure) {
+    return Math.max(failedInARow, sweeps.of(failure.lease.kind).failed) >= SEVERAL;
+  }
+
   boolean takesOnlySecondRuns() {
-    return pending() >= Evidence.ENOUGH + room.busySlots() + Math.min(stoodInARow, MOST_OPEN)
-        || (quarantine.isOn() && returningSlots() > 0);
+    return hasFailedEnough() || bars.awaitServers() || (quarantine.isOn() && returningSlots() > 0);
+  }
+
+  /** To be judged by. Failures that stand earn it more, unless they have led to a bar. */
+  private boolean hasFailedEnough() {
+    int earned = bars.isEmpty() ? Math.min(stoodInARow, MOST_OPEN) : 0;
+    int enough = Evidence.ENOUGH + room.busySlots() + earned;
+    return byJob.size() >= enough
+        && byJob.values().stream().filter(it -> !it.isPaused() && !bars.has(it.lease.kind)).count()
+            >= enough;
+  }
+
+  List<String> barredSweeps() {
+    return quarantine.isOn() ? List.of() : bars.sweeps();
   }
 
   private int returningSlots() {
@@ -145,7 +168,10 @@ final class Blame {
 
   /** How many of so many slots the machine may use. */
   int allowed(int slots) {
-    return quarantine.isOn() && returningSlots() > 0
+    if (!quarantine.isOn()) {
+      return bars.allowed(slots, room.busySlots());
+    }
+    return returningSlots() > 0
         ? Math.min(slots, room.busySlots() + returningSlots())
         : quarantine.allowed(slots, room.busySlots(), trialSlots);
   }
@@ -168,6 +194,7 @@ final class Blame {
   void onStart(HeldLease lease) {
     if (!lease.isSecondRun) {
       quarantine.onStart();
+      bars.onFirstRun(lease);
     }
     if (quarantine.isOn()) {
       alarm.setUnlessSet(REVIEW_MS);
@@ -197,7 +224,7 @@ final class Blame {
     failedInARow = 0;
     stoodInARow = 0;
     waitedInVainMs = 0;
-    passesElsewhere.forget();
+    trustWith(lease.kind);
     passing.addLast(lease.kind);
     if (passing.size() > KINDS_REMEMBERED) {
       passing.removeFirst();
@@ -209,6 +236,12 @@ final class Blame {
       open().forEach(it -> it.notePass(lease));
       open().filter(it -> it.isVouchedForBy(lease)).toList().forEach(this::stand);
     }
+  }
+
+  private void trustWith(WorkKind kind) {
+    sweeps.forget(kind);
+    passesElsewhere.forget(kind);
+    bars.lift(kind);
   }
 
   /** A run that resumed from a save, and soon passed, may have had nothing left to fail. */
@@ -226,6 +259,7 @@ final class Blame {
       return;
     }
     failedInARow++;
+    sweeps.onFailure(lease);
     firstRunsFailed = (failedInARow == 1 ? 0 : firstRunsFailed) + (lease.isSecondRun ? 0 : 1);
     ProvisionalFailure failure = new ProvisionalFailure(lease, ending, scheduler.nowMs());
     if (slowest == null
@@ -237,9 +271,12 @@ final class Blame {
     boolean mayGetCompany =
         hasOthersLike(failure)
             || leases.stream().anyMatch(it -> it.run != null && it.kind.equals(lease.kind));
+    if (lease.atMostOnce && sweeps.of(lease.kind).failed >= SEVERAL) {
+      failsAtMostOnceUntilMs = scheduler.nowMs() + QUICK_MS + 2 * failure.ranMs;
+    }
     // One that gets no second run is open only until a finding has told of the other machines.
     if (lease.atMostOnce
-        ? failedInARow >= SEVERAL || quarantine.isOn()
+        ? isOneOfSeveral(failure) || quarantine.isOn()
         : isDoubtful(failure) || mayGetCompany) {
       ProvisionalFailure before = byJob.put(lease.jobId(), failure);
       failure.rounds = before == null || !lease.isSecondRun ? 0 : before.refutations();
@@ -258,12 +295,13 @@ final class Blame {
     failure.doubtful |=
         (failure.ranMs < QUICK_MS && failure.ending.outcome() != Outcome.OUTCOME_TIMEOUT)
             || quarantine.isOn()
-            || failedInARow >= SEVERAL
+            || isOneOfSeveral(failure)
             || failure.lease.isSecondRun;
     return failure.doubtful;
   }
 
   void onFinding(Finding finding) {
+    bars.onFinding(finding);
     ProvisionalFailure failure = byJob.get(finding.getJobId());
     if (failure == null || failure.lease.ref.getEpoch() != finding.getEpoch()) {
       return;
@@ -277,6 +315,7 @@ final class Blame {
     }
     if (finding.getRefuted() || finding.getLikeWorkGetsOn()) {
       waitedInVainMs = 0;
+      sweeps.of(failure.lease.kind).waitedInVainMs = 0;
     }
     if (failure.isWaiting()) {
       compareWithOthers(failure, nowMs);
@@ -301,26 +340,24 @@ final class Blame {
     WorkKind kind = failure.lease.kind;
     Finding found = failure.finding;
     boolean passes = passesElsewhere.hear(kind, found, nowMs, QUICK_MS + 2 * failure.ranMs);
-    if (!passes && failure.lease.atMostOnce && quarantine.hasLasted(SecondRuns.LONGEST_MS)) {
-      waitedInVainMs = SecondRuns.LONGEST_MS;
+    if (!passes
+        && failure.lease.atMostOnce
+        && (quarantine.hasLasted(SecondRuns.LONGEST_MS)
+            || bars.hasLasted(kind, SecondRuns.LONGEST_MS))) {
+      onWaitInVain(kind, SecondRuns.LONGEST_MS);
     }
     boolean leavesIt = isLeftToOthers(failure);
-    if (quarantine.isOn()) {
-      if (broken.isEmpty() && kind.equals(suspectedFor) && !passes && !leavesIt) {
+    boolean othersDoBetter = passes && 2L * found.getOthersInDoubt() < found.getOthers();
+    if (!passes && !leavesIt) {
+      bars.liftIf(it -> it.kind.equals(kind) && it.atMostOnce);
+      if (quarantine.isOn() && broken.isEmpty() && kind.equals(suspectedFor)) {
         stoodInARow = 0;
         endQuarantine("That work does not pass elsewhere");
       }
-    } else if ((leavesIt || (passes && 2L * found.getOthersInDoubt() < found.getOthers()))
-        && failsEveryFirstRun()
-        && stoodInARow >= Evidence.ENOUGH
+    } else if ((leavesIt || othersDoBetter)
+        && !quarantine.isOn()
         && !runs(it -> it.kind.equals(kind) && hasRun(it, failure.outlastMs()))) {
-      suspectedFor = kind;
-      beginQuarantine(
-          "%d jobs in a row failed here, %s"
-              .formatted(
-                  failedInARow,
-                  passes ? "while like work passed elsewhere" : "and may not run again"),
-          failure);
+      keepFrom(failure, passes);
     }
     if (passes && quarantine.isOn() && kind.equals(suspectedFor) && !failsWhatPasses) {
       failsWhatPasses = true;
@@ -328,12 +365,35 @@ final class Blame {
     }
   }
 
+  /** A machine that fails all work is quarantined if others pass it, or if no bar can help. */
+  private void keepFrom(ProvisionalFailure failure, boolean othersPass) {
+    HeldLease lease = failure.lease;
+    FailingSweeps.Row row = sweeps.of(lease.kind);
+    boolean failsAll = failsEveryFirstRun() && stoodInARow >= Evidence.ENOUGH;
+    boolean failsSweep = row.failed >= 2 * Evidence.ENOUGH && row.stood >= Evidence.ENOUGH;
+    boolean barred = lease.atMostOnce && (failsAll || failsSweep) && bars.add(lease);
+    if (failsAll && (othersPass || !barred)) {
+      suspectedFor = lease.kind;
+      String why = othersPass ? "while like work passed elsewhere" : "and may not run again";
+      beginQuarantine("%d jobs in a row failed here, %s".formatted(failedInARow, why), failure);
+    }
+  }
+
+  private void onWaitInVain(WorkKind kind, long ms) {
+    waitedInVainMs = Math.max(waitedInVainMs, ms);
+    sweeps.of(kind).waitedInVainMs = waitedInVainMs(kind);
+  }
+
+  private long waitedInVainMs(WorkKind kind) {
+    return Math.max(waitedInVainMs, sweeps.of(kind).waitedInVainMs);
+  }
+
   /** Such a job is lost for good, so it is enough that other machines have yet to fail theirs. */
   private boolean isLeftToOthers(ProvisionalFailure failure) {
     return failure.lease.atMostOnce
         && failure.finding.getOthers() > 0
         && !SecondRuns.allFail(failure.finding)
-        && waitedInVainMs < SecondRuns.LONGEST_MS;
+        && waitedInVainMs(failure.lease.kind) < SecondRuns.LONGEST_MS;
   }
 
   private void beginQuarantine(String why, ProvisionalFailure last) {
@@ -341,7 +401,7 @@ final class Blame {
     String said = Texts.lastLine(example.output());
     quarantine.begin(
         "%s. The last exited with %d%s"
-            .formatted(why, example.exitCode(), said.isEmpty() ? "." : ": " + said));
+            .formatted(why, example.exitCode(), said.isEmpty() ? "." : ": " + said), bars.trialWaitMs(last.lease.kind));
     trialSlots = open().mapToInt(it -> it.lease.slots).max().orElse(last.lease.slots);
     trialMs =
         open().mapToLong(it -> asGoodAsAPassMs(it, true)).max().orElse(asGoodAsAPassMs(last, true));
@@ -378,20 +438,22 @@ final class Blame {
         new SecondRuns.TrackRecord(
             looksSound(failure),
             isRefuted(),
-            failedInARow >= SEVERAL,
+            isOneOfSeveral(failure),
             hasOthersLike(failure),
-            waitedInVainMs,
+            waitedInVainMs(failure.lease.kind),
             !broken.isEmpty());
     long patienceMs = SecondRuns.patienceMs(failure, machine, nowMs);
     if (nowMs - failure.waitsSinceMs >= patienceMs) {
       if (failure.referred && machine.failsAll()) {
-        waitedInVainMs = Math.max(waitedInVainMs, patienceMs);
+        onWaitInVain(failure.lease.kind, patienceMs);
       }
       passing.remove(failure.lease.kind);
       stand(failure);
     } else if (!failure.referred && (failure.finding.getOthers() > 0 || quarantine.isOn())) {
       passing.remove(failure.lease.kind);
       reports.refer(failure);
+    } else if (failure.onlyAwaitsRoom(nowMs) && hasFailedEnough() && !isRefuted()) {
+      var _ = bars.add(failure.lease);
     }
   }
 
@@ -415,11 +477,13 @@ final class Blame {
       endQuarantine(TRIAL_PASSED);
       failedInARow = 0;
     }
-    boolean wary = failedInARow >= SEVERAL || isRefuted();
+    boolean waryOfAll = failedInARow >= SEVERAL || isRefuted();
     for (ProvisionalFailure failure : open().toList()) {
+      boolean wary = waryOfAll || isOneOfSeveral(failure);
       long enoughMs = asGoodAsAPassMs(failure, wary);
       if (runs(it -> failure.isVouchedForBy(it) && hasRun(it, enoughMs))) {
         failedInARow = 0;
+        trustWith(failure.lease.kind);
         stand(failure);
       } else if (leaving && isExcused(failure)) {
         erase(failure);
@@ -437,10 +501,16 @@ final class Blame {
     }
     weighRefutations();
     byJob.values().forEach(failure -> pursue(failure, nowMs));
-    if (!byJob.isEmpty() || (quarantine.isOn() && room.busySlots() > 0)) {
+    bars.liftIf(cause -> !cause.atMostOnce && !awaitsRoom(cause.kind));
+    bars.review(inquiries::add);
+    if (!byJob.isEmpty() || !bars.isEmpty() || (quarantine.isOn() && room.busySlots() > 0)) {
       alarm.setBy(nowMs + REVIEW_MS);
     }
     onChange.run();
+  }
+
+  private boolean awaitsRoom(WorkKind kind) {
+    return open().anyMatch(it -> it.lease.kind.equals(kind) && it.isWaiting());
   }
 
   private static long asGoodAsAPassMs(ProvisionalFailure failure, boolean wary) {
@@ -513,6 +583,7 @@ final class Blame {
       return;
     }
     stoodInARow++;
+    sweeps.of(failure.lease.kind).stood++;
     take(failure, Step.STEP_STAND);
     if (failure.referred) {
       leases.stream()

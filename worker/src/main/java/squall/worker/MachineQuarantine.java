@@ -5,8 +5,8 @@ package squall.worker;
  * seldom.
  */
 final class MachineQuarantine {
-  private static final long FIRST_WAIT_MS = 10_000;
-  private static final long LONGEST_WAIT_MS = 600_000;
+  static final long FIRST_WAIT_MS = 10_000;
+  static final long LONGEST_WAIT_MS = 600_000;
 
   private final Scheduler scheduler;
   private final Observer observer;
@@ -33,10 +33,10 @@ final class MachineQuarantine {
     return isOn() && scheduler.nowMs() - sinceMs >= ms;
   }
 
-  void begin(String why) {
+  void begin(String why, long firstWaitMs) {
     reason = why;
     sinceMs = scheduler.nowMs();
-    waitMs = FIRST_WAIT_MS;
+    waitMs = firstWaitMs;
     nextTrial.setIn(waitMs);
     observer.onNote("Quarantined until a trial job passes. " + why);
   }

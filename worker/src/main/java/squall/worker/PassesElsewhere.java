@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import squall.api.Finding;
 
-/** What findings have shown, since this machine last passed a job, of like work on others. */
+/** What findings have shown, since this machine last passed a kind of work, of it on others. */
 final class PassesElsewhere {
   private static final int MOST_KINDS = 256;
   private static final long NEVER = Long.MIN_VALUE / 2;
@@ -28,7 +28,7 @@ final class PassesElsewhere {
     return nowMs - now.gotOnAtMs() < withinMs;
   }
 
-  void forget() {
-    byKind.clear();
+  void forget(WorkKind kind) {
+    byKind.remove(kind);
   }
 }

@@ -66,6 +66,11 @@ final class ProvisionalFailure {
     return finding.getStage() == Stage.STAGE_HELD || finding.getStage() == Stage.STAGE_WAITING;
   }
 
+  /** It has waited long for a second run, with no sign that others do better. */
+  boolean onlyAwaitsRoom(long nowMs) {
+    return referred && nowMs - Math.max(waitsSinceMs, sawLikeWorkAtMs) >= SecondRuns.PATIENT_MS;
+  }
+
   boolean holdsSaveForRetry() {
     return !referred && lease.hasRetryLeft && lease.withheldSave != null;
   }

@@ -18,7 +18,7 @@ final class SecondRuns {
   /** For a machine that may only be moving between servers. */
   private static final long ABSENCE_MS = 5_000;
 
-  private static final long PATIENT_MS = 20_000;
+  static final long PATIENT_MS = 20_000;
 
   /** For a failed trial that no other machine could run. The next trial may vouch for it. */
   private static final long UNRELIEVED_MS = 900_000;

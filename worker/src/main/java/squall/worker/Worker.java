@@ -253,6 +253,7 @@ public final class Worker {
         .setInDoubt(claims.blame.isInDoubt())
         .setProvisionalFailures(claims.blame.provisionalFailures())
         .setOnlySecondRuns(claims.blame.takesOnlySecondRuns())
+        .addAllBarredSweeps(claims.blame.barredSweeps())
         .setLeaving(draining || departure.isAnnounced())
         .setIdleExit(idleExit)
         .addAllFailedSetups(claims.failedSetups.all())

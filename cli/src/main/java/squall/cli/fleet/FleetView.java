@@ -139,7 +139,10 @@ final class FleetView {
     return (status.getBusySlots() == 0 ? "idle" : "working")
         + busyResources(machine)
         + failedSetups
-        + provisionalFailures(status);
+        + provisionalFailures(status)
+        + (status.getBarredSweepsCount() == 0
+            ? ""
+            : ", no new work of " + String.join(" or ", status.getBarredSweepsList()));
   }
 
   private static String provisionalFailures(WorkerStatus status) {

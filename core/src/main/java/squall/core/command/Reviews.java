@@ -246,6 +246,10 @@ final class Reviews {
   }
 
   ReviewStatus.Builder inquire(Inquire inquiry) {
+    if (inquiry.getKeepApart() && now.format() >= 10 && BatchIds.isSweep(inquiry.getBatch())) {
+      Optional.ofNullable(batches.find(inquiry.getBatch())).ifPresent(ledger::keepApart);
+      return ReviewStatus.newBuilder().setStage(Stage.STAGE_WAITING);
+    }
     if (!inquiry.getSuspect().isEmpty()) {
       table.noteBroken(inquiry.getSuspect(), now.wallMs());
     }

@@ -105,6 +105,9 @@ public final class Batch {
    */
   boolean stopped;
 
+  /** It has left the lanes that it shared, so that a machine can take other work and not this. */
+  boolean keptApart;
+
   private @Nullable OpenReviews reviews;
 
   /** It reflects the {@link PendingQueueActions} up to this entry of the log. */
@@ -178,6 +181,7 @@ public final class Batch {
     headerBytes = small ? header.toByteArray() : null;
     journalStart = progress.getJournalStart();
     blocked = progress.getBlocked();
+    keptApart = progress.getKeptApart();
     asOf = progress.getAsOf();
     unlisted = progress.getUnlisted().isEmpty() ? null : Codecs.bitmap(progress.getUnlisted());
     unlistedSince = progress.getUnlistedSince();
@@ -210,6 +214,7 @@ public final class Batch {
             .setTotal(total)
             .setJournalStart(journalStart)
             .setBlocked(blocked)
+            .setKeptApart(keptApart)
             .setSucceeded(Codecs.encode(succeeded))
             .setFailed(Codecs.encode(failed))
             .setFlaky(Codecs.encode(flaky))
@@ -376,8 +381,11 @@ public final class Batch {
     return ended == total;
   }
 
+  boolean hasOwnLanes() {
+    return keptApart || cap() != 0 || showsLength() || header().getSweep().getTotal() > LARGE_SWEEP;
+  }
+
   public LaneKey laneKey(Bucket.Kind kind) {
-    boolean ownLanes = cap() != 0 || showsLength() || header().getSweep().getTotal() > LARGE_SWEEP;
     Shape shape = settings().shape();
     if (traits.rowSettings) {
       shape = shape.toBuilder().setSlots(kind.slots()).setMemoryMib(kind.memoryMib()).build();
@@ -395,7 +403,7 @@ public final class Batch {
         .setQueue(queue())
         .setPriority(kind.priority())
         .setShape(kind.suspect() ? shape.toBuilder().setSuspect(true).build() : shape)
-        .setSweep(ownLanes ? id : 0)
+        .setSweep(hasOwnLanes() ? id : 0)
         .setPreempt(spec().getPreempt() && kind.placement() == null)
         .build();
   }

@@ -166,6 +166,21 @@ public final class JobTransitions {
     return job.batch.laneKey(setupLanes.withOwnKey(job.batch, job.index, kind)).getShape();
   }
 
+  /** Moves a sweep to lanes of its own. */
+  public void keepApart(Batch sweep) {
+    if (sweep.hasOwnLanes() || sweep.hasEnded()) {
+      return;
+    }
+    for (Bucket bucket : sweep.buckets) {
+      joinLane(sweep, bucket.kind(), -bucket.jobs().getCardinality(), null, Place.BACK);
+    }
+    sweep.keptApart = true;
+    for (Bucket bucket : sweep.buckets) {
+      joinLane(sweep, bucket.kind(), bucket.jobs().getCardinality(), Lane.entry(sweep), Place.BACK);
+    }
+    batches.changed(sweep);
+  }
+
   public void unblock(Batch batch) {
     if (batch.blocked) {
       batch.blocked = false;

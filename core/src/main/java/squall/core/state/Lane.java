@@ -178,7 +178,8 @@ public final class Lane {
 
   /** The bucket of the first entry's batch, unless it has none of that entry's jobs left. */
   public @Nullable Bucket firstBucket(Batch batch) {
-    Bucket bucket = batch.bucket(bucketKind(batch));
+    boolean hasLeft = batch.keptApart && key.getSweep() == 0;
+    Bucket bucket = hasLeft ? null : batch.bucket(bucketKind(batch));
     return bucket != null && firstStandsForAny(bucket) ? bucket : null;
   }
 

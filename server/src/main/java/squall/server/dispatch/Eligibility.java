@@ -1,8 +1,11 @@
 package squall.server.dispatch;
 
+import java.util.List;
 import java.util.function.Predicate;
 import squall.api.Hello;
+import squall.api.Limits;
 import squall.api.WorkerStatus;
+import squall.core.model.BatchIds;
 import squall.core.model.MachineIds;
 import squall.core.proto.Placement;
 import squall.core.proto.Shape;
@@ -34,6 +37,7 @@ final class Eligibility implements Predicate<Line> {
   private boolean inDoubt;
   private boolean onlySecondRuns;
   private boolean quarantined;
+  private List<String> barredSweeps = List.of();
   private long heardMs;
 
   Eligibility(Hello machine, boolean oneOff) {
@@ -47,6 +51,11 @@ final class Eligibility implements Predicate<Line> {
     inDoubt = status.getInDoubt();
     onlySecondRuns = status.getOnlySecondRuns();
     quarantined = !status.getQuarantine().isEmpty();
+    barredSweeps =
+        List.copyOf(
+            status
+                .getBarredSweepsList()
+                .subList(0, Math.min(status.getBarredSweepsCount(), Limits.BARRED_SWEEPS)));
     heardMs = nowMs;
   }
 
@@ -76,7 +85,14 @@ final class Eligibility implements Predicate<Line> {
     return mayNowTake(shape)
         && (!shape.hasPlacement()
             || (isAmong(shape.getPlacement()) && !isKeptFrom(shape.getPlacement())))
+        && !hasBarred(line)
         && !(inDoubt && defers(line));
+  }
+
+  private boolean hasBarred(Line line) {
+    return !barredSweeps.isEmpty()
+        && !line.key().getShape().hasPlacement()
+        && barredSweeps.contains(BatchIds.sweepText(line.key().getSweep()));
   }
 
   /** The only second runs of a quarantined machine are those that return to it. */

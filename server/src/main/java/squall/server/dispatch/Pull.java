@@ -143,7 +143,7 @@ public final class Pull {
     eligibility.hear(status, nowMs);
   }
 
-  boolean admits(Line line) {
+  public boolean admits(Line line) {
     return eligibility.test(line);
   }
 

@@ -48,6 +48,7 @@ public final class Inquiries {
   private final SurveyedMachines machines;
   private final Map<Shape, CompletableFuture<FitCount>> counts = new HashMap<>();
   private final Map<LikeWorkQuery, CompletableFuture<List<QueryReply>>> likeWork = new HashMap<>();
+  private final Map<Long, CompletableFuture<Boolean>> keptApart = new HashMap<>();
 
   public Inquiries(FrontParts parts, Sessions sessions, SurveyedMachines machines) {
     this.parts = parts;
@@ -62,6 +63,10 @@ public final class Inquiries {
     JobId job = JobId.parse(inquiry.getJobId(), partitions);
     if (job == null) {
       return completedFuture(finding.setStage(Stage.STAGE_CLOSED).build());
+    }
+    if (inquiry.getBarred()) {
+      return shared(keptApart, job.batch(), this::keepApart)
+          .thenApply(done -> finding.setBarred(done).build());
     }
     Inquire.Builder inquire =
         Inquire.newBuilder()
@@ -114,15 +119,27 @@ public final class Inquiries {
 
   private CompletableFuture<List<QueryReply>> askAfter(LikeWorkQuery like) {
     Query query = Query.newBuilder().setLikeWork(like).build();
-    IntStream asked =
-        like.getSweep() == 0 || BatchIds.isSpread(like.getSweep())
-            ? IntStream.range(0, parts.partitions().count())
-            : IntStream.of(BatchIds.home(like.getSweep()));
     return Calls.all(
-        asked
+        partitionsOf(like.getSweep())
             .filter(partition -> !parts.board().isStalled(partition))
             .mapToObj(partition -> parts.partitions().query(partition, query))
             .toList());
+  }
+
+  private CompletableFuture<Boolean> keepApart(long sweep) {
+    Inquire.Builder inquire = Inquire.newBuilder().setBatch(sweep).setKeepApart(true);
+    Order order = Order.newBuilder().setInquire(inquire).build();
+    return Calls.all(
+            partitionsOf(sweep).mapToObj(it -> parts.partitions().order(it, order)).toList())
+        .thenApply(
+            all -> all.stream().allMatch(it -> it.getReview().getStage() == Stage.STAGE_WAITING));
+  }
+
+  /** With 0, all of them. */
+  private IntStream partitionsOf(long sweep) {
+    return sweep == 0 || BatchIds.isSpread(sweep)
+        ? IntStream.range(0, parts.partitions().count())
+        : IntStream.of(BatchIds.home(sweep));
   }
 
   private <Q, A> CompletableFuture<A> shared(

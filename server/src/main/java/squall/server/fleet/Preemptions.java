@@ -135,8 +135,14 @@ public final class Preemptions {
       }
       for (long jobs = Math.min(left, option.opening.getJobs()); jobs > 0; ) {
         Line next =
-            lines.stream().filter(Line::hasAvailable).min(comparing(Line::rank)).orElse(null);
-        int asked = next == null ? 0 : sessions.dispatcher().askBeyondRoom(option.pull, next, jobs);
+            lines.stream()
+                .filter(it -> it.hasAvailable() && option.pull.admits(it))
+                .min(comparing(Line::rank))
+                .orElse(null);
+        if (next == null) {
+          break;
+        }
+        int asked = sessions.dispatcher().askBeyondRoom(option.pull, next, jobs);
         if (asked == 0) {
           return;
         }
@@ -173,8 +179,12 @@ public final class Preemptions {
   /** Cheapest first. None unless this server could ask for such a job now. */
   private List<Option> options(Need need) {
     List<Option> options = new ArrayList<>();
-    if (available(lines(need)) > 0) {
-      sessions.alive().filter(Session::takesJobs).forEach(it -> addOptions(it, need, options));
+    List<Line> lines = lines(need).stream().filter(Line::hasAvailable).toList();
+    if (!lines.isEmpty()) {
+      sessions
+          .alive()
+          .filter(it -> it.takesJobs() && lines.stream().anyMatch(it.pull()::admits))
+          .forEach(it -> addOptions(it, need, options));
     }
     options.sort(comparing(Option::opening, CHEAPEST_FIRST));
     return options;

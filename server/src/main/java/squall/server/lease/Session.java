@@ -211,11 +211,11 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   /** The pull lapses when a renewal is missed, or a dead machine would go on being given jobs. */
   void updatePull() {
+    pull.hear(status, sessions.loop.nowMs());
     if (!takesJobs()) {
       sessions.dispatcher.close(pull);
       settled();
     } else if (pull.freeSlots() > 0 || pull.awaitsGrants()) {
-      pull.hear(status, sessions.loop.nowMs());
       sessions.dispatcher.open(pull, lapsesAtMs());
     }
   }
