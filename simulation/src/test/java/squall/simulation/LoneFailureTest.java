@@ -1,30 +1,36 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One test of a sweep fails early, while the others run on and a second machine has room. */
 final class LoneFailureTest {
   private static final int FAIL_MS = 8_000;
 
-  /** See journal/bugs/early-failure-waits-a-minute.md. */
+  private final JudgedFleet fleet = new JudgedFleet(1);
+
   @Test
-  @Tag("known-issue")
   void itHasItsVerdictAfterLittleMoreThanASecondRun() {
-    JudgedFleet fleet = new JudgedFleet(1);
+    fleet.fails = lease -> lease.getIndex() == 1;
+
+    assertThat(msUntilItsVerdict()).isLessThan(4 * FAIL_MS);
+  }
+
+  @Test
+  void aFlakyOneDoesNotWaitForItsSecondRunToEnd() {
+    fleet.fails = lease -> lease.getIndex() == 1 && lease.getAttempt() == 1;
+
+    assertThat(msUntilItsVerdict()).isLessThan(100_000);
+    assertThat(fleet.jobs().getFirst().getResult().getExitCode()).isOne();
+  }
+
+  private long msUntilItsVerdict() {
     fleet.sound(8);
     fleet.sound(8);
     fleet.passMs = 600_000;
     fleet.failMs = FAIL_MS;
-    fleet.fails = lease -> lease.getIndex() == 1;
     fleet.submit(8);
-
-    long ms = fleet.lab.msUntil(() -> fleet.jobs().getFirst().hasResult());
-
-    assertThatThrownBy(() -> assertThat(ms).as("its verdict").isLessThan(4 * FAIL_MS))
-        .hasMessageContaining("its verdict");
+    return fleet.lab.msUntil(() -> fleet.jobs().getFirst().hasResult());
   }
 }

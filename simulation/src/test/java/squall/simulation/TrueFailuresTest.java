@@ -375,9 +375,10 @@ final class TrueFailuresTest {
     }
     List<String> failing = fleet.jobs().stream().map(Job::getId).toList();
     fleet.fails = lease -> failing.contains(lease.getJobId());
+    lab.sim.runFor(5_000);
     fleet.submit(4);
 
-    lab.sim.runFor(90_000);
+    lab.sim.runFor(85_000);
     assertThat(fleet.jobs())
         .filteredOn(job -> job.getState() == JobState.JOB_STATE_SUCCEEDED)
         .hasSize(4);

@@ -195,10 +195,25 @@ final class Blame {
     if (!lease.isSecondRun) {
       quarantine.onStart();
       bars.onFirstRun(lease);
+    } else if (!lease.hasRetryLeft) {
+      askIfStillNeeded(lease);
     }
     if (quarantine.isOn()) {
       alarm.setUnlessSet(REVIEW_MS);
     }
+  }
+
+  /** The failure may come to stand meanwhile, and its verdict would wait for this run's end. */
+  private void askIfStillNeeded(HeldLease secondRun) {
+    scheduler.schedule(
+        LONGEST_SILENCE_MS,
+        () -> {
+          if (secondRun.isInterruptible()) {
+            inquiries.add(Inquiry.newBuilder().setJobId(secondRun.jobId()).setEpoch(secondRun.ref.getEpoch()).build());
+            onChange.run();
+            askIfStillNeeded(secondRun);
+          }
+        });
   }
 
   /**
@@ -302,6 +317,9 @@ final class Blame {
 
   void onFinding(Finding finding) {
     bars.onFinding(finding);
+    if (finding.getStage() == Stage.STAGE_CLOSED) {
+      cutShort(finding.getJobId(), it -> !it.hasRetryLeft && it.ref.getEpoch() == finding.getEpoch());
+    }
     ProvisionalFailure failure = byJob.get(finding.getJobId());
     if (failure == null || failure.lease.ref.getEpoch() != finding.getEpoch()) {
       return;
@@ -586,14 +604,18 @@ final class Blame {
     sweeps.of(failure.lease.kind).stood++;
     take(failure, Step.STEP_STAND);
     if (failure.referred) {
-      leases.stream()
-          .filter(it -> it.isSecondRun && it.jobId().equals(failure.lease.jobId()))
-          .findAny()
-          .ifPresent(reports::cutShort);
+      cutShort(failure.lease.jobId(), _ -> true);
     } else {
       byJob.remove(failure.lease.jobId());
       reports.complete(failure.lease, failure.ending);
     }
+  }
+
+  private void cutShort(String jobId, Predicate<HeldLease> test) {
+    leases.stream()
+        .filter(it -> it.isSecondRun && it.jobId().equals(jobId) && test.test(it))
+        .findAny()
+        .ifPresent(reports::cutShort);
   }
 
   private void take(ProvisionalFailure failure, Step step) {
@@ -635,11 +657,12 @@ final class Blame {
             && failedInARow < SEVERAL
             && !failure.lease.isSecondRun
             && nowMs - failure.endedAtMs < Math.min(2 * failure.ranMs, QUICK_MS / 2);
+    boolean passMayCome = runs(failure::isVouchedForBy) && !failsEveryFirstRun();
+    boolean slotsAreIdle = nowMs - failure.endedAtMs >= COMPANY_MS && room.spare().covers(failure.lease);
     return !isDoubtful(failure)
         || relapsesMayCome
         || severalMayCome
-        || moreMayCome
-        || (runs(failure::isVouchedForBy) && !failsEveryFirstRun());
+        || ((moreMayCome || passMayCome) && !slotsAreIdle);
   }
 
   private boolean failsEveryFirstRun() {
