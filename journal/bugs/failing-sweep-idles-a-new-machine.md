@@ -8,7 +8,7 @@ inherited-50. A machine failed sixteen jobs in a row, while every other machine 
 
 **Tests.** `TrueFailuresTest.otherWorkRunsWhileFailingSweepsWaitForAFullMachine`, `aSweepThatStopsFailingGoesOnBesideAFullMachine` and `BrokenMachinesTest.oneTakesFewJobsOfManySweepsWhileTheFleetIsFull`.
 
-**Cost.** Beside a full fleet, a machine that fails everything takes about 100 jobs of five sweeps, and not 20. They fail if it leaves unjudged.
+**Cost.** Beside a full fleet, a machine that fails everything takes about 100 jobs of five sweeps, and not 20. They fail if it leaves unjudged, or if other work fills it for an hour when they are to return.
 
 **Still open.**
 

@@ -297,6 +297,20 @@ class ReviewsTest {
   }
 
   @Test
+  void aSweepThatIsKeptApartLeavesItsLaneToTheWorkBehindIt() {
+    var ten = SweepDefinition.newBuilder().setIndexes("1-10");
+    long barred = shard.submit(TestPartition.sweep(spec().addCommand("test"), ten));
+    long behind = shard.submit(TestPartition.sweep(spec().addCommand("test"), ten));
+    Inquire.Builder apart = Inquire.newBuilder().setBatch(barred).setKeepApart(true);
+    for (int i = 0; i < 20; i++) {
+      var _ = shard.order(Order.newBuilder().setInquire(apart));
+    }
+
+    assertThat(shard.lease(10)).hasSize(10).allMatch(it -> shard.id(it).batch() == behind);
+    assertThat(shard.lease(20)).hasSize(10).allMatch(it -> shard.id(it).batch() == barred);
+  }
+
+  @Test
   void inFormat9RepeatsOfATryUseOneRetryWhichHasTheSaveOfTheFailureThatStood() {
     shard.format = 9;
     shard.submitOne(spec().setRetries(1));

@@ -146,6 +146,24 @@ final class BrokenMachinesTest {
   }
 
   @Test
+  void aSweepThatFailedEverywhereEarlierShieldsNone() {
+    fleet.fails = _ -> true;
+    SimWorker machine = fleet.full(5_000);
+    fleet.sound(4);
+    fleet.submit(80, sweep -> sweep.getJobBuilder().setAtMostOnce(true));
+    awaitRightVerdicts();
+    fleet.runOtherWork(1);
+    fleet.lab.sim.runFor(60_000);
+    fleet.fails = _ -> false;
+    fleet.spoil(machine);
+    fleet.passMs = 500;
+    fleet.submit(300, sweep -> sweep.getJobBuilder().setAtMostOnce(true));
+
+    var _ = fleet.awaitVerdicts(300_000);
+    assertThat(fleet.misjudged().size()).isLessThan(100);
+  }
+
+  @Test
   void oneTakesFewJobsThatPreempt() {
     fleet.full(30_000);
     SimWorker machine = fleet.broken(4);

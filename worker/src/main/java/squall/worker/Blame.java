@@ -128,7 +128,7 @@ final class Blame {
 
   boolean isInDoubt() {
     return (failedInARow >= SEVERAL && slowest != null && slowest.lease.atMostOnce)
-        || !bars.isEmpty()
+        || bars.anyIsFailing()
         || scheduler.nowMs() < failsAtMostOnceUntilMs
         || (!byJob.isEmpty() && open().anyMatch(it -> it.referred || isOneOfSeveral(it)));
   }
@@ -209,7 +209,11 @@ final class Blame {
         LONGEST_SILENCE_MS,
         () -> {
           if (secondRun.isInterruptible()) {
-            inquiries.add(Inquiry.newBuilder().setJobId(secondRun.jobId()).setEpoch(secondRun.ref.getEpoch()).build());
+            inquiries.add(
+                Inquiry.newBuilder()
+                    .setJobId(secondRun.jobId())
+                    .setEpoch(secondRun.ref.getEpoch())
+                    .build());
             onChange.run();
             askIfStillNeeded(secondRun);
           }
@@ -318,7 +322,8 @@ final class Blame {
   void onFinding(Finding finding) {
     bars.onFinding(finding);
     if (finding.getStage() == Stage.STAGE_CLOSED) {
-      cutShort(finding.getJobId(), it -> !it.hasRetryLeft && it.ref.getEpoch() == finding.getEpoch());
+      cutShort(
+          finding.getJobId(), it -> !it.hasRetryLeft && it.ref.getEpoch() == finding.getEpoch());
     }
     ProvisionalFailure failure = byJob.get(finding.getJobId());
     if (failure == null || failure.lease.ref.getEpoch() != finding.getEpoch()) {
@@ -419,7 +424,8 @@ final class Blame {
     String said = Texts.lastLine(example.output());
     quarantine.begin(
         "%s. The last exited with %d%s"
-            .formatted(why, example.exitCode(), said.isEmpty() ? "." : ": " + said), bars.trialWaitMs(last.lease.kind));
+            .formatted(why, example.exitCode(), said.isEmpty() ? "." : ": " + said),
+        bars.trialWaitMs(last.lease.kind));
     trialSlots = open().mapToInt(it -> it.lease.slots).max().orElse(last.lease.slots);
     trialMs =
         open().mapToLong(it -> asGoodAsAPassMs(it, true)).max().orElse(asGoodAsAPassMs(last, true));
@@ -658,7 +664,8 @@ final class Blame {
             && !failure.lease.isSecondRun
             && nowMs - failure.endedAtMs < Math.min(2 * failure.ranMs, QUICK_MS / 2);
     boolean passMayCome = runs(failure::isVouchedForBy) && !failsEveryFirstRun();
-    boolean slotsAreIdle = nowMs - failure.endedAtMs >= COMPANY_MS && room.spare().covers(failure.lease);
+    boolean slotsAreIdle =
+        nowMs - failure.endedAtMs >= COMPANY_MS && room.spare().covers(failure.lease);
     return !isDoubtful(failure)
         || relapsesMayCome
         || severalMayCome

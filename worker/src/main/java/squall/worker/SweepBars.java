@@ -31,6 +31,7 @@ final class SweepBars {
     long trialAtMs = sinceMs + waitMs;
     long askAtMs = sinceMs;
     boolean wantsTrial;
+    boolean missedTrial;
 
     /** Until the sweep has lanes of its own, the servers cannot leave it out. */
     boolean confirmed;
@@ -52,6 +53,11 @@ final class SweepBars {
 
   boolean isEmpty() {
     return bars.isEmpty();
+  }
+
+  /** Whether one of them is still known to fail here. */
+  boolean anyIsFailing() {
+    return !isEmpty() && bars.values().stream().anyMatch(it -> !it.missedTrial);
   }
 
   boolean has(WorkKind kind) {
@@ -107,26 +113,31 @@ final class SweepBars {
     Bar bar = bars.get(lease.kind);
     if (bar != null && bar.wantsTrial) {
       bar.triedAtMs = scheduler.nowMs();
+      bar.missedTrial = false;
       bar.putOffTrial();
     }
   }
 
   void onFinding(Finding finding) {
-    for (Bar bar : bars.values()) {
-      bar.confirmed |= finding.getBarred() && finding.getJobId().equals(bar.cause.jobId());
+    if (finding.getBarred()) {
+      Predicate<Bar> asked = it -> it.cause.jobId().equals(finding.getJobId());
+      bars.values().stream().filter(asked).forEach(it -> it.confirmed = true);
+      bars.values().removeIf(asked.and(_ -> finding.getStage() == Finding.Stage.STAGE_CLOSED));
     }
   }
 
-  /** A sweep that has long given no trial has ended, as far as this machine can tell. */
+  /** A sweep that gives no trial may have ended. */
   void review(Consumer<Inquiry> ask) {
     long nowMs = scheduler.nowMs();
     bars.values().removeIf(it -> nowMs - it.triedAtMs > SecondRuns.LONGEST_MS);
     for (Bar bar : bars.values()) {
       bar.wantsTrial = nowMs >= bar.trialAtMs;
-      if (nowMs >= bar.trialAtMs + ASK_FOR_TRIAL_MS) {
+      boolean missesTrial = nowMs >= bar.trialAtMs + ASK_FOR_TRIAL_MS;
+      if (missesTrial) {
+        bar.missedTrial = true;
         bar.putOffTrial();
       }
-      if (!bar.confirmed && nowMs >= bar.askAtMs) {
+      if (missesTrial || (!bar.confirmed && nowMs >= bar.askAtMs)) {
         bar.askAtMs = nowMs + ASK_AGAIN_MS;
         ask.accept(Inquiry.newBuilder().setJobId(bar.cause.jobId()).setBarred(true).build());
       }

@@ -20,6 +20,7 @@ import squall.core.proto.ReviewStatus;
 import squall.core.proto.Verdict;
 import squall.core.proto.WithheldSave;
 import squall.core.state.ApplyContext;
+import squall.core.state.Batch;
 import squall.core.state.Batches;
 import squall.core.state.Exits;
 import squall.core.state.JobTransitions;
@@ -247,7 +248,11 @@ final class Reviews {
 
   ReviewStatus.Builder inquire(Inquire inquiry) {
     if (inquiry.getKeepApart() && now.format() >= 10 && BatchIds.isSweep(inquiry.getBatch())) {
-      Optional.ofNullable(batches.find(inquiry.getBatch())).ifPresent(ledger::keepApart);
+      Batch sweep = batches.find(inquiry.getBatch());
+      if (sweep == null || sweep.hasEnded()) {
+        return ReviewStatus.newBuilder().setStage(Stage.STAGE_PASSED);
+      }
+      ledger.keepApart(sweep);
       return ReviewStatus.newBuilder().setStage(Stage.STAGE_WAITING);
     }
     if (!inquiry.getSuspect().isEmpty()) {

@@ -168,7 +168,7 @@ public final class JobTransitions {
 
   /** Moves a sweep to lanes of its own. */
   public void keepApart(Batch sweep) {
-    if (sweep.hasOwnLanes() || sweep.hasEnded()) {
+    if (sweep.hasOwnLanes()) {
       return;
     }
     for (Bucket bucket : sweep.buckets) {

@@ -48,7 +48,7 @@ public final class Inquiries {
   private final SurveyedMachines machines;
   private final Map<Shape, CompletableFuture<FitCount>> counts = new HashMap<>();
   private final Map<LikeWorkQuery, CompletableFuture<List<QueryReply>>> likeWork = new HashMap<>();
-  private final Map<Long, CompletableFuture<Boolean>> keptApart = new HashMap<>();
+  private final Map<Long, CompletableFuture<Finding>> keptApart = new HashMap<>();
 
   public Inquiries(FrontParts parts, Sessions sessions, SurveyedMachines machines) {
     this.parts = parts;
@@ -66,7 +66,7 @@ public final class Inquiries {
     }
     if (inquiry.getBarred()) {
       return shared(keptApart, job.batch(), this::keepApart)
-          .thenApply(done -> finding.setBarred(done).build());
+          .thenApply(done -> finding.mergeFrom(done).build());
     }
     Inquire.Builder inquire =
         Inquire.newBuilder()
@@ -126,13 +126,21 @@ public final class Inquiries {
             .toList());
   }
 
-  private CompletableFuture<Boolean> keepApart(long sweep) {
+  private CompletableFuture<Finding> keepApart(long sweep) {
     Inquire.Builder inquire = Inquire.newBuilder().setBatch(sweep).setKeepApart(true);
     Order order = Order.newBuilder().setInquire(inquire).build();
     return Calls.all(
             partitionsOf(sweep).mapToObj(it -> parts.partitions().order(it, order)).toList())
+        .thenApply(all -> all.stream().map(it -> it.getReview().getStage()).toList())
         .thenApply(
-            all -> all.stream().allMatch(it -> it.getReview().getStage() == Stage.STAGE_WAITING));
+            stages ->
+                Finding.newBuilder()
+                    .setBarred(!stages.contains(Stage.STAGE_CLOSED))
+                    .setStage(
+                        stages.contains(Stage.STAGE_WAITING)
+                            ? Stage.STAGE_WAITING
+                            : Stage.STAGE_CLOSED)
+                    .build());
   }
 
   /** With 0, all of them. */
