@@ -6,11 +6,11 @@ witness-1, found by a model that tested gates and suites.
 
 **Cause.** Of the runs that a rerun replaced, only the failures were kept.
 
-**Fix.** Each case has its latest result among all the runs of its job (`LatestCases`). That holds for both sweeps, or one would differ from itself.
+**Fix.** In the baseline, each case has its latest result among all the runs of its job (`LatestCases`).
 
-**Test.** `ComparisonTest.eachCaseHasItsLatestResultAmongTheRuns`.
+**Undone.** At first that held for the new sweep too, and a model that tested the fix found two false passes. A rerun could skip a case after its teardown had failed (juror-1), or after an attempt had failed it (juror-6).
+Keeping failed stand-ins mended the first, and failed a sound night (juror-7). So the new sweep's standing run must again have every case itself.
 
-**That fix caused** juror-1, found by a model that tested it. With the first run's passes kept, a rerun could skip the cases of a failed teardown, and nothing was missing.
-Such a failure now stands until its cases run again, and a new sweep's run that crashed vouches for no case: `aFailedTeardownStandsUntilItsCasesRunAgain`.
+**Tests.** `ComparisonTest.eachCaseHasItsLatestResultAmongTheRuns` and `theRunThatStandsInTheNewSweepMustHaveEachCase`.
 
-**Cost.** The stored lists of replaced runs are read too, and a baseline that lacks one is refused.
+**Cost.** The stored lists of a baseline's replaced runs are read too, and one that lacks a list is refused. A case that each night's rerun skips is now missing, though both first runs passed it.

@@ -5,12 +5,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import squall.api.Case;
-import squall.api.CaseId;
 import squall.api.CaseNames;
 import squall.api.CaseState;
 import squall.api.Job;
 import squall.api.LaterCases;
-import squall.api.SameCases;
 import squall.core.compare.Tests.Test;
 
 /**
@@ -24,11 +22,12 @@ final class LatestCases {
     return all;
   }
 
-  /** The skips of a run that does not stand say nothing any more. */
+  /** The skips and stand-ins of a run that does not stand say nothing any more. */
   void addReplaced(Job job, List<Case> cases, boolean withPasses) {
     add(
         job,
         cases.stream()
+            .filter(it -> CaseNames.scope(it).isEmpty())
             .filter(
                 it -> withPasses ? !isSkipped(it) : it.getState() == CaseState.CASE_STATE_FAILED)
             .toList());
@@ -43,9 +42,7 @@ final class LatestCases {
     BitSet ranBefore = new BitSet();
     BitSet failedBefore = new BitSet();
     for (Test earlier : all) {
-      if (isCleared(earlier.one(), job, cases)) {
-        continue;
-      }
+
       Optional<Integer> same = own.find(earlier.one());
       same.ifPresent(ranBefore::set);
       same.filter(_ -> earlier.mark() != Mark.PASSED).ifPresent(failedBefore::set);
@@ -60,29 +57,6 @@ final class LatestCases {
       }
     }
     all = next;
-  }
-
-  /** Whether it is a stand-in whose cases have now run. A job passes only if they have. */
-  private static boolean isCleared(Case earlier, Job job, List<Case> cases) {
-    String scope = CaseNames.scope(earlier).orElse(null);
-    if (scope == null || Mark.of(job) == Mark.PASSED || Mark.of(job) == Mark.FLAKY) {
-      return scope != null;
-    }
-    SameCases<Integer> ran = new SameCases<>(Integer::sum);
-    int skips = 0;
-    for (Case one : cases) {
-      if (!one.getName().startsWith(scope) || !CaseNames.scopesOf(one.getName()).contains(scope)) {
-        continue;
-      }
-      if (isSkipped(one)) {
-        skips++;
-      } else if (CaseNames.scope(one).isEmpty()) {
-        ran.add(CaseId.of(scope, one.getPlacesList()), 1);
-      }
-    }
-    return ran.find(CaseId.of(scope, earlier.getPlacesList())).orElse(0)
-            >= Math.max(1, earlier.getLeastInScope())
-        && (!earlier.hasMostSkipped() || skips <= earlier.getMostSkipped());
   }
 
   private static boolean isSkipped(Case one) {

@@ -250,9 +250,9 @@ final class Tests {
         byEnd.add(later < 0 ? byEnd.size() : later, next);
       }
       LatestCases latest = new LatestCases();
-      // Any case of a run that crashed may be the cause, so the new sweep must run them all again.
-      byEnd.forEach(
-          it -> latest.addReplaced(it.job, it.cases.join(), !isNew || CaseReports.explain(it.job)));
+      // A teardown, a crash or an attempt may have failed since a pass, so only a baseline keeps
+      // it.
+      byEnd.forEach(it -> latest.addReplaced(it.job, it.cases.join(), !isNew));
       latest.add(run.job, run.cases.join());
       latest.all().forEach(it -> give(it.job, it.one, it.mark));
       boolean anyFlaky =
@@ -319,14 +319,10 @@ final class Tests {
       return new Run(job, side.storedCases(job));
     }
 
-    /** Passes that the new sweep has not stored can at worst be called missing. */
     private Run readFailures(Job job) {
       CaseReport report = job.getResult().getReport();
       long listed = report.getCasesList().stream().filter(Tests::hasFailed).count();
-      return read(
-          job,
-          CaseReports.isWhole(report)
-              || (!report.hasList() && listed == report.getCounts().getFailed()));
+      return read(job, CaseReports.isWhole(report) || listed == report.getCounts().getFailed());
     }
   }
 

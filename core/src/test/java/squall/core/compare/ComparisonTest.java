@@ -136,14 +136,15 @@ class ComparisonTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"~m.b, 1", "+m.b, 0", "-m=m, 1"})
-  void aFailedTeardownStandsUntilItsCasesRunAgain(String again, int newFailures) {
+  @CsvSource({"-m=m, ~m.b, false", "+c, ~m.b, false", "-m=m, +m.b, true", "-m=m, -m=m, false"})
+  void theRunThatStandsInTheNewSweepMustHaveEachCase(String first, String again, boolean passes) {
     request.setCases(true);
     add("s1", 1, "t", "failed", "-a", "+m.b");
-    add("s2", 1, "t", "failed", "-a", "+m.b", "-m=m");
+    add("s2", 1, "t", "failed", "-a", "+m.b", first);
     add("s3", 1, "t", "failed", "-a", again);
 
-    assertThat(changes(50)).filteredOn(it -> it.startsWith("new_failures")).hasSize(newFailures);
+    assertThat(compare(50).page(side, side, new long[Comparison.LISTS], 1).getPassed())
+        .isEqualTo(passes);
   }
 
   @Test
@@ -154,16 +155,6 @@ class ComparisonTest {
     add("s3", 1, "t", "failed", "-a", "~b");
 
     assertThat(changes(50)).contains("missing tb passed>skipped");
-  }
-
-  @Test
-  void aCaseThatOnlyTheFirstRunPassedIsNotMissing() {
-    request.setCases(true);
-    add("s1", 1, "t", "passed", "+a", "+b");
-    add("s2", 1, "t", "failed", "-a", "+b");
-    add("s3", 1, "t", "flaky", "+a", "~b");
-
-    assertThat(changes(50)).containsExactly("flaky ta passed>flaky");
   }
 
   @Test
