@@ -30,6 +30,7 @@ A second model then read the changes that the first had made itself, or had not 
 | Check | It let pass | Now |
 |---|---|---|
 | `kept-failure-ignored` | No check of verdicts caught it, only one of reads | `VERDICTS` fails if a lease that carried a last failure passes its job |
+| The bound on `leastRunMs` | Anything, as it read a brief job, which lists no attempts. Its planted bug was not caught | It reads the whole job, and the third seed catches that bug |
 | `WebhookRules` | One end under two IDs, once IDs named their branches | Each end has one ID |
 | `InputsTest` | A job that saw a new store for 20 s | The two seconds that the known issues admit |
 | `CommitsTest` | Any partition for a real ID, as it came to use its own IDs | `RunCommandTest` has the real ones |

@@ -314,7 +314,7 @@ final class LeaseRules {
   /** Usage is held against this figure. The worker may have gone just after its last renewal. */
   private void checkLeastRunTime(Held lease, Renewed renewed) {
     long knownMs = renewed.atMs - renewed.grantedMs;
-    for (Attempt attempt : now(lease).getAttemptsList()) {
+    for (Attempt attempt : truth.job(lease.job, false).getAttemptsList()) {
       trace.require(
           attempt.getEpoch() != lease.epoch || attempt.getLeastRunMs() <= knownMs + inFlightMs,
           Check.USAGE,
