@@ -11,4 +11,4 @@ Without slices a second run had a whole limit too, so a faster machine passed jo
 
 **Tests.** `SlicesTest.aSecondRunGetsOnlyWhatIsLeftOfTheTimeLimit`, `TrueFailuresTest.aFasterMachinePassesNoOverrunByResumingIt`, `SpentTimeTest`.
 
-**Cost.** If a machine is so slow that jobs which save time out on it, those timeouts stand. It looks like a job that is too long.
+**Cost.** If a machine is so slow that jobs which save time out on it, those timeouts stand. It looks like a job that is too long. `BrokenMachinesTest.aSlowOneFailsNoJobThatSaves` is expected to fail.

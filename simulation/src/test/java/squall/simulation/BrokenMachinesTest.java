@@ -188,6 +188,33 @@ final class BrokenMachinesTest {
   }
 
   @Test
+  void victimsThatHadSavedGetTheTimeToStartUpAgain() {
+    resumeFrom(new Fate(8_000, 127, false, true));
+
+    assertThat(fleet.misjudged()).isEmpty();
+    assertThat(fleet.quarantined()).isOne();
+  }
+
+  /** See journal/bugs/second-run-gets-a-new-time-limit.md. */
+  @Test
+  @Tag("known-issue")
+  void aSlowOneFailsNoJobThatSaves() {
+    resumeFrom(new Fate(16_000, 0, false, true));
+
+    assertThatThrownBy(() -> assertThat(fleet.misjudged()).isEmpty())
+        .hasMessageContaining("OUTCOME_TIMEOUT");
+  }
+
+  private void resumeFrom(Fate onBrokenMachine) {
+    SimWorker machine = fleet.broken(16);
+    machine.decideFates(_ -> onBrokenMachine);
+    fleet.submit(16, sweep -> sweep.getJobBuilder().setTimeoutMs(10_000));
+    fleet.lab.sim.await("a full machine", () -> machine.running() == 16);
+    fleet.sound(16).decideFates(_ -> new Fate(7_000, 0));
+    var _ = fleet.awaitVerdicts(120_000);
+  }
+
+  @Test
   void oneOnWhichEveryTestHangsIsFound() {
     fleet.failMs = 600_000;
     fleet.broken(4);

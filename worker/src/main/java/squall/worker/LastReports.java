@@ -122,8 +122,9 @@ final class LastReports {
     if (!last.hasRelease()) {
       return last;
     }
+    boolean timedOut = claim.verdict != null && claim.verdict.outcome() == Outcome.OUTCOME_TIMEOUT;
     Report.Builder report = last.toBuilder();
-    report.getReleaseBuilder().setSpentMs(claim.spent.inReleaseMs(last.getRelease().getOutcome()));
+    report.getReleaseBuilder().setSpentMs(claim.spent.inReleaseMs(timedOut));
     return report.build();
   }
 

@@ -3,7 +3,6 @@ package squall.worker;
 import squall.api.Attempt;
 import squall.api.JobSpec;
 import squall.api.Lease;
-import squall.api.Outcome;
 import squall.api.Retries;
 
 /**
@@ -17,15 +16,15 @@ public final class SpentTime {
   private long bySentSaveMs;
 
   SpentTime(Lease lease) {
-    carriesOn = carriesOn(lease);
     beforeMs = beforeMs(lease);
+    carriesOn = lease.getSpec().getSliceMs() > 0 || beforeMs > 0;
     byLastSaveMs = beforeMs;
     bySentSaveMs = beforeMs;
   }
 
   /** In its earlier attempts. Only a retry starts again from 0. */
   public static long beforeMs(Lease lease) {
-    if (!carriesOn(lease)) {
+    if (lease.getSpec().getSliceMs() == 0 && !lease.getSecondRun()) {
       return 0;
     }
     JobSpec spec = lease.getSpec();
@@ -46,10 +45,6 @@ public final class SpentTime {
     return spentMs;
   }
 
-  private static boolean carriesOn(Lease lease) {
-    return lease.getSpec().getSliceMs() > 0 || lease.getSecondRun();
-  }
-
   void onSave(long ranMs) {
     byLastSaveMs = beforeMs + ranMs;
   }
@@ -58,8 +53,11 @@ public final class SpentTime {
     bySentSaveMs = byLastSaveMs;
   }
 
-  /** What a release is to say, once its last save is sent or dropped. */
-  long inReleaseMs(Outcome outcome) {
-    return carriesOn || outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT ? bySentSaveMs : 0;
+  /**
+   * What a release is to say, once its last save is sent or dropped. Without slices, only a second
+   * run of a timeout tests the limit. Any other needs the time to start up again.
+   */
+  long inReleaseMs(boolean timedOut) {
+    return carriesOn || timedOut ? bySentSaveMs : 0;
   }
 }

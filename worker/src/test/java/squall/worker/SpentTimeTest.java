@@ -2,7 +2,6 @@ package squall.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Outcome.OUTCOME_MACHINE_IN_DOUBT;
-import static squall.api.Outcome.OUTCOME_RELEASED;
 
 import org.junit.jupiter.api.Test;
 import squall.api.Attempt;
@@ -18,9 +17,9 @@ final class SpentTimeTest {
     SpentTime spent = new SpentTime(lease.build());
 
     spent.onSave(2_000);
-    assertThat(spent.inReleaseMs(OUTCOME_RELEASED)).isEqualTo(5_000);
+    assertThat(spent.inReleaseMs(false)).isEqualTo(5_000);
     spent.onSaveSent();
-    assertThat(spent.inReleaseMs(OUTCOME_RELEASED)).isEqualTo(7_000);
+    assertThat(spent.inReleaseMs(false)).isEqualTo(7_000);
   }
 
   @Test
