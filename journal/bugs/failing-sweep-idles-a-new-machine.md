@@ -14,3 +14,5 @@ inherited-50. A machine failed sixteen jobs in a row, while every other machine 
 
 - The sweep's own verdicts wait. [No rule can tell the two cases apart](leases-5.md). To trust the machine once other work passes would fail a whole sound sweep on one that lacks its library.
 - Single jobs, and a fifth sweep, still stop all work. With no bound, a broken machine would take some jobs of every sweep. `otherWorkRunsBehindManyFailingSweepsToo` is expected to fail.
+
+No planted bug covers the bars. One that forgot the lanes at a restart was not caught in 80 s of seeds, which may never reach a bar.
