@@ -8,6 +8,8 @@ steward-9. Found by a model that tested upgrades.
 
 **Fix.** From log format 10, a batch with a setup is marked strict as it is accepted. The leases of the others say `lenient_setup`. The two kinds share neither a batch nor a cached setup, so no new job gets half a build.
 
+At first a rerun of such a sweep was strict, and never ran (warden-1, found by a model that tested this fix). It now has its original's rule, unless it has another script.
+
 **Tests.** `OldSetupsTest` and `ScriptsTest.aSetupAcceptedByAnOlderReleaseStillRunsPastAFailingStep`.
 
 **Cost.** Two fields. A job that is accepted before all servers are upgraded has the old rule too.

@@ -168,7 +168,15 @@ final class BatchCommands {
   }
 
   private boolean wouldHaveStrictSetup(BatchHeader header) {
-    return now.format() >= 10 && !header.getSpec().getSetupScript().isEmpty();
+    String script = header.getSpec().getSetupScript();
+    if (now.format() < 10 || script.isEmpty()) {
+      return false;
+    }
+    long rerunOf = header.getSweep().getRerunOf();
+    Batch original = rerunOf == 0 ? null : state.batches.find(rerunOf);
+    return original == null
+        || original.header().getStrictSetup()
+        || !script.equals(original.spec().getSetupScript());
   }
 
   private JobSpec withSameInputs(JobSpec rerun, Batch original) {

@@ -238,6 +238,16 @@ class EarlierFailuresTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  @Test
+  @Tag("known-issue")
+  void aSuiteWithAStandingSkipPassesOnceItsSetUpIsMended() throws IOException {
+    FailedCases owed = run("a.tap=1..2;not ok 1 setup_file failed", null).getFailedCases();
+    CaseReport rerun = run("a.tap=1..2;ok 1 a;ok 2 b # skip", owed);
+
+    assertThatThrownBy(() -> assertThat(CaseReports.fails(rerun)).isFalse())
+        .isInstanceOf(AssertionError.class);
+  }
+
   private static String draw(Random random, String marks) {
     return random
         .ints(12, 0, marks.length())
