@@ -163,7 +163,7 @@ final class CasePlaces {
     if (report.path.isEmpty() && suites.isEmpty()) {
       return places;
     }
-    String within = "\n" + suites + "\n" + number + "\n" + namesakesBefore;
+    String within = within(suites, number, namesakesBefore);
     if (!report.path.isEmpty()) {
       places.add(hash("path " + report.path + within));
     }
@@ -177,6 +177,16 @@ final class CasePlaces {
       places.add(anywhere(number));
     }
     return places;
+  }
+
+  /** For the first case in TAP: whether the first glob has matched no other report. */
+  static boolean isOfSoleReport(Case first) {
+    return first.getPlacesCount() == 0
+        || first.getPlacesList().contains(hash("source 0" + within("", "", 0)));
+  }
+
+  private static String within(String suites, String number, int namesakesBefore) {
+    return "\n" + suites + "\n" + number + "\n" + namesakesBefore;
   }
 
   /** The place of a case that has no namesake. */

@@ -53,12 +53,14 @@ final class EarlierFailures {
 
   private final List<Case> cases;
   private final List<Integer> savedAfter;
+  private final boolean hasOneSource;
   private final LaterCases byId = new LaterCases();
   private final SameCases<Integer> passesInScope = new SameCases<>(Integer::sum);
   private final Multiset<String> skipsInScope = HashMultiset.create();
 
   EarlierFailures(Lease lease, List<Case> cases) {
     this.cases = cases;
+    hasOneSource = lease.getSpec().getReportsCount() == 1;
     savedAfter = lease.getCheckpoint().getFailures().getPassedAfterList();
     Map<String, FailedCases> earlier = in(lease);
     index(earlier.values().stream().flatMap(it -> named(it).stream()).toList());
@@ -276,8 +278,20 @@ final class EarlierFailures {
           && scope.filter(it -> !it.isEmpty() && fills(it, owed)).isPresent();
     }
     return scope
-        .map(it -> fills(it, owed) || (it.isEmpty() && same.isPresent()))
+        .map(
+            it -> fills(it, owed) || (it.isEmpty() && (same.isPresent() || beginsWithCaseOf(owed))))
         .orElse(same.isPresent());
+  }
+
+  /** A set-up that was all that bats listed is that of its first case, whatever else is skipped. */
+  private boolean beginsWithCaseOf(Case owed) {
+    return StandIns.isSetUpOfBats(owed.getName())
+        && owed.getLeastInScope() == 1
+        && owed.getMostSkipped() == 0
+        && cases.stream()
+            .limit(1)
+            .anyMatch(
+                first -> !isSkipped(first) && hasOneSource && CasePlaces.isOfSoleReport(first));
   }
 
   /** Since that run or attempt failed. */

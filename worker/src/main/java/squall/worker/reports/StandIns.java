@@ -93,6 +93,10 @@ final class StandIns {
     return program.isEmpty() ? unplaced : origin;
   }
 
+  static boolean isSetUpOfBats(String name) {
+    return name.equals("setup_file failed") || name.equals("setup_suite");
+  }
+
   static boolean tellsOfLateError(String comment) {
     return comment.contains("generated asynchronous activity after the test ended");
   }

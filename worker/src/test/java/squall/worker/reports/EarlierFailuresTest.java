@@ -73,6 +73,7 @@ class EarlierFailuresTest {
           a.xml=[S;-S/initializationError;] | a.xml=[S;~C$N/b;];[T;+C$N/b;] | a.xml=[S;+C$N/b;];[T;+C$N/b;]
           a.xml=[S;-S/initializationError;] | a.xml=[S;~S[1]/b;+T/b;] | a.xml=[S;+S[1]/b;]
           a.tap=1..2;not ok /w/f.js;ok c # SKIP | a.tap=1..2;ok /w/f.js # SKIP;ok c | a.tap=1..1;ok /w/f.js
+          a.tap=1..2;not ok 1 setup_file failed | a.tap=1..2;ok 1 a # skip;ok 2 b | a.tap=1..2;ok 1 a;ok 2 b # skip
           a.xml=-C/e(int);+C/a | a.xml=~C/e(int)[1];+C/a | a.xml=~C/e(int)[1];+C/e(int)[2]
           a.xml=-C/argv;+C/argv[0] | a.xml=+C/argv[0] | a.xml=+C/argv
           a.xml=-C/pins;+C/pins()[1] | a.xml=~C/pins;+C/a | a.xml=+C/pins()[1][1]
@@ -241,8 +242,8 @@ class EarlierFailuresTest {
   @Test
   @Tag("known-issue")
   void aSuiteWithAStandingSkipPassesOnceItsSetUpIsMended() throws IOException {
-    FailedCases owed = run("a.tap=1..2;not ok 1 setup_file failed", null).getFailedCases();
-    CaseReport rerun = run("a.tap=1..2;ok 1 a;ok 2 b # skip", owed);
+    FailedCases owed = run("a.tap=1..3;ok 1 x;not ok 2 setup_file failed", null).getFailedCases();
+    CaseReport rerun = run("a.tap=1..3;ok 1 x;ok 2 a;ok 3 b # skip", owed);
 
     assertThatThrownBy(() -> assertThat(CaseReports.fails(rerun)).isFalse())
         .isInstanceOf(AssertionError.class);
