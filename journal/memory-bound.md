@@ -67,4 +67,4 @@ so a few ticks' worth of lanes, 200 each, may still pass.
 
 - The first measure in `MemoryTest` was 576 bytes a job. The rest was the cache of commands, still filling.
 - Counting a lane for every submission in flight would refuse a burst of single ones during a failover. Only submissions of several batches count.
-- [Sweeps of scattered indexes](bugs/lead-sparse-indexes.md) took ten times their estimate, so a trial that went by the estimates showed nothing.
+- [Sweeps of scattered indexes](bugs/lead-sparse-indexes.md) took far more than their estimate, so a trial that went by the estimates showed nothing.

@@ -9,5 +9,5 @@ The first grant of a batch now counts its stretches toward the 8 MiB that one en
 `MemoryTest.oneEntryStartsOnlyAFewSweepsOfScatteredIndexes`. It costs the entry format 4.
 
 **That was not enough** (inherited-52). A real server with 256 MiB died for lack of memory when eight calls asked for jobs of 150 such sweeps.
-All its partitions could reach that bound at once, and the estimate that pauses grants left out the two objects of each stretch, which are nine tenths of such a set.
+All its partitions could reach that bound at once, and the estimate that pauses grants left out the two objects of each stretch, which are most of such a set.
 The partitions now share the bound, and the estimate has those objects. The first alone only put off the death. See `MemoryTest.eachOfManyPartitionsStartsFewerAndSaysWhatTheyTake`.

@@ -99,8 +99,8 @@ final class MemoryTest {
         .filteredOn(granted -> granted.getLeasesCount() > 0)
         .hasSize(1);
     assertThat(scattered.memory().getStartedBytes())
-        .as("two objects of 24 bytes for each index")
-        .isGreaterThan(30_000 * 48);
+        .as("two sets, with two objects of 24 bytes for each index")
+        .isGreaterThan(2 * 30_000 * 48);
   }
 
   /** Submits and leases jobs that each have a name and 80 variables, in this entry and the next. */
