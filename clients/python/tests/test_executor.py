@@ -279,6 +279,7 @@ if __name__ == "__main__":
 SOUND_COPIES = """
 import os, subprocess, squall
 # Usage: main.py $BUILD
+ADVICE = "export PYTHONPATH=src:$PYTHONPATH"
 
 def call():
     env = {**os.environ, "MODE": "plain"}

@@ -152,7 +152,9 @@ class _Withheld:
         def note_process(event: str, arguments: tuple[object, ...]) -> None:
             if event in _PROCESS_STARTS:
                 own = arguments[-1] if isinstance(arguments[-1], dict) else os.environ
-                self._miss(name for name in context["in_shells"] if name not in own)
+                names = {name for name in context["in_shells"] if name not in own}
+                # Most programs have this one, to find modules that their calls are shipped.
+                self._miss(names if "PYTHONPATH" in repr(arguments) else names - {"PYTHONPATH"})
 
         kind.__getitem__, kind.get, kind.__iter__ = noting_look_up, noting_get, noting_iterate
         sys.addaudithook(note_process)

@@ -31,6 +31,7 @@ _BYTES_IN_SUBMISSION = 2 << 20
 _UNSENT_BYTES = 256 << 20
 _RECOUNT_S = 10
 _LAST_CANCEL_S = 2
+_SIGNAL_CHECK_S = 0.5
 _UNFINISHED = (State.QUEUED, State.RUNNING)
 
 _LOG = logging.getLogger("squall")
@@ -161,7 +162,9 @@ class Executor(concurrent.futures.Executor):
             call.future.cancel()
         # Not a join, which Ctrl-C leaves believing that the thread has ended.
         if wait and threading.current_thread() not in (self._sender, self._collector):
-            self._over.wait()
+            # A signal that comes just before a wait, or at another thread, does not end it.
+            while not self._over.is_set():
+                self._over.wait(_SIGNAL_CHECK_S)
 
     def __exit__(
         self,

@@ -18,6 +18,7 @@ import squall.api.Cause;
 import squall.api.Input;
 import squall.api.JobSpec;
 import squall.api.Lease;
+import squall.client.files.FileSets;
 import squall.client.files.LocalFile;
 import squall.worker.AttemptResult;
 
@@ -46,7 +47,7 @@ class InputsTest extends Bench {
     assertThat(last.output()).isEqualTo("hello\n");
     assertThat(store.downloads).hasSize(1);
     assertThat(last.stored().getInputDigestsMap())
-        .containsEntry("a/fw", spec.getInputs(0).getFiles().getSha256());
+        .containsEntry("a/fw", FileSets.digest(spec.getInputs(0).getFiles().getFilesList()));
   }
 
   @ParameterizedTest
