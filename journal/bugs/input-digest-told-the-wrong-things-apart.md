@@ -11,3 +11,7 @@ toolbox-11 and witness-3, found by two models that tested other tools and verdic
 **Tests.** `FilesTest.aRerunIsTheSameTestIfItsJobGetsTheSameFilesAndModes`, and its namesake in `test_files.py`.
 
 **Cost.** Such a rerun or repeat reads the earlier list of files. What a client of 0.4.0 uploaded with executables still equals the same files with none.
+
+**What the fix broke,** as a model that tested it found. A rerun failed if the original's list lay in a dead store (bailiff-2). It now goes on after that wait, as another test.
+
+**Open** (bailiff-3). A key of 0.4.0 is refused on its repeat if it made a rerun with `--input`, or jobs with differing inputs that hold executables. The second try sees only a submission's first job, and reruns and `submitAsync` have none. The fix stays, since the old bug was a false pass. Left to try: send the digests of 0.4.0 in a second try of every such call. `FilesTest.jobsWithDifferingInputsGetTheirFirstIdsAfterAnUpgrade` is expected to fail.

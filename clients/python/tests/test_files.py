@@ -58,7 +58,7 @@ class FilesTest(unittest.TestCase):
         with self.assertRaisesRegex(InvalidError, "src/settings has carriage returns"):
             self.client.submit(outer)
         with self.assertRaisesRegex(InvalidError, "inputs_as_is"):
-            self.client.sweep(by_row, rows=iter([{"test": "sound"}, {"test": "outer"}]))
+            self.client.sweep(by_row, rows=iter([{"test": "outer"}, {"test": "sound"}]))
         self.client.sweep(by_row, product={"test": ["sound"]})
         first = self.client.submit(dataclasses.replace(outer, inputs_as_is=["src"]), key="as-is")
         self.assertEqual(first, self.client.submit(outer, key="as-is"))

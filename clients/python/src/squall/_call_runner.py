@@ -152,9 +152,10 @@ class _Withheld:
         def note_process(event: str, arguments: tuple[object, ...]) -> None:
             if event in _PROCESS_STARTS:
                 own = arguments[-1] if isinstance(arguments[-1], dict) else os.environ
-                names = {name for name in context["in_shells"] if name not in own}
-                # Most programs have this one, to find modules that their calls are shipped.
-                self._miss(names if "PYTHONPATH" in repr(arguments) else names - {"PYTHONPATH"})
+                names = set(context["in_shells"])
+                if "PYTHONPATH" not in repr(arguments):
+                    names.discard("PYTHONPATH")  # Most programs have it only to find their modules.
+                self._miss(name for name in names if name not in own)
 
         kind.__getitem__, kind.get, kind.__iter__ = noting_look_up, noting_get, noting_iterate
         sys.addaudithook(note_process)

@@ -60,7 +60,7 @@ class Uploader:
                 try:
                     listing = present(files=old.get("files"), fileList=old.get("list"))
                     self._listings[old["sha256"]] = _downloads.listed(store, listing)
-                except errors.DamagedError:
+                except (errors.DamagedError, errors.StoreUnavailableError):
                     return ""
         wanted = [it for it in self._listings[old["sha256"]] if local.inside(it.path) is not None]
         return _file_sets.digest(_file_sets.in_order(wanted))

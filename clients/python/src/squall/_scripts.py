@@ -13,8 +13,9 @@ Rows = Callable[[], Iterable[tuple[int, Mapping[str, object]]]]
 _Placed = tuple[str, LocalFile]
 """A file, after its path in the job's folder."""
 
-_BYTES_READ = 256 << 10
-_BYTES_IN_CALL = 4 << 20
+_BYTES_READ = 32 << 10
+# Large submissions wait while a server reads these.
+_BYTES_IN_CALL = 256 << 10
 _FILES_OF_ROWS_IN_CALL = 100
 _JOBS_READ_WHOLE = 100
 _HEAD_BYTES = 256

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.Input;
 import squall.api.Job;
@@ -79,6 +80,33 @@ class FilesTest extends OnACluster {
 
       assertThatThrownBy(() -> client.submit("new", now)).hasMessageContaining("carriage returns");
       assertThat(client.submit("older", now)).isEqualTo(first);
+    }
+  }
+
+  /** See journal/bugs/input-digest-told-the-wrong-things-apart.md. */
+  @Test
+  @Tag("known-issue")
+  void jobsWithDifferingInputsGetTheirFirstIdsAfterAnUpgrade() throws Exception {
+    List<JobSpec> before = new ArrayList<>();
+    List<JobSpec> now = new ArrayList<>();
+    try (SquallClient client = cluster.connect();
+        InputUpload upload = client.files().upload()) {
+      for (String name : List.of("a", "b")) {
+        write(name, name);
+        assertThat(yard.dir.resolve(name).toFile().setExecutable(true)).isTrue();
+        Input input = upload.add("fw", yard.dir.resolve(name));
+        var job =
+            JobSpec.newBuilder().addCommand("true").putRequire("never", "run").addInputs(input);
+        now.add(job.build());
+        job.getInputsBuilder(0)
+            .getFilesBuilder()
+            .setSha256(FileSets.digest(input.getFiles().getFilesList()));
+        before.add(job.build());
+      }
+      List<String> first = client.submit("differing", before);
+
+      assertThatThrownBy(() -> assertThat(client.submit("differing", now)).isEqualTo(first))
+          .hasMessageContaining("used before");
     }
   }
 

@@ -33,7 +33,7 @@ record SameInputs(Downloads downloads, Transfer transfer) {
     try {
       List<StoredFile> files = downloads.list(old.getFiles(), transfer);
       return FileSets.identity(files.stream().filter(it -> isWanted.test(it.getPath())).toList());
-    } catch (DamagedObjectException e) {
+    } catch (DamagedObjectException | StoreUnavailableException e) {
       return "";
     }
   }

@@ -164,10 +164,15 @@ final class JsonReader {
   private void field(FieldDescriptor field) throws IOException {
     if (field.isMapField()) {
       require(JsonToken.START_OBJECT, "an object");
+      FieldDescriptor name = field.getMessageType().getFields().getFirst();
       FieldDescriptor value = field.getMessageType().getFields().getLast();
       for (String key; (key = json.nextFieldName()) != null; ) {
         int entry = wire.open(field.getNumber());
-        wire.bytes(1, utf8(key));
+        if (name.getType() == FieldDescriptor.Type.STRING) {
+          wire.bytes(1, utf8(key));
+        } else {
+          JsonScalars.write(name, key, wire);
+        }
         next();
         value(value);
         wire.close(entry);
