@@ -55,9 +55,7 @@ public final class InputScripts {
         JobScripts scripts =
             new JobScripts(shipped.toBuilder().addAllFiles(found).build(), indexes);
         // Those that do not look like scripts were found because a shell reads them.
-        found.stream()
-            .filter(file -> Script.of(file).isEmpty())
-            .forEach(file -> scripts.noteRun(file.getPath(), false));
+        found.stream().filter(file -> Script.of(file).isEmpty()).forEach(scripts::addReadByShell);
         scripts.check(job);
       }
     } catch (IllegalArgumentException e) {

@@ -174,7 +174,7 @@ public final class JobScripts {
   }
 
   /** Text that names no interpreter is run by a shell. */
-  void noteRun(String word, boolean asProgram) {
+  private void noteRun(String word, boolean asProgram) {
     File file = files.get(JOB_FOLDER.matcher(word).replaceFirst(""));
     if (file == null || (asProgram && !file.getExecutable()) || !run.add(file.getPath())) {
       return;
@@ -182,8 +182,12 @@ public final class JobScripts {
     Script known = shipped.get(file.getPath());
     if (known != null) {
       known.checkEncoding(true);
-      return;
+    } else {
+      addReadByShell(file);
     }
+  }
+
+  void addReadByShell(File file) {
     Script script = Script.read(file, true);
     if (script.text().indexOf('\0') < 0) {
       addShipped(script);

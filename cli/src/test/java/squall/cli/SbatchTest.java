@@ -369,6 +369,19 @@ class SbatchTest {
   }
 
   @Test
+  void eachScriptThatRowsGiveUnderOneNameIsChecked() throws IOException {
+    String input = "--input=s=" + script.resolveSibling("{t}.sh");
+    String[] words = {"submit", "--dry-run", "--product=t=1..3", input, "bash", "s"};
+    for (String name : List.of("1.sh", "2.sh", "3.sh")) {
+      Files.writeString(script.resolveSibling(name), "true\n");
+    }
+
+    assertThat(cluster.desk().run(words).exitCode()).isZero();
+    Files.writeString(script.resolveSibling("2.sh"), "set -e\r\n");
+    assertThat(cluster.desk().run(words).err()).contains("carriage returns");
+  }
+
+  @Test
   void aSecretGoesToNoFileThatAnotherSubmissionWouldShow() throws IOException {
     assertThat(submit("#SBATCH -o /logs/%x.out", "--secret=KEY").err()).contains("%j");
     assertThat(submit("#SBATCH -o /logs/%x-%j.out", "--secret=KEY").exitCode()).isZero();

@@ -193,7 +193,14 @@ public final class JsonPrinter {
   /** The keys of all the API's maps are strings. */
   private void entry(Schema schema, byte[] wire, int from, int to) {
     int entry = index.enter(schema, wire, from, to);
+    boolean isNumber = schema.fields[0].type == FieldDescriptor.Type.UINT32;
+    if (isNumber) {
+      out.add('"');
+    }
     field(schema.fields[0], wire, entry, 0);
+    if (isNumber) {
+      out.add('"');
+    }
     out.add(':');
     field(schema.fields[1], wire, entry, 1);
     index.leave(entry);
