@@ -164,6 +164,22 @@ final class BrokenMachinesTest {
   }
 
   @Test
+  void oneThatIsBarredFromASweepFailsNoSingleJob() {
+    SimWorker full = fleet.sound(2);
+    var _ = fleet.lab.submitSweep(2, Script.lasting(70_000), _ -> {});
+    fleet.lab.sim.await("a full machine", () -> full.running() == 2);
+    fleet.sound(4).breakFor(_ -> true, 10);
+    fleet.passMs = 500;
+    fleet.submit(40);
+    fleet.lab.sim.runFor(40_000);
+    String single = fleet.lab.submit(Script.lasting(100));
+
+    awaitRightVerdicts();
+    fleet.lab.sim.awaitEnd();
+    assertThat(fleet.lab.job(single).getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
   void oneTakesFewJobsThatPreempt() {
     fleet.full(30_000);
     SimWorker machine = fleet.broken(4);

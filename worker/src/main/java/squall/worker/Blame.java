@@ -463,7 +463,7 @@ final class Blame {
             looksSound(failure),
             isRefuted(),
             isOneOfSeveral(failure),
-            hasOthersLike(failure),
+            hasOthersLike(failure) || !bars.isEmpty(),
             waitedInVainMs(failure.lease.kind),
             !broken.isEmpty());
     long patienceMs = SecondRuns.patienceMs(failure, machine, nowMs);

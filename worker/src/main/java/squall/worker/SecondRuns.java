@@ -32,7 +32,7 @@ final class SecondRuns {
    * @param sound it has just passed or is getting on with like work, and has failed no other
    * @param refuted a job that it failed has passed elsewhere
    * @param failsAll it has failed several jobs in a row
-   * @param othersOpen it has other provisional failures of like work
+   * @param othersOpen it has other provisional failures of like work, or is barred from a sweep
    * @param waitedInVainMs the longest of its waits for another machine that have lately run out
    * @param broken it has been found broken, for this work or other
    */
