@@ -47,6 +47,7 @@ class GoneBackTest {
     box("a").host.jumpWallClock(3_000);
     cluster.write(box("a"), 30);
 
+    assertThat(positionOfFirst(box("a")).getTerm()).isGreaterThan(before.getTerm());
     CommitPosition lost = before.toBuilder().setIndex(before.getIndex() + 3).build();
     box("a").node().requirePosition(lost);
     assertWaits("a");
