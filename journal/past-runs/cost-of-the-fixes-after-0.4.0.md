@@ -17,3 +17,19 @@
 The host's CPU time was the same within its spread: 0.98 of 7a0e92a5's at the median. At scale 1, callers fare worse at their worst. That is probably the price of [workers' greater share](../bugs/workers-wait-to-get-in.md) after a server's death.
 
 An earlier comparison, of 236a5b4f, lost no lease either, and had the same CPU time. At scale 1 it left 131, 743 and 4,577 reads unanswered, against 14,673, 0 and 6,791. One of its runs saw a requeue only after 60.4 s, before the rig [could judge that](../bugs/rig-sees-requeues-late.md).
+
+## With the leases' secrets and the bars on sweeps
+
+The same comparison, on the code of 71c0a9af without 83a8781f and 97ed7b62. Only small fixes came later. The host was short of processors for 111 s and 409 s in the first and third run of 7a0e92a5, and for 2,275 s in the second of the newer code, where the rig itself fell behind.
+
+| | 7a0e92a5 at 0.4 | Newer at 0.4 | 7a0e92a5 at 1 | Newer at 1 |
+|---|---|---|---|---|
+| Healthy leases lost, or violations | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Single jobs accepted | All | All | All | All; 22%; all |
+| Jobs refused at least once | 15,281; 11,301; 18,789 | 22,668; 56,694; 14,091 | 183,351; 49,202; 97,775 | 61,285; 679,163; 101,095 |
+| Median submission, ms | 16; 13; 17 | 14; 342; 14 | 281; 70; 191 | 103; 44,575; 115 |
+| Reads unanswered | 0; 0; 0 | 0; 0; 0 | 45,259; 1,455; 80,223 | 1,404; 495,517; 34,874 |
+| Checkpoint p99, s | 5.4; 5.2; 5.2 | 5.4; 25.4; 5.3 | 20.9; 20.0; 24.7 | 9.8; 31.0; 9.8 |
+| Longest requeue as the rig saw it, s | 33; 33; 35 | 33; 38; 35 | 58; 40; 56 | 44; 40; 59.8 |
+
+In the two sound runs, the servers' CPU time was within the spread of 7a0e92a5's. No run of 7a0e92a5 met a host as busy as the worst, so it is unknown how it would fare there.
