@@ -13,6 +13,8 @@ With two of three disks full for 20 s, a lease lasted 22.5 s outside the outage.
 
 **Hung disks,** inherited-55, still sent pulses too: after a hang of 20 s, 20.1 s of 30 were left. A leader now also leaves out a voter while a write has waited half a second, and twice as long as any recent one.
 A fixed bound would stop the clock for good on disks that are always slow. `DisksTest.anOutageByHungDisksTakesUnderASecondOffALease` shows it, and `SlowMajorityTest` guards the other side.
-On real servers 29.7 s were left, against 20.3 s under 0.4.0. An election that waited for hung disks still counted, until it left out such voters too: `norDoesAnElectionCountWhileItWaitsForHungDisks`.
+On real servers 29.7 s were left, against 20.3 s under 0.4.0.
+
+**Open.** An election that waits for hung disks still counts, but leaves each lease time to be renewed. Leaving out such voters mended that, and was undone: it put off requeues by 10 s more than `SlowMajorityTest.aLongElectionCounts…` allows. `DisksTest.norDoesAnElectionCountWhileItWaitsForHungDisks` is expected to fail.
 
 Leases of 5 s were also lost in the simulation, once calls waited up to 6 s for a processor at each step. With waits of up to 4 s, or syncs of up to 6 s, none was.

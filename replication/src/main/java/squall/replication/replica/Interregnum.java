@@ -60,7 +60,6 @@ final class Interregnum {
   private boolean canVote(String voter) {
     return roster.apartMs(voter) < STALL_MS
         && !roster.pulse(voter).getLogFailing()
-        && !roster.pulse(voter).getLogHangs()
         && !seat.reportOf(voter).getPolling();
   }
 }
