@@ -154,9 +154,15 @@ final class Blame {
     return quarantine.isOn() ? List.of() : bars.sweeps();
   }
 
+  /** The partition also sends a refuted job back unasked, after another machine's relapse. */
+  private static boolean mayReturn(ProvisionalFailure failure) {
+    return (failure.step == Step.STEP_RETURN || failure.finding.getStage() == Stage.STAGE_RETURNING)
+        && !failure.isPaused();
+  }
+
   private int returningSlots() {
     return open()
-        .filter(it -> it.step == Step.STEP_RETURN && !it.isPaused())
+        .filter(it -> mayReturn(it) && it.refutations() > 0)
         .mapToInt(it -> it.lease.slots)
         .max()
         .orElse(0);
@@ -543,9 +549,7 @@ final class Blame {
   }
 
   private boolean cannotRunAgain(ProvisionalFailure failure, long nowMs) {
-    return (failure.step == Step.STEP_RETURN || failure.finding.getStage() == Stage.STAGE_RETURNING)
-        && !failure.isPaused()
-        && (draining || nowMs - failure.waitsSinceMs > SecondRuns.LONGEST_MS);
+    return mayReturn(failure) && (draining || nowMs - failure.waitsSinceMs > SecondRuns.LONGEST_MS);
   }
 
   /** Once there are enough, or too few to come, the jobs that passed elsewhere run here again. */
