@@ -8,8 +8,10 @@ keeper-5 and keeper-6. Found by a model that tested upgrades.
 
 **Fix.** `OldReports` adds to a rerun's lease the set-ups that the stored report shows. Commands still go by the worker's own list, as the log must replay unchanged. A save says whether its keys have suites and plans, and older ones are cleared by name. An old digest of hundreds of cases is met without their subtests.
 
-**What stays.** 0.4.0 kept no name of a failed subtest, and no report of an attempt that was retried. So a skip still clears those, as it did there: `EarlierFailuresTest.aSkipDoesNotClearASubtestThatFailedUnderAnOlderRelease` is expected to fail.
+0.4.0 also named cases less exactly. A failed subtest went by its parent's name, so a rerun that skipped it passed. A name kept its timing, as in "a in 5ms", so no rerun could pass. `OldNames` now owes each case that such a name may mean.
 
-**Tests.** `OldReportsTest` and `ReportWatchTest.whatAnOlderReleaseSavedIsClearedByName`.
+**What stays.** Of an attempt that is retried, 0.4.0 kept no report, and no name of a failed set-up. Its record is that of a crash, so a retry that skips that set-up's cases passes: `EarlierFailuresTest.aSkipDoesNotClearASetUpThatFailedUnderAnOlderRelease` is expected to fail. The only rule left is to fail each such retry that skips any case. That would fail every sound suite with a standing skip, and was not taken.
 
-**Cost.** If a job of 0.4.0 failed with no failed case, its rerun must pass a case of each GoogleTest suite that was wholly skipped with no reason given.
+**Tests.** `OldReportsTest`, `EarlierFailuresTest.aFailureUnderAnOlderReleaseNeedsEachCaseThatItsNameMayMean` and `ReportWatchTest.whatAnOlderReleaseSavedIsClearedByName`.
+
+**Cost.** If a job of 0.4.0 failed with no failed case, its rerun must pass a case of each GoogleTest suite that was wholly skipped with no reason given. A TAP case that failed under 0.4.0, and has a subtest that is always skipped, needs a waiver or a new job.

@@ -3,6 +3,7 @@ package squall.worker.reports;
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import io.netty.util.collection.LongObjectHashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import squall.api.Case;
@@ -12,6 +13,7 @@ final class CaseTexts {
   static final int MESSAGE_CHARS = 300;
 
   private static final int NAME_CHARS = 500;
+  private static final int DIGEST_CHARS = "...".length() + 2 * Long.BYTES;
   private static final int DETAIL_CHARS = 4_000;
 
   private final UnaryOperator<String> mask;
@@ -28,8 +30,21 @@ final class CaseTexts {
     return path.isEmpty() ? "(report)" : "(report " + path + ")";
   }
 
+  /** A long one is cut, and ends with a digest of the whole, so that it is still its own. */
   String name(String given) {
-    return line(given, NAME_CHARS);
+    String whole = line(given, Integer.MAX_VALUE);
+    return whole.length() <= NAME_CHARS + DIGEST_CHARS
+        ? whole
+        : start(whole) + HexFormat.of().toHexDigits(hash(whole));
+  }
+
+  /** All that 0.4.0 kept of a name. */
+  static String start(String name) {
+    return cut(name, NAME_CHARS);
+  }
+
+  static boolean isCut(String start) {
+    return start.length() > NAME_CHARS;
   }
 
   Case.Builder withScope(Case.Builder one) {

@@ -63,6 +63,7 @@ final class EarlierFailures {
     hasOneSource = lease.getSpec().getReportsCount() == 1;
     savedAfter = lease.getCheckpoint().getFailures().getPassedAfterList();
     Map<String, FailedCases> earlier = in(lease);
+    earlier.replaceAll((_, failed) -> OldNames.translate(failed, cases));
     index(earlier.values().stream().flatMap(it -> named(it).stream()).toList());
     earlier.forEach(this::holdTo);
     problem = standing.isEmpty() ? problem : "";
@@ -86,7 +87,7 @@ final class EarlierFailures {
     for (FailedCases failed : failures) {
       wantsAll |= !failed.getWhole() && failed.getRan() > 0;
       wanted.addAll(failed.getKeysList());
-      for (Case owed : named(failed)) {
+      for (Case owed : named(OldNames.translate(failed, cases))) {
         wanted.add(key(CaseNames.stem(owed.getName()), 0));
         CaseNames.scope(owed).ifPresent(scope -> wanted.add(keyOfScope(scope, 0)));
       }
@@ -139,9 +140,8 @@ final class EarlierFailures {
         var _ = isName ? failed.addNames(one.getName()) : failed.addCases(one);
       }
     }
-    return failed.getNamesCount() == brief.size()
-        ? failed.build()
-        : withRan(failed, ran(cases)).setWhole(true).build();
+    failed.setWhole(true);
+    return (failed.getNamesCount() == brief.size() ? failed : withRan(failed, ran(cases))).build();
   }
 
   private static FailedCases byDigests(List<Case> owed, int each, List<Case> cases) {
@@ -211,10 +211,10 @@ final class EarlierFailures {
     return true;
   }
 
-  /** The digest of 0.4.0, which has no `listed`, leaves out subtests. */
-  private static boolean meetsWithoutSubtests(FailedCases failed, List<String> passed) {
-    List<String> parents = passed.stream().filter(it -> !it.contains(CaseNames.SUBTEST)).toList();
-    return failed.getListed() == 0 && digest(parents, failed.getRan()) == failed.getRanDigest();
+  /** The digest of 0.4.0, which has no `listed`, is of its own names. */
+  private static boolean meetsOldDigest(FailedCases failed, List<String> passed) {
+    return failed.getListed() == 0
+        && digest(OldNames.of(passed), failed.getRan()) == failed.getRanDigest();
   }
 
   private static FailedCases.Builder withRan(FailedCases.Builder failed, List<String> ran) {
@@ -261,7 +261,7 @@ final class EarlierFailures {
             || digest(passed, failed.getRan()) == failed.getRanDigest()
             || meetsListed(failed)
             || meetsStretches(failed, passed)
-            || meetsWithoutSubtests(failed, passed);
+            || meetsOldDigest(failed, passed);
     if (!meetsKeys(failed)) {
       problem = "it did not pass all that failed in %s, whose failure stands".formatted(run);
     } else if (!passesAny(run) || !meetsRest) {

@@ -307,7 +307,7 @@ public final class ReportWatch {
         earlier.remove(id, report);
         CaseNames.invokedBy(name).forEach(test -> earlier.remove(id(test, origin), report));
         if (byNameAlone.size() > 0) {
-          earlier.remove(plainNames.uniqueName(name), report);
+          earlier.remove(plainNames.uniqueName(CaseTexts.start(name)), report);
         }
       }
     }

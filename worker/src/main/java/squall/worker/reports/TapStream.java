@@ -240,11 +240,15 @@ final class TapStream {
     }
   }
 
-  /** Without how long it took. Only bats says "in 5ms", and it writes no dash. */
+  /** Bats writes no dash. */
   private static String name(String text, @Nullable String dash) {
-    String name = TIME.matcher(text.strip()).replaceFirst("");
-    String untimed = dash == null ? TIME_OF_BATS.matcher(name).replaceFirst("") : name;
-    return ESCAPE.matcher(untimed).replaceAll("$1").strip();
+    return ESCAPE.matcher(untimed(text.strip(), dash == null)).replaceAll("$1").strip();
+  }
+
+  /** A name without how long its case took. Only bats says "in 5ms". */
+  static String untimed(String text, boolean mayBeOfBats) {
+    String name = TIME.matcher(text).replaceFirst("");
+    return mayBeOfBats ? TIME_OF_BATS.matcher(name).replaceFirst("") : name;
   }
 
   private void pass(Level level, Point point) {

@@ -228,14 +228,82 @@ class EarlierFailuresTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  /** 0.4.0 recorded only its parent's name. */
+  /** 0.4.0 recorded only a subtest's parent, and kept in a name how long its case took. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a | 1..1;    ok 1 b # SKIP;    ok 2 c;ok 1 a | 1..2;    ok 1 b;ok 1 a;    ok 1 b # SKIP;    ok 2 c;ok 2 ab
+          a (2) | 1..2;ok 1 a;    ok 1 b # SKIP;    ok 2 c;ok 2 a | 1..2;ok 1 a;    ok 1 b;ok 2 a
+          a in 5ms | 1..2;ok 1 a in 0ms # skip;ok 2 b in 5ms | 1..1;ok 1 a in 7ms
+          a # timeout after 4s | 1..1;ok 1 b | 1..1;ok 1 a
+          a # time=1.5ms (2) | 1..2;ok 1 - a # time=2ms;ok 2 - a # SKIP | 1..2;ok 1 - a # time=2ms;ok 2 - a # time=3ms
+          a in 5ms | 1..2;ok 1 a in 1ms;ok 2 a in 0ms # skip | 1..2;ok 1 a in 1ms;ok 2 a in 2ms
+          a in 5ms | 1..2;ok 1 - a in 5ms # SKIP;ok 2 - a | 1..2;ok 1 - a in 5ms;ok 2 - a # SKIP
+          """)
+  void aFailureUnderAnOlderReleaseNeedsEachCaseThatItsNameMayMean(
+      String name, String evasive, String sound) throws IOException {
+    FailedCases owed = FailedCases.newBuilder().addNames(name).build();
+
+    assertThat(run("a.tap=" + evasive, owed)).matches(CaseReport::getEarlierFailureStands);
+    assertThat(run("a.tap=" + sound, owed)).matches(it -> !CaseReports.fails(it));
+  }
+
+  @Test
+  void aSubtestThatWasSkippedBesideTheFailureMayBeSkippedAgain() throws IOException {
+    Case parent = Case.newBuilder().setName("a").build();
+    FailedCases owed = EarlierFailures.of(List.of(parent), List.of(parent));
+
+    assertThat(run("a.tap=1..1;    ok 1 b # SKIP;    ok 2 c;ok 1 a", owed))
+        .matches(it -> !CaseReports.fails(it));
+  }
+
+  @Test
+  void casesWhoseLongNamesDifferOnlyAtTheEndAreToldApart() throws IOException {
+    String name = "C/frame[" + "ab".repeat(300);
+    FailedCases owed = run("a.xml=-%1$s-1];+%1$s-2]".formatted(name), null).getFailedCases();
+
+    assertThat(run("a.xml=+%1$s-2];+%1$s-3]".formatted(name), owed)).matches(CaseReports::fails);
+    assertThat(run("a.xml=~%1$s-2];+%1$s-1]".formatted(name), owed))
+        .matches(it -> !CaseReports.fails(it));
+  }
+
+  @Test
+  void aNameThatAnOlderReleaseCutIsStillCleared() throws IOException {
+    String name = "x".repeat(600);
+    String cut = name.substring(0, 500) + "...";
+    int digest = CasePlaces.hash(cut) + CasePlaces.hash(cut + " (2)");
+    for (FailedCases owed :
+        List.of(
+            FailedCases.newBuilder().addNames(cut + " (2)").build(),
+            FailedCases.newBuilder().setRan(2).setRanDigest(digest).build())) {
+      assertThat(run("a.tap=1..1;ok %1$sa".formatted(name), owed)).matches(CaseReports::fails);
+      assertThat(run("a.tap=1..2;ok %1$sa;ok %1$sb".formatted(name), owed))
+          .matches(it -> !CaseReports.fails(it));
+    }
+  }
+
+  /** Of an attempt whose only failure was a set-up's, 0.4.0 kept no name and no report. */
   @Test
   @Tag("known-issue")
-  void aSkipDoesNotClearASubtestThatFailedUnderAnOlderRelease() throws IOException {
-    FailedCases owed = FailedCases.newBuilder().addNames("a").build();
-    CaseReport rerun = run("a.tap=1..1;    ok 1 b # SKIP;    ok 2 c;ok 1 a", owed);
+  void aSkipDoesNotClearASetUpThatFailedUnderAnOlderRelease() throws IOException {
+    CaseReport retry = run("a.xml=~Board/b;+Host/a", FailedCases.getDefaultInstance());
 
-    assertThatThrownBy(() -> assertThat(rerun).matches(CaseReports::fails))
+    assertThatThrownBy(() -> assertThat(retry).matches(CaseReports::fails))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aSuitePassesOnceHundredsOfItsSetUpsAreMended() throws IOException {
+    String all = IntStream.range(0, 600).mapToObj(i -> "@C" + i + "/%").collect(joining(";"));
+    FailedCases owed =
+        run("a.xml=" + all.replace("@", "-").replace("%", "initializationError"), null)
+            .getFailedCases();
+    CaseReport rerun = run("a.xml=" + all.replace("@", "+").replace("%", "a"), owed);
+
+    assertThatThrownBy(() -> assertThat(CaseReports.fails(rerun)).isFalse())
         .isInstanceOf(AssertionError.class);
   }
 
