@@ -8,12 +8,15 @@ inherited-31. Admitted in the guarantees, and shown by a model that tried the kn
 
 **Fix.** Every new leader skips IDs, by a seed that includes the time of day. A leader whose clock is set forward, as on a resumed machine, ends its term (`ClockWatch`).
 
-For epochs, a partition begins a branch once most of its voters have had their clocks set forward within an hour (`Resumption`). The boot's memory keeps the clock's lead, so this also holds for a snapshot in which no server ran.
-Our first idea was a new continuity ID at each jump. But clocks are set one after another, and roll calls forgive one change at a time.
+**Cost.** IDs jump at each election. Setting a server's clock forward by over 2 s causes elections.
 
-**Cost.** IDs jump at each election. Setting a server's clock forward by over 2 s causes elections. If most are set, or a lone server's machine wakes from sleep, each election for an hour counts as a reboot: epochs skip, and earlier garbage stays for a week.
+**Tried, and undone.** Epochs skipped once most voters' clocks had been set forward. That [broke two promises under an ordinary fault](clock-step-counts-as-a-reboot.md).
 
-**Open, with no fix possible.** Until its clock is set, a resumed machine has the disk, memory and clocks that it had the first time. It must then give epoch 1 for a first lease, as promised, and so gives it again. IDs are serial numbers within a term, and repeat likewise.
+**Open, with no fix possible.** Take two runs. In one, the servers' machines are paused and later go on. In the other, a snapshot is taken at that moment, a lease is granted, and the machines are resumed from the snapshot. Its holder is gone, and the cluster has no store.
+The servers then have the same disks, memory and clocks in both runs, and get the same calls, so they answer alike. The first run is promised epoch 1 for a first lease. So the second gives it too, whether or not the clocks are set.
+That is why the guarantees have always left this case out. A hypervisor's generation ID would differ between the runs, but only some have one, and we could try none.
+
+IDs are serial numbers within a term, and any generator is in the snapshot too. So they repeat likewise, until the clock differs.
 A cursor that lies unused through two losses, and disks of 0.1.0, have no test.
 
-**Tests.** `BranchesTest.twoLeadersWhoFollowOneHistoryUnbrokenShareNoId`, `ResumedServersTest` and `test_memory_snapshots`, where `test_no_epoch_is_given_twice` sets no clock and is expected to fail.
+**Tests.** `BranchesTest.twoLeadersWhoFollowOneHistoryUnbrokenShareNoId`, and `test_memory_snapshots`, whose two tests of epochs are expected to fail.

@@ -35,9 +35,6 @@ public interface Platform {
    */
   ByteBuffer bootMemory(String name, int bytes);
 
-  /** A steady clock that all runs in one boot share. */
-  long bootMs();
-
   /** Says where {@link #bootMemory}, once asked for, lies: on which machine, and in which boot. */
   String bootPlace();
 

@@ -35,7 +35,6 @@ import squall.replication.recovery.RecoveryState;
 import squall.replication.recovery.SyncWatermarks;
 import squall.replication.replica.NodeContext;
 import squall.replication.replica.Request;
-import squall.replication.replica.Resumption;
 import squall.replication.replica.Retention;
 import squall.replication.routing.Inbox;
 import squall.replication.routing.ReplicaGroups;
@@ -69,7 +68,6 @@ public final class Node implements Cluster {
   private final Network network;
   private final Gossip gossip;
   private final SyncWatermarks marks;
-  private final Resumption resumption;
   private final NodeContext site;
   private final ReplicaGroups groups;
   private final Services services;
@@ -98,7 +96,6 @@ public final class Node implements Cluster {
     gossip = new Gossip(control, network, roster, new Self());
     // The control loop has run nothing yet, so its generator is free.
     marks = new SyncWatermarks(platform, storage, config.partitions() + 1, control.random());
-    resumption = new Resumption(roster, platform::bootMs, control::wallMs, marks.ofClock());
     Loop reader = platform.newBackgroundLoop("snapshots");
     site =
         new NodeContext(
@@ -107,7 +104,6 @@ public final class Node implements Cluster {
             storage,
             platform.disk(),
             marks,
-            resumption,
             reader,
             withDirectory(machines));
     groups = new ReplicaGroups(platform, roster, site, storage.takeGroups(), gossip::pulseSoon);
@@ -573,7 +569,6 @@ public final class Node implements Cluster {
           .setCaughtUp(caughtUp)
           .setMoved(marks.moved())
           .setMayBeCopy(mayBeCopy())
-          .setResumed(resumption.isRecent())
           // An idle server has no write to fail.
           .setDiskFull(diskFull() || freeDiskBytes() < config.tuning().saveBytes())
           .setLogFailing(site.logFailing())

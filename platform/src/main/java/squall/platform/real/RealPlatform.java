@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,11 +116,6 @@ public final class RealPlatform implements Platform, AutoCloseable {
   @Override
   public ByteBuffer bootMemory(String name, int bytes) {
     return bootMemory.map(name, bytes);
-  }
-
-  @Override
-  public long bootMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   @Override

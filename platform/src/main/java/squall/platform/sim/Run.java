@@ -72,11 +72,6 @@ final class Run implements Platform, Network {
   }
 
   @Override
-  public long bootMs() {
-    return world.nowMs();
-  }
-
-  @Override
   public String bootPlace() {
     return host.address() + "/" + host.machine();
   }

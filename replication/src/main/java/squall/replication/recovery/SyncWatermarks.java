@@ -12,11 +12,10 @@ import squall.replication.wire.Identity;
 
 /**
  * A server's boot memory: a random ID of this boot, a {@link SyncWatermark} for each group, then
- * what each has lost, its {@link Detours}, and then what is known of the clock.
+ * what each has lost, and then its {@link Detours}.
  */
 public final class SyncWatermarks {
   private static final int FORMAT = 2;
-  private static final int CLOCK_BYTES = 2 * Long.BYTES;
 
   /** Stands for wherever a disk ran under a release that did not note it. */
   private static final String UNKNOWN_PLACE = "unknown";
@@ -26,7 +25,6 @@ public final class SyncWatermarks {
   private final String place;
   private final boolean firstRun;
   private final ByteBuffer detours;
-  private final ByteBuffer clock;
   private volatile boolean moved;
   private volatile boolean foundOut;
 
@@ -38,9 +36,7 @@ public final class SyncWatermarks {
       throws IOException {
     int lostAt = Long.BYTES + groups * SyncWatermark.BYTES;
     int detoursAt = lostAt + groups * SyncWatermark.LOST_BYTES;
-    int clockAt = detoursAt + groups * Detours.BYTES;
-    ByteBuffer memory = platform.bootMemory("marks-" + FORMAT, clockAt + CLOCK_BYTES);
-    clock = memory.slice(clockAt, CLOCK_BYTES);
+    ByteBuffer memory = platform.bootMemory("marks-" + FORMAT, detoursAt + groups * Detours.BYTES);
     detours = memory.slice(detoursAt, groups * Detours.BYTES);
     marks =
         IntStream.range(0, groups)
@@ -102,10 +98,6 @@ public final class SyncWatermarks {
 
   boolean foundOut() {
     return foundOut;
-  }
-
-  public ByteBuffer ofClock() {
-    return clock;
   }
 
   ByteBuffer detourOf(int group) {

@@ -1,6 +1,5 @@
 package squall.replication.replica;
 
-import java.util.function.LongSupplier;
 import squall.platform.Loop;
 
 /**
@@ -10,34 +9,22 @@ import squall.platform.Loop;
 final class ClockWatch {
   private static final long JUMP_MS = 2_000;
 
-  private final LongSupplier steadyMs;
-  private final LongSupplier wallMs;
+  private final Loop loop;
 
-  /** The most that the wall clock can have been ahead of the steady one, at the last look. */
-  private long aheadMs;
+  /** The most that the wall clock can have been ahead of the monotonic one, at the last look. */
+  private long aheadMs = Long.MAX_VALUE - JUMP_MS;
 
   ClockWatch(Loop loop) {
-    this(loop::nowMs, loop::wallMs, 0);
+    this.loop = loop;
     var _ = hasJumped();
-  }
-
-  /** It goes on from an earlier watch's {@link #aheadMs}, or with 0 from none. */
-  ClockWatch(LongSupplier steadyMs, LongSupplier wallMs, long aheadMs) {
-    this.steadyMs = steadyMs;
-    this.wallMs = wallMs;
-    this.aheadMs = aheadMs;
-  }
-
-  long aheadMs() {
-    return aheadMs;
   }
 
   /** Since the last look. A pause between two readings is no jump. */
   boolean hasJumped() {
-    long beforeMs = steadyMs.getAsLong();
-    long nowMs = wallMs.getAsLong();
-    boolean jumped = aheadMs != 0 && nowMs - steadyMs.getAsLong() > aheadMs + JUMP_MS;
-    aheadMs = nowMs - beforeMs;
+    long beforeMs = loop.nowMs();
+    long wallMs = loop.wallMs();
+    boolean jumped = wallMs - loop.nowMs() > aheadMs + JUMP_MS;
+    aheadMs = wallMs - beforeMs;
     return jumped;
   }
 }

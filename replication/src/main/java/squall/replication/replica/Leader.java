@@ -1,6 +1,5 @@
 package squall.replication.replica;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
@@ -42,7 +41,6 @@ final class Leader implements Applier.Audience {
   private final Quorum quorum;
   private final Continuities continuities;
   private final ClockWatch clock;
-  private final boolean beganResumed;
   private boolean ready;
   private boolean opening;
   private boolean due;
@@ -72,7 +70,6 @@ final class Leader implements Applier.Audience {
     quorum = new Quorum(seat, consensus, feeds);
     continuities = seat.recovery.newContinuities();
     clock = new ClockWatch(seat.loop);
-    beganResumed = mostWereResumed();
     applier.setAudience(this);
     seat.site.elections.increment();
     seat.site.groupsLed.incrementAndGet();
@@ -207,8 +204,6 @@ final class Leader implements Applier.Audience {
     if (handover.shouldResign()) {
       LOG.warn("Giving up {}, which cannot commit while this server leads it.", seat);
       consensus.observeTerm(term + 1);
-    } else if (!beganResumed && mostWereResumed()) {
-      standAgain(); // Only a term's first roll call can begin a branch.
     } else if (log.commit() >= firstIndex) {
       handover.tick();
       if (!handover.underWay() && steering.step()) {
@@ -263,7 +258,9 @@ final class Leader implements Applier.Audience {
     }
     if (clock.hasJumped()) {
       // If this term has run before, what it adds now would pass for what it added then.
-      standAgain();
+      LOG.warn("The clock has jumped, so {} elects a leader anew.", seat);
+      clockJumped = true;
+      consensus.observeTerm(term + 1);
       changed.run();
       return;
     }
@@ -278,16 +275,6 @@ final class Leader implements Applier.Audience {
       reads.advance();
     }
     changed.run();
-  }
-
-  private void standAgain() {
-    LOG.warn("The clock has jumped, so {} elects a leader anew.", seat);
-    clockJumped = true;
-    consensus.observeTerm(term + 1);
-  }
-
-  private boolean mostWereResumed() {
-    return seat.site.resumption.isRecentAtMost(log.membership().getVotersList());
   }
 
   /**
@@ -337,9 +324,6 @@ final class Leader implements Applier.Audience {
 
     @Override
     public void watchContinuity(Consumer<Map<String, Long>> listener) {
-      if (beganResumed) {
-        listener.accept(Maps.toMap(log.membership().getVotersList(), _ -> 0L));
-      }
       continuities.watch(listener);
     }
 

@@ -62,7 +62,6 @@ public final class NodeContext {
   final Loop snapshotReader;
   final ReplicatedStateMachine.Factory machines;
   final SyncWatermarks marks;
-  final Resumption resumption;
 
   // The control loop owns these.
   private long steadyFromMs = Long.MIN_VALUE;
@@ -75,7 +74,6 @@ public final class NodeContext {
       Storage storage,
       Disk disk,
       SyncWatermarks marks,
-      Resumption resumption,
       Loop snapshotReader,
       ReplicatedStateMachine.Factory machines) {
     this.self = roster.self();
@@ -88,7 +86,6 @@ public final class NodeContext {
     this.snapshotReader = snapshotReader;
     this.machines = machines;
     this.marks = marks;
-    this.resumption = resumption;
     this.replay = new ReplayBudget(store, roster.directory().getPartitions() + 1);
     this.snapshotRoom = new SnapshotRoom(this, disk);
   }

@@ -7,19 +7,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import squall.platform.sim.Host;
 import squall.simulation.cluster.SimServer;
 
-/** Servers whose clocks are set forward may have been resumed from snapshots of their memory. */
-class ResumedServersTest {
+/** A step of the clocks is no reboot: it begins no branch, which would also hold garbage. */
+class ClockStepsTest {
   private final Lab lab = new Lab(1);
 
   @ParameterizedTest
-  @CsvSource({
-    "1, false, false",
-    "2, false, true",
-    "3, false, true",
-    "0, true, false",
-    "3, true, true"
-  })
-  void epochsSkipOnceMostClocksHaveBeenSet(int clocks, boolean whileDown, boolean skips) {
+  @CsvSource({"1, false", "2, false", "3, false", "0, true", "3, true"})
+  void noEpochSkipsWhenClocksAreSetForward(int clocks, boolean whileDown) {
     lab.submit(Lab.ENDLESS);
     if (whileDown) {
       lab.servers().forEach(server -> server.host().crash(Host.Crash.KILL));
@@ -31,6 +25,6 @@ class ResumedServersTest {
     }
     lab.sim.awaitHealthy();
 
-    assertThat(lab.lease(1).getFirst().getEpoch() > 1).isEqualTo(skips);
+    assertThat(lab.lease(1).getFirst().getEpoch()).isEqualTo(1);
   }
 }
