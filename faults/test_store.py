@@ -35,7 +35,8 @@ class StoreTest(WorkerTest):
         self.await_file("stored")
 
         shutil.rmtree(self.store)
-        self.one.squall("store", "set", self.host.new_folder("next").as_uri(), "--only")
+        give_up = ("--only", "--gone", self.store.as_uri())
+        self.one.squall("store", "set", self.host.new_folder("next").as_uri(), *give_up)
         (self.host.folder / "go").touch()
 
         self.output(job)

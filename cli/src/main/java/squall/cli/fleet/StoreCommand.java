@@ -1,5 +1,7 @@
 package squall.cli.fleet;
 
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -96,9 +98,16 @@ final class StoreCommand extends ClientCommand {
     @Option(
         names = "--only",
         description =
-            "Give up the earlier stores that were copied to this one, or are gone. What this one"
+            "Give up the earlier stores that were copied to this one. What this one"
                 + " lacks of them is then missing.")
     private boolean only;
+
+    @Option(
+        names = "--gone",
+        paramLabel = "URL",
+        description =
+            "With --only: also give up this store, which was not copied and is gone for good.")
+    private List<String> gone = new ArrayList<>();
 
     @Mixin private final JsonOption json = new JsonOption();
 
@@ -113,7 +122,8 @@ final class StoreCommand extends ClientCommand {
               .setUrl(url)
               .setEndpoint(endpoint)
               .setRegion(region)
-              .setOnly(only);
+              .setOnly(only)
+              .addAllGone(gone);
       StoreStatus store = client.call(ObjectsGrpc.getSetStoreMethod(), request.build());
       json.print(terminal, store, () -> describe(store));
       return ExitCode.OK;

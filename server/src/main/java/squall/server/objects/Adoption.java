@@ -1,6 +1,8 @@
 package squall.server.objects;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.call.Refusal.Kind.UNAVAILABLE;
 
 import java.io.IOException;
 import java.util.List;
@@ -44,7 +46,17 @@ record Adoption(FrontParts parts, ObjectStore store) {
               requireQuiet(bucket, place, quietSinceMs);
               GuestPins.takeIn(bucket, place);
               return place.getFolder();
-            });
+            })
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(
+                    UNAVAILABLE.explains(failure)
+                        ? UNAVAILABLE.because(
+                            "%s It may hold pins. %s"
+                                .formatted(
+                                    Calls.cause(failure).getMessage(),
+                                    StoreChanges.howToGiveUp(place.getLocation())))
+                        : failure));
   }
 
   private static void requireQuiet(Bucket bucket, Place place, long sinceMs) throws IOException {

@@ -1,6 +1,7 @@
 package squall.server.objects;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static squall.server.call.Refusal.Kind.INVALID;
 
 import io.grpc.stub.StreamObserver;
 import java.util.List;
@@ -105,6 +106,9 @@ public final class ObjectsService extends ObjectsGrpc.ObjectsImplBase {
         loop,
         caller,
         () -> {
+          if (request.getGoneCount() > 0 && !request.getOnly()) {
+            throw INVALID.because("To give up a store that is gone, add --only.");
+          }
           Location location =
               Checks.parsed(
                   () ->

@@ -15,6 +15,7 @@ import squall.platform.Bucket;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.jobs.input.Stamp;
+import squall.server.objects.buckets.Buckets;
 import squall.server.proto.Location;
 import squall.server.proto.Place;
 import squall.server.proto.StoreSetting;
@@ -97,8 +98,12 @@ final class StoreChanges {
   private CompletableFuture<StoreSetting> change(
       BucketLink link, Place fresh, SetStoreRequest how, StoreSetting old) {
     return tryAtAll(link, fresh)
-        .thenCompose(_ -> noteIfEmptied(link, fresh, old))
-        .thenCompose(_ -> how.getOnly() ? stillThere(old) : completedFuture(List.<Copy>of()))
+        .thenCompose(
+            _ ->
+                how.getOnly()
+                    ? accountFor(link, fresh, how, old)
+                    : completedFuture(List.<Copy>of()))
+        .thenCompose(there -> noteIfEmptied(link, fresh, old).thenApply(_ -> there))
         .thenCompose(
             there ->
                 link.send(PATIENCE_MS, bucket -> mark(bucket, fresh, old, how.getOnly(), there)))
@@ -141,6 +146,43 @@ final class StoreChanges {
     return setting
         .setGeneration(setting.getGeneration() + 1)
         .setOldestTurn(Math.max(setting.getOldestTurn(), beforeTurn));
+  }
+
+  /**
+   * Gives the copies that are still there. A store that is silent or not mounted looks like one
+   * that is gone, so one that is not found must have been copied, or be named as gone.
+   */
+  private CompletableFuture<List<Copy>> accountFor(
+      BucketLink link, Place fresh, SetStoreRequest how, StoreSetting old) {
+    List<String> gone = how.getGoneList().stream().map(Buckets::standardUrl).toList();
+    return stillThere(old)
+        .thenCombine(
+            link.send(PATIENCE_MS, bucket -> anchorsIn(bucket, old)),
+            (there, copied) -> {
+              for (Place place : old.getPlacesList()) {
+                for (Location at : locations(place)) {
+                  if (!copied.contains(place.getAnchor())
+                      && !there.contains(new Copy(place.getAnchor(), at))
+                      && !isSameStore(at, fresh.getLocation())
+                      && !gone.contains(at.getUrl())) {
+                    throw INVALID.because(
+                        "No server finds the store %s, and it was not copied. Bring it back. %s"
+                            .formatted(at.getUrl(), howToGiveUp(at)));
+                  }
+                }
+              }
+              return there;
+            });
+  }
+
+  static String howToGiveUp(Location at) {
+    return "If it is gone for good, run `squall store set` with --only --gone "
+        + at.getUrl()
+        + " added.";
+  }
+
+  private static boolean isSameStore(Location one, Location other) {
+    return one.getUrl().equals(other.getUrl()) && one.getEndpoint().equals(other.getEndpoint());
   }
 
   /** Those that any server finds, since this one may lack a mount. */
@@ -252,8 +294,7 @@ final class StoreChanges {
 
   private static Place moved(Place place, Location to, Predicate<Location> isKept) {
     List<Location> earlier = locations(place);
-    earlier.removeIf(
-        it -> it.getUrl().equals(to.getUrl()) && it.getEndpoint().equals(to.getEndpoint()));
+    earlier.removeIf(it -> isSameStore(it, to));
     return place.toBuilder()
         .setLocation(to)
         .setCopied(place.getCopied() || !earlier.isEmpty())

@@ -37,7 +37,6 @@ import squall.api.ReleaseRequest;
 import squall.api.RerunRequest;
 import squall.api.Retries;
 import squall.api.SavedFailures;
-import squall.api.SetStoreRequest;
 import squall.api.Stored;
 import squall.api.SubmitRequest;
 import squall.api.Verb;
@@ -303,8 +302,11 @@ class CaseReportsTest {
     }
 
     assertRefused(503, () -> casesOf(id)).contains("mount it");
-    var request = SetStoreRequest.newBuilder().setUrl(next).setOnly(!next.equals(Depot.URL));
-    depot.call(ObjectsService::setStore, request.build());
+    if (next.equals(Depot.URL)) {
+      depot.setStore(next);
+    } else {
+      depot.setOnlyStore(next, Depot.URL);
+    }
     assertRefused(404, () -> casesOf(id)).contains("no such object");
   }
 

@@ -81,9 +81,9 @@ final class Depot {
     return call(ObjectsService::setStore, SetStoreRequest.newBuilder().setUrl(url).build());
   }
 
-  StoreStatus setOnlyStore(String url) {
-    return call(
-        ObjectsService::setStore, SetStoreRequest.newBuilder().setUrl(url).setOnly(true).build());
+  StoreStatus setOnlyStore(String url, String... gone) {
+    var request = SetStoreRequest.newBuilder().setUrl(url).setOnly(true).addAllGone(List.of(gone));
+    return call(ObjectsService::setStore, request.build());
   }
 
   /** Only its pin. It gives its warning. */

@@ -198,8 +198,29 @@ class KeepingTest {
     List.of(oldest, copied).forEach(it -> assertThat(depot.read(it.object)).isEqualTo(it.id));
 
     depot.bucket.setDown(true);
-    assertThat(depot.setOnlyStore(OTHER).getEarlierUrlsList()).isEmpty();
+    assertThat(depot.setOnlyStore(OTHER, Depot.URL + "/").getEarlierUrlsList()).isEmpty();
     assertRefused(404, () -> depot.read(oldest.object));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStoreThatIsOnlyAwayIsNotGivenUp(boolean unmounted) throws IOException {
+    Build oldest = build();
+    SimBucket second = depot.moveTo("s3://second");
+    copy(second, OTHER, _ -> true);
+    String marker = Presence.marker(References.parse(oldest.object).cluster());
+    if (unmounted) {
+      depot.bucket.delete(List.of(depot.bucket.stat(marker)));
+    }
+    depot.bucket.setDown(!unmounted);
+
+    assertRefused(400, () -> depot.setOnlyStore(OTHER)).contains("--gone " + Depot.URL);
+
+    depot.bucket.setDown(false);
+    depot.bucket.write(marker, new byte[1]);
+    assertThat(depot.setOnlyStore(OTHER, Depot.URL).getEarlierUrlsList())
+        .containsExactly(Depot.URL);
+    assertThat(depot.read(oldest.object)).isEqualTo(oldest.id);
   }
 
   @Test

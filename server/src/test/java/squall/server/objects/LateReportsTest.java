@@ -114,7 +114,7 @@ class LateReportsTest {
       depot.setStore(Depot.URL);
     } else {
       depot.moveTo(OTHER);
-      depot.setOnlyStore(OTHER);
+      depot.setOnlyStore(OTHER, Depot.URL);
     }
   }
 

@@ -25,8 +25,8 @@ public final class Buckets {
 
   /** In one standard form. Throws IllegalArgumentException, with a message for the user. */
   public static Location parse(String givenUrl, String givenEndpoint, String region) {
-    String url = CharMatcher.is('/').trimTrailingFrom(givenUrl);
-    String endpoint = CharMatcher.is('/').trimTrailingFrom(givenEndpoint);
+    String url = standardUrl(givenUrl);
+    String endpoint = standardUrl(givenEndpoint);
     checkArgument(
         url.length() + endpoint.length() <= URL_CHARACTERS,
         "A store's URL and endpoint may have %s characters.",
@@ -45,6 +45,10 @@ public final class Buckets {
       checkArgument(REGION.matcher(region).matches(), "A region is such as eu-west-1.");
     }
     return Location.newBuilder().setUrl(url).setEndpoint(endpoint).setRegion(region).build();
+  }
+
+  public static String standardUrl(String given) {
+    return CharMatcher.is('/').trimTrailingFrom(given);
   }
 
   /** It may block. */
