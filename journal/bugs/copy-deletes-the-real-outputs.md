@@ -23,8 +23,27 @@ Each server writes a position before its first addresses of a minute, so no uplo
 While it may, no hold runs out and no delete overrides one. Nothing tells a copy from a move of all servers at once, so that takes `squall store adopt`.
 
 **Not chosen.** To refuse all calls until then would also stop a cluster whose containers came back under new host names. A wrong guess here costs only space.
-A clone that matches in machine ID, host name, network cards, path and inodes passes for the original after a rollback, where a delete counts.
 
 **Tests.** `test_a_delete_at_the_copy_of_a_stopped_cluster_takes_no_file_of_that`, `ProvenanceTest` and `AdoptionTest`.
 
-**Cost.** After such a move, earlier files stay until that command.
+**Cost.** After such a move, earlier files stay until that command, where a week is promised. `AdoptionTest.aClusterThatHasMovedFreesItsEarlierFilesUnasked` is expected to fail.
+It takes the same steps as `aCopyKeepsADeletedJobsFilesForAnyTimeUntilItAdoptsThem`, so no rule passes both.
+
+## Copies that were not seen
+
+Found by a model that reviewed this fix.
+
+**How it showed.** A folder of 0.4.0 was set aside, and an upgrade was rehearsed on a copy at the same path. That copy took itself for the real cluster.
+
+**Cause.** Such a disk names no inode.
+
+**Fix.** It counts as a copy if its lock file was made after all its other files were last written, as after `cp -a`, or after its last start in this boot.
+
+**Test.** `RealContractTest.aCopyAtTheSamePathHasNotRunAtItsOriginalsPlace`.
+
+**Open, with no fix possible.** A snapshot of a stopped cluster's volumes, mounted at the same paths on the same machines, is what the real disks are, down to its inodes. So its servers must do what the real ones would, and those are promised to free a deleted job's files in ten minutes.
+The same goes for real disks that are then given up for an earlier copy. Only the files of jobs that are deleted there go, and checkpoints that are superseded there. A backup's pin keeps both.
+`AdoptionTest.aDeleteAtAnExactCloneTakesNoFileOfTheStoppedCluster` is expected to fail. `CollectorTest.aRebootHoldsNeitherLaterGarbageNorADeletedJobsFiles` takes the same steps, and needs the files gone.
+
+**Also open.** A copy of 0.4.0's folder at its own path is not seen if it kept no times and the machine has rebooted since, or if the file system records no times of birth.
+To doubt every disk of 0.4.0 would cover those, but each upgrade would then skip epochs and keep its garbage, against two promises.

@@ -44,8 +44,11 @@ public interface Platform {
   /** Tells this data folder, on this machine, from its copies. A reboot keeps it. */
   String home() throws IOException;
 
-  /** Whether a {@link #bootPlace} of any boot was this machine's, for a folder of this name. */
-  boolean isOwnBootPlace(String place);
+  /**
+   * Whether a {@link #bootPlace} of any boot was this machine's, for this folder and not one that
+   * it was copied from. Ask before anything is written.
+   */
+  boolean isOwnBootPlace(String place) throws IOException;
 
   /** Opens the store, creating it if there is none. Throws {@link StoreException} if damaged. */
   KeyValueStore openStore();

@@ -15,6 +15,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
@@ -74,12 +75,23 @@ final class BootMemory implements Closeable {
     return BootPlace.here(boot, mapped);
   }
 
-  /** Whether a place is this machine's, in any boot, for a data folder of this name. */
-  boolean isOwn(String place) {
-    return BootPlace.parse(place)
-        .filter(it -> it.machine().equals(place().machine()))
-        .filter(it -> it.file().isEmpty() || it.file().endsWith(hash(it.boot() + "\n")))
-        .isPresent();
+  /**
+   * Whether a place is this machine's, in any boot, for a data folder of this name, and may have
+   * been used since that folder was made.
+   */
+  boolean isOwn(String place, FileTime made) throws IOException {
+    BootPlace other = BootPlace.parse(place).orElse(null);
+    if (other == null || !other.machine().equals(place().machine())) {
+      return false;
+    }
+    return other.file().isEmpty()
+        || (other.file().endsWith(hash(other.boot() + "\n")) && !wasLastMappedBefore(other, made));
+  }
+
+  private static boolean wasLastMappedBefore(BootPlace place, FileTime time) throws IOException {
+    Path link = Path.of(place.file() + LINK);
+    return Files.exists(link, NOFOLLOW_LINKS)
+        && Files.getLastModifiedTime(link, NOFOLLOW_LINKS).compareTo(time) < 0;
   }
 
   private String hash(String bootLine) {

@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -137,8 +138,20 @@ public final class RealPlatform implements Platform, AutoCloseable {
   }
 
   @Override
-  public boolean isOwnBootPlace(String place) {
-    return bootMemory.isOwn(place);
+  public boolean isOwnBootPlace(String place) throws IOException {
+    // A copy's lock is younger than the traces of the last run.
+    FileTime made = (FileTime) Files.getAttribute(folder.path().resolve(LOCK), "creationTime");
+    return bootMemory.isOwn(place, made) && wasWrittenSince(made);
+  }
+
+  private boolean wasWrittenSince(FileTime time) throws IOException {
+    for (String name : disk.list()) {
+      if (!name.equals(LOCK)
+          && Files.getLastModifiedTime(folder.path().resolve(name)).compareTo(time) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

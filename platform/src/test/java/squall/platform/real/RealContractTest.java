@@ -13,6 +13,8 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import squall.platform.KeyValueStore;
 import squall.platform.KeyValueStore.Put;
 import squall.platform.Platform;
@@ -86,6 +88,7 @@ class RealContractTest extends PlatformContract {
     var _ = first.bootMemory("marks", 8);
     String home = first.home();
     String place = first.bootPlace();
+    first.disk().open("identity").close();
     stop(0);
     Platform again = start(0);
     assertThat(again.home()).isEqualTo(home);
@@ -98,6 +101,29 @@ class RealContractTest extends PlatformContract {
     assertThat(likeAClonedVolume.home()).isNotEqualTo(home);
     assertThat(likeAClonedVolume.isOwnBootPlace(place)).isFalse();
     assertThat(start(0).home()).isNotEqualTo(home);
+  }
+
+  /** A disk of 0.4.0 names no home. */
+  @ParameterizedTest
+  @CsvSource({"cp -a, false", "cp -a, true", "cp -r, false"})
+  void aCopyAtTheSamePathHasNotRunAtItsOriginalsPlace(String copy, boolean reboots)
+      throws Exception {
+    Platform first = start(0);
+    var _ = first.bootMemory("marks", 8);
+    String place = first.bootPlace();
+    first.disk().open("identity").close();
+    stop(0);
+    if (reboots) {
+      shell("rm " + BootPlace.parse(place).orElseThrow().file() + "*");
+    }
+
+    // Files' times move in steps of some milliseconds.
+    shell("sleep 0.05; mv server0 real; mkdir server0; " + copy + " real/.lock real/* server0");
+    assertThat(start(0).isOwnBootPlace(place)).isFalse();
+    stop(0);
+
+    shell("mv server0 copy; mv real server0; chmod -R go= server0");
+    assertThat(start(0).isOwnBootPlace(place)).isTrue();
   }
 
   private int shell(String script) throws Exception {

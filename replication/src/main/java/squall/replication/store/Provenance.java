@@ -23,16 +23,12 @@ public final class Provenance {
     this.roster = roster;
   }
 
-  /** A disk's identity, once it runs on this platform. */
-  static Identity.Builder arrive(Identity found, Platform platform) throws IOException {
-    String home = platform.home();
+  /** Whether a disk last ran in another folder, or on another machine. */
+  static boolean hasNewHome(Identity found, Platform platform) throws IOException {
     // Release 0.4.0 noted only its boot memory's place, and earlier ones nothing.
-    boolean stayed =
-        found.getHome().isEmpty()
-            ? found.getPlacesCount() == 0
-                || platform.isOwnBootPlace(found.getPlacesList().getLast())
-            : found.getHome().equals(home);
-    return found.toBuilder().setHome(home).setMayBeCopy(found.getMayBeCopy() || !stayed);
+    return found.getHome().isEmpty()
+        ? found.getPlacesCount() > 0 && !platform.isOwnBootPlace(found.getPlacesList().getLast())
+        : !found.getHome().equals(platform.home());
   }
 
   /** Any thread may ask. */

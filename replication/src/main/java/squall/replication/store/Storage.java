@@ -78,9 +78,14 @@ public final class Storage {
     Identity.Builder fresh = Identity.newBuilder().setDirectory(unheard).setMayBeCopy(true);
     Identity found =
         onDisk.orElse(fresh.setClusterId(config.clusterId()).setSelf(config.self()).build());
+    hasNewHome = Provenance.hasNewHome(found, platform);
     identity =
-        Provenance.arrive(found, platform).setFounding(false).setOnlyCopy(onlyCopy(found)).build();
-    hasNewHome = !found.getHome().isEmpty() && !found.getHome().equals(identity.getHome());
+        found.toBuilder()
+            .setHome(platform.home())
+            .setMayBeCopy(found.getMayBeCopy() || hasNewHome)
+            .setFounding(false)
+            .setOnlyCopy(onlyCopy(found))
+            .build();
     quarantine.setOnlyCopy(identity.getOnlyCopy());
     Opened opened = openOrSetAside(found);
     if (onDisk.isEmpty()) {

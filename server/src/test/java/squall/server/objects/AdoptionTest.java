@@ -1,6 +1,7 @@
 package squall.server.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
@@ -11,6 +12,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,6 +118,48 @@ class AdoptionTest {
 
     restored.pass(TEN_MINUTES_MS);
     assertThat(restored.objects()).hasSize(1);
+  }
+
+  @Test
+  void anAdoptionNamesTheWayPastAStoreThatIsGone() {
+    build(depot);
+    depot.moveTo("s3://second");
+    Depot restored = depot.restored();
+    depot.bucket.setDown(true);
+
+    assertRefused(503, () -> adopt(restored)).contains("--only --gone " + Depot.URL);
+
+    restored.setOnlyStore("s3://second", Depot.URL);
+    assertThat(adopt(restored).getAwaitsAdoption()).isFalse();
+  }
+
+  /** See journal/bugs/copy-deletes-the-real-outputs.md, for this and the next. */
+  @Test
+  @Tag("known-issue")
+  void aDeleteAtAnExactCloneTakesNoFileOfTheStoppedCluster() {
+    String id = build(depot);
+    List<Runnable> boot =
+        Stream.of(0, 1, 2, 3).map(p -> depot.cluster.partition(p).copy()).toList();
+    boot.forEach(Runnable::run);
+    delete(depot, id);
+
+    boot.forEach(Runnable::run);
+
+    assertThatThrownBy(() -> assertThat(depot.objects()).as("the real file").hasSize(1))
+        .hasMessageContaining("the real file");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aClusterThatHasMovedFreesItsEarlierFilesUnasked() {
+    String id = build(depot);
+    depot.cluster.runOnCopies();
+
+    delete(depot, id);
+    passAWeek(depot);
+
+    assertThatThrownBy(() -> assertThat(depot.objects()).as("left over").isEmpty())
+        .hasMessageContaining("left over");
   }
 
   private static String build(Depot at) {
