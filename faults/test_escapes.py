@@ -1,5 +1,6 @@
 """What a job, a worker's token or a removed server can still reach."""
 
+import signal
 import ssl
 import sys
 import threading
@@ -8,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from driver.processes import PROJECT
-from driver.waiting import eventually
+from driver.waiting import eventually, until
 
 from faults.case import FaultTest
 from faults.cluster import ip, port
@@ -18,19 +19,45 @@ from faults.workers import WorkerTest
 SUBMITTER = "import squall; squall.Client().submit(squall.JobSpec(['true']))"
 
 
+def daemon(launcher: str) -> str:
+    beats = 'touch "$0/ready"; while sleep 0.1; do echo >> "$0/beats"; done'
+    return f"""{launcher} bash -c 'ulimit -x 99; {beats}' "$T" > /dev/null 2>&1 &"""
+
+
 class EscapeTest(WorkerTest):
     def test_a_daemon_that_changes_its_limit_on_locks_ends_with_its_job(self) -> None:
         self.check_daemon_ends("setsid")
 
-    @KnownIssue("process-outlives-its-job", "outlived its job")
     def test_so_does_one_that_also_drops_its_variables(self) -> None:
         self.check_daemon_ends("env -i setsid")
 
-    def check_daemon_ends(self, launcher: str) -> None:
+    def test_so_does_such_a_daemon_of_another_user(self) -> None:
+        self.check_daemon_ends("env -i setsid", "--job-user=nobody")
+
+    def test_such_a_daemon_lives_through_the_end_of_another_job(self) -> None:
+        self.worker("--slots", 2)
+        self.script(f"({daemon('env -i setsid')}); await never")
+        self.await_file("ready")
+        self.output(self.script("(setsid sleep 600 &)"))
+
+        before = len(self.host.lines("beats"))
+        until(lambda: len(self.host.lines("beats")) > before + 3, 30, "it still beats")
+
+    @KnownIssue("process-outlives-its-job", "outlived its job")
+    def test_such_a_daemon_ends_with_a_killed_worker(self) -> None:
+        worker = self.worker()
+        self.script(f"({daemon('setsid')}); await never")
+        self.await_file("ready")
+        worker.send(signal.SIGKILL)
         self.worker()
-        beats = 'touch "$0/ready"; while sleep 0.1; do echo >> "$0/beats"; done'
-        daemon = f"""{launcher} bash -c 'ulimit -x 99; {beats}' "$T" > /dev/null 2>&1 &"""
-        self.output(self.script(f"({daemon}); await ready"))
+        self.check_beats_end()
+
+    def check_daemon_ends(self, launcher: str, *options: str) -> None:
+        self.worker(*options)
+        self.output(self.script(f"({daemon(launcher)}); await ready"))
+        self.check_beats_end()
+
+    def check_beats_end(self) -> None:
         self.output(self.script("true"))
 
         before = self.host.lines("beats")

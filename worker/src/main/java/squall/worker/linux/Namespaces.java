@@ -96,6 +96,10 @@ public final class Namespaces extends Restriction {
         && failure.errno != ENOSPC;
   }
 
+  boolean has(Extra extra) {
+    return extras.contains(extra);
+  }
+
   @Override
   void lendTo(ChildSteps steps) throws IOException {
     if (Self.userId() == 0 && extras.contains(Extra.USER_NAMESPACE)) {

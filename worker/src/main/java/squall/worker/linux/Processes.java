@@ -88,6 +88,15 @@ public final class Processes {
     return at < 0 ? "" : all.substring(at + name.length() + 2, all.indexOf(0, at + 1));
   }
 
+  /** A name for its user namespace, which it keeps until it is collected, or else "". */
+  public static String userNamespace(int pid) {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc/" + pid + "/ns/user")).toString();
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
   /** A soft limit, by its name in /proc. The greatest long stands for none. */
   static long limit(int pid, String name) {
     String limit = field(read("/proc/" + pid + "/limits"), name);

@@ -43,6 +43,12 @@ public record SpawnRequest(
         .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
   }
 
+  /** Whether it gets one of its own. */
+  public boolean hasUserNamespace() {
+    return restrictions.stream()
+        .anyMatch(it -> it instanceof Namespaces own && own.has(Namespaces.Extra.USER_NAMESPACE));
+  }
+
   /** Where the worker finds what the command sees at this path. */
   public Path onMachine(Path path) throws IOException {
     Path found = path;

@@ -43,7 +43,7 @@ final class Supervisor {
   private static final int METERS = 2;
   private static final long REMOVE_AGAIN_MS = 5_000;
 
-  private record Spawned(long mark, String folder, Child root, Descriptor pipe) {}
+  private record Spawned(long mark, String folder, String namespace, Child root, Descriptor pipe) {}
 
   final EventLoop loop;
   final Duration grace;
@@ -57,6 +57,7 @@ final class Supervisor {
   private final Descriptor nothing;
   private final Map<Long, ProcessTree> trees = new HashMap<>();
   private final BiMap<Long, String> folders = HashBiMap.create();
+  private final BiMap<Long, String> namespaces = HashBiMap.create();
   private final ExecutorService removers = threads("squall-remover", REMOVERS);
   private final ExecutorService inspectors = threads("squall-inspector", INSPECTORS);
   private final ExecutorService meters = threads("squall-meter", METERS);
@@ -117,8 +118,9 @@ final class Supervisor {
       writer.allowAnyUser();
       pipe.reader().neverBlock();
       String folder = command.environment().getOrDefault(Environments.JOB_DIR, "");
-      return new Spawned(
-          mark, folder, Spawner.spawn(command, mark, nothing, writer), pipe.reader());
+      Child root = Spawner.spawn(command, mark, nothing, writer);
+      String namespace = command.hasUserNamespace() ? Processes.userNamespace(root.pid()) : "";
+      return new Spawned(mark, folder, namespace, root, pipe.reader());
     } catch (IOException | RuntimeException e) {
       pipe.reader().close();
       throw e;
@@ -132,6 +134,9 @@ final class Supervisor {
     trees.put(spawned.mark(), tree);
     if (!spawned.folder().isEmpty()) {
       folders.forcePut(spawned.mark(), spawned.folder());
+    }
+    if (!spawned.namespace().isEmpty()) {
+      namespaces.forcePut(spawned.mark(), spawned.namespace());
     }
     tree.enforce(bounds);
     keepReaping();
@@ -217,11 +222,15 @@ final class Supervisor {
     }
   }
 
-  /** A process that has changed its limit on locks is still known by its job's folder. */
+  /** A process that has changed its limit on locks is known by its job's namespace or folder. */
   private long markOf(int pid) {
     long mark = Processes.mark(pid);
-    return marks.isOurs(mark)
-        ? mark
+    if (marks.isOurs(mark)) {
+      return mark;
+    }
+    Long byNamespace = namespaces.inverse().get(Processes.userNamespace(pid));
+    return byNamespace != null
+        ? byNamespace
         : folders.inverse().getOrDefault(Processes.variable(pid, Environments.JOB_DIR), mark);
   }
 
@@ -260,6 +269,7 @@ final class Supervisor {
   void forget(long mark) {
     trees.remove(mark);
     folders.remove(mark);
+    namespaces.remove(mark);
   }
 
   private void keepReaping() {
