@@ -1,5 +1,7 @@
 """Wrong verdicts of which nothing that a worker or a server can see shows the cause."""
 
+import time
+
 from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
@@ -25,13 +27,30 @@ class UnseenFaultTest(WorkerTest):
 
         self.assertEqual(self.verdict(job), "succeeded")
 
-    @KnownIssue("nothing-shows-the-fault", "'succeeded' != 'failed'")
+    @KnownIssue("copied-report-passes", "'succeeded' != 'failed'")
     def test_a_job_that_copies_an_old_report_does_not_pass(self) -> None:
         old = self.host.write("old.xml", '<testsuite><testcase name="boot"/></testsuite>')
         self.worker()
         job = self.script(f"cp {old} report.xml", "--report", "junit:report.xml")
 
         self.assertEqual(self.verdict(job), "failed")
+
+    def test_a_job_that_copies_a_fixed_report_once_its_test_has_passed_passes(self) -> None:
+        fixed = self.host.write("old.xml", '<testsuite><testcase name="boot"/></testsuite>')
+        self.worker()
+        job = self.script(f"[ 1 = 1 ] && cp {fixed} report.xml", "--report", "junit:report.xml")
+
+        self.assertEqual(self.verdict(job), "succeeded")
+
+    def test_a_job_that_copies_a_dated_report_of_its_files_fails(self) -> None:
+        now = time.strftime("%Y-%m-%dT%H:%M:%S")
+        text = f'<testsuite timestamp="{now}"><testcase name="boot"/></testsuite>'
+        self.worker()
+        options = ("--file", self.host.write("old", text), "--report", "junit:report.xml")
+
+        self.assertIn(
+            "is a copy", self.output(self.script("cp old report.xml", *options), "failed")
+        )
 
     @KnownIssue("nothing-shows-the-fault", "both have the board")
     def test_a_lock_in_the_temporary_folder_keeps_two_jobs_from_one_board(self) -> None:

@@ -112,7 +112,7 @@ final class InputCache {
     if (entry == null) {
       long size =
           input.files().stream().mapToLong(it -> Math.max(LEAST_BYTES, it.getBytes())).sum();
-      entry = new Entry(key, workspace.newPath("in"), Math.max(LEAST_BYTES, size));
+      entry = new Entry(key, workspace.newPath("in"), Math.max(LEAST_BYTES, size), input);
       entries.put(key, entry);
       space.inputBytes.addAndGet(entry.size);
     }
@@ -143,13 +143,22 @@ final class InputCache {
     private final Key key;
     private final Path folder;
     private final long size;
+    private final List<CopiedReports.Given> files;
     private int users;
     private volatile @Nullable Manifest manifest;
 
-    private Entry(Key key, Path folder, long size) {
+    private Entry(Key key, Path folder, long size, InputFiles input) {
       this.key = key;
       this.folder = folder;
       this.size = size;
+      files =
+          input.files().stream()
+              .map(it -> CopiedReports.Given.of(it.getSha256(), it.getWrittenNs()))
+              .toList();
+    }
+
+    List<CopiedReports.Given> files() {
+      return files;
     }
 
     /** Its file or folder. */

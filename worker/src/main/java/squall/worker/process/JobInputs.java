@@ -2,6 +2,7 @@ package squall.worker.process;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -101,6 +102,11 @@ final class JobInputs {
     Map<String, String> digests = new TreeMap<>();
     entries.forEach((name, entry) -> digests.put(name, entry.digest()));
     return digests;
+  }
+
+  /** Once they are fetched, for any thread. */
+  Iterable<CopiedReports.Given> files() {
+    return Iterables.concat(Iterables.transform(entries.values(), InputCache.Entry::files));
   }
 
   /** Puts all of it in a new job's folder. */

@@ -3,6 +3,7 @@ package squall.worker.process;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +14,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,8 @@ final class JobReports {
   private final JobSite site;
   private @Nullable ReportWatch watch;
   private Map<Path, FileTime> shipped = Map.of();
+  private Iterable<CopiedReports.Given> given = List.of();
+  private volatile Set<String> copies = Set.of();
   private long madeMs;
   private @Nullable CaseReport report;
   private @Nullable ByteString longList;
@@ -70,6 +74,10 @@ final class JobReports {
         times.put(path, Files.getLastModifiedTime(site.folder.work().resolve(path)));
       }
       shipped = times;
+      given =
+          Iterables.concat(
+              Iterables.transform(files.getFilesList(), CopiedReports.Given::of),
+              site.inputs.files());
     }
   }
 
@@ -171,12 +179,28 @@ final class JobReports {
 
   private Findings readAll(boolean optional) throws IOException {
     CaseList cases = new CaseList(this::forAnyAttempt);
+    copies = findCopies();
+    for (String path : copies) {
+      cases.fail("the report " + path + " is a copy of an earlier run's, which came with the job");
+    }
     files(optional).readInto(cases, site.folder.root(), site.folder.output());
     if (!requireNonNull(watch).inherited().equals(SavedFailures.getDefaultInstance())) {
       cases.addUnrepeated(unrepeated());
     }
     return new Findings(
         cases.report(), cases.failedCases(), cases.isLong() ? cases.encode() : null);
+  }
+
+  private Set<String> findCopies() throws IOException {
+    try {
+      return Iterables.isEmpty(given)
+          ? Set.of()
+          : CopiedReports.among(
+              List.copyOf(Maps.filterKeys(list(0), it -> !it.isTap()).values()), given);
+    } catch (OutputFiles.Unfit | AccessDeniedException _) {
+      // The reading of the reports will say so.
+      return Set.of();
+    }
   }
 
   private SavedFailures unrepeated() throws IOException {
@@ -205,7 +229,7 @@ final class JobReports {
   }
 
   private ReportFiles files(boolean optional) {
-    return new ReportFiles(site.lease, site.folder.work(), this::isAsShipped, beganMs(), optional);
+    return new ReportFiles(site.lease, site.folder.work(), this::wasGiven, beganMs(), optional);
   }
 
   /** Without secrets, and without the folders that are this attempt's or this machine's. */
@@ -217,8 +241,8 @@ final class JobReports {
     return plain;
   }
 
-  private boolean isAsShipped(LocalFile file) {
-    return file.written().equals(shipped.get(Path.of(file.path())));
+  private boolean wasGiven(LocalFile file) {
+    return copies.contains(file.path()) || file.written().equals(shipped.get(Path.of(file.path())));
   }
 
   /** A checkpoint may hold reports of the job's own earlier attempts. */
