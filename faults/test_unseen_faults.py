@@ -27,6 +27,20 @@ class UnseenFaultTest(WorkerTest):
 
         self.assertEqual(self.verdict(job), "succeeded")
 
+    def test_a_flaky_test_that_failed_beside_a_full_share_has_failed(self) -> None:
+        share = self.host.new_folder("share")
+        self.host.run("mount", "-t", "tmpfs", "-o", "size=1m", "none", share)
+        self.host.run("fallocate", "-l", "1M", share / "ballast")
+        self.worker()
+        job = self.script(f"""
+            echo data > {share}/log; [ -e "$T/written" ]; code=$?
+            touch "$T/written"; await freed; exit $code""")
+        self.await_file("written")
+        (share / "ballast").unlink()
+        (self.host.folder / "freed").touch()
+
+        self.assertEqual(self.verdict(job), "failed")
+
     @KnownIssue("copied-report-passes", "'succeeded' != 'failed'")
     def test_a_job_that_copies_an_old_report_does_not_pass(self) -> None:
         old = self.host.write("old.xml", '<testsuite><testcase name="boot"/></testsuite>')
@@ -46,11 +60,10 @@ class UnseenFaultTest(WorkerTest):
         now = time.strftime("%Y-%m-%dT%H:%M:%S")
         text = f'<testsuite timestamp="{now}"><testcase name="boot"/></testsuite>'
         self.worker()
-        options = ("--file", self.host.write("old", text), "--report", "junit:report.xml")
+        old = self.host.write("old", text)
+        job = self.script(f"cp {old.name} r.xml", "--file", old, "--report", "junit:r.xml")
 
-        self.assertIn(
-            "is a copy", self.output(self.script("cp old report.xml", *options), "failed")
-        )
+        self.assertIn("is a copy", self.output(job, "failed"))
 
     @KnownIssue("nothing-shows-the-fault", "both have the board")
     def test_a_lock_in_the_temporary_folder_keeps_two_jobs_from_one_board(self) -> None:

@@ -156,6 +156,15 @@ class StorageTest(WorkerTest):
         self.host.run("sh", "-c", f"cat /dev/zero > {folder}/ballast; touch full")
         self.output(job)
 
+    def test_a_suite_that_unpacked_its_tests_fails_though_a_cleaner_takes_them(self) -> None:
+        folder = self.small_tmp()
+        job = self.script("""
+            echo false > crc.test; sleep 8; touch "$T/ready"; await cleaned
+            for test in $(ls); do sh $test || exit; done""")
+        self.await_file("ready")
+        self.host.run("sh", "-c", f"find {folder} -name '*.test' -delete; touch cleaned")
+        self.output(job, "failed")
+
     def test_a_program_that_was_cut_short_fails_its_job(self) -> None:
         whole, program = Path("/bin/sh").read_bytes(), self.host.folder / "test"
         program.write_bytes(whole[: whole.index(b"/ld-")])

@@ -10,7 +10,7 @@ inherited-2. Found by a model that tried the known issues on real processes. **P
 |---|---|
 | Put the files, or a link to them, in the job's folder | That [breaks `git clone .`, `git clean` and `tar .`](../job-folders.md#containers-that-mount-only-the-jobs-folder) for jobs with no container |
 | Let `$SQUALL_JOB_DIR` name the folder above | Every `$SQUALL_JOB_DIR/FILE` of 0.4.0 breaks, and a mount of `$PWD` still loses the files |
-| A path that no container can make | It must still work in one that mounts the folder above, and any such path can be made |
+| A path that no container can make | Tried, as a link followed by so many `..` that without the link it ends in `/proc`. `mkdir -p` then failed in the container, and a shell's save still worked outside. But Python's `mkstemp` shortens such a path by its text, so a sound job with no container could not save |
 
 **Mended for saves.** Every 1 to 10 s, `StraySaves` looks through `/proc` into each mount namespace of the machine, so it does not matter that Docker's are no descendants of the job. If one has the job's checkpoint in another folder than the worker's, the job fails and is told what to mount. To fetch that save would not do, as the next attempt's container could not read it. `StartTest.norCanOneThatMakesTheFolderOfItsCheckpoint` shows it. Docker itself was not tried. At first it also wanted the job's folder at the same path, which missed `-v $PWD:/src` (warden-5, from a model that tested the fix).
 

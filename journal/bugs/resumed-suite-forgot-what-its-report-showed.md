@@ -16,4 +16,4 @@ inherited-13. Found by a model that read the admitted limits, and tried them.
 
 **Checked** by a model that reviewed the checks. What is open stands. A sound job that keeps its results in its checkpoint, and writes its report at the end, shows the same saves and the same report.
 
-That twin is now a test: `aSoundSuiteThatWritesItsReportAtItsEndResumesAndPasses`. Whatever is done to one is done to the other. To fail it is a wrong verdict. To drop saves that no report backs, or to run it again from the start, breaks the promise that a job resumes from its latest checkpoint, and a long one would never end on machines that come and go.
+That twin is now a test: `aSoundSuiteThatWritesItsReportAtItsEndResumesAndPasses`. The failure was only ever in a variable of the first job's shell, and went with its machine. So whatever is done to one is done to the other. To fail it is a wrong verdict. To drop saves that no report backs, or to run it again from the start, breaks the promise that a job resumes from its latest checkpoint, and a long one would never end on machines that come and go.

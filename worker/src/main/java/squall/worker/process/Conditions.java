@@ -55,7 +55,16 @@ final class Conditions {
 
   void onFolder(Files shipped) throws IOException {
     twins.layOut(shipped);
+    // An unconfined job would be failed in the end for the loss of a file that it never needed.
+    if (machine.confinement().isInForce() && mayBeCleaned()) {
+      twins.follow(site.folder);
+    }
     hasFolder = true;
+  }
+
+  private boolean mayBeCleaned() {
+    RunnerSettings settings = machine.settings();
+    return !new WorkFolders(settings.environment()).candidates().contains(settings.workDir());
   }
 
   void close(Runnable then) {

@@ -4,21 +4,26 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.File;
 
 /**
- * Hollow files with the names and sizes of an attempt's shipped files, outside its folders. A job
- * may remove its own files, so their loss shows nothing. But a cleaner that picks one by name or
- * size also takes its twin. {@link Seal} catches those that go by age. Lives on the event loop.
+ * Hollow files with the names and sizes of an attempt's files, outside its folders. A job may
+ * remove its own files, so their loss shows nothing. But a cleaner that picks one by name or size
+ * also takes its twin. {@link Seal} catches those that go by age. Lives on the event loop.
  */
 final class Twins {
+  private static final long LOOK_MS = 1_000;
+  private static final long REST_MS_PER_FILE = 2;
+
   private final RunnerContext machine;
-  private final List<Path> paths = new ArrayList<>();
+  private final Queue<Path> paths = new ConcurrentLinkedQueue<>();
   private @Nullable Path folder;
+  private @Nullable Path laterFolder;
+  private boolean removed;
 
   Twins(RunnerContext machine) {
     this.machine = machine;
@@ -41,6 +46,37 @@ final class Twins {
     }
   }
 
+  /** From now on, the files that the job makes get twins too. */
+  void follow(JobFolder job) {
+    machine
+        .loop()
+        .schedule(
+            LOOK_MS,
+            () -> {
+              if (!removed) {
+                laterFolder = machine.workspace().newPath("t");
+                look(new LaterTwins(job, laterFolder, paths::add));
+              }
+            });
+  }
+
+  private void look(LaterTwins later) {
+    if (removed) {
+      return;
+    }
+    machine
+        .supervisor()
+        .atLeisure(
+            later::catchUp,
+            files -> {
+              if (removed) {
+                remove(laterFolder, () -> {});
+              } else {
+                machine.loop().schedule(LOOK_MS + files * REST_MS_PER_FILE, () -> look(later));
+              }
+            });
+  }
+
   void check(Consumer<Boolean> areThere) {
     if (paths.isEmpty()) {
       areThere.accept(true);
@@ -49,11 +85,17 @@ final class Twins {
     }
   }
 
+  /** It does not wait for a look, which clears up after itself. */
   void remove(Runnable then) {
-    if (folder == null) {
+    removed = true;
+    remove(folder, () -> remove(laterFolder, then));
+  }
+
+  private void remove(@Nullable Path made, Runnable then) {
+    if (made == null) {
       then.run();
     } else {
-      machine.supervisor().remove(folder, then);
+      machine.supervisor().remove(made, then);
     }
   }
 }

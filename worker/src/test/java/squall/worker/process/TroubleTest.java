@@ -214,13 +214,54 @@ class TroubleTest extends Bench {
     assertThat(run(lease).trouble()).as("a job may remove them itself").isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"-name '*.dump'", "-type f -size +100k", "-path '*/vectors/*'"})
+  void noPassCountsAfterACleanerThatPicksOutFilesWhichTheJobMadeEarlier(String choice)
+      throws Exception {
+    Job job = withTwinsOfItsOwnFiles("true");
+
+    outside("find work " + choice + " -delete; touch go");
+
+    assertThat(job.end().trouble())
+        .isNotNull()
+        .returns(true, Trouble::voidsPass)
+        .returns(false, Trouble::mayBeJobsDoing);
+  }
+
+  @Test
+  void aJobMayRemoveItsOwnFilesBesideASearchThatTakesNothing() throws Exception {
+    Job job = withTwinsOfItsOwnFiles("find $DIR/work -name '*.dump' -delete; rm -r *");
+
+    outside("touch go; find work -name '*.dump' > found");
+
+    assertThat(job.end()).returns(null, AttemptResult::trouble).matches(AttemptResult::succeeded);
+    eventually(() -> !outside("ls -d work/*/*/t-*"));
+  }
+
+  /** It has more names than can have twins, one that is no text, and a file that grows. */
+  private Job withTwinsOfItsOwnFiles(String end) throws Exception {
+    assumeTrue(outside("unshare -Urm true"), "This system has no user namespaces.");
+    String text =
+        """
+        await() { until [ -e $DIR/$1 ]; do sleep 0.02; done; }
+        mkdir vectors
+        touch $(seq -f %g.log 1200 | tr 0-9 a-j) "$(printf 'a\\377')" vectors/crc.dump
+        await grow; truncate -s 200k vectors/crc.dump; await go
+        """;
+    Job job = start(script(text + end));
+    String twin = "work/*/*/t-*/work/vectors/crc.dump";
+    eventually(() -> outside("[ -e " + twin + " ] && touch grow && [ -s " + twin + " ]"));
+    return job;
+  }
+
   @Test
   @Tag("known-issue")
-  void noPassCountsAfterACleanerThatPicksOutOnlyFilesWhichTheJobMade() throws Exception {
-    Job job =
-        start(script("touch crc.dump; echo ready; while [ -e crc.dump ]; do sleep 0.02; done"))
-            .saying("ready");
-    outside("find work -name '*.dump' -delete");
+  void noPassCountsAfterACleanerThatPicksOutOnlyFilesWhichTheJobMade() throws Throwable {
+    String waits = "echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; ";
+    String suite = "touch crc.dump $DIR/made; while [ -e crc.dump ]; do sleep 0.02; done";
+    Job job = start(script(waits + suite)).saying("ready");
+    String made = "sleep 0.2; touch go; until [ -e made ]; do sleep 0.02; done; ";
+    withRunnerHeld(() -> outside(made + "find work -name '*.dump' -delete"));
     AttemptResult ending = job.end();
 
     assertThatThrownBy(() -> assertThat(ending.trouble()).isNotNull())
