@@ -12,4 +12,4 @@ The job stays cancelled: only a lease holder writes a result, and a client must 
 
 **Tests.** `RunsInAnyOrderTest` draws runs, skips, reclaims, cancels, waivers and reruns, and holds counts, lists, dependants and leases to a model. Also `GateTest` and `OneJobTest`.
 
-**Cost.** The entry format 10: jobs that were cancelled earlier have no mark. A cancel reads the attempts of each started job, as its record did anyway. An export by an older command lacks the mark.
+**Cost.** The entry format 10: jobs that were cancelled earlier [go by their attempts](keeper-13.md). A cancel reads the attempts of each started job, as its record did anyway. An export by an older command lacks the mark.

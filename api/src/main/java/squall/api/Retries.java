@@ -1,5 +1,8 @@
 package squall.api;
 
+import java.util.List;
+import java.util.Optional;
+
 /** Which of a job's earlier attempts count against its {@code retries}. */
 public final class Retries {
   private Retries() {}
@@ -30,6 +33,19 @@ public final class Retries {
         || failedBeforeRelease(attempt)
         || failedBeforeExcuse(attempt, spec)
         || usesOne(attempt, spec);
+  }
+
+  /** The last failure among the attempts of a job that is cancelled. */
+  public static Optional<FailureBeforeCancel> lastFailure(List<Attempt> attempts, JobSpec spec) {
+    return attempts.stream()
+        .filter(it -> isFailure(it, spec))
+        .reduce((earlier, later) -> later)
+        .map(
+            it ->
+                FailureBeforeCancel.newBuilder()
+                    .setOutcome(usesOne(it, spec) ? it.getOutcome() : Outcome.OUTCOME_FAILED)
+                    .setExitCode(it.getExitCode())
+                    .build());
   }
 
   /** Its exit code is excused by {@code retry_on}, but the cases that it had failed are not. */

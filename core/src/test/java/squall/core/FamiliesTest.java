@@ -6,8 +6,13 @@ import static squall.core.TestPartition.spec;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Lease;
+import squall.api.Verb;
 import squall.core.model.BatchIds;
+import squall.core.proto.Act;
+import squall.core.proto.Scope;
 import squall.core.proto.SweepDefinition;
 
 class FamiliesTest {
@@ -44,6 +49,28 @@ class FamiliesTest {
       assertThat(shard.job(shard.id(lease)).getResult().getFailedAfterList())
           .containsExactly(BatchIds.sweepText(newer));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRerunThatAnOlderReleaseCancelledStandsIfItHadFailed(boolean failed) {
+    shard.format = 9;
+    long sweep = submit("1", 0);
+    shard.complete(shard.lease(), 0, "");
+    var definition = SweepDefinition.newBuilder().setIndexes("1").setRerunOf(sweep);
+    long rerun = shard.submit(TestPartition.sweep(spec().setRetries(1), definition));
+    Lease lease = shard.lease();
+    var _ = failed ? shard.complete(lease, 3, "") : shard.release(lease);
+    shard.act(rerun, Act.newBuilder().setVerb(Verb.VERB_CANCEL));
+    shard.format = 10;
+
+    Scope.Builder gate = Scope.newBuilder().setBatch(sweep).addReruns(rerun);
+    assertThat(shard.count(gate).getSucceeded()).isEqualTo(failed ? 0 : 1);
+    assertThat(shard.job(shard.id(lease)).hasFailureBeforeCancel()).isEqualTo(failed);
+
+    gate.addReruns(submit("1", sweep));
+    shard.complete(shard.lease(), 0, "");
+    assertThat(shard.count(gate).getSucceeded()).isOne();
   }
 
   private long submit(String indexes, long original) {

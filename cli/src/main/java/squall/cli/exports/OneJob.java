@@ -9,6 +9,8 @@ import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
+import squall.api.JobState;
+import squall.api.Retries;
 import squall.core.filter.Conditions;
 import squall.core.filter.Fold;
 import squall.core.filter.JobSet;
@@ -67,7 +69,12 @@ public record OneJob(Job job, RoaringBitmap all, List<String> columns) implement
 
   @Override
   public RoaringBitmap cancelledAfterFailure(RoaringBitmap among) {
-    return itIf(job.hasFailureBeforeCancel(), among);
+    // An export of 0.4.0 has only the attempts.
+    return itIf(
+        job.hasFailureBeforeCancel()
+            || (job.getState() == JobState.JOB_STATE_CANCELLED
+                && Retries.lastFailure(job.getAttemptsList(), job.getSpec()).isPresent()),
+        among);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import squall.api.Job;
 import squall.api.JobState;
+import squall.api.Outcome;
 import squall.core.filter.Conditions;
 import squall.core.filter.Fold;
 import squall.core.proto.Filter;
@@ -59,6 +60,18 @@ class OneJobTest {
     assertThat(Fold.of(List.of(passed, lost), passed.all()))
         .map(Fold.Standing::member)
         .containsExactly(lost);
+  }
+
+  @Test
+  void anExportOfAnOlderReleaseShowsAFailureBeforeACancelByItsAttempts() {
+    Job.Builder cut = Job.newBuilder().setId("s2:0").setState(JobState.JOB_STATE_CANCELLED);
+    cut.addAttemptsBuilder().setOutcome(Outcome.OUTCOME_LOST);
+    OneJob lost = new OneJob(cut.build());
+    cut.addAttemptsBuilder().setOutcome(Outcome.OUTCOME_TIMEOUT);
+    OneJob failed = new OneJob(cut.build());
+
+    assertThat(lost.cancelledAfterFailure(lost.all()).toArray()).isEmpty();
+    assertThat(failed.cancelledAfterFailure(failed.all()).toArray()).hasSize(1);
   }
 
   @Test

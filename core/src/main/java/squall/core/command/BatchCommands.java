@@ -274,6 +274,7 @@ final class BatchCommands {
             .setTotal(jobs.getCardinality())
             .setBlocked(!After.of(header.getSpec()).isEmpty())
             .setJournalStart(state.journal.end())
+            .setMarksCancels(now.format() >= 10 && header.hasSweep())
             .build();
     int branch = Branches.ofNewBatch(id, header.getSubmittedMs(), now);
     // A parsed header shares the memory of its whole log entry, which it would keep alive.

@@ -67,7 +67,7 @@ public final class FailedRuns {
 
   /** A cancelled run has no waiver of its own, so that of a later failure covers it. */
   private static boolean isWaived(Batch run, int index, List<Batch> failed) {
-    return run.cancelledAfterFailure().contains(index)
+    return !run.failed().contains(index)
         ? failed.stream().anyMatch(it -> it.waived().contains(index) && isLater(it, run, index))
         : run.waived().contains(index);
   }

@@ -37,6 +37,7 @@ import squall.core.proto.Verdict;
 import squall.core.state.Batch;
 import squall.core.state.BatchSettings;
 import squall.core.state.Bucket;
+import squall.core.state.OldCancels;
 import squall.core.state.PartitionView;
 import squall.core.state.Started;
 
@@ -311,10 +312,10 @@ public final class JobViews {
     String cancelReason = batch.cancelReason(index);
     if (cancelReason != null) {
       job.setState(JobState.JOB_STATE_CANCELLED).setCancelReason(cancelReason);
-      if (record != null && record.hasFailureBeforeCancel()) {
-        job.setFailureBeforeCancel(
-            record.getFailureBeforeCancel().toBuilder()
-                .addAllFailedAfter(failedAfter(batch, index)));
+      if (record != null) {
+        OldCancels.failure(batch, record)
+            .map(it -> it.toBuilder().addAllFailedAfter(failedAfter(batch, index)))
+            .ifPresent(job::setFailureBeforeCancel);
       }
     } else {
       boolean succeeded = batch.succeeded().contains(index);

@@ -70,10 +70,10 @@ final class PartsRead extends Read {
     if (batch == null) {
       return;
     }
+    boolean afterFailure = !state.cancelledAfterFailure(batch, batch.all()).isEmpty();
     part.setAwaiting(batch.awaitingCount())
-        .setCancelledAfterFailure(!batch.cancelledAfterFailure().isEmpty())
-        .setCancelsCount(
-            !batch.cancelledFor(Fold.LOST).isEmpty() || !batch.cancelledAfterFailure().isEmpty());
+        .setCancelledAfterFailure(afterFailure)
+        .setCancelsCount(!batch.cancelledFor(Fold.LOST).isEmpty() || afterFailure);
     part.setMayLackRuns(state.mayLackRuns(batch)).setAwaitsWaiver(state.awaitsWaiver(batch));
     part.setBlocked(batch.blocked()).setCounts(batch.counts(state.isHeld(batch.queue())));
     if (query.getHeader() && batch.hasEnded() && !batch.skipped().isEmpty()) {

@@ -124,7 +124,7 @@ public final class SourceReads {
         RoaringBitmap.or(
             member.succeeded(),
             member.failed(),
-            member.cancelledAfterFailure(),
+            state.cancelledAfterFailure(member, tests),
             member.startedIndexes());
     ran.and(tests);
     for (Input input : member.spec().getInputsList()) {

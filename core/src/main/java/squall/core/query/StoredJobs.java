@@ -93,7 +93,7 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
 
   @Override
   public RoaringBitmap cancelledAfterFailure(RoaringBitmap among) {
-    return RoaringBitmap.and(among, batch.cancelledAfterFailure());
+    return partition.cancelledAfterFailure(batch, among);
   }
 
   @Override

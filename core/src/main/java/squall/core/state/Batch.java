@@ -96,6 +96,9 @@ public final class Batch {
   final List<Long> reruns;
   final @Nullable Usage usage;
 
+  /** Only a sweep from before format 10 has this. */
+  final @Nullable OldCancels oldCancels;
+
   /** It waits for its `after`, so its buckets are in no lane. */
   boolean blocked;
 
@@ -201,6 +204,7 @@ public final class Batch {
     reruns = header.hasSweep() ? new ArrayList<>(progress.getRerunsList()) : List.of();
     all = total == 1 && !header.hasSweep() && !holdsSingles() ? ONLY_JOB : null;
     usage = header.hasSweep() ? new Usage(progress.getUsage()) : null;
+    oldCancels = header.hasSweep() && !progress.getMarksCancels() ? new OldCancels() : null;
     buckets = progress.getBucketsList().stream().map(Batch::decode).toList();
     for (Cancelled group : progress.getCancelledList()) {
       addCancelled(group.getReason(), Codecs.bitmap(group.getJobs()));
@@ -215,6 +219,7 @@ public final class Batch {
             .setJournalStart(journalStart)
             .setBlocked(blocked)
             .setKeptApart(keptApart)
+            .setMarksCancels(BatchIds.isSweep(id) && oldCancels == null)
             .setSucceeded(Codecs.encode(succeeded))
             .setFailed(Codecs.encode(failed))
             .setFlaky(Codecs.encode(flaky))
@@ -805,19 +810,14 @@ public final class Batch {
     return failed;
   }
 
-  /** Part of those that were cancelled. */
-  public RoaringBitmap cancelledAfterFailure() {
+  /** Without the {@link OldCancels}, which {@link Families} adds. */
+  RoaringBitmap cancelledAfterFailure() {
     return cancelledAfterFailure;
   }
 
   /** Skips of tests that stood as failed when another run of them was last deleted. */
   public RoaringBitmap skippedDeletedFailure() {
     return skippedDeletedFailure;
-  }
-
-  /** Whether that job has failed, or was cancelled after a failure. */
-  boolean endedOnFailure(int index) {
-    return failed.contains(index) || cancelledAfterFailure.contains(index);
   }
 
   /** Part of those that succeeded. */

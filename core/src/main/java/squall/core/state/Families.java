@@ -17,7 +17,9 @@ import squall.core.proto.BatchHeader;
 
 /** Which sweeps are reruns of which. Every partition that holds a part of them knows it. */
 public final class Families {
+  private final ApplyContext now;
   private final Batches batches;
+  private final Records records;
 
   /** By sweep: the jobs that this entry has ended on a failure, if it has reruns or is one. */
   private final Map<Long, RoaringBitmap> failed = new TreeMap<>();
@@ -37,8 +39,10 @@ public final class Families {
     }
   }
 
-  Families(Batches batches) {
+  Families(ApplyContext now, Batches batches, Records records) {
+    this.now = now;
     this.batches = batches;
+    this.records = records;
   }
 
   /** The sweep that this one reruns, if it is a rerun and that is still kept. */
@@ -86,8 +90,18 @@ public final class Families {
         .filter(span -> span.first <= at && at <= span.last)
         .map(span -> batches.find(span.id))
         .filter(Objects::nonNull)
-        .filter(member -> member.endedOnFailure(index))
+        .filter(
+            member ->
+                member.failed.contains(index)
+                    || !cancelledAfterFailure(member, RoaringBitmap.bitmapOf(index)).isEmpty())
         .toList();
+  }
+
+  /** Those of some jobs that had failed when they were cancelled, and so stand over other runs. */
+  RoaringBitmap cancelledAfterFailure(Batch batch, RoaringBitmap among) {
+    return batch.oldCancels == null || !hasRelatives(batch) || now.isApplyingFormatBelow(10)
+        ? RoaringBitmap.and(among, batch.cancelledAfterFailure())
+        : batch.oldCancels.afterFailure(batch, among, records);
   }
 
   private static boolean hasRelatives(Batch batch) {
@@ -166,9 +180,9 @@ public final class Families {
     }
   }
 
-  private static void placeAfter(Batch newer, Batch sweep, RoaringBitmap jobs) {
+  private void placeAfter(Batch newer, Batch sweep, RoaringBitmap jobs) {
     for (RoaringBitmap results :
-        List.of(newer.succeeded, newer.failed, newer.cancelledAfterFailure())) {
+        List.of(newer.succeeded, newer.failed, cancelledAfterFailure(newer, jobs))) {
       if (RoaringBitmap.intersects(jobs, results)) {
         sweep.addFailedAfter(BatchIds.sweepText(newer.id), RoaringBitmap.and(jobs, results));
       }

@@ -2,7 +2,6 @@ package squall.core.state;
 
 import com.google.common.collect.Iterables;
 import java.util.Optional;
-import squall.api.Attempt;
 import squall.api.Case;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
@@ -96,14 +95,8 @@ record HeardFailures(
     if (!inEarlierAttempts(job)) {
       return Optional.empty();
     }
-    Attempt last =
-        attempts.of(job).reversed().stream()
-            .filter(it -> Retries.isFailure(it, job.batch.spec()))
-            .findFirst()
-            .orElse(Attempt.getDefaultInstance());
-    Outcome outcome =
-        Retries.usesOne(last, job.batch.spec()) ? last.getOutcome() : Outcome.OUTCOME_FAILED;
-    return Optional.of(failure(outcome, last.getExitCode()).build());
+    return Retries.lastFailure(attempts.of(job), job.batch.spec())
+        .or(() -> Optional.of(failure(Outcome.OUTCOME_FAILED, 0).build()));
   }
 
   private static FailureBeforeCancel.Builder failure(Outcome outcome, int exitCode) {

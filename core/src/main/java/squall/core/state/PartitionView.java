@@ -60,6 +60,11 @@ public final class PartitionView {
     return state.families.failedAt(sweep, index);
   }
 
+  /** Those of some jobs that had failed when they were cancelled, as their other runs see it. */
+  public RoaringBitmap cancelledAfterFailure(Batch batch, RoaringBitmap among) {
+    return state.families.cancelledAfterFailure(batch, among);
+  }
+
   /** The members of a sweep's family that run the same tests as a sweep with this header. */
   public List<Batch> relatives(Batch sweep) {
     return state.families.relatives(sweep);

@@ -96,11 +96,11 @@ public final class State {
     batches = new Batches(store, tallies, decrees, Footprints.cacheBytes(partitions));
     openBatches = new OpenBatches(store, batches);
     singles = new SingleJobs(store);
-    families = new Families(batches);
+    records = new Records(store);
+    families = new Families(now, batches, records);
     queues = new Queues(store, now, image);
     timers = new Timers(batches.started(), now);
     meter = new SlotMeter(store, now, queues, batches.started(), image.getMeter());
-    records = new Records(store);
     journal = new CompletionLog(store, image.getTotals().getEnded() - image.getUnlisted());
     pruner = new CompletionLogPruner(store, journal, image.getPruning());
     checkpoints = new Checkpoints(store, now, batches.started());

@@ -1,0 +1,37 @@
+package squall.core.state;
+
+import java.util.Optional;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.FailureBeforeCancel;
+import squall.api.Retries;
+import squall.core.proto.Ended;
+
+/**
+ * Before format 10 a cancel marked no failure, so only a job's record shows its failed attempts.
+ * This remembers what one sweep's records showed. It only saves reading, as they never change.
+ */
+public final class OldCancels {
+  private final RoaringBitmap read = new RoaringBitmap();
+  private final RoaringBitmap failed = new RoaringBitmap();
+
+  OldCancels() {}
+
+  /** For the record of a job that was cancelled in any format. */
+  public static Optional<FailureBeforeCancel> failure(Batch batch, Ended record) {
+    return record.hasFailureBeforeCancel()
+        ? Optional.of(record.getFailureBeforeCancel())
+        : Retries.lastFailure(record.getEarlierList(), batch.spec());
+  }
+
+  RoaringBitmap afterFailure(Batch sweep, RoaringBitmap among, Records records) {
+    RoaringBitmap unread = RoaringBitmap.andNot(sweep.cancelledAmong(among), read);
+    for (int index : unread) {
+      Ended record = records.find(sweep.id, index);
+      if (record != null && failure(sweep, record).isPresent()) {
+        failed.add(index);
+      }
+    }
+    read.or(unread);
+    return RoaringBitmap.and(failed, among);
+  }
+}
