@@ -9,8 +9,8 @@ witness-1, found by a model that tested gates and suites.
 **Fix.** In the baseline, each case has its latest result among all the runs of its job (`LatestCases`).
 
 **Undone.** At first that held for the new sweep too, and a model that tested the fix found two false passes. A rerun could skip a case after its teardown had failed (juror-1), or after an attempt had failed it (juror-6).
-Keeping failed stand-ins mended the first, and failed a sound night (juror-7). So the new sweep's standing run must again have every case itself.
+Keeping failed stand-ins mended the first, and failed a sound night (juror-7). [A narrower rule](skip-beside-a-known-failure.md) took its place.
 
-**Tests.** `ComparisonTest.eachCaseHasItsLatestResultAmongTheRuns` and `theRunThatStandsInTheNewSweepMustHaveEachCase`.
+**Tests.** `ComparisonTest.eachCaseHasItsLatestResultAmongTheRuns` and `aFailedTeardownStandsUntilItsCasesRunAgain`.
 
-**Cost.** The stored lists of a baseline's replaced runs are read too, and one that lacks a list is refused. A case that each night's rerun skips is now missing, though both first runs passed it.
+**Cost.** The stored lists of a baseline's replaced runs are read too, and one that lacks a list is refused.

@@ -49,7 +49,11 @@ public final class CaseReports {
     return outcome == Outcome.OUTCOME_FAILED
         && report.getCounts().getFailed() > 0
         && report.getProblem().isEmpty()
-        && !CRASHES.contains(exitCode);
+        && !isCrash(exitCode);
+  }
+
+  public static boolean isCrash(int exitCode) {
+    return CRASHES.contains(exitCode);
   }
 
   /** For a report that is not whole, and has no list. */

@@ -1,53 +1,109 @@
 package squall.core.compare;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import squall.api.Case;
 import squall.api.CaseNames;
+import squall.api.CaseReports;
 import squall.api.CaseState;
 import squall.api.Job;
+import squall.api.JobState;
 import squall.api.LaterCases;
 import squall.core.compare.Tests.Test;
 
 /**
  * Each case's latest result among the runs of one job, which are added in the order of their ends.
- * A run that skips a case or leaves it out changes nothing of it.
+ * A run that skips a case changes nothing of it.
+ *
+ * <p>A crash or a failed teardown may be any case's, and a crash may leave cases out. So in the new
+ * sweep an earlier pass counts only if the run that stands lists that case, and no such failure may
+ * be its own.
  */
 final class LatestCases {
+  private final boolean isNew;
+
+  /** The scopes in which something has failed that was no case. */
+  private final Set<String> inDoubt = new HashSet<>();
+
   private List<Test> all = List.of();
+
+  LatestCases(boolean isNew) {
+    this.isNew = isNew;
+  }
 
   List<Test> all() {
     return all;
   }
 
-  /** The skips and stand-ins of a run that does not stand say nothing any more. */
-  void addReplaced(Job job, List<Case> cases, boolean withPasses) {
-    add(
-        job,
-        cases.stream()
-            .filter(it -> CaseNames.scope(it).isEmpty())
-            .filter(
-                it -> withPasses ? !isSkipped(it) : it.getState() == CaseState.CASE_STATE_FAILED)
-            .toList());
+  /** The skips of a run that does not stand say nothing any more. */
+  void addReplaced(Job job, List<Case> cases) {
+    addRun(job, cases.stream().filter(it -> !isSkipped(it)).toList(), /* mustList= */ false);
   }
 
-  void add(Job job, List<Case> cases) {
+  void addStanding(Job job, List<Case> cases) {
+    addRun(job, cases, /* mustList= */ isNew);
+  }
+
+  private void addRun(Job job, List<Case> cases, boolean mustList) {
+    boolean succeeded = job.getState() == JobState.JOB_STATE_SUCCEEDED;
+    for (UnlistedFailure failure : UnlistedFailure.of(job)) {
+      noteDoubts(failure.cases(), failure.isExplained());
+      // A worker holds a pass to these. An attempt in between may have passed a baseline's.
+      if (!succeeded && (isNew || failure.isLatest())) {
+        add(job, failure.cases(), /* mustList= */ false);
+      }
+    }
+    noteDoubts(cases, !Mark.of(job).isFailure() || CaseReports.explain(job));
+    add(job, cases, mustList);
+  }
+
+  private void noteDoubts(List<Case> cases, boolean isExplained) {
+    if (!isExplained) {
+      inDoubt.add("");
+    }
+    cases.stream()
+        .filter(it -> it.getState() == CaseState.CASE_STATE_FAILED)
+        .forEach(it -> CaseNames.scope(it).ifPresent(inDoubt::add));
+  }
+
+  private void add(Job job, List<Case> cases, boolean mustList) {
     LaterCases own = new LaterCases();
     for (int i = 0; i < cases.size() && !all.isEmpty(); i++) {
       own.add(cases.get(i), i);
     }
+    Supplier<Set<String>> scopesThatRan = Suppliers.memoize(() -> scopesThatRan(cases));
     List<Test> next = new ArrayList<>();
     BitSet ranBefore = new BitSet();
     BitSet failedBefore = new BitSet();
     for (Test earlier : all) {
-
       Optional<Integer> same = own.find(earlier.one());
-      same.ifPresent(ranBefore::set);
-      same.filter(_ -> earlier.mark() != Mark.PASSED).ifPresent(failedBefore::set);
-      if (same.isEmpty() || isSkipped(cases.get(same.get()))) {
-        next.add(earlier);
+      Optional<String> scope = CaseNames.scope(earlier.one());
+      boolean stays;
+      if (same.isPresent() && !isSkipped(cases.get(same.get()))) {
+        stays = false;
+        same.filter(_ -> earlier.mark() != Mark.PASSED).ifPresent(failedBefore::set);
+      } else if (scope.isPresent()) {
+        stays =
+            earlier.mark().isFailure()
+                && !isPass(Mark.of(job))
+                && !scopesThatRan.get().contains(scope.get());
+      } else {
+        stays =
+            !mustList
+                || !isPass(earlier.mark())
+                || (same.isPresent() && scopesOf(earlier.one()).noneMatch(inDoubt::contains));
+      }
+      if (stays) {
+        same.ifPresent(ranBefore::set);
+        next.add(withWaiver(earlier, job));
       }
     }
     for (int i = 0; i < cases.size(); i++) {
@@ -57,6 +113,28 @@ final class LatestCases {
       }
     }
     all = next;
+  }
+
+  /** A cancelled run has no waiver of its own, so that of a later failure covers it. */
+  private static Test withWaiver(Test earlier, Job later) {
+    return later.hasWaiver() && Mark.of(earlier.job()) == Mark.CANCELLED
+        ? new Test(earlier.job(), earlier.one(), Mark.WAIVED, 0)
+        : earlier;
+  }
+
+  private static Set<String> scopesThatRan(List<Case> cases) {
+    return cases.stream()
+        .filter(it -> !isSkipped(it) && CaseNames.scope(it).isEmpty())
+        .flatMap(LatestCases::scopesOf)
+        .collect(Collectors.toSet());
+  }
+
+  private static Stream<String> scopesOf(Case one) {
+    return Stream.concat(Stream.of(one.getSuite()), CaseNames.scopesOf(one.getName()).stream());
+  }
+
+  private static boolean isPass(Mark mark) {
+    return mark == Mark.PASSED || mark == Mark.FLAKY;
   }
 
   private static boolean isSkipped(Case one) {

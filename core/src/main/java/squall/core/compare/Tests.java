@@ -249,11 +249,9 @@ final class Tests {
         int later = Iterables.indexOf(byEnd, older -> older.endedAfter(next));
         byEnd.add(later < 0 ? byEnd.size() : later, next);
       }
-      LatestCases latest = new LatestCases();
-      // A teardown, a crash or an attempt may have failed since a pass, so only a baseline keeps
-      // it.
-      byEnd.forEach(it -> latest.addReplaced(it.job, it.cases.join(), !isNew));
-      latest.add(run.job, run.cases.join());
+      LatestCases latest = new LatestCases(isNew);
+      byEnd.forEach(it -> latest.addReplaced(it.job, it.cases.join()));
+      latest.addStanding(run.job, run.cases.join());
       latest.all().forEach(it -> give(it.job, it.one, it.mark));
       boolean anyFlaky =
           latest.all().stream().anyMatch(it -> it.mark == Mark.FLAKY || it.mark.isFailure());
@@ -276,7 +274,7 @@ final class Tests {
       visitor.accept(new Test(job, one, mark, place));
     }
 
-    /** Those with results that these jobs may stand for, oldest first. */
+    /** Those with results or failures that these jobs may stand for, oldest first. */
     private List<Run> replacedRuns(List<Job> jobs) {
       String rerun =
           joined(
@@ -288,11 +286,12 @@ final class Tests {
       }
       Set<String> standing = jobs.stream().map(Job::getId).collect(Collectors.toSet());
       Selector.Builder ended =
-          Selector.newBuilder().setIndexes(rerun).putWhere("state", "failed,succeeded");
+          Selector.newBuilder().setIndexes(rerun).putWhere("state", "failed,succeeded,cancelled");
       return family.get().stream()
           .sorted(OLDEST_FIRST)
           .flatMap(sweep -> Streams.stream(side.list(ended.setId(sweep).build())))
           .filter(job -> !standing.contains(job.getId()))
+          .filter(job -> Mark.of(job) != Mark.CANCELLED || !UnlistedFailure.of(job).isEmpty())
           .map(job -> isNew ? readFailures(job) : read(job))
           .toList();
     }
@@ -319,16 +318,22 @@ final class Tests {
       return new Run(job, side.storedCases(job));
     }
 
+    /** Passes that the new sweep has not stored can at worst be called missing. */
     private Run readFailures(Job job) {
       CaseReport report = job.getResult().getReport();
       long listed = report.getCasesList().stream().filter(Tests::hasFailed).count();
-      return read(job, CaseReports.isWhole(report) || listed == report.getCounts().getFailed());
+      return read(
+          job,
+          CaseReports.isWhole(report)
+              || (!report.hasList() && listed == report.getCounts().getFailed()));
     }
   }
 
   private record Run(Job job, CompletableFuture<List<Case>> cases) {
     boolean endedAfter(Run newer) {
-      return job.getResult().getFailedAfterList().contains(Ids.sweepOf(newer.job.getId()));
+      String sweep = Ids.sweepOf(newer.job.getId());
+      return job.getResult().getFailedAfterList().contains(sweep)
+          || job.getFailureBeforeCancel().getFailedAfterList().contains(sweep);
     }
   }
 

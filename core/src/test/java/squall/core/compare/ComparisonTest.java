@@ -21,9 +21,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Attempt;
 import squall.api.Case;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
+import squall.api.CaseState;
 import squall.api.Change;
 import squall.api.CompareReply;
 import squall.api.CompareRequest;
@@ -136,8 +138,8 @@ class ComparisonTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"-m=m, ~m.b, false", "+c, ~m.b, false", "-m=m, +m.b, true", "-m=m, -m=m, false"})
-  void theRunThatStandsInTheNewSweepMustHaveEachCase(String first, String again, boolean passes) {
+  @CsvSource({"-m=m, ~m.b, false", "+c, ~m.b, true", "-m=m, +m.b, true", "-m=m, -m=m, false"})
+  void aFailedTeardownStandsUntilItsCasesRunAgain(String first, String again, boolean passes) {
     request.setCases(true);
     add("s1", 1, "t", "failed", "-a", "+m.b");
     add("s2", 1, "t", "failed", "-a", "+m.b", first);
@@ -145,6 +147,64 @@ class ComparisonTest {
 
     assertThat(compare(50).page(side, side, new long[Comparison.LISTS], 1).getPassed())
         .isEqualTo(passes);
+  }
+
+  /** Each run also fails the case a. A colon follows an attempt, and ! is a cancel. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          +b / ~b  | +b / ~b             | ''
+          +b       | : +b / : ~b         | ''
+          +b       | +b / +c             | missing tb passed>absent
+          +b       | +b / -b : ~b        | new_failures tb passed>failed
+          +b       | +b / crash : ~b     | missing tb passed>skipped
+          +b       | +b / -b : ! / ~b    | new_failures tb passed>failed
+          +m.b     | +m.b / -m=m : ~m.b;+m.c | missing tm.b passed>skipped
+          +b;-m=m  | +b;-m=m / ~b;-m=m   | ''
+          ~b       | -b : ~b             | new_failures tb skipped>failed
+          +c       | -b : +c             | new_failures tb absent>failed
+          ~b       | -b : +b             | ''
+          ~b       | -b : ~b / +b        | ''
+          -b : ~b  | -b : ~b             | ''
+          -b : : ~b | -b                 | new_failures tb skipped>failed
+          ~m.b     | -m=m / ~m.b         | new_failures tm absent>failed
+          ~m.b     | -m=m / ~m.b;+m.c    | ''
+          """)
+  void besideAKnownFailureASkipChangesNoCasesResult(String old, String now, String breaches) {
+    side = new Listed(jobs, true);
+    request.setOld("s5");
+    addHistory(5, old);
+    addHistory(2, now);
+
+    assertThat(changes(50))
+        .filteredOn(it -> it.startsWith("missing") || it.startsWith("new_failures"))
+        .containsExactlyElementsOf(Splitter.on(';').omitEmptyStrings().split(breaches));
+  }
+
+  private void addHistory(int firstSweep, String runs) {
+    int sweep = firstSweep;
+    for (String run : Splitter.on('/').split(runs)) {
+      List<Attempt> attempts = new ArrayList<>();
+      Job last = Job.getDefaultInstance();
+      for (String text : Splitter.on(':').trimResults().split(run)) {
+        String cases = text.matches("[-+~].*") ? "-a;" + text : "-a";
+        add("s" + sweep, 1, "t", "failed", cases.split(";", -1));
+        last = jobs.removeLast();
+        Attempt.Builder attempt = Attempt.newBuilder().setExitCode(text.equals("crash") ? 139 : 1);
+        last.getResult().getReport().getCasesList().stream()
+            .filter(it -> it.getState() == CaseState.CASE_STATE_FAILED)
+            .forEach(attempt.getFailedCasesBuilder()::addCases);
+        if (text.equals("!")) {
+          last = last.toBuilder().setState(JobState.JOB_STATE_CANCELLED).clearResult().build();
+        } else {
+          attempts.add(attempt.setOutcome(Outcome.OUTCOME_FAILED).build());
+        }
+      }
+      jobs.add(last.toBuilder().addAllAttempts(attempts).build());
+      sweep++;
+    }
   }
 
   @Test
@@ -451,7 +511,7 @@ class ComparisonTest {
     return changes;
   }
 
-  /** In which s3 and s4 are reruns of s2. */
+  /** In which s3 and s4 are reruns of s2, and s6 is one of s5. */
   private record Listed(List<Job> jobs, boolean hasReports, String lacking) implements Side {
     Listed(List<Job> jobs, boolean hasReports) {
       this(jobs, hasReports, "");
@@ -465,6 +525,7 @@ class ComparisonTest {
           .setMayLackRuns(id.equals(lacking))
           .setJob(JobSpec.newBuilder().addAllReports(hasReports ? List.of("tap:-") : List.of()))
           .addAllReruns(id.equals("s2") ? List.of("s3", "s4") : List.of())
+          .addAllReruns(id.equals("s5") ? List.of("s6") : List.of())
           .build();
     }
 
