@@ -90,6 +90,10 @@ public final class Batch {
   private RoaringBitmap skippedDeletedFailure;
   @Nullable Waivers waivers;
   @Nullable Sources sources;
+
+  /** What its prerequisites' answers have named so far. That binds no run until it is freed. */
+  List<SourceRuns> judgedSources;
+
   private Map<String, RoaringBitmap> cancelledByReason = Map.of();
   private Map<String, RoaringBitmap> failedAfter = Map.of();
 
@@ -201,6 +205,7 @@ public final class Batch {
     skippedDeletedFailure = indexes(progress.getSkippedDeletedFailure());
     waivers = progress.getWaivedCount() == 0 ? null : new Waivers(progress.getWaivedList());
     sources = progress.getSourcesCount() == 0 ? null : new Sources(progress.getSourcesList());
+    judgedSources = progress.getJudgedSourcesList();
     reruns = header.hasSweep() ? new ArrayList<>(progress.getRerunsList()) : List.of();
     all = total == 1 && !header.hasSweep() && !holdsSingles() ? ONLY_JOB : null;
     usage = header.hasSweep() ? new Usage(progress.getUsage()) : null;
@@ -230,6 +235,7 @@ public final class Batch {
             .setDeleted(Codecs.encode(deleted))
             .setAsOf(asOf)
             .addAllSources(sources())
+            .addAllJudgedSources(judgedSources)
             .addAllReruns(reruns);
     if (waivers != null) {
       progress.addAllWaived(waivers.encode());

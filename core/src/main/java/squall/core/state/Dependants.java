@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.After;
 import squall.api.Verb;
@@ -332,7 +333,12 @@ public final class Dependants {
           Act.newBuilder().setUnblock(true).setVerb(Verb.VERB_CANCEL).setReason(why).build());
       return;
     }
-    settleSource(dependant, events, event, new RoaringBitmap());
+    if (isSource(events.getBatch(), dependant)) {
+      batches.changed(dependant);
+      dependant.judgedSources =
+          Stream.concat(dependant.judgedSources.stream(), Stream.of(judged(events, event).build()))
+              .toList();
+    }
     if (countdown.left() == 0
         && !asksAgain(dependant, countdown, idOf(events.getBatch(), event))
         && !waitForRoom(dependant)) {
@@ -351,9 +357,9 @@ public final class Dependants {
         || sweeps.stream().allMatch(it -> it.id().equals(last))) {
       return false;
     }
-    if (dependant.sources != null) {
+    if (!dependant.judgedSources.isEmpty()) {
       batches.changed(dependant);
-      dependant.changeSources().keepOnlyEach();
+      dependant.judgedSources = List.of();
     }
     await(dependant, sweeps, round.again(sweeps.size()));
     return true;
@@ -364,29 +370,37 @@ public final class Dependants {
     return job == null || BatchIds.isSweep(job.batch());
   }
 
-  /** A prerequisite that is also a source: notes which of its runs were judged. */
-  private void settleSource(
-      Batch dependant, DueEvents.Builder events, int event, RoaringBitmap jobs) {
-    long sweep = events.getBatch();
-    if (now.format < 10
-        || !BatchIds.isSweep(sweep)
-        || !ObjectRecords.sources(dependant.spec()).contains(ObjectName.outputsOf(sweep))) {
-      return;
-    }
+  private boolean isSource(long prerequisite, Batch dependant) {
+    return now.format >= 10
+        && BatchIds.isSweep(prerequisite)
+        && ObjectRecords.sources(dependant.spec()).contains(ObjectName.outputsOf(prerequisite));
+  }
+
+  private static SourceRuns.Builder judged(DueEvents.Builder events, int event) {
+    return SourceRuns.newBuilder()
+        .setSweep(events.getBatch())
+        .setEvent(event)
+        .setThrough(events.getThrough());
+  }
+
+  /** Jobs that are freed get the runs that were judged, unless the same tests have had others. */
+  private void settleSource(Batch dependant, SourceRuns judged) {
     batches.changed(dependant);
     Sources own = dependant.changeSources();
+    RoaringBitmap jobs = Codecs.bitmap(judged.getJobs());
     for (Batch relative : families.relatives(dependant)) {
       if (relative.id != dependant.id
           && relative.sources != null
           && Families.shareSources(dependant, relative)) {
-        own.inherit(relative.sources, sweep, event, jobs);
+        own.inherit(relative.sources, judged.getSweep(), judged.getEvent(), jobs);
       }
     }
-    SourceRuns.Builder judged = SourceRuns.newBuilder().setSweep(sweep).setEvent(event);
-    own.add(judged.setThrough(events.getThrough()).setJobs(Codecs.encode(jobs.clone())).build());
+    own.add(judged);
   }
 
-  private static Act unblock(Batch dependant) {
+  private Act unblock(Batch dependant) {
+    dependant.judgedSources.forEach(judged -> settleSource(dependant, judged));
+    dependant.judgedSources = List.of();
     Act.Builder act = Act.newBuilder().setUnblock(true);
     dependant.sources().stream().filter(it -> it.getEvent() != EACH).forEach(act::addSources);
     return act.build();
@@ -407,7 +421,9 @@ public final class Dependants {
       return;
     }
     if (events.getProblem().isEmpty()) {
-      settleSource(part, events, EACH, jobs);
+      if (isSource(events.getBatch(), part)) {
+        settleSource(part, judged(events, EACH).setJobs(Codecs.encode(jobs.clone())).build());
+      }
       beforeRelease(part);
       ledger.reclassify(part, jobs, kind -> kind.withAwaiting(false));
     } else {

@@ -41,11 +41,6 @@ final class Sources {
         });
   }
 
-  /** For a batch that is still blocked, and has its prerequisites judged anew. */
-  void keepOnlyEach() {
-    runs.keySet().removeIf(key -> key.event != EACH);
-  }
-
   private void add(Key key, RoaringBitmap jobs) {
     for (var known : runs.entrySet()) {
       if (known.getKey().sweep == key.sweep && known.getKey().event == key.event) {

@@ -342,6 +342,49 @@ class SourceRunsTest {
     assertThat(depot.resolve(depot.lease(), build)).containsValue(second);
   }
 
+  /** So many others wait that the first is asked again before the second's turn comes. */
+  @Test
+  void soDoTwoRunsOfOneSweepThatWaitTogether() {
+    String build = build("1");
+    depot.finish(depot.lease(), 0);
+    String slow = desk.submit(job("slow"));
+    Lease other = depot.lease();
+    String tests = desk.submit(array("1-2").setJob(testOf(build, "1/out").addAfterAll(slow)));
+    desk.act(Verb.VERB_CANCEL, id(tests + ":1"));
+    IntStream.range(0, 4_000)
+        .forEach(_ -> desk.submit(array("1").setJob(job("other").addAfterAll(slow))));
+    rerun(again(tests));
+    depot.pass(1_000);
+    rerun(again(build));
+    String second = depot.finish(depot.lease(), 0);
+
+    depot.complete(other, 0, Stored.newBuilder());
+    depot.pass(5_000);
+
+    assertThat(depot.leaseAll())
+        .filteredOn(lease -> lease.getSpec().getInputsCount() > 0)
+        .flatMap(lease -> depot.resolve(lease, build).values())
+        .containsExactly(second, second);
+  }
+
+  @Test
+  void testsThatStillWaitAreRerunOnTheNewBuild() {
+    String build = build("1");
+    depot.finish(depot.lease(), 0);
+    String slow = desk.submit(job("slow"));
+    Lease other = depot.lease();
+    String tests = desk.submit(array("1").setJob(testOf(build, "1/out").addAfterAll(slow)));
+    depot.pass(1_000);
+    desk.act(Verb.VERB_CANCEL, id(tests));
+    rerun(again(build));
+    String second = depot.finish(depot.lease(), 0);
+
+    rerun(again(tests));
+    depot.complete(other, 0, Stored.newBuilder());
+
+    assertThat(depot.resolve(depot.lease(), build)).containsValue(second);
+  }
+
   @Test
   void aReportOnFailuresOnlyWaitsForItsNewSourceToEnd() {
     String old = build("1");
