@@ -11,7 +11,12 @@ public interface PeerGuard {
         }
 
         @Override
-        public void dismissed(Standing own) {}
+        public long version() {
+          return 0;
+        }
+
+        @Override
+        public void dismissed(Standing own, long version) {}
       };
 
   /**
@@ -35,6 +40,9 @@ public interface PeerGuard {
   /** It is asked at each connection, and twice a second while that lasts. */
   Standing judge(String address, Credential shown);
 
-  /** A peer that is welcome here says that this server has left for good. */
-  void dismissed(Standing own);
+  /** Of the list by which it judges. A key that has left may be let in again by a later one. */
+  long version();
+
+  /** A peer that is welcome here says that this server has left, by that version of the list. */
+  void dismissed(Standing own, long version);
 }

@@ -174,6 +174,11 @@ public final class Node implements Cluster {
     return caughtUp;
   }
 
+  /** The same, and if it has come in place of another, that one's copies have been rebuilt. */
+  public boolean healthy() {
+    return caughtUp && !health.isFillingAVacancy();
+  }
+
   /** Whether a write has failed, usually for lack of room, and is being tried again. */
   public boolean diskFull() {
     return site.diskFull();

@@ -1,8 +1,10 @@
 package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,6 +90,83 @@ class HealingTest {
     cluster.within(20_000, () -> names(a).equals(List.of("a", "b", own.name)));
     cluster.within(5_000, other.node()::superseded);
     assertThat(admitted(cluster, a, cluster.newBox("z"), 3)).as("a second").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"declared lost", "retired", "followed by another"})
+  void soItDoesIfItsServerWas(String fate) {
+    List<String> zones =
+        fate.equals("retired") ? List.of("x", "y", "z", "y") : List.of("x", "y", "z");
+    SimCluster cluster = new SimCluster(1, zones, 2, 3, Tuning.TINY);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+    Box b = cluster.box("b");
+    cluster.box("c").losePower();
+    cluster.world.runFor(3 * SILENCE_MS);
+    if (fate.equals("declared lost")) {
+      assertThat(cluster.remove(b, cluster.box("c"), true)).isInstanceOf(Answer.Value.class);
+      cluster.within(20_000, () -> !names(b).contains("c"));
+    }
+    standIn(cluster, "x", zones.size());
+    if (fate.equals("followed by another")) {
+      cluster.box("a").losePower();
+      standIn(cluster, "y", zones.size());
+    }
+
+    assertThat(admitted(cluster, b, cluster.newBox("new"), zones.size())).isFalse();
+    standIn(cluster, "z", zones.size());
+
+    assertThat(b.node().listed()).map(Server::zone).contains("x", "y", "z");
+    assertThat(zones).noneMatch(zone -> admitted(cluster, b, cluster.newBox(zone), zones.size()));
+  }
+
+  private static void standIn(SimCluster cluster, String zone, int size) {
+    Box b = cluster.box("b");
+    Box spare = cluster.newBox(zone);
+    cluster.within(3 * SILENCE_MS, () -> admitted(cluster, b, spare, size));
+    spare.start();
+    cluster.within(20_000, () -> names(b).size() == size && b.view().balanced());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aSpareIsHealthyOnlyOnceTheLostCopiesAreRebuilt(int size) {
+    SimCluster cluster = SimCluster.of(size, 12, 3);
+    Box spare = replace(cluster, "c", size);
+
+    cluster.within(30_000, spare.node()::healthy);
+
+    assertThat(spare.view().healthy()).isTrue();
+  }
+
+  /** See journal/bugs/spare-dies-as-the-fourth-voter.md. */
+  @Test
+  @Tag("known-issue")
+  void aPartitionServesThoughItsSpareDiesAsItsFourthVoter() {
+    SimCluster cluster = SimCluster.of(3, 1, 3);
+    Box a = cluster.box("a");
+    Box spare = replace(cluster, "c", 3);
+    new Wires(cluster.world).await(sent -> sent.changesMembers(it -> it.getVotersCount() == 4));
+    spare.losePower();
+    cluster.world.runFor(20_000);
+
+    Answer answer = cluster.propose(a, 0);
+
+    assertThatThrownBy(() -> assertThat(answer).as("it serves").isInstanceOf(Answer.Value.class))
+        .hasMessageContaining("it serves");
+    for (Box dead : List.of(cluster.box("c"), spare)) {
+      assertThat(a.view().problems()).anyMatch(it -> it.contains(dead.name + " --lost"));
+      assertThat(cluster.remove(a, dead, true)).isInstanceOf(Answer.Value.class);
+    }
+    cluster.within(30_000, () -> cluster.propose(a, 0) instanceof Answer.Value);
+  }
+
+  private static Box replace(SimCluster cluster, String dying, int size) {
+    cluster.box(dying).losePower();
+    Box spare = cluster.newBox("");
+    cluster.within(2 * SILENCE_MS, () -> admitted(cluster, cluster.box("a"), spare, size));
+    spare.start();
+    return spare;
   }
 
   @Test

@@ -75,7 +75,7 @@ final class Handshake {
     theirGreeting = text;
     theirCredential = shown;
     return ByteString.copyFrom(proof(greeting, theirGreeting))
-        .concat(ByteString.copyFromUtf8(theirStanding().name()));
+        .concat(ByteString.copyFromUtf8(guard.version() + " " + theirStanding().name()));
   }
 
   /** Checks the other end's proof, and returns its address. */
@@ -87,11 +87,12 @@ final class Handshake {
     if (theirStanding() != Standing.WELCOME) {
       throw new DecoderException("its certificate is " + whose(theirStanding()));
     }
-    Standing own =
-        Enums.getIfPresent(Standing.class, frame.substring(expected.length).toStringUtf8())
-            .or(Standing.MISPLACED);
+    List<String> verdict =
+        Splitter.on(' ').splitToList(frame.substring(expected.length).toStringUtf8());
+    require("verdict's length", Integer.toString(verdict.size()), "2");
+    Standing own = Enums.getIfPresent(Standing.class, verdict.getLast()).or(Standing.MISPLACED);
     if (own == Standing.REMOVED || own == Standing.SUPERSEDED) {
-      guard.dismissed(own);
+      guard.dismissed(own, Long.parseLong(verdict.getFirst()));
     }
     if (own != Standing.WELCOME) {
       throw new DecoderException("it takes this server's certificate for " + whose(own));

@@ -111,11 +111,13 @@ class PeerNetworkTest {
     ofMember.barred = leaver.network().key();
 
     sendUntil(leaver, there, () -> ofLeaver.own == PeerGuard.Standing.REMOVED);
+    assertThat(ofLeaver.toldVersion).isEqualTo(2);
     assertThat(ofMember.own).isEqualTo(PeerGuard.Standing.WELCOME);
   }
 
   private static final class Guard implements PeerGuard {
     volatile String barred = "";
+    volatile long toldVersion;
     volatile Standing own = Standing.WELCOME;
 
     @Override
@@ -124,7 +126,13 @@ class PeerNetworkTest {
     }
 
     @Override
-    public void dismissed(Standing told) {
+    public long version() {
+      return barred.isEmpty() ? 1 : 2;
+    }
+
+    @Override
+    public void dismissed(Standing told, long version) {
+      toldVersion = version;
       own = told;
     }
   }

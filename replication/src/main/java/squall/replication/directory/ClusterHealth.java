@@ -25,6 +25,7 @@ public final class ClusterHealth {
   private final BitSet served = new BitSet();
 
   private boolean caughtUpOnce;
+  private volatile boolean filling;
 
   public ClusterHealth(String clusterId, Roster roster) {
     this.clusterId = clusterId;
@@ -45,8 +46,26 @@ public final class ClusterHealth {
       all &= led && (current || !placed);
       fellBehind |= served.get(group) && led && !current;
     }
+    filling = (caughtUpOnce ? filling : all && served.isEmpty()) && owesACopy();
     caughtUpOnce |= all && roster.directory().getVersion() > 0 && roster.admitted(self);
     return caughtUpOnce && !fellBehind && roster.admitted(self) && leaderless() < partitions;
+  }
+
+  /**
+   * Whether it caught up only as it held nothing, and has copies to rebuild. Any thread may ask.
+   */
+  public boolean isFillingAVacancy() {
+    return filling;
+  }
+
+  private boolean owesACopy() {
+    String self = roster.self();
+    DiskRoom room = new DiskRoom(roster);
+    return groups()
+        .filter(group -> !current(self, group) && !isWhole(group))
+        .anyMatch(
+            group ->
+                roster.placement(group).getServersList().contains(self) || room.fits(group, self));
   }
 
   /** Any thread may call. */
@@ -61,7 +80,7 @@ public final class ClusterHealth {
             && roster.admitted(roster.self())
             && roster.names().stream().noneMatch(roster::lost)
             && roster.names().stream().noneMatch(roster::isSlow)
-            && whole()
+            && groups().allMatch(this::isWhole)
             && RecoveryState.allSound(roster)
             && roster.names().stream()
                 .map(roster::pulse)
@@ -87,13 +106,10 @@ public final class ClusterHealth {
         && roster.report(server, group).getKeepingUp();
   }
 
-  private boolean whole() {
-    Layout layout = new Layout(roster.directory());
-    return groups()
-        .allMatch(
-            group ->
-                layout.servers(group).size() >= roster.wantedVoters(group)
-                    && layout.servers(group).stream().allMatch(server -> current(server, group)));
+  private boolean isWhole(int group) {
+    List<String> placed = roster.placement(group).getServersList();
+    return placed.size() >= roster.wantedVoters(group)
+        && placed.stream().allMatch(server -> current(server, group));
   }
 
   private boolean balanced() {

@@ -60,7 +60,7 @@ final class Departures {
       keys.unlisted(listed).ifPresent(server::addKeys);
       boolean empty = emptyMs.getOrDefault(listed.getName(), 0L) >= EMPTY_MS;
       if (roster.lost(listed.getName())) {
-        plan.addDropped(Listings.former(server.build(), false));
+        plan.addDropped(Listings.lost(server.build()));
       } else if (empty && listed.getLeaving()) {
         plan.addDropped(Listings.former(server.build(), listed.getSuperseded()));
       } else if (empty && retiring.isEmpty() && mayRetire(listed.getName())) {
@@ -71,7 +71,7 @@ final class Departures {
     }
     for (Listing retired : directory.getRetiredList()) {
       if (roster.lost(retired.getName())) {
-        plan.addDropped(Listings.former(retired, false));
+        plan.addDropped(Listings.lost(retired));
       } else if (roster.hasReturned(retired.getName())) {
         plan.addServers(retired);
       } else {

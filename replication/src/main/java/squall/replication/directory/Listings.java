@@ -50,6 +50,10 @@ final class Listings {
         .build();
   }
 
+  static FormerServer lost(Listing server) {
+    return former(server, false).toBuilder().setLostIn(server.getZone()).build();
+  }
+
   static void plan(Directory.Builder next, DirectoryChange.Plan plan) {
     next.clearServers().addAllServers(plan.getServersList());
     next.clearRetired().addAllRetired(plan.getRetiredList());
@@ -149,12 +153,17 @@ final class Listings {
           .ifPresent(server -> supersede(server, spare, next));
     }
     while (next.getRetiredCount() > 0 && staying(next) + next.getRetiredCount() > join.getSize()) {
+      standIn(spare, next.getRetired(0), next);
       forgetRetired(next, next.getRetired(0)::equals, true);
     }
   }
 
   private static void supersede(Listing.Builder server, Listing spare, Directory.Builder next) {
     server.setLeaving(true).setSuperseded(true);
+    standIn(spare, server.build(), next);
+  }
+
+  private static void standIn(Listing spare, Listing server, Directory.Builder next) {
     String zone = server.getStandsInFor().isEmpty() ? server.getZone() : server.getStandsInFor();
     if (!spare.getJoinProof().isEmpty() && !zone.equals(spare.getZone())) {
       next.getServersBuilderList().stream()

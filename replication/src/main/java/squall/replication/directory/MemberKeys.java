@@ -57,8 +57,15 @@ public final class MemberKeys implements PeerGuard {
   }
 
   @Override
-  public void dismissed(Standing own) {
-    onDismissal.accept(own);
+  public long version() {
+    return roster.directory().getVersion();
+  }
+
+  @Override
+  public void dismissed(Standing own, long version) {
+    if (version > version()) {
+      onDismissal.accept(own);
+    }
   }
 
   /** The key that a listed server shows, if its listing lacks it. */

@@ -55,7 +55,7 @@ final class Vacancies {
   private boolean givesWay(Listing server) {
     boolean inWrongZone =
         !spare.zone().isEmpty()
-            && server.getStandsInFor().equals(spare.zone())
+            && isOwedAServer(spare.zone())
             && inZone(spare.zone()).size() + 1 < inZone(server.getZone()).size();
     DiskRoom room = new DiskRoom(roster);
     List<Integer> stranded =
@@ -63,6 +63,14 @@ final class Vacancies {
     Stream<Integer> all =
         groups().filter(group -> stranded.contains(group) || isPlaced(group, server.getName()));
     return (inWrongZone || !stranded.isEmpty()) && all.mapToLong(room::size).sum() < roomBytes;
+  }
+
+  /** A spare that merely names a zone must not get in by that. */
+  private boolean isOwedAServer(String zone) {
+    return staying().anyMatch(server -> server.getStandsInFor().equals(zone))
+        || (inZone(zone).isEmpty()
+            && roster.directory().getFormerList().stream()
+                .anyMatch(it -> it.getLostIn().equals(zone)));
   }
 
   /** Whether a group lacks a replica for which neither this server nor another has room. */

@@ -1,9 +1,11 @@
 package squall.replication.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.platform.PeerGuard.Credential;
 import squall.platform.PeerGuard.Standing;
@@ -78,6 +80,37 @@ class MemberKeysTest {
 
     assertThat(Listings.standing(directory, "k0")).isEqualTo(Standing.REMOVED);
     assertThat(directory.getServers(0).getKeysList()).hasSize(MemberKeys.KEPT).contains("k1");
+  }
+
+  /** Its key may have been let in again since, and a server that is superseded deletes its data. */
+  @Test
+  void onlyAPeerWithALaterDirectoryDismissesAServer() {
+    Roster roster =
+        new Roster("a", directory.addServers(server("a", "own")).setVersion(7).build(), Map.of());
+    MemberKeys keys = new MemberKeys(roster, "own", roster::dismiss);
+
+    keys.dismissed(Standing.SUPERSEDED, 6);
+    keys.dismissed(Standing.REMOVED, keys.version());
+    assertThat(roster.admitted("a")).isTrue();
+
+    keys.dismissed(Standing.SUPERSEDED, 8);
+    assertThat(roster.superseded()).isTrue();
+  }
+
+  /** See journal/bugs/old-directory-dismisses-a-member.md. */
+  @Test
+  @Tag("known-issue")
+  void anOldDiskHearsAServerThatHasJoinedAgainWithItsOwnKey() throws Refusal {
+    directory.addServers(server("a", "ka")).addFormer(Listings.former(server("b", "kb"), true));
+    MemberKeys ofOldDisk = keys();
+    Listing.Builder again = server("b", "kb").toBuilder().setJoinProof("proof");
+    Listings.join(directory, DirectoryChange.Join.newBuilder().setServer(again).setSize(3).build());
+    Credential shown = new Credential("kb", "");
+
+    assertThat(keys().judge("b:1", shown)).isEqualTo(Standing.WELCOME);
+    assertThatThrownBy(
+            () -> assertThat(ofOldDisk.judge("b:1", shown)).as("heard").isEqualTo(Standing.WELCOME))
+        .hasMessageContaining("heard");
   }
 
   private MemberKeys keys() {

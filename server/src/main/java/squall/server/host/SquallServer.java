@@ -121,7 +121,7 @@ public final class SquallServer {
             .bindService());
     new Metrics(registry).addAll(platform, node, front.fleets(), divergences, tls);
     api.checkPositions(positions(config, SignedPositions.FOR_CALLERS_BYTES, node::seenPositions));
-    api.start(services, () -> node.caughtUp() && !shouldBeAvoided());
+    api.start(services, () -> node.healthy() && !shouldBeAvoided());
     // Last, since on a starved server catching up would leave this thread little of the processor.
     node.join();
   }
