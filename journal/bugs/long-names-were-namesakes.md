@@ -1,6 +1,6 @@
 # Cases whose names differed only past 500 characters answered for each other
 
-A lead from a model that read the code of reports, shown by the model that mended it.
+surge-4. Found by a model that tested large inputs, for which `compare` passed a new failure.
 
 **How it showed.** `frame[abab...-1]` failed. A rerun left it out, passed two others with the same first 500 characters, and passed.
 

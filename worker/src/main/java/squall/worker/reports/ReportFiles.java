@@ -170,7 +170,7 @@ public record ReportFiles(
     if (ended) {
       return bytes(file);
     }
-    long from = Math.max(0, file.bytes() - CaseList.TEXT_CHARS);
+    long from = Math.max(0, file.bytes() - TapLines.LINE_BYTES);
     int last = Bytes.lastIndexOf(bytes(file).slice(from, file.bytes() - from).read(), (byte) '\n');
     return bytes(file).slice(0, last < 0 ? 0 : from + last + 1);
   }

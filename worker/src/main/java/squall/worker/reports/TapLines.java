@@ -13,10 +13,13 @@ import java.util.regex.Pattern;
  */
 final class TapLines extends OutputStream {
   private static final Pattern UNSEEN = Pattern.compile("\ufeff|\u001b\\[[0-9;]*+[A-Za-z]");
-  private static final int LINE_BYTES = 3 * CaseList.TEXT_CHARS;
+  static final int LINE_BYTES = 1 << 20;
+
+  /** Ends a line of which only the start was kept. No other line has it. */
+  static final String CUT = "\n...";
 
   private final Consumer<String> visitor;
-  private final ByteArrayOutputStream line = new ByteArrayOutputStream();
+  private ByteArrayOutputStream line = new ByteArrayOutputStream();
 
   TapLines(Consumer<String> visitor) {
     this.visitor = visitor;
@@ -43,14 +46,14 @@ final class TapLines extends OutputStream {
   /** Also for a report's last line, which need have no end. */
   void endLine() {
     if (line.size() > 0) {
-      String text = line.toString(UTF_8);
-      line.reset();
+      String text = line.toString(UTF_8) + (line.size() > LINE_BYTES ? CUT : "");
+      line = new ByteArrayOutputStream();
       boolean isPlain = text.indexOf('\u001b') < 0 && text.indexOf('\ufeff') < 0;
       visitor.accept(isPlain ? text : UNSEEN.matcher(text).replaceAll(""));
     }
   }
 
   private void keep(byte[] bytes, int from, int to) {
-    line.write(bytes, from, Math.min(to - from, LINE_BYTES - line.size()));
+    line.write(bytes, from, Math.min(to - from, LINE_BYTES + 1 - line.size()));
   }
 }

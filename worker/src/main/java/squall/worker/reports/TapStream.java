@@ -183,6 +183,10 @@ final class TapStream {
   /** As for prove, only TODO excuses a "not ok". Subtests come before their parent's point. */
   private void onPoint(Matcher point, int indent) {
     String rest = point.group(4);
+    if (rest.endsWith(TapLines.CUT)) {
+      // Its end may say that it was skipped.
+      fault = "has a case whose line is over %d MiB".formatted(TapLines.LINE_BYTES >> 20);
+    }
     Matcher directive = DIRECTIVE.matcher(rest);
     boolean directed = directive.find();
     boolean toDo = directed && Ascii.equalsIgnoreCase(directive.group(1), "todo");
@@ -282,7 +286,7 @@ final class TapStream {
     if (open != null
         && open.is(CaseState.CASE_STATE_FAILED)
         && comments.length() < CaseList.TEXT_CHARS) {
-      comments.append(text).append('\n');
+      comments.append(text, 0, Math.min(text.length(), CaseList.TEXT_CHARS)).append('\n');
     }
   }
 

@@ -270,6 +270,27 @@ class EarlierFailuresTest {
   }
 
   @Test
+  void aLongLineOfTapKeepsItsSkipAndItsName() throws IOException {
+    String name = " 2 - " + "ab".repeat(40_000);
+    FailedCases owed = run("a.tap=1..2;ok 1;not ok" + name, null).getFailedCases();
+
+    assertThat(run("a.tap=1..2;ok 1;ok" + name + " # SKIP", owed)).matches(CaseReports::fails);
+    assertThat(run("a.tap=1..2;ok 1;ok" + name, owed)).matches(it -> !CaseReports.fails(it));
+    assertThat(run("a.tap=1..2;ok 1;not ok" + name + " # TODO", null))
+        .matches(it -> !CaseReports.fails(it));
+  }
+
+  @Test
+  void onlyACasesLineMustFitInTheLimit() throws IOException {
+    String much = "x".repeat(2 << 20);
+
+    assertThat(run("a.tap=1..1;ok 1 - " + much + " # SKIP", null).getProblem())
+        .contains("a case whose line is over 1 MiB");
+    assertThat(run("a.tap=1..1;" + much + ";ok 1;# " + much, null))
+        .matches(it -> !CaseReports.fails(it));
+  }
+
+  @Test
   void aNameThatAnOlderReleaseCutIsStillCleared() throws IOException {
     String name = "x".repeat(600);
     String cut = name.substring(0, 500) + "...";
