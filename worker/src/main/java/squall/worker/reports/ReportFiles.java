@@ -47,7 +47,7 @@ public record ReportFiles(
       cases.addSavedPasses(lease);
     }
     if (hasNone && !optional) {
-      cases.fail("its reports hold no case");
+      failAsEmpty(cases, "its reports hold no case");
     } else if (!optional) {
       cases.holdTo(lease);
     }
@@ -57,6 +57,12 @@ public record ReportFiles(
   public void readSoFar(CaseList cases, Path root, Path output) throws IOException {
     read(cases, root, output, false);
     cases.addSavedPasses(lease);
+  }
+
+  /** A job with nothing left to run looks like one whose tests could not start. */
+  private void failAsEmpty(CaseList cases, String why) {
+    String advice = ". It resumed from a checkpoint, and a suite must not save past its last test";
+    cases.fail(lease.hasCheckpoint() ? why + advice : why);
   }
 
   private void read(CaseList cases, Path root, Path output, boolean ended) throws IOException {
@@ -74,7 +80,7 @@ public record ReportFiles(
         begin.accept(source.place());
         LocalFile said = OutputFiles.inside(root, output, "its output");
         if (!TapReader.read(lines(said, ended), said.path(), cases) && !optional) {
-          cases.fail("its output holds no TAP report");
+          failAsEmpty(cases, "its output holds no TAP report");
         }
       }
     }
@@ -137,7 +143,7 @@ public record ReportFiles(
         .forEach(link -> cases.fail(link + " is a link out of the job's folder"));
     List<LocalFile> files = ownFiles(found);
     if (files.isEmpty() && !optional) {
-      cases.fail("it wrote no report '%s' in $SQUALL_JOB_DIR".formatted(source.place()));
+      failAsEmpty(cases, "it wrote no report '%s' in $SQUALL_JOB_DIR".formatted(source.place()));
     }
     for (LocalFile file : files) {
       if (seen.add(new ReportSource(source.isTap(), file.path()))) {

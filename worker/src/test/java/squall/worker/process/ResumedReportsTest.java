@@ -118,6 +118,31 @@ class ResumedReportsTest extends Bench {
     assertThat(run(job("tap:r", suite).setCheckpoint(saved)).succeeded()).isTrue();
   }
 
+  @Test
+  @Tag("known-issue")
+  void aSuiteThatSavedPastItsLastProgramPasses() throws Exception {
+    AttemptResult end = run(job("tap:r", "exit").setCheckpoint(afterOneProgram()));
+
+    assertThatThrownBy(() -> assertThat(end.succeeded()).as("the verdict").isTrue())
+        .hasMessageContaining("the verdict");
+  }
+
+  /** It has the same save and exit code as the job above. */
+  @Test
+  void aResumedSuiteWhoseNextProgramNeverRunsFailsAndSaysWhy() throws Exception {
+    Lease.Builder next = job("tap:r", "./absent 2> /dev/null || true");
+
+    AttemptResult end = run(next.setCheckpoint(afterOneProgram()));
+
+    assertThat(end.succeeded()).isFalse();
+    assertThat(end.stored().getReport().getProblem())
+        .contains("wrote no report", "must not save past its last test");
+  }
+
+  private Checkpoint afterOneProgram() throws Exception {
+    return stopped(job("tap:r", "printf '1..1\\nok - crc\\n' > r; save 1"));
+  }
+
   @ParameterizedTest
   @CsvSource({"ok 1 - crc # SKIP, false", "ok 1 - adc, false", "ok 1 - crc, true"})
   void aCaseThatFailedBeforeAHandBackStandsToo(String line, boolean passes) throws Exception {
