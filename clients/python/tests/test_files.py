@@ -1,7 +1,6 @@
 """Inputs, outputs and logs, on a real cluster."""
 
 import dataclasses
-import hashlib
 import os
 import tempfile
 import unittest
@@ -63,6 +62,33 @@ class FilesTest(unittest.TestCase):
         first = self.client.submit(dataclasses.replace(outer, inputs_as_is=["src"]), key="as-is")
         self.assertEqual(first, self.client.submit(outer, key="as-is"))
 
+    def test_a_fault_is_found_however_long_the_scripts_and_however_it_is_named(self) -> None:
+        filler = b"# filler\n" * 10_000
+        for number in range(8):
+            self.write(f"s/many/{number}.sh", filler + (b". s/lib" if number == 7 else b""))
+        self.write("s/lib", b"set -e\r\n")
+        self.write("s/late150.sh", filler + b"run $PBS_ARRAYID")
+        inputs = {"s": self.dir / "s"}
+
+        with self.subTest("beyond many"), self.assertRaisesRegex(InvalidError, "s/lib has carr"):
+            self.client.submit(JobSpec(shell("for t in s/many/*; do sh $t; done"), inputs=inputs))
+        with self.subTest("far down"), self.assertRaisesRegex(InvalidError, "PBS_ARRAYID"):
+            self.client.submit(JobSpec(["sh", "s/late150.sh"], inputs=inputs))
+        with self.subTest("in a late job"), self.assertRaisesRegex(InvalidError, "PBS_ARRAYID"):
+            self.client.submit_all(
+                JobSpec(shell("sh s/late$N.sh"), env={"N": str(n)}, inputs=inputs)
+                for n in range(151)
+            )
+        for name in "./lib", "/lib", "many/../lib":
+            with self.subTest(name), self.assertRaisesRegex(InvalidError, "s/lib has carriage"):
+                self.client.sweep(JobSpec(["sh", "s/{t}"], inputs=inputs), product={"t": [name]})
+
+    def test_a_script_may_have_its_index_set_by_one_that_it_sources(self) -> None:
+        self.write("s/run.sh", b". s/index.sh\ntest $PBS_ARRAYID = 4\n")
+        self.write("s/index.sh", b"PBS_ARRAYID=$SQUALL_INDEX\n")
+        job = JobSpec(["sh", "s/run.sh"], inputs={"s": self.dir / "s"})
+        self.assertTrue(self.client.wait(self.client.sweep(job, array="4")).all_succeeded)
+
     def test_a_rerun_is_the_same_test_if_its_job_gets_the_same_files_and_modes(self) -> None:
         self.write("v/a/data", b"a")
         file = self.write("v/b/data", b"b")
@@ -80,6 +106,14 @@ class FilesTest(unittest.TestCase):
         file.chmod(0o755)
         with self.assertRaises(ConflictError):
             self.client.sweep(job, product={"test": ["a", "b"]}, key="modes")
+
+    def test_each_jobs_inputs_are_stored_before_the_next_job_is_made(self) -> None:
+        jobs = (
+            JobSpec(["grep", seed, "seed"], inputs={"seed": self.write("seed", seed.encode())})
+            for seed in ("first", "two")
+        )
+        for job_id in self.client.submit_all(jobs):
+            self.assertTrue(self.client.wait(job_id).all_succeeded)
 
     def test_a_tree_comes_back_as_it_went_and_a_damaged_file_is_named(self) -> None:
         self.write("in/large", os.urandom(40 << 20))
@@ -101,14 +135,7 @@ class FilesTest(unittest.TestCase):
         job = self.client.job(job_id)
         assert job.result
         uploaded = job.raw["spec"]["inputs"][0]["files"]["sha256"]
-        found = job.result.input_digests["in"]
-        leaves = sorted(
-            str(it) for it in (self.dir / "in").rglob("*") if it.is_file() or not any(it.iterdir())
-        )
-        modes = "".join(
-            "x" if Path(it).is_file() and os.access(it, os.X_OK) else "-" for it in leaves
-        )
-        self.assertEqual(hashlib.sha256((found + modes).encode()).hexdigest(), uploaded)
+        self.assertEqual(job.result.input_digests, {"in": uploaded})
         large = next(it for it in self.client.outputs(job) if it.path == "out/large")
         with next(self.cluster.folder.glob(f"objects/**/{large.object}")).open("r+b") as stored:
             stored.write(b"not what it was")

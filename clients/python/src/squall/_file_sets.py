@@ -46,15 +46,20 @@ def in_order(files: Iterable[StoredFile]) -> list[StoredFile]:
     return sorted(files, key=lambda file: file.path.encode("utf-16-be"))
 
 
-def digest(files: list[StoredFile]) -> str:
-    """The SHA-256 of what sha256sum would print for them, and then of which are executable."""
+def digests(files: list[StoredFile]) -> Json:
+    """The SHA-256 of what sha256sum would print for them, and of that with their modes."""
     lines = hashlib.sha256()
     for file in files:
         path = file.path.replace("\\", "\\\\").replace("\n", "\\n")
         lines.update(f"{file.sha256}  {path}\n".encode())
     modes = "".join("x" if file.executable else "-" for file in files)
-    whole = hashlib.sha256((lines.hexdigest() + modes).encode()) if "x" in modes else lines
-    return whole.hexdigest()
+    with_modes = hashlib.sha256((lines.hexdigest() + modes).encode())
+    return {"sha256": lines.hexdigest(), "sha256WithModes": with_modes.hexdigest()}
+
+
+def identity(files: Json) -> str:
+    """What tells a FileSet from another, and so one test from another."""
+    return str(files.get("countsAs") or files.get("sha256WithModes") or files["sha256"])
 
 
 def place_of(path: str) -> str:

@@ -27,7 +27,6 @@ class Uploader:
         self._open_store = open_store
         self._upload: Upload | None = None
         self._sets: dict[tuple[LocalFile, ...], Json] = {}
-        self._listings: dict[str, list[StoredFile]] = {}
 
     def close(self) -> None:
         if self._upload:
@@ -37,33 +36,29 @@ class Uploader:
         """What to add to a JobSpec or a RerunRequest.
 
         The same files have another digest if only some rows' are uploaded, or if 0.4.0 worked it
-        out. So an input takes that of an `earlier` one which gave its jobs the same files.
+        out. So an input counts as an `earlier` one which gave its jobs the same files.
         """
 
         def upload(local: Local) -> Json:
             files = self._stored(tuple(local.files.values()))
             for old in earlier:
                 is_alike = (old["name"], old.get("path", "")) == (local.name, local.place)
-                if (
-                    is_alike
-                    and "files" in old
-                    and self._digest(old["files"], local) == files["sha256"]
-                ):
-                    return files | {"sha256": old["files"]["sha256"]}
+                if is_alike and "files" in old and self._gave(old["files"], local, files):
+                    return files | {"countsAs": _file_sets.identity(old["files"])}
             return files
 
         return present(inputs=inputs.to_json(upload))
 
-    def _digest(self, old: Json, local: Local) -> str:
-        if old["sha256"] not in self._listings:
-            with contextlib.closing(self._open_store()) as store:
-                try:
-                    listing = present(files=old.get("files"), fileList=old.get("list"))
-                    self._listings[old["sha256"]] = _downloads.listed(store, listing)
-                except (errors.DamagedError, errors.StoreUnavailableError):
-                    return ""
-        wanted = [it for it in self._listings[old["sha256"]] if local.inside(it.path) is not None]
-        return _file_sets.digest(_file_sets.in_order(wanted))
+    def _gave(self, old: Json, local: Local, new: Json) -> bool:
+        """Whether the old set has just the new one's files for these jobs."""
+        with contextlib.closing(self._open_store()) as store:
+            try:
+                listing = present(files=old.get("files"), fileList=old.get("list"))
+                listed = _downloads.listed(store, listing)
+            except (errors.DamagedError, errors.StoreUnavailableError):
+                return False
+        wanted = _file_sets.in_order(it for it in listed if local.inside(it.path) is not None)
+        return _file_sets.digests(wanted).items() <= new.items()
 
     def _stored(self, files: tuple[LocalFile, ...]) -> Json:
         if files not in self._sets:

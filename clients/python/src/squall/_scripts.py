@@ -2,7 +2,11 @@
 
 import base64
 import contextlib
+import enum
+import functools
+import posixpath
 import re
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from . import errors
@@ -13,89 +17,155 @@ Rows = Callable[[], Iterable[tuple[int, Mapping[str, object]]]]
 _Placed = tuple[str, LocalFile]
 """A file, after its path in the job's folder."""
 
-_BYTES_READ = 32 << 10
-# Large submissions wait while a server reads these.
-_BYTES_IN_CALL = 256 << 10
+# These three are as in the command.
+_HEAD_BYTES = 256
+_BYTES_READ = _HEAD_BYTES + (256 << 10)
+_MOST_FOLLOWED = 200
+# A call also has the scripts that led to its new ones.
+_NEW_BYTES_IN_CALL = 256 << 10
+_BYTES_IN_CALL = 1 << 20
 _FILES_OF_ROWS_IN_CALL = 100
 _JOBS_READ_WHOLE = 100
-_HEAD_BYTES = 256
 _WORD = re.compile(r"[^\s;&|<>()`=,\"']+")
-_FOLDERS_ABOVE = re.compile(r"^(\.\.?/)+")
-# It only saves sending data, so it may match more than the servers take for scripts.
+_PIECE_OF_NAME = re.compile(r"\d+|[^\W\d_]+")
+_FOLDERS_ABOVE = re.compile(r"^(\.\./)+")
+# These two only save sending data, so they match more than the servers take for a script or refuse.
 _LIKE_A_SCRIPT = re.compile(
     r"(sh|sbatch|slurm|pbs|sge|lsf|\.(p[yl]|rb?|R|jl|mk?|m?js|java|php|lua|tcl)|akefile)$"
 )
+_LIKE_A_FAULT = re.compile(
+    rb"(?m)\r|\A[\xef\xfe\xff]|^#([A-Z$]+| ?\w+:)[ \t]*-|_(JOB)?(INDEX|N?TASK|ARRAY|PROCID)"
+    rb"|SQUALL_PARAM_\w*[\x80-\xff]"
+)
+
+
+class _Looks(enum.Flag):
+    SCRIPT = enum.auto()
+    TEXT = enum.auto()
+    FAULTY = enum.auto()
+
+
+@functools.lru_cache(maxsize=10_000)
+def _looks_of(path: str, file: LocalFile, _changed_ns: int) -> _Looks:
+    head = _start_of(file, _HEAD_BYTES)
+    if b"#!" in head[:5] or _LIKE_A_SCRIPT.search(path):
+        looks = _Looks.SCRIPT
+    elif b"\0" in head:
+        return _Looks(0)
+    else:
+        looks = _Looks.TEXT
+    return looks | _Looks.FAULTY if _LIKE_A_FAULT.search(_start_of(file, _BYTES_READ)) else looks
+
+
+def _start_of(file: LocalFile, count: int) -> bytes:
+    return b"".join(file.read(0, min(file.size, count)))
 
 
 class Scripts:
-    """The servers say which names they looked for, and are sent those files, until none is new."""
+    """The servers say which names they looked for, and are sent those files, until none is new.
 
-    def __init__(self, call: Callable[[str, Json], Json], files: Iterable[_Placed]) -> None:
+    They are not asked at all unless some file looks faulty.
+    """
+
+    def __init__(
+        self, call: Callable[[str, Json], Json], shared: Json, files: Iterable[_Placed]
+    ) -> None:
+        """`shared` are the fields of each call that the submission gives."""
         self._call = call
+        self._shared = shared
+        self._looks = {it: _looks_of(*it, it[1].source.stat().st_ctime_ns) for it in files}
         self._by_name: dict[str, list[_Placed]] = {}
-        self._plain_texts: set[_Placed] = set()
-        self._jobs_checked = 0
-        self._words_checked: set[str] = set()
-        for path, file in files:
-            head = b"".join(file.read(0, min(file.size, _HEAD_BYTES)))
-            if b"#!" not in head[:5] and not _LIKE_A_SCRIPT.search(path):
-                if b"\0" in head:
-                    continue
-                self._plain_texts.add((path, file))
-            self._by_name.setdefault(path.rpartition("/")[2], []).append((path, file))
+        self._jobs_seen = 0
+        self._pieces_checked: set[tuple[str, ...]] = set()
+        shipped = shared.get("files", {}).get("files", [])
+        if any(_Looks.FAULTY in it for it in self._looks.values()) or any(
+            _LIKE_A_FAULT.search(base64.b64decode(it.get("data", ""))) for it in shipped
+        ):
+            for file in filter(self._looks.get, self._looks):
+                self._by_name.setdefault(file[0].rpartition("/")[2], []).append(file)
+        paths = (path for alike in self._by_name.values() for path, _ in alike)
+        self._pieces = set(_PIECE_OF_NAME.findall(" ".join(paths)))
 
-    def check_job(self, request: Json) -> None:
-        """Of many jobs, a later one is checked only if its command names another file."""
-        if not self._by_name:
-            return
-        words = _WORD.findall(" ".join(request["job"].get("command", [])))
-        naming = {word for word in words if word.rpartition("/")[2] in self._by_name}
-        if self._jobs_checked < _JOBS_READ_WHOLE or naming - self._words_checked:
-            self._settle(request, {})
-        self._jobs_checked += 1
-        self._words_checked |= naming
+    def check_job(self, job: Json) -> None:
+        """Of many jobs, a later one is checked only if it may name another file."""
+        text = " ".join([*job.get("command", []), *job.get("env", {}).values()])
+        text += f" {job.get('setupScript', '')} {job.get('finallyScript', '')}"
+        pieces = tuple(it for it in _PIECE_OF_NAME.findall(text) if it in self._pieces)
+        is_new = self._jobs_seen < _JOBS_READ_WHOLE or pieces not in self._pieces_checked
+        if self._by_name and is_new:
+            self._search({"job": job}, [], set())
+            self._pieces_checked.add(pieces)
+        self._jobs_seen += 1
 
-    def check_sweep(self, request: Json, rows: Rows) -> None:
+    def check_sweep(self, job: Json, rows: Rows) -> None:
         if not self._by_name:
             return
         columns = next((list(row) for _, row in rows()), [])
-        request = request | {"isSweep": True, "columns": columns}
-        shared: dict[_Placed, Json] = {}
-        by_row = [it for it in self._settle(request, shared) if it.get("byRow")]
-        seen = set(shared)
+        request = {"job": job, "isSweep": True, "columns": columns}
+        seen: set[_Placed] = set()
+        by_row, leading = self._search(request, [], seen)
         files: list[_Placed] = []
         naming: Json = {}
         for index, row in rows() if by_row else ():
             found = {
                 file for it in by_row for file in self._find(it, filled(it["path"], index, row))
             }
-            if new := found - seen:
-                seen |= new
-                files += new
+            for batch in _batches(sorted(found - seen, key=str)):
+                seen.update(batch)
+                files += batch
                 naming[str(index)] = {"values": [spelling(row.get(it, "")) for it in columns]}
-                if len(files) >= _FILES_OF_ROWS_IN_CALL or 2 * _size(files) > _BYTES_IN_CALL:
-                    self._settle(request | {"rows": naming}, dict(shared), files)
+                if len(files) >= _FILES_OF_ROWS_IN_CALL or _size(files) > _NEW_BYTES_IN_CALL:
+                    self._search(request | {"rows": naming}, leading + files, seen)
                     files, naming = [], {}
         if files:
-            self._settle(request | {"rows": naming}, shared, files)
+            self._search(request | {"rows": naming}, leading + files, seen)
 
-    def _settle(
-        self, request: Json, sent: dict[_Placed, Json], wanted: Iterable[_Placed] = ()
-    ) -> list[Json]:
-        """Adds to `sent`, and returns the names that were looked for in the end."""
-        _add(sent, wanted)
-        while True:
-            names: list[Json] = []
-            with contextlib.suppress(errors.NotFoundError):  # By servers of 0.4.0.
-                reply = self._call("/v1/query/scripts", request | {"inputs": list(sent.values())})
-                names = reply.get("names", [])
-            fixed = (it for it in names if not it.get("byRow"))
-            if not _add(sent, (file for it in fixed for file in self._find(it, it["path"]))):
-                return names
+    def _search(
+        self, request: Json, first: list[_Placed], seen: set[_Placed]
+    ) -> tuple[list[Json], list[_Placed]]:
+        """Adds to `seen`. Returns the names that differ by row, and the files that led to those."""
+        by_row: list[Json] = []
+        leading: list[_Placed] = []
+        most_seen = len(seen) + _MOST_FOLLOWED
+        due = deque([first])
+        while due:
+            files = due.popleft()
+            reply = self._ask(request, files)
+            new = []
+            has_room = _size(files) < _BYTES_IN_CALL
+            for name in reply.get("names", []):
+                if name.get("byRow") and name not in by_row:
+                    by_row.append(name)
+                    leading = list(dict.fromkeys(leading + files))
+                for file in () if name.get("byRow") else self._find(name, name["path"]):
+                    if file not in seen and (
+                        _Looks.FAULTY in self._looks[file] or (has_room and len(seen) < most_seen)
+                    ):
+                        seen.add(file)
+                        new.append(file)
+            # A script that is yet to be sent may set the variable that is missed.
+            if reply.get("refusal") and not new:
+                raise errors.InvalidError(reply["refusal"])
+            new.sort(key=lambda it: _Looks.FAULTY not in self._looks[it])
+            due.extend(files + batch for batch in _batches(new))
+        return by_row, leading
+
+    def _ask(self, request: Json, files: list[_Placed]) -> Json:
+        inputs = [
+            {
+                "path": path,
+                "data": base64.b64encode(_start_of(file, _BYTES_READ)).decode(),
+                "executable": file.executable,
+            }
+            for path, file in files
+        ]
+        with contextlib.suppress(errors.NotFoundError):  # By servers of 0.4.0.
+            return self._call("/v1/query/scripts", self._shared | request | {"inputs": inputs})
+        return {}
 
     def _find(self, sought: Json, text: str) -> Iterator[_Placed]:
         """A row's value may be a whole command."""
-        for path in {text, *_WORD.findall(text)} if " " in text else [text]:
+        for path in map(posixpath.normpath, {text, *_WORD.findall(text)}):
             name = path.rpartition("/")[2]
             if "*" not in name and name not in self._by_name:
                 continue
@@ -103,9 +173,8 @@ class Scripts:
             matches = re.compile(f"(^|/){pattern}$").search
             for alike in self._by_name.values() if "*" in name else [self._by_name[name]]:
                 for file in alike:
-                    if (sought.get("forShell") or file not in self._plain_texts) and matches(
-                        file[0]
-                    ):
+                    is_run = sought.get("forShell") or _Looks.SCRIPT in self._looks[file]
+                    if is_run and matches(file[0]):
                         yield file
 
 
@@ -113,12 +182,13 @@ def _size(files: Iterable[_Placed]) -> int:
     return sum(len(path) + min(file.size, _BYTES_READ) for path, file in files)
 
 
-def _add(sent: dict[_Placed, Json], files: Iterable[_Placed]) -> bool:
-    """Whether any of them was new, and there was room for it."""
-    before, size = len(sent), _size(sent)
-    for path, file in files:
-        if (path, file) not in sent and size < _BYTES_IN_CALL:
-            data = base64.b64encode(b"".join(file.read(0, min(file.size, _BYTES_READ)))).decode()
-            sent[path, file] = {"path": path, "data": data, "executable": file.executable}
-            size += _size([(path, file)])
-    return len(sent) > before
+def _batches(files: Iterable[_Placed]) -> Iterator[list[_Placed]]:
+    batch, size = [], 0
+    for file in files:
+        batch.append(file)
+        size += _size([file])
+        if size >= _NEW_BYTES_IN_CALL:
+            yield batch
+            batch, size = [], 0
+    if batch:
+        yield batch

@@ -84,7 +84,7 @@ class Upload:
             stored += map(_describe, pack, itertools.repeat(sent.destination["name"]), offsets)
         stored = _file_sets.in_order(stored)
         totals = {"count": len(stored), "bytes": sum(file.bytes for file in stored)}
-        return self._listed(stored) | totals | {"sha256": _file_sets.digest(stored)}
+        return self._listed(stored) | totals | _file_sets.digests(stored)
 
     def _listed(self, files: list[StoredFile]) -> Json:
         data = _file_sets.serialize(files)

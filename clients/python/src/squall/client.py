@@ -110,15 +110,11 @@ class Client:
     ) -> list[str]:
         """Saves up to 10,000 jobs, all or none. The same key and jobs return the same IDs."""
         request = _submission(key, files)
-        checks = InputChecks(self.call, request)
-        drafts = [_checked(job, checks) for job in jobs]
+        checks = self._input_checks(request)
+        drafts = (_checked(job, checks) for job in jobs)
         with self._uploader() as uploader:
-
-            def submit(earlier: Sequence[Json]) -> list[str]:
-                encoded = [encode(job | uploader.fields(inputs, earlier)) for job, inputs in drafts]
-                return self._submit(encoded, request)
-
-            return checks.send(submit)
+            encoded = [encode(job | uploader.fields(inputs)) for job, inputs in drafts]
+            return self._submit(encoded, request)
 
     def submit_async(self, job: JobSpec) -> Future[str]:
         """Saves one job in the background. Jobs submitted at about the same time share a call.
@@ -127,7 +123,7 @@ class Client:
         """
         if not job.inputs:
             return self._batcher.submit(encode(job.to_json()), job.queue)
-        draft, inputs = _checked(job, InputChecks(self.call, _submission(None, ())))
+        draft, inputs = _checked(job, self._input_checks(_submission(None, ())))
         with contextlib.ExitStack() as open_upload:
             encoded = encode(draft | open_upload.enter_context(self._uploader()).fields(inputs))
             answer = self._batcher.submit(encoded, job.queue)
@@ -165,7 +161,7 @@ class Client:
             if options.like:
                 rows = _rows.of_indexes(request.pop("indexes"))
         inputs = Inputs(job.inputs, in_sweep=True)
-        checks = InputChecks(self.call, request)
+        checks = self._input_checks(request)
         if rows is not None:
             with tempfile.TemporaryFile() as copy:
                 request["rows"] = self._stage(inputs.watch(rows, copy), request, options)
@@ -175,12 +171,8 @@ class Client:
                 inputs.add_row(index, row)
             checks.check(request["job"], inputs, job.inputs_as_is, lambda: _jobs_of(request))
         with self._uploader() as uploader:
-
-            def submit(earlier: Sequence[Json]) -> str:
-                request["job"] |= uploader.fields(inputs, earlier)
-                return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
-
-            return checks.send(submit)
+            request["job"] |= uploader.fields(inputs)
+            return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
 
     def rerun(
         self,
@@ -226,7 +218,7 @@ class Client:
         for index, row in rows() if new_inputs.vary() else ():
             new_inputs.add_row(index, row)
         original = self.call(f"/v1/sweeps/{_in_path(request['selector'].get('id', ''))}")
-        InputChecks(self.call, request).check(original["job"], new_inputs, inputs_as_is, rows)
+        self._input_checks(request).check(original["job"], new_inputs, inputs_as_is, rows)
         with self._uploader() as uploader:
             request |= uploader.fields(new_inputs, original["job"].get("inputs", []))
             return str(self._post("/v1/reruns", request, _SCAN_S)["id"])
@@ -493,6 +485,9 @@ class Client:
     def _store(self) -> Store:
         call = functools.partial(self._post, patience_s=_SCAN_S)
         return Store(call, self._give_up_after_s, self._progress)
+
+    def _input_checks(self, request: Json) -> InputChecks:
+        return InputChecks(functools.partial(self._post, patience_s=_SCAN_S), request)
 
     def _uploader(self) -> "contextlib.closing[_job_files.Uploader]":
         return contextlib.closing(_job_files.Uploader(self._store))

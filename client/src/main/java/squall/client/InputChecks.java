@@ -2,23 +2,15 @@ package squall.client;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Axis;
 import squall.api.Files;
-import squall.api.Ids;
-import squall.api.Input;
 import squall.api.JobSpec;
 import squall.api.NamedScripts;
 import squall.api.Row;
 import squall.api.SubmitSweepRequest;
-import squall.api.UsedKeys;
 import squall.client.files.OpenInputs;
 
 /** What only a submitter can tell of uploaded inputs, since the servers do not read them. */
@@ -70,47 +62,6 @@ record InputChecks(SquallClient client, OpenInputs open) {
       if (key.isEmpty() || !Keys.isUsed(client, key)) {
         throw refusal;
       }
-    }
-  }
-
-  /** Sends jobs, and again if their key was first used for the same files under another digest. */
-  <T> T send(List<JobSpec> jobs, Function<List<JobSpec>, T> sender) {
-    try {
-      return sender.apply(jobs);
-    } catch (SquallException refusal) {
-      String id = UsedKeys.firstId(String.valueOf(refusal.getMessage())).orElseThrow(() -> refusal);
-      List<JobSpec> asBefore =
-          jobs.stream().anyMatch(job -> job.getInputsCount() > 0) ? asIn(id, jobs) : jobs;
-      if (asBefore.equals(jobs)) {
-        throw refusal;
-      }
-      return sender.apply(asBefore);
-    }
-  }
-
-  private List<JobSpec> asIn(String id, List<JobSpec> jobs) {
-    try {
-      JobSpec first = Ids.isSweep(id) ? client.sweep(id).getJob() : client.job(id).getSpec();
-      Map<Input, Input> before = new HashMap<>();
-      for (Input input : jobs.get(0).getInputsList()) {
-        before.put(input, client.files().asBefore(input, first.getInputsList(), path -> true));
-      }
-      return jobs.stream()
-          .map(
-              job ->
-                  job.toBuilder()
-                      .clearInputs()
-                      .addAllInputs(
-                          Lists.transform(job.getInputsList(), it -> before.getOrDefault(it, it)))
-                      .build())
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    } catch (SquallException e) {
-      if (e.isTemporary()) {
-        throw e;
-      }
-      return jobs; // The first is gone, or another team's.
     }
   }
 }

@@ -157,13 +157,7 @@ public final class SquallClient implements AutoCloseable {
   /** The same with shipped files. */
   public List<String> submit(SubmitRequest request) {
     request.getJobsList().forEach(job -> inputs.check(request.getKey(), job, request.getFiles()));
-    return inputs.send(
-        request.getJobsList(),
-        jobs ->
-            call(
-                    JobsGrpc.getSubmitMethod(),
-                    request.toBuilder().clearJobs().addAllJobs(jobs).build())
-                .getIdsList());
+    return call(JobsGrpc.getSubmitMethod(), request).getIdsList();
   }
 
   /** Saves a sweep over indexes or a product, and gives its ID. */
@@ -191,13 +185,7 @@ public final class SquallClient implements AutoCloseable {
   }
 
   private String sendSweep(SubmitSweepRequest request) {
-    return inputs.send(
-        List.of(request.getJob()),
-        jobs ->
-            call(
-                    JobsGrpc.getSubmitSweepMethod(),
-                    request.hasJob() ? request.toBuilder().setJob(jobs.get(0)).build() : request)
-                .getId());
+    return call(JobsGrpc.getSubmitSweepMethod(), request).getId();
   }
 
   public CompletableFuture<Job> jobAsync(String id) {

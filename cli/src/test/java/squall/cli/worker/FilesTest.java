@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.Input;
 import squall.api.Job;
@@ -75,7 +74,8 @@ class FilesTest extends OnACluster {
       List<JobSpec> now = List.of(job.build());
       job.getInputsBuilder(0)
           .getFilesBuilder()
-          .setSha256(FileSets.digest(input.getFiles().getFilesList()));
+          .setSha256(FileSets.digest(input.getFiles().getFilesList()))
+          .clearSha256WithModes();
       List<String> first = client.submit("older", List.of(job.build()));
 
       assertThatThrownBy(() -> client.submit("new", now)).hasMessageContaining("carriage returns");
@@ -83,9 +83,7 @@ class FilesTest extends OnACluster {
     }
   }
 
-  /** See journal/bugs/input-digest-told-the-wrong-things-apart.md. */
   @Test
-  @Tag("known-issue")
   void jobsWithDifferingInputsGetTheirFirstIdsAfterAnUpgrade() throws Exception {
     List<JobSpec> before = new ArrayList<>();
     List<JobSpec> now = new ArrayList<>();
@@ -100,12 +98,15 @@ class FilesTest extends OnACluster {
         now.add(job.build());
         job.getInputsBuilder(0)
             .getFilesBuilder()
-            .setSha256(FileSets.digest(input.getFiles().getFilesList()));
+            .setSha256(FileSets.digest(input.getFiles().getFilesList()))
+            .clearSha256WithModes();
         before.add(job.build());
       }
       List<String> first = client.submit("differing", before);
 
-      assertThatThrownBy(() -> assertThat(client.submit("differing", now)).isEqualTo(first))
+      assertThat(client.submitAsync("differing", now).join()).isEqualTo(first);
+      assertThat(client.submit("newer first", now)).isEqualTo(client.submit("newer first", before));
+      assertThatThrownBy(() -> client.submit("differing", now.reversed()))
           .hasMessageContaining("used before");
     }
   }

@@ -32,10 +32,10 @@ public final class FileSets {
   }
 
   /** What tells one input from another: that digest, and which files are executable. */
-  static String identity(List<StoredFile> files) {
+  static String digestWithModes(List<StoredFile> files) {
     String modes =
         files.stream().map(it -> it.getExecutable() ? "x" : "-").collect(Collectors.joining());
-    return modes.contains("x") ? Sha256.of((digest(files) + modes).getBytes(UTF_8)) : digest(files);
+    return Sha256.of((digest(files) + modes).getBytes(UTF_8));
   }
 
   public static List<StoredFile> sorted(List<StoredFile> files) {

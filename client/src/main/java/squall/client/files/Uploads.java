@@ -86,7 +86,8 @@ public final class Uploads {
             : FileSet.newBuilder().setList(store(listed.toByteArray(), transfer));
     return set.setCount(stored.size())
         .setBytes(stored.stream().mapToLong(StoredFile::getBytes).sum())
-        .setSha256(FileSets.identity(stored))
+        .setSha256(FileSets.digest(stored))
+        .setSha256WithModes(FileSets.digestWithModes(stored))
         .build();
   }
 

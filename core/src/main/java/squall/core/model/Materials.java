@@ -3,6 +3,7 @@ package squall.core.model;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import squall.api.FileSet;
+import squall.api.FileSetIdentity;
 import squall.api.Input;
 import squall.api.JobSpec;
 
@@ -71,7 +72,7 @@ public record Materials(
             input ->
                 input.toBuilder()
                     .clearSameAs()
-                    .setFiles(FileSet.newBuilder().setSha256(input.getFiles().getSha256()))
+                    .setFiles(FileSet.newBuilder().setSha256(FileSetIdentity.of(input.getFiles())))
                     .build())
         .toList();
   }

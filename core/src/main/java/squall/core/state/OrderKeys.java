@@ -25,6 +25,7 @@ public final class OrderKeys {
   static final long LATE_COPY_MS = Duration.ofHours(1).toMillis();
 
   private static final int EARLIER_CALLS_KEPT = 16;
+  private static final int DIGEST_BYTES_BEFORE_MODES = 16;
 
   private final Store store;
   private final ApplyContext now;
@@ -42,13 +43,11 @@ public final class OrderKeys {
       return null;
     }
     if (isFreed(record)) {
-      return order.getCall() != 0
-              && knows(record, order.getCall())
-              && record.getDigest().equals(order.getDigest())
+      return order.getCall() != 0 && knows(record, order.getCall()) && isRepeat(order, record)
           ? record.getReply()
           : null;
     }
-    if (!record.getDigest().equals(order.getDigest())) {
+    if (!isRepeat(order, record)) {
       return OrderReply.newBuilder()
           .setRuling(Ruling.RULING_KEY_CONFLICT)
           .addAllBatches(Iterables.limit(record.getReply().getBatchesList(), 1))
@@ -74,7 +73,16 @@ public final class OrderKeys {
   }
 
   private static boolean isNewCall(Order order, KeyRecord record) {
-    return record.getDigest().equals(order.getDigest()) && !knows(record, order.getCall());
+    return isRepeat(order, record) && !knows(record, order.getCall());
+  }
+
+  /** A digest may go on with one of the inputs' modes, which older clients do not tell. */
+  private static boolean isRepeat(Order order, KeyRecord record) {
+    ByteString first = record.getDigest();
+    ByteString again = order.getDigest();
+    return Math.min(first.size(), again.size()) == DIGEST_BYTES_BEFORE_MODES
+        ? first.startsWith(again) || again.startsWith(first)
+        : first.equals(again);
   }
 
   private static Iterable<Long> lastCalls(KeyRecord record) {
@@ -104,7 +112,7 @@ public final class OrderKeys {
                 .build();
     KeyRecord.Builder record =
         KeyRecord.newBuilder().setDigest(order.getDigest()).setCall(order.getCall());
-    if (now.format >= 10 && known != null && known.getDigest().equals(order.getDigest())) {
+    if (now.format >= 10 && known != null && isRepeat(order, known)) {
       // The key has made new jobs, but the calls that made the deleted ones may still have copies.
       record.addAllEarlierCalls(lastCalls(known));
     }

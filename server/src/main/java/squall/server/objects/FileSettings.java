@@ -4,9 +4,11 @@ import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.jobs.input.Checks.quote;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.stream.Stream;
 import squall.api.After;
+import squall.api.FileSet;
 import squall.api.FileTimes;
 import squall.api.ImageName;
 import squall.api.Input;
@@ -16,7 +18,6 @@ import squall.api.Limits;
 import squall.api.ReportSource;
 import squall.api.RerunRequest;
 import squall.api.StoreNeeds;
-import squall.core.model.Materials;
 import squall.core.model.ObjectName;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.SubmittedFiles;
@@ -119,8 +120,15 @@ public final class FileSettings {
         ? job
         : job.toBuilder()
             .clearInputs()
-            .addAllInputs(Materials.byContent(job.getInputsList()))
+            .addAllInputs(Lists.transform(job.getInputsList(), FileSettings::asRepeated))
             .build();
+  }
+
+  public static Input asRepeated(Input input) {
+    return input.toBuilder()
+        .clearSameAs()
+        .setFiles(FileSet.newBuilder().setSha256(input.getFiles().getSha256()))
+        .build();
   }
 
   public static RerunRequest asRepeated(RerunRequest request) {
@@ -131,7 +139,7 @@ public final class FileSettings {
     return plain
         .clearCallId()
         .clearInputs()
-        .addAllInputs(Materials.byContent(request.getInputsList()))
+        .addAllInputs(Lists.transform(request.getInputsList(), FileSettings::asRepeated))
         .build();
   }
 

@@ -208,8 +208,10 @@ public final class References {
     if (set.hasList()) {
       check(set.getList());
     }
-    if (!set.getSha256().isEmpty()) {
-      checkDigest(set.getSha256());
+    for (String digest : List.of(set.getSha256(), set.getSha256WithModes(), set.getCountsAs())) {
+      if (!digest.isEmpty()) {
+        checkDigest(digest);
+      }
     }
     set.getFilesList().forEach(References::check);
     return ObjectName.in(set).stream().map(References::parse).toList();

@@ -63,6 +63,8 @@ public final class ApiMethod {
       callClass = CallClass.WORKER;
     } else if (method().equals(JobsGrpc.getFollowMethod())) {
       callClass = CallClass.FOLLOW;
+    } else if (method().equals(JobsGrpc.getCheckScriptsMethod())) {
+      callClass = CallClass.SCRIPTS;
     } else if (isUsersRead) {
       callClass = PAGED.contains(access.action()) ? CallClass.PAGE : CallClass.READ;
     } else {

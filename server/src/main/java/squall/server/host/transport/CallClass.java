@@ -11,7 +11,9 @@ enum CallClass {
   /** Apart from other reads, so that pollers cannot crowd out those who wait for results. */
   FOLLOW("followers", 2, 2, 32, 256, 60, 3_000),
   /** Reads whose replies may be megabytes. Few are in progress at once. */
-  PAGE("large reads", 2, 2, 2, 2, 1, 3_000);
+  PAGE("large reads", 2, 2, 2, 2, 1, 3_000),
+  /** Even a small request may take a second of a processor, so no other call waits behind one. */
+  SCRIPTS("checks of scripts", 2, 2, 1, 1, 1, 3_000);
 
   static final int BUDGETS = 4;
 
@@ -59,7 +61,7 @@ enum CallClass {
     return switch (this) {
       case READ -> 192;
       case CHANGE -> 256;
-      case WORKER, ADMINISTRATION, FOLLOW, PAGE -> Integer.MAX_VALUE;
+      case WORKER, ADMINISTRATION, FOLLOW, PAGE, SCRIPTS -> Integer.MAX_VALUE;
     };
   }
 

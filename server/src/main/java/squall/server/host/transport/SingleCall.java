@@ -101,7 +101,7 @@ final class SingleCall extends IncomingCall {
       throw CallGuard.cutOff();
     }
     handedOver = true;
-    if (bytes.length < Unpackers.LARGE_BYTES) {
+    if (bytes.length < Unpackers.LARGE_BYTES && callClass != CallClass.SCRIPTS) {
       return CompletableFuture.completedFuture(unpack(bytes));
     }
     long dueMs = queuedMs + callClass.longestWaitMs;

@@ -10,6 +10,9 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.api.Input;
 import squall.core.model.FieldCursor;
 
 /**
@@ -19,6 +22,7 @@ import squall.core.model.FieldCursor;
  */
 public final class Digest {
   private final Hasher hasher = Hashing.murmur3_128().newHasher();
+  private @Nullable Digest modes;
 
   public Digest add(long number) {
     hasher.putLong(number);
@@ -64,8 +68,20 @@ public final class Digest {
     return this;
   }
 
+  /** These are summed up apart, so that the start of the digest is as in 0.4.0. */
+  public Digest addModes(List<Input> inputs) {
+    for (Input input : inputs) {
+      String withModes = input.getFiles().getSha256WithModes();
+      if (!withModes.isEmpty()) {
+        modes = (modes == null ? new Digest() : modes).add(withModes);
+      }
+    }
+    return this;
+  }
+
   public ByteString finish() {
-    return UnsafeByteOperations.unsafeWrap(hasher.hash().asBytes());
+    ByteString start = UnsafeByteOperations.unsafeWrap(hasher.hash().asBytes());
+    return modes == null ? start : start.concat(modes.finish());
   }
 
   /** The message's bytes, with its maps sorted. */

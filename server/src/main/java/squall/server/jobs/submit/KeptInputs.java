@@ -95,10 +95,15 @@ record KeptInputs(
   }
 
   private Optional<String> keptInputs(Set<String> changed) {
-    List<Input> old = FileSettings.asRepeated(original.getSpec()).getInputsList();
+    List<Input> old = original.getSpec().getInputsList();
+    List<Input> oldBytes = old.stream().map(FileSettings::asRepeated).toList();
+    List<Input> oldTests = Materials.byContent(old);
     String kept =
-        FileSettings.asRepeated(rerun).getInputsList().stream()
-            .filter(old::contains)
+        rerun.getInputsList().stream()
+            .filter(
+                input ->
+                    oldBytes.contains(FileSettings.asRepeated(input))
+                        || oldTests.containsAll(Materials.byContent(List.of(input))))
             .filter(input -> changed.stream().noneMatch(column -> fills(input.getPath(), column)))
             .map(input -> quote(input.getName()))
             .collect(joining(", "));

@@ -206,7 +206,7 @@ final class PlainJobs {
     BatchHeader.Builder header =
         BatchHeader.newBuilder().setSpec(spec).setLargestRowBytes(commands.largestRowBytes());
     NewBatch.Builder batch = NewBatch.newBuilder().setHeader(header).setCount(commands.rows());
-    digest.add(FileSettings.asRepeated(spec)).add(commands.rows());
+    digest.add(FileSettings.asRepeated(spec)).addModes(spec.getInputsList()).add(commands.rows());
     for (byte[] page : commands.finish()) {
       digest.add(page);
       batch.addPages(RowPages.wrap(page));

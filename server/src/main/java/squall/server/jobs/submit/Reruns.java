@@ -72,7 +72,11 @@ record Reruns(Finder finder, Intake intake) {
         Order.newBuilder()
             .setKey(IdempotencyKeys.hash("rerun " + target.id(), request.getKey()))
             .setCall(IdempotencyKeys.call(request.getCallId()))
-            .setDigest(new Digest().add(FileSettings.asRepeated(request)).finish())
+            .setDigest(
+                new Digest()
+                    .add(FileSettings.asRepeated(request))
+                    .addModes(request.getInputsList())
+                    .finish())
             .setBy(token.getName())
             .build();
     return () ->

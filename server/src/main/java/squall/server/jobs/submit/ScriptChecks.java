@@ -7,18 +7,13 @@ import squall.api.GivenFiles;
 import squall.api.GivenFiles.Candidate;
 import squall.api.InputScripts;
 import squall.api.NamedScripts;
-import squall.server.jobs.input.Checks;
 
 /** Runs {@link InputScripts} for clients in other languages. */
 public final class ScriptChecks {
   private ScriptChecks() {}
 
-  /** Any thread may call this, which throws a refusal for a faulty script. */
+  /** Any thread may call this. */
   public static CheckScriptsReply check(CheckScriptsRequest request) {
-    return Checks.parsed(() -> names(request));
-  }
-
-  private static CheckScriptsReply names(CheckScriptsRequest request) {
     List<Candidate> ofInputs =
         request.getInputsList().stream()
             .map(
@@ -32,8 +27,12 @@ public final class ScriptChecks {
     GivenFiles given = GivenFiles.withNoDisk(request.getFiles(), ofInputs);
     NamedScripts named =
         new NamedScripts(request.getJob(), request.getIsSweep() ? columns : null, given);
-    new InputScripts(request.getFiles(), ofInputs, "name it in inputs_as_is")
-        .check(request.getJob(), request.getIndexes(), rows, named);
-    return named.sought();
+    try {
+      new InputScripts(request.getFiles(), ofInputs, "name it in inputs_as_is")
+          .check(request.getJob(), request.getIndexes(), rows, named);
+      return named.sought();
+    } catch (IllegalArgumentException fault) {
+      return named.sought().toBuilder().setRefusal(String.valueOf(fault.getMessage())).build();
+    }
   }
 }

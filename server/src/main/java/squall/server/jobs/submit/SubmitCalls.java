@@ -80,7 +80,12 @@ public final class SubmitCalls {
         Order.newBuilder()
             .setKey(hashKey(request.getKey()))
             .setCall(IdempotencyKeys.call(request.getCallId()))
-            .setDigest(new Digest().add(asRepeated(header)).add(request.getRows()).finish())
+            .setDigest(
+                new Digest()
+                    .add(asRepeated(header))
+                    .add(request.getRows())
+                    .addModes(header.getSpec().getInputsList())
+                    .finish())
             .setBy(token.getName())
             .build();
     Supplier<CompletableFuture<Submit>> contents =

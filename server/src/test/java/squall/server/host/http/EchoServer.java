@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import squall.api.AdminGrpc;
+import squall.api.CheckScriptsReply;
+import squall.api.CheckScriptsRequest;
 import squall.api.ClusterStatus;
 import squall.api.ClusterStatusRequest;
 import squall.api.CompleteRequest;
@@ -199,6 +201,14 @@ final class EchoServer implements AutoCloseable {
         }
         default -> answer(caller, reply);
       }
+    }
+
+    @Override
+    public void checkScripts(
+        CheckScriptsRequest request, StreamObserver<CheckScriptsReply> caller) {
+      events.add("blocked");
+      release.join();
+      answer(caller, CheckScriptsReply.getDefaultInstance());
     }
 
     @Override

@@ -132,6 +132,28 @@ class LoadSheddingTest {
 
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aSlowCheckOfScriptsHoldsUpNoSubmission() {
+    String jobs = "{\"command\": [\"t\"]},".repeat(2_000) + "{}";
+    try {
+      var check =
+          server.postAsync(
+              USER, "/v1/query/scripts", "{\"indexes\": \"" + "1".repeat(20_000) + "\"}");
+      await().atMost(Duration.ofSeconds(30)).until(() -> server.events.contains("blocked"));
+      var small = server.postAsync(USER, "/v1/query/scripts", "{}");
+
+      assertThat(server.post(USER, "/v1/jobs", "{\"jobs\": [" + jobs + "]}").statusCode())
+          .isEqualTo(200);
+
+      server.release.complete(true);
+      assertThat(check.join().statusCode()).isEqualTo(200);
+      assertThat(small.join().statusCode()).isIn(200, 429);
+    } finally {
+      server.release.complete(true);
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void largeSubmissionsAreUnpackedOneAtATimeAndHoldUpNoRenewalOverHttp() {
     String jobs = "{\"command\": [\"t\"]},".repeat(10_000) + "{}";
     String leases = "{\"jobId\": \"j1-0\"},".repeat(9_000) + "{}";
