@@ -48,6 +48,15 @@ class ImagesTest(WorkerTest):
         ended = self.one.squall("submit", "--image", self.image, *words, env=self.registry.env)
         return ended.stdout.strip()
 
+    def test_a_report_behind_a_link_into_the_images_memory_is_not_overlooked(self) -> None:
+        self.keyed_worker()
+        sound = "mkdir a; printf '1..1\\nok\\n' > a/r; ln -s /version a/v; ln -s $TMPDIR/no b; "
+        hidden = "mkdir /tmp/c; ln -s /tmp/c c; printf '1..1\\nnot ok\\n' > c/r"
+        for report in ("--report=tap:*/r", "--report=tap:**/r"):
+            self.output(self.submit(report, "--", "sh", "-ec", sound))
+            job = self.submit(report, "--", "sh", "-ec", sound + hidden)
+            self.assertIn("c is a link out", self.output(job, "failed"))
+
     def test_every_kind_of_worker_shows_a_job_its_image_and_nothing_else(self) -> None:
         for options, under in (((), ()), (("--job-user=nobody",), ()), ((), NOBODY)):
             worker = self.keyed_worker(*options, under=under)

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import sys
 
 from driver.processes import Process
@@ -64,6 +65,20 @@ class StoreTest(WorkerTest):
         self.output(passes)
         self.assertEqual("built\n", self.fetched(passes))
 
+    def test_a_running_jobs_save_waits_until_its_machine_has_the_store_again(self) -> None:
+        worker = self.worker_without_store()
+        saves = "head -c 2M /dev/zero > new; mv new $SQUALL_CHECKPOINT; touch $T/saved"
+        job = self.script(f"{saves}; await never")
+        self.await_file("saved")
+        self.output(
+            self.script("sleep 8; echo core > out; false", "--output=out", "--at-most-once"),
+            "failed",
+        )
+
+        self.host.run("nsenter", "--mount", f"--target={worker.pid}", "umount", self.store)
+
+        until(lambda: "checkpoint" in self.one.job(job), 30, "the save is accepted")
+
     def test_a_machine_that_lacked_the_store_works_once_that_is_moved_to_it(self) -> None:
         self.worker_without_store()
         job = self.script("cat in", self.input)
@@ -103,6 +118,21 @@ class StoreTest(WorkerTest):
         until(lambda: self.one.state(reads) == "succeeded", 150, "the job runs elsewhere")
         self.output(writes)
         self.assertEqual("built\n", self.fetched(writes))
+
+    def test_a_failed_case_stands_though_its_worker_leaves_before_the_last_save(self) -> None:
+        worker = self.worker_without_store()
+        suite = """
+            echo 1..2 > r; echo ok 1 - boot >> r
+            if [ -e $T/failed ]; then echo 'ok 2 - crc # SKIP' >> r; exit; fi
+            trap 'head -c 2M /dev/zero > new; mv new $SQUALL_CHECKPOINT; exit' USR1
+            echo not ok 2 - crc >> r; touch $T/failed; sleep 600 & wait"""
+        job = self.script(suite, "--report=tap:r", "--checkpoint-signal=USR1")
+        self.await_file("failed")
+        worker.send(signal.SIGTERM)
+        self.assertEqual(worker.wait(), 0)
+        self.worker()
+
+        self.assertIn("crc", self.output(job, "failed"))
 
     def test_a_failure_is_heard_though_the_store_goes_after_its_upload(self) -> None:
         self.fail_while_no_report_can_name_a_file("echo broken", "README", "--keep-log=failed")

@@ -375,7 +375,8 @@ final class HeldLease {
     if (outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
       if (usage.outcome() == Outcome.OUTCOME_UNSPECIFIED) {
         release.setExitCode(usage.exitCode());
-      } else if (usage.outcome() == Outcome.OUTCOME_LAUNCH_FAILED && usage.trouble() == null) {
+      } else if (neverRan
+          || (usage.outcome() == Outcome.OUTCOME_LAUNCH_FAILED && usage.trouble() == null)) {
         release.setExitCode(0); // A test that never ran has not failed.
       }
     }

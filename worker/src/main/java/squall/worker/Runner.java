@@ -7,6 +7,7 @@ import squall.api.Ability;
 import squall.api.Checkpoint;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.Stored;
 
 /** Turns leases into running jobs. No method blocks, or reports an event before it returns. */
 public interface Runner {
@@ -75,6 +76,11 @@ public interface Runner {
      */
     default OptionalLong ranMsAtLastSave() {
       return OptionalLong.empty();
+    }
+
+    /** The failed cases to hand back with a job whose end the worker can no longer wait for. */
+    default Stored failuresShown() {
+      return Stored.getDefaultInstance();
     }
 
     /** How long its last save may take to reach the store. */

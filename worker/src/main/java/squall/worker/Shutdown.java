@@ -102,7 +102,7 @@ final class Shutdown {
     for (HeldLease claim : leases) {
       AttemptResult verdict = claim.verdict;
       if (verdict == null || verdict.trouble() != null) {
-        reports.release(claim, AttemptResult.exited(0, claim.run == null ? "" : claim.run.tail()));
+        releaseUnfinished(claim);
       } else {
         AttemptResult ending =
             claim.run == null ? verdict : verdict.withOutput(claim.run.abandon());
@@ -112,6 +112,15 @@ final class Shutdown {
           reports.finish(claim, claim.completion(ending));
         }
       }
+    }
+  }
+
+  private void releaseUnfinished(HeldLease claim) {
+    Runner.Run run = claim.run;
+    if (run == null) {
+      reports.release(claim);
+    } else {
+      reports.release(claim, AttemptResult.exited(0, run.tail()).withStored(run.failuresShown()));
     }
   }
 }

@@ -101,6 +101,7 @@ final class Troubles {
     boolean likeTheLast =
         blamedInARow >= ENOUGH_BLAMED
             && lease.kind.equals(blamedKind)
+            && !lease.neverRan
             && !isVoidPass(lease, ending);
     boolean proven =
         past.troubles() >= (past.troubles() > past.here() ? ENOUGH_DOUBTS : MOST_DOUBTS);

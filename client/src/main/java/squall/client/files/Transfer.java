@@ -68,6 +68,11 @@ public final class Transfer {
     insistence = onCutOff;
   }
 
+  /** Undoes {@link #insist}. */
+  public void relent() {
+    insistence = null;
+  }
+
   /** Of the files that it has been given so far. */
   public long totalBytes() {
     return total.get();

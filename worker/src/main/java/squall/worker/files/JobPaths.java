@@ -8,6 +8,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * file or folder that it is mounted on, which the job may have moved.
  *
  * @param mounts the inputs, by the file keys of what they are mounted on
+ * @param unseen folders in whose place the job had others, which went with its last process
  */
-record JobPaths(Map<Object, Path> mounts) {
+record JobPaths(Map<Object, Path> mounts, List<Path> unseen) {
   private static final Path TOP = Path.of("/");
 
   /** As in Linux. */
@@ -46,6 +48,20 @@ record JobPaths(Map<Object, Path> mounts) {
     } catch (FileSystemException _) {
       return null;
     }
+  }
+
+  /** Whether a name leads into one of those, and not to the folders below {@code own}. */
+  boolean leadsOutOfSight(Place folder, Path name, Path own) throws IOException {
+    if (unseen.isEmpty()) {
+      return false;
+    }
+    Path end;
+    try {
+      end = new Walk().follow(folder, name).real();
+    } catch (FileSystemException e) {
+      end = Path.of(String.valueOf(e.getFile()));
+    }
+    return !end.startsWith(own) && unseen.stream().anyMatch(end::startsWith);
   }
 
   private static Place top() throws IOException {

@@ -30,6 +30,7 @@ import squall.api.Lease;
 import squall.api.Limits;
 import squall.client.files.LocalFile;
 import squall.worker.linux.Descriptor;
+import squall.worker.linux.ImageRoot;
 
 /** Gathers the files that a job has left in its folder. It trusts nothing that lies there. */
 public final class OutputFiles {
@@ -72,7 +73,9 @@ public final class OutputFiles {
   private OutputFiles(Path root, Lease lease, Map<Object, Path> mounts, boolean followsToInputs) {
     this.root = root;
     this.followsToInputs = followsToInputs;
-    view = new JobPaths(mounts);
+    view =
+        new JobPaths(
+            mounts, lease.getSpec().getImage().isEmpty() ? List.of() : ImageRoot.IN_MEMORY);
     inputs =
         lease.getSpec().getInputsList().stream()
             .map(input -> root.resolve(input.getName()).normalize())

@@ -174,6 +174,14 @@ public final class OutputGlob {
       if (!finds.admits(path) || !Files.exists(folder.onMachine().resolve(name), NOFOLLOW_LINKS)) {
         return;
       }
+      if (view.leadsOutOfSight(folder, name, root.resolve("../..").normalize())) {
+        if (isMatch(matched) || named) {
+          finds.onLinkOut(path);
+        } else {
+          finds.onWayOut(path, (_, _) -> true);
+        }
+        return;
+      }
       JobPaths.Place place = view.follow(folder, name);
       if (place == null) {
         return;

@@ -217,15 +217,14 @@ public final class Transfers {
   private final class Meter implements Consumer<Transfer> {
     private long lookedAtMs = nowMs();
     private long busyMs;
-    private long mostBytes;
+    private final SentBytes sent = new SentBytes();
 
     @Override
     public void accept(Transfer transfer) {
       long nowMs = nowMs();
       busyMs += transfer.waitsFor().isEmpty() ? nowMs - lookedAtMs : 0;
       lookedAtMs = nowMs;
-      if (transfer.doneBytes() > mostBytes) {
-        mostBytes = transfer.doneBytes();
+      if (sent.note(transfer.doneBytes(), transfer.totalBytes())) {
         uploadMovedAtMs = nowMs;
       }
     }

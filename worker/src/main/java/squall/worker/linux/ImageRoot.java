@@ -21,6 +21,9 @@ import java.util.stream.Stream;
  * shows only the kernel's, those that resolve host names, and the process's own folders.
  */
 public final class ImageRoot {
+  /** Each process gets these empty, and the machine cannot see what it writes there. */
+  public static final List<Path> IN_MEMORY = paths("/tmp", "/var/tmp", "/dev/shm");
+
   private static final List<Path> KERNELS = paths("/dev", "/proc", "/sys");
   private static final List<Path> NAMES = paths("/etc/hosts", "/etc/resolv.conf");
   private static final List<Path> TEMPORARY = paths("/tmp", "/var/tmp");

@@ -30,7 +30,7 @@ final class FailuresAtSaves {
   /** The reading for {@link #latest} has yet to begin. */
   private boolean isOwed;
 
-  private CompletableFuture<Optional<SavedFailures>> undisturbed =
+  private volatile CompletableFuture<Optional<SavedFailures>> undisturbed =
       completedFuture(Optional.empty());
 
   private String obstacle = "";

@@ -80,6 +80,15 @@ final class InputCache {
     evict(space.forInputs());
   }
 
+  static long roomFor(InputFiles input) {
+    return input.files().stream().mapToLong(it -> Math.max(LEAST_BYTES, it.getBytes())).sum();
+  }
+
+  /** This alone waits for no disk. */
+  synchronized long unusedBytes() {
+    return entries.values().stream().filter(it -> it.users == 0).mapToLong(it -> it.size).sum();
+  }
+
   /** Removes all that no job uses. */
   void dropUnused() {
     evict(-1);
@@ -110,9 +119,7 @@ final class InputCache {
   private synchronized Entry use(Key key, InputFiles input) {
     Entry entry = entries.get(key);
     if (entry == null) {
-      long size =
-          input.files().stream().mapToLong(it -> Math.max(LEAST_BYTES, it.getBytes())).sum();
-      entry = new Entry(key, workspace.newPath("in"), Math.max(LEAST_BYTES, size), input);
+      entry = new Entry(key, workspace.newPath("in"), Math.max(LEAST_BYTES, roomFor(input)), input);
       entries.put(key, entry);
       space.inputBytes.addAndGet(entry.size);
     }

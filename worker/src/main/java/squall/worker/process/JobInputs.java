@@ -49,6 +49,9 @@ final class JobInputs {
   /** By name. Only the transfer's thread touches it, until that has ended. */
   private final Map<String, InputCache.Entry> entries = new LinkedHashMap<>();
 
+  /** The room for all that it has begun to fetch. The same thread counts it. */
+  private long wantedBytes;
+
   private final Map<Object, Path> mounted = new ConcurrentHashMap<>();
 
   /** Holds the checkpoint and the copies until the job has a folder. */
@@ -73,10 +76,11 @@ final class JobInputs {
   void fetch(Runnable onReady, Consumer<AttemptResult> onFailed) {
     Path folder = machine.workspace().newPath("stage");
     staging = folder;
+    MachineHealth.Before before = machine.health().before(lease.getJobId());
     try {
       machine.workspace().restore();
     } catch (IOException e) {
-      onFailed.accept(failure(e));
+      onFailed.accept(failure(e, before));
       return;
     }
     transfer =
@@ -85,7 +89,7 @@ final class JobInputs {
             .download(
                 it -> download(folder, it),
                 _ -> onEnd(onReady),
-                e -> onEnd(() -> onFailed.accept(failure(e))));
+                e -> onEnd(() -> onFailed.accept(failure(e, before))));
   }
 
   /** A sentence on what it does now, or "". For any thread. */
@@ -185,6 +189,7 @@ final class JobInputs {
     for (Input input : lease.getSpec().getInputsList()) {
       fetching = "its input " + input.getName();
       InputFiles files = machine.listings().find(lease, input, running);
+      wantedBytes += (mounts ? 1 : 2) * InputCache.roomFor(files);
       InputCache.Entry entry =
           machine.inputs().acquire(lease.getSpec().getQueue(), files, downloads, running);
       entries.put(input.getName(), entry);
@@ -195,6 +200,7 @@ final class JobInputs {
     if (lease.getCheckpoint().hasObject()) {
       fetching = "its checkpoint " + lease.getCheckpoint().getSequence();
       var file = FileSets.asFile(CHECKPOINT, lease.getCheckpoint().getObject());
+      wantedBytes += file.getBytes();
       downloads.into(folder, List.of(file), running);
       Spawner.awaitStarts();
     }
@@ -210,7 +216,7 @@ final class JobInputs {
     }
   }
 
-  private AttemptResult failure(IOException e) {
+  private AttemptResult failure(IOException e, MachineHealth.Before before) {
     String why = "could not fetch " + fetching + ": " + StoreNotes.reason(e);
     output.note(why + ".");
     Decision decision;
@@ -221,8 +227,8 @@ final class JobInputs {
     } else if (e instanceof CutOffException) {
       decision = Decision.incomplete(new Trouble(why, false));
     } else {
-      // An input may be too large for every machine's disk.
-      decision = Decision.incomplete(new Trouble(why, true));
+      boolean mayBeJobsDoing = !machine.health().othersLeftNoRoom(wantedBytes, before);
+      decision = Decision.incomplete(new Trouble(why, mayBeJobsDoing));
       machine.dropUnused();
     }
     AttemptResult result = AttemptResult.of(decision.outcome(), decision.exitCode(), output.tail());

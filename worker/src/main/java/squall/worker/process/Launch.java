@@ -118,7 +118,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     }
   }
 
-  /** For any thread, like the next seven. */
+  /** For any thread, like the next eight. */
   boolean askToSave() {
     return saves.ask();
   }
@@ -133,6 +133,10 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   OptionalLong ranMsAtLastSave() {
     return saves.ranMsAtLastSave();
+  }
+
+  Stored withFailuresShown(Stored own) {
+    return saves.failuresBeforeSignal().map(it -> reports.addShown(own, it)).orElse(own);
   }
 
   long expectedSaveBytes() {
@@ -262,6 +266,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   @Override
   public void onGone(ProcessTree.Result result) {
     end = result;
+    machine.supervisor().sentinel.deaths();
     saves.close(decided);
     afterSaves(
         decided && isPass() && saves.breach() == Decision.Breach.NONE,
@@ -444,10 +449,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   private Stored stored(Decision decision) {
     Stored own = reports.addTo(outputs.soFar(hasFilesOfAPass(decision)), isPass(decision));
-    Stored files =
-        decided
-            ? own
-            : saves.failuresBeforeSignal().map(it -> reports.addShown(own, it)).orElse(own);
+    Stored files = decided ? own : withFailuresShown(own);
     Map<String, String> digests = site.inputs.digests();
     return digests.isEmpty() ? files : files.toBuilder().putAllInputDigests(digests).build();
   }

@@ -10,6 +10,7 @@ import squall.api.Cause;
 import squall.api.Files;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.Stored;
 import squall.worker.AttemptResult;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
@@ -96,6 +97,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       output.note("the worker had to leave before the finally script had ended.");
     }
     return outputEnd();
+  }
+
+  @Override
+  public Stored failuresShown() {
+    Stored none = Stored.getDefaultInstance();
+    return launch == null ? none : launch.withFailuresShown(none);
   }
 
   @Override

@@ -57,6 +57,7 @@ public final class ProcessRunner implements Runner {
       Covers.keep(confinement::hiddenElsewhere, supervisor, events);
     }
     CacheSpace space = new CacheSpace(settings.cacheBytes());
+    InputCache inputs = new InputCache(workspace, space);
     Transfers transfers = new Transfers(loop, servers);
     machine =
         new RunnerContext(
@@ -68,10 +69,10 @@ public final class ProcessRunner implements Runner {
             new StraySaves(supervisor),
             health,
             new ShippedFileCache(loop, files),
-            new SetupCache(space, supervisor, workspace, health),
+            new SetupCache(space, supervisor, workspace, health, inputs),
             transfers,
             new InputListings(transfers),
-            new InputCache(workspace, space));
+            inputs);
     loop.start();
   }
 

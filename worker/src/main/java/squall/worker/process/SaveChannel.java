@@ -61,7 +61,7 @@ final class SaveChannel
   private Decision.Breach breach = Decision.Breach.NONE;
   private @Nullable Trouble loss;
   private EventLoop.@Nullable Timer search;
-  private long sentinelsBefore;
+  private volatile long sentinelsBefore;
 
   private boolean mustGo;
   private boolean answered;
@@ -156,9 +156,12 @@ final class SaveChannel
     uploads.whenIdle(task);
   }
 
-  /** The failures that its reports showed before we signalled it, unless a TERM to all came too. */
+  /**
+   * The failures that its reports showed before we signalled it, unless a TERM to all came too. For
+   * any thread.
+   */
   Optional<SavedFailures> failuresBeforeSignal() {
-    boolean swept = site.machine.supervisor().sentinel.deaths() != sentinelsBefore;
+    boolean swept = site.machine.supervisor().sentinel.deathsCounted() != sentinelsBefore;
     return swept ? Optional.empty() : failures.undisturbed();
   }
 

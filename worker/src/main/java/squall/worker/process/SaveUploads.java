@@ -81,9 +81,15 @@ final class SaveUploads {
     advance();
   }
 
-  /** The job is on its way out, so no upload holds up a newer one. */
+  /**
+   * The job is on its way out, so no upload holds up a newer one, or waits for a store that only
+   * this machine lacks.
+   */
   void hurry() {
     hurried = true;
+    if (current != null) {
+      current.transfer().relent();
+    }
     advance();
   }
 
@@ -125,7 +131,7 @@ final class SaveUploads {
     Uploads uploads = transfers.uploads(site.lease);
     Transfer transfer =
         transfers.upload(
-            false,
+            !hurried,
             it -> uploads.checkpoint(number, data.held().file(), it),
             object -> onEnd(save, () -> onStored(save, number, object)),
             e -> onEnd(save, () -> onFailed(e)));

@@ -22,7 +22,7 @@ final class Sentinel {
   private final EventLoop loop;
   private Runnable onDeath = () -> {};
   private @Nullable Post post;
-  private long deaths;
+  private volatile long deaths;
 
   Sentinel(EventLoop loop) {
     this.loop = loop;
@@ -57,10 +57,15 @@ final class Sentinel {
     return deaths;
   }
 
+  /** The same with no new look, for any thread. */
+  long deathsCounted() {
+    return deaths;
+  }
+
   private void countDeath(Post dead) {
     dead.leash().close();
     post = null;
-    deaths++;
+    deaths = deathsCounted() + 1;
     onDeath.run();
   }
 

@@ -55,9 +55,16 @@ final class SetupCache {
   private final Supervisor supervisor;
   private final Workspace workspace;
   private final MachineHealth health;
+  private final InputCache inputs;
   private final Map<String, Setup> byKey = new LinkedHashMap<>(16, 0.75f, true);
 
-  SetupCache(CacheSpace space, Supervisor supervisor, Workspace workspace, MachineHealth health) {
+  SetupCache(
+      CacheSpace space,
+      Supervisor supervisor,
+      Workspace workspace,
+      MachineHealth health,
+      InputCache inputs) {
+    this.inputs = inputs;
     this.health = health;
     this.space = space;
     this.supervisor = supervisor;
@@ -137,6 +144,7 @@ final class SetupCache {
     private boolean checking;
     private boolean succeeded;
     private boolean ready;
+    private boolean madeRoom;
     private long bytes;
 
     private Setup(String key, Recipe recipe, Output output, boolean alone) {
@@ -342,13 +350,20 @@ final class SetupCache {
     private void fail() {
       succeeded = false;
       List<Setup> unused = unused();
-      long unusedBytes = unused.stream().mapToLong(setup -> setup.bytes).sum();
-      if (users.isEmpty() || unused.isEmpty() || !health.mayHaveLackedSpace(unusedBytes)) {
+      long unusedBytes =
+          unused.stream().mapToLong(setup -> setup.bytes).sum() + inputs.unusedBytes();
+      boolean canMakeRoom = !madeRoom && (unusedBytes > 0 || !unused.isEmpty());
+      if (users.isEmpty() || !canMakeRoom || !health.mayHaveLackedSpace(unusedBytes)) {
         giveUp();
         return;
       }
-      output.note("trying again, with the unused setup folders removed.");
-      removeFolders(() -> dropUnused(this::start));
+      madeRoom = true;
+      output.note("trying again, with the unused setup folders and inputs removed.");
+      supervisor.inBackground(
+          () -> {
+            inputs.dropUnused();
+            supervisor.loop.execute(() -> removeFolders(() -> dropUnused(this::start)));
+          });
     }
 
     private void giveUp() {
