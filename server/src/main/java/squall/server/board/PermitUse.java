@@ -37,8 +37,10 @@ final class PermitUse {
     return claim == null ? Long.MAX_VALUE : claim.limit();
   }
 
+  /** A barred sweep is left out, as it waits for other machines than the rest of its shape. */
   Stream<LaneView> cut() {
-    return claims.keySet().stream().filter(lane -> limit(lane) < Long.MAX_VALUE);
+    return claims.keySet().stream()
+        .filter(lane -> limit(lane) < Long.MAX_VALUE && !isBarred(lane, judgedMs));
   }
 
   boolean isResting(LaneView lane, long nowMs) {
@@ -89,9 +91,14 @@ final class PermitUse {
   }
 
   private boolean isPassedOver(LaneView lane, long nowMs) {
-    return part.owner
-        .passedOver()
-        .namedSince(lane.line.shapeHash(), nowMs - PassedOver.CALL_LASTS_MS);
+    return isBarred(lane, nowMs)
+        || part.owner
+            .passedOver()
+            .namedSince(lane.line.shapeHash(), nowMs - PassedOver.CALL_LASTS_MS);
+  }
+
+  private boolean isBarred(LaneView lane, long nowMs) {
+    return part.owner.passedOver().namesSweepOf(lane.line, nowMs - PassedOver.CALL_LASTS_MS);
   }
 
   private void judge(LaneView lane, PermitDemand claim, long nowMs, boolean isBehindServed) {

@@ -309,6 +309,13 @@ public final class QueueView {
     return shapes;
   }
 
+  /** Whether that sweep has lines of its own here, and other work waits too. */
+  public boolean hasWorkBeside(long sweep) {
+    return contenders.stream().anyMatch(it -> it.siblings.containsKey(sweep))
+        && contenders.stream()
+            .anyMatch(it -> it.siblings.size() > 1 || !it.siblings.containsKey(sweep));
+  }
+
   public long runningSlots() {
     return runningSlots;
   }

@@ -2,6 +2,7 @@ package squall.server.chores;
 
 import static squall.server.board.PassedOver.CALL_LASTS_MS;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,9 +16,9 @@ import squall.server.call.Calls;
 import squall.server.dispatch.Dispatcher;
 
 /**
- * Tells all servers which of a queue's shapes a machine here passes over for others. Only while
- * such a <i>call</i> names its shape can a lane lose permits for not using them, so jobs keep their
- * order while they wait for the same machines.
+ * Tells all servers which of a queue's shapes and sweeps a machine here passes over for others.
+ * Only while such a <i>call</i> names its shape or sweep can a lane lose permits for not using
+ * them, so jobs keep their order while they wait for the same machines.
  */
 final class PermitCalls {
   /** Permits that have been spare for this long are not just on their way to a grant. */
@@ -45,7 +46,12 @@ final class PermitCalls {
       return 0;
     }
     Set<Shape> shapes = queue.shapes(MAX_SHAPES + 1);
-    List<Integer> passed = passedOver(queue, shapes);
+    List<Integer> passed = new ArrayList<>(passedOver(queue, shapes));
+    dispatcher
+        .barredSweeps()
+        .filter(queue::hasWorkBeside)
+        .limit(MAX_SHAPES)
+        .forEach(sweep -> passed.add(PassedOver.hash(sweep)));
     long sinceMs = parts.loop().nowMs() - CALL_LASTS_MS / 2;
     if (passed.stream().anyMatch(hash -> !queue.passedOver().namedSince(hash, sinceMs))) {
       queue.parts().stream()

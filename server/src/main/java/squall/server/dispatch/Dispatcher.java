@@ -10,10 +10,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.api.Hello;
+import squall.core.model.BatchIds;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
 import squall.core.proto.Placement;
@@ -167,6 +169,13 @@ public final class Dispatcher {
   /** Those of some shapes that such a machine could not run, though it could run another. */
   public Set<Shape> passedOver(Collection<Shape> shapes) {
     return kinds.passedOver(shapes, loop.nowMs());
+  }
+
+  /** The sweeps of which such a machine takes no new job. */
+  public LongStream barredSweeps() {
+    return kinds
+        .barredSweeps(loop.nowMs())
+        .flatMapToLong(it -> BatchIds.parseSweep(it, partitions.count()).stream());
   }
 
   /** Whether a machine waits here with room for such a job. */

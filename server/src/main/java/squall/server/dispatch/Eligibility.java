@@ -59,6 +59,10 @@ final class Eligibility implements Predicate<Line> {
     heardMs = nowMs;
   }
 
+  List<String> barredSweeps() {
+    return barredSweeps;
+  }
+
   boolean isAmong(Placement placement) {
     // Once all its failures stand, a run judges no machine.
     boolean judges =

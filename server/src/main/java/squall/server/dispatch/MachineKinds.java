@@ -3,7 +3,9 @@ package squall.server.dispatch;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import squall.api.Hello;
 import squall.core.proto.Shape;
 
@@ -15,7 +17,7 @@ final class MachineKinds {
   /** A pull is noted at most this often. */
   private static final int NOTE_MS = 1_000;
 
-  private record Kind(Hello machine, Set<String> failedSetups) {
+  private record Kind(Hello machine, Set<String> failedSetups, List<String> barredSweeps) {
     boolean suits(Shape shape) {
       return Pull.lack(machine, failedSetups, shape) == null;
     }
@@ -27,8 +29,7 @@ final class MachineKinds {
   void note(Pull pull, long nowMs) {
     if (pull.slots > 0 && pull.notedMs <= nowMs - NOTE_MS) {
       pull.notedMs = nowMs;
-      seenMs.putLast(
-          new Kind(pull.machine.toBuilder().clearWorker().build(), pull.failedSetups), nowMs);
+      seenMs.putLast(new Kind(pull.kind(), pull.failedSetups, pull.barredSweeps()), nowMs);
       if (seenMs.size() > MAX_KINDS) {
         seenMs.pollFirstEntry();
       }
@@ -40,6 +41,13 @@ final class MachineKinds {
       seenMs.pollFirstEntry();
     }
     return !seenMs.isEmpty();
+  }
+
+  /** The sweeps that one of them leaves to others. */
+  Stream<String> barredSweeps(long nowMs) {
+    return any(nowMs)
+        ? seenMs.keySet().stream().flatMap(it -> it.barredSweeps.stream()).distinct()
+        : Stream.empty();
   }
 
   /** Those of some shapes that one of them could not run, though it could run another. */

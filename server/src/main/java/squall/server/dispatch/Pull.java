@@ -124,6 +124,11 @@ public final class Pull {
             STANDING_BYTES);
   }
 
+  /** What its machine has in common with all that can run the same jobs. */
+  public Hello kind() {
+    return machine.toBuilder().clearWorker().clearInstance().clearReconnect().build();
+  }
+
   public void addRoom(long moreSlots, long moreMemoryMib, long moreSuspects) {
     slots += moreSlots;
     memoryMib += machine.getMemoryMib() == 0 ? 0 : moreMemoryMib;
@@ -141,6 +146,10 @@ public final class Pull {
   /** Takes in what its worker says of its own failures. */
   public void hear(WorkerStatus status, long nowMs) {
     eligibility.hear(status, nowMs);
+  }
+
+  public List<String> barredSweeps() {
+    return eligibility.barredSweeps();
   }
 
   public boolean admits(Line line) {

@@ -86,7 +86,7 @@ final class MachineGroups {
       }
       part.addMachines(machine);
       if (isMember) {
-        kinds.add(session.hello().toBuilder().clearWorker().clearReconnect().build());
+        kinds.add(session.pull().kind());
         for (String key : session.status().getPassedSetupsList()) {
           count(key, keys, passes);
         }

@@ -11,6 +11,12 @@ public interface Machines {
   /** How many could run a job of this shape if they were empty, and if none, what they lack. */
   CompletableFuture<FitReply> fit(Shape shape);
 
+  /**
+   * How many have room for such a job, and leave it to others because of what they have failed.
+   * Outside sweeps, {@code sweep} is empty.
+   */
+  CompletableFuture<Integer> abstaining(Shape shape, String sweep);
+
   /** The end of a running job's output; empty if its worker cannot be asked. */
   CompletableFuture<Optional<Tail>> tail(String worker, String jobId);
 

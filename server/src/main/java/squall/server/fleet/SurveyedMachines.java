@@ -14,6 +14,7 @@ import squall.api.CountedThings;
 import squall.api.FitReply;
 import squall.api.SetupFailure;
 import squall.api.Tail;
+import squall.api.WorkerStatus;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
 import squall.server.board.Fit;
@@ -45,6 +46,16 @@ public final class SurveyedMachines implements Machines {
   @Override
   public CompletableFuture<FitReply> fit(Shape shape) {
     return fits.ask(shape).thenApply(results -> merge(results.answers().values()));
+  }
+
+  @Override
+  public CompletableFuture<Integer> abstaining(Shape shape, String sweep) {
+    return fits.ask(shape)
+        .thenApply(
+            results ->
+                results.answers().values().stream()
+                    .mapToInt(it -> it.getAbstaining() + it.getBarredOrDefault(sweep, 0))
+                    .sum());
   }
 
   /** How many fit, how many of those are in doubt, and whether that may not be all. */
@@ -97,6 +108,7 @@ public final class SurveyedMachines implements Machines {
     for (Session session : sessions.alive().toList()) {
       String lack = lack(session, shape);
       count.setMachines(count.getMachines() + 1);
+      countIfAbstaining(session, shape, count);
       if (lack == null) {
         count.setFitting(count.getFitting() + 1);
         count.setInDoubt(count.getInDoubt() + (session.status().getInDoubt() ? 1 : 0));
@@ -109,6 +121,22 @@ public final class SurveyedMachines implements Machines {
       }
     }
     return count.putAllLacks(lacks).setIncomplete(sessions.countLate() > 0).build();
+  }
+
+  private static void countIfAbstaining(Session session, Shape shape, FitCount.Builder count) {
+    WorkerStatus status = session.status();
+    if (status.getBusySlots() + shape.getSlots() > session.hello().getSlots()
+        || session.pull().lack(shape) != null) {
+      return;
+    }
+    if (status.getOnlySecondRuns() || !status.getQuarantine().isEmpty()) {
+      count.setAbstaining(count.getAbstaining() + 1);
+    } else {
+      session
+          .pull()
+          .barredSweeps()
+          .forEach(it -> count.putBarred(it, count.getBarredOrDefault(it, 0) + 1));
+    }
   }
 
   private static boolean isShortOfMemory(Pull pull, Shape shape) {

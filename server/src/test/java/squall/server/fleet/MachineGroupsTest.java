@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import squall.api.Group;
 import squall.api.GroupMachine;
 import squall.api.GroupRequest;
+import squall.api.Hello;
 import squall.api.RetireRequest;
 import squall.api.SetFleetRequest;
 import squall.api.SetQueueRequest;
@@ -67,6 +68,16 @@ class MachineGroupsTest {
     cluster.setDeaf(0, true);
     assertThat(look().getMachinesList()).hasSize(2);
     assertThat(look().getIncomplete()).isTrue();
+  }
+
+  @Test
+  void aRareKindShowsAmongManyLikeMachines() {
+    for (int i = 1; i <= 250; i++) {
+      fleet.add(hello("m" + i, i < 250 ? 4 : 64).putLabels("group", "spot").setInstance(i));
+    }
+    cluster.advance(100);
+
+    assertThat(look().getKindsList()).extracting(Hello::getSlots).containsExactly(4, 64);
   }
 
   @Test

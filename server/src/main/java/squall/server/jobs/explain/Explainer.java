@@ -19,6 +19,7 @@ import squall.api.Counts;
 import squall.api.Durations;
 import squall.api.ExplainReply;
 import squall.api.FitReply;
+import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Limits;
@@ -171,6 +172,7 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
             ? " It has lost several machines in a row, so it runs apart from others that have."
             : "";
     return waitsForRoom(
+        Ids.sweepOf(job.getId()),
         spec.getQueue(),
         spec.getPriority(),
         Shapes.of(spec),
@@ -239,15 +241,32 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
         .map(
             lane ->
                 waitsForRoom(
-                    spec.getQueue(), lane.getPriority(), lane.getShape(), lackOfVictims(spec)))
+                    BatchIds.sweepText(sweep.batch()),
+                    spec.getQueue(),
+                    lane.getPriority(),
+                    lane.getShape(),
+                    lackOfVictims(spec)))
         .orElseGet(
             () ->
                 completedFuture(
                     because("backoff", "Its queued jobs are pausing before another attempt.")));
   }
 
-  /** It blames memory if a machine would have the slots for it. */
   private CompletableFuture<ExplainReply> waitsForRoom(
+      String sweep, String queue, int priority, Shape shape, String note) {
+    return waitsForItsTurn(queue, priority, shape, note)
+        .thenCombine(
+            obstacles.abstaining(shape, sweep),
+            (turn, machines) ->
+                machines == 0
+                    ? turn
+                    : because(
+                        "failing_machines",
+                        ProvisionalFailures.leftToOthers(machines) + "\n" + turn.getText()));
+  }
+
+  /** It blames memory if a machine would have the slots for it. */
+  private CompletableFuture<ExplainReply> waitsForItsTurn(
       String queue, int priority, Shape shape, String note) {
     CompletableFuture<FitReply> counted =
         shape.getMemoryMib() == 0

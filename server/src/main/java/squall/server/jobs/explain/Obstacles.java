@@ -284,11 +284,15 @@ public record Obstacles(FrontParts parts, Machines machines) {
   }
 
   CompletableFuture<FitReply> fit(Shape shape) {
-    return machines
-        .fit(shape)
-        .applyToEither(
-            Calls.after(parts.loop(), FIT_PATIENCE_MS)
-                .thenApply(_ -> FitReply.getDefaultInstance()),
-            fit -> fit);
+    return soon(machines.fit(shape), FitReply.getDefaultInstance());
+  }
+
+  CompletableFuture<Integer> abstaining(Shape shape, String sweep) {
+    return soon(machines.abstaining(shape.toBuilder().clearPlacement().build(), sweep), 0);
+  }
+
+  private <T> CompletableFuture<T> soon(CompletableFuture<T> count, T otherwise) {
+    return count.applyToEither(
+        Calls.after(parts.loop(), FIT_PATIENCE_MS).thenApply(_ -> otherwise), it -> it);
   }
 }

@@ -18,8 +18,13 @@ final class ProvisionalFailures {
   private ProvisionalFailures() {}
 
   static String ofSweep(long jobs) {
-    return "It has %s, which other machines may have to try. A machine with many takes no new work until then: see `squall fleet`."
+    return "It has %s, which other machines may have to try."
         .formatted(count(jobs, "provisional failure"));
+  }
+
+  static String leftToOthers(int machines) {
+    return "%s with room %s no such job for now, having failed too many: see `squall fleet`. That leaves the others."
+        .formatted(count(machines, "machine"), machines == 1 ? "takes" : "take");
   }
 
   static String whileRunning(Job job) {
