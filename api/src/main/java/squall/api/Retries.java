@@ -27,6 +27,14 @@ public final class Retries {
             < spec.getRetries();
   }
 
+  /** Whether no attempt has failed yet, not even with an excuse. */
+  public static boolean isFirstTry(Lease lease) {
+    return !lease.getSecondRun()
+        && lease.getAttemptsList().stream()
+            .noneMatch(
+                it -> it.getOutcome() == Outcome.OUTCOME_FAILED || usesOne(it, lease.getSpec()));
+  }
+
   /** After such an attempt, a skip is one more failure. */
   public static boolean isFailure(Attempt attempt, JobSpec spec) {
     return attempt.getFailedInDoubt()

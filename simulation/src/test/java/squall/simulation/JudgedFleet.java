@@ -69,6 +69,12 @@ final class JudgedFleet {
     return worker;
   }
 
+  SimWorker broken(int slots, Fate ofEachTest) {
+    SimWorker worker = sound(slots);
+    worker.breakFor(JudgedFleet::isTest, _ -> ofEachTest);
+    return worker;
+  }
+
   /** A sound machine that other work fills. It must be the first. */
   SimWorker full(int forMs) {
     SimWorker worker = sound(2);
@@ -163,7 +169,7 @@ final class JudgedFleet {
     return fate;
   }
 
-  private static boolean isTest(Lease lease) {
+  static boolean isTest(Lease lease) {
     return lease.getSpec().getQueue().equals(QUEUE);
   }
 

@@ -12,12 +12,12 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import squall.api.CaseReports;
 import squall.api.Finding;
 import squall.api.Finding.Stage;
 import squall.api.Inquiry;
 import squall.api.Inquiry.Step;
 import squall.api.Outcome;
+import squall.worker.SweepBars.Reason;
 
 /**
  * Keeps this machine's doubtful failures provisional until there is evidence. One stands once the
@@ -66,22 +66,15 @@ final class Blame {
 
   private final PassesElsewhere passesElsewhere = new PassesElsewhere();
   private final FailingSweeps sweeps = new FailingSweeps();
-  private int failedInARow;
 
-  /** How many of those were no second runs, which may fail by what another machine saved. */
-  private int firstRunsFailed;
+  /** A job that passes after failing here also sets its count of those that stood to 0. */
+  private FailureRow row = new FailureRow();
 
   /** The slowest failure in that row since the last of another kind. */
   private @Nullable ProvisionalFailure slowest;
 
-  /** Failures that have stood since a job last passed, here or after failing here. */
-  private int stoodInARow;
-
-  /** The longest wait for another machine that has run out since then. */
-  private long waitedInVainMs;
-
-  /** For so long it counts as failing a sweep that leaves no failure open. */
-  private long failsAtMostOnceUntilMs = Long.MIN_VALUE;
+  /** For so long it counts as failing work that leaves no failure open. */
+  private long failsUntilMs = Long.MIN_VALUE;
 
   private @Nullable WorkKind suspectedFor;
 
@@ -127,14 +120,13 @@ final class Blame {
   }
 
   boolean isInDoubt() {
-    return (failedInARow >= SEVERAL && slowest != null && slowest.lease.atMostOnce)
-        || bars.anyIsFailing()
-        || scheduler.nowMs() < failsAtMostOnceUntilMs
+    return bars.anyIsFailing()
+        || scheduler.nowMs() < failsUntilMs
         || (!byJob.isEmpty() && open().anyMatch(it -> it.referred || isOneOfSeveral(it)));
   }
 
   private boolean isOneOfSeveral(ProvisionalFailure failure) {
-    return Math.max(failedInARow, sweeps.of(failure.lease.kind).failed) >= SEVERAL;
+    return Math.max(row.doubtful, sweeps.of(failure.lease.kind).doubtful) >= SEVERAL;
   }
 
   boolean takesOnlySecondRuns() {
@@ -143,7 +135,7 @@ final class Blame {
 
   /** To be judged by. Failures that stand earn it more, unless they have led to a bar. */
   private boolean hasFailedEnough() {
-    int earned = bars.isEmpty() ? Math.min(stoodInARow, MOST_OPEN) : 0;
+    int earned = bars.isEmpty() ? Math.min(row.stood, MOST_OPEN) : 0;
     int enough = Evidence.ENOUGH + room.busySlots() + earned;
     return byJob.size() >= enough
         && byJob.values().stream().filter(it -> !it.isPaused() && !bars.has(it.lease.kind)).count()
@@ -234,7 +226,7 @@ final class Blame {
    */
   boolean withholdsSaves(HeldLease lease) {
     if (lease.verdict != null) {
-      return mayComeOfMachine(lease, lease.verdict);
+      return ProvisionalFailure.mayComeOfMachine(lease, lease.verdict);
     }
     return lease.isSecondRun
         && lease.isInterruptible()
@@ -246,9 +238,7 @@ final class Blame {
     if (mayHaveSkippedTheFault(lease)) {
       return;
     }
-    failedInARow = 0;
-    stoodInARow = 0;
-    waitedInVainMs = 0;
+    row = new FailureRow();
     trustWith(lease.kind);
     passing.addLast(lease.kind);
     if (passing.size() > KINDS_REMEMBERED) {
@@ -272,36 +262,36 @@ final class Blame {
   /** A run that resumed from a save, and soon passed, may have had nothing left to fail. */
   private boolean mayHaveSkippedTheFault(HeldLease lease) {
     return lease.resumed
-        && failedInARow > 0
+        && row.doubtful > 0
         && slowest != null
         && !byJob.containsKey(lease.jobId())
         && !hasRun(lease, slowest.outlastMs());
   }
 
   void onFailure(HeldLease lease, AttemptResult ending) {
-    if (!mayComeOfMachine(lease, ending)) {
+    ProvisionalFailure failure = new ProvisionalFailure(lease, ending, scheduler.nowMs());
+    if (ending.passed(lease.skipOn) || (lease.isSecondRun && failure.getsNoSecondRun())) {
       reports.complete(lease, ending);
       return;
     }
-    failedInARow++;
-    sweeps.onFailure(lease);
-    firstRunsFailed = (failedInARow == 1 ? 0 : firstRunsFailed) + (lease.isSecondRun ? 0 : 1);
-    ProvisionalFailure failure = new ProvisionalFailure(lease, ending, scheduler.nowMs());
-    if (slowest == null
-        || failedInARow == 1
-        || !slowest.lease.kind.equals(lease.kind)
-        || failure.ranMs > slowest.ranMs) {
+    row.add(failure);
+    sweeps.add(failure);
+    if (failure.mayComeOfMachine
+        && (slowest == null
+            || row.doubtful == 1
+            || !slowest.lease.kind.equals(lease.kind)
+            || failure.ranMs > slowest.ranMs)) {
       slowest = failure;
     }
     boolean mayGetCompany =
         hasOthersLike(failure)
             || leases.stream().anyMatch(it -> it.run != null && it.kind.equals(lease.kind));
-    if (lease.atMostOnce && sweeps.of(lease.kind).failed >= SEVERAL) {
-      failsAtMostOnceUntilMs = scheduler.nowMs() + QUICK_MS + 2 * failure.ranMs;
+    boolean isInARow = Math.max(row.firstRuns, sweeps.of(lease.kind).firstRuns) >= SEVERAL;
+    if (failure.getsNoSecondRun() && isInARow) {
+      failsUntilMs = scheduler.nowMs() + asGoodAsAPassMs(failure, true);
     }
-    // One that gets no second run is open only until a finding has told of the other machines.
-    if (lease.atMostOnce
-        ? isOneOfSeveral(failure) || quarantine.isOn()
+    if (failure.getsNoSecondRun()
+        ? isInARow || quarantine.isOn()
         : isDoubtful(failure) || mayGetCompany) {
       ProvisionalFailure before = byJob.put(lease.jobId(), failure);
       failure.rounds = before == null || !lease.isSecondRun ? 0 : before.refutations();
@@ -340,10 +330,10 @@ final class Blame {
     long pauseMs = Math.clamp((nowMs - failure.waitsSinceMs) / 4, REVIEW_MS, LONGEST_SILENCE_MS);
     failure.askAtMs = nowMs + (failure.isOpen() ? pauseMs : REVIEW_MS);
     if (finding.getRefuted()) {
-      stoodInARow = 0;
+      row.stood = 0;
     }
     if (finding.getRefuted() || finding.getLikeWorkGetsOn()) {
-      waitedInVainMs = 0;
+      row.waitedInVainMs = 0;
       sweeps.of(failure.lease.kind).waitedInVainMs = 0;
     }
     if (failure.isWaiting()) {
@@ -363,14 +353,14 @@ final class Blame {
 
   /**
    * A machine whose jobs save its false findings fails their second runs too, so none relapses. Nor
-   * does a job that runs at most once. It shows only by failing all of some work that others pass.
+   * does a job that gets no second run. It shows only by failing all of some work that others pass.
    */
   private void compareWithOthers(ProvisionalFailure failure, long nowMs) {
     WorkKind kind = failure.lease.kind;
     Finding found = failure.finding;
     boolean passes = passesElsewhere.hear(kind, found, nowMs, QUICK_MS + 2 * failure.ranMs);
     if (!passes
-        && failure.lease.atMostOnce
+        && failure.getsNoSecondRun()
         && (quarantine.hasLasted(SecondRuns.LONGEST_MS)
             || bars.hasLasted(kind, SecondRuns.LONGEST_MS))) {
       onWaitInVain(kind, SecondRuns.LONGEST_MS);
@@ -378,9 +368,9 @@ final class Blame {
     boolean leavesIt = isLeftToOthers(failure);
     boolean othersDoBetter = passes && 2L * found.getOthersInDoubt() < found.getOthers();
     if (!passes && !leavesIt) {
-      bars.liftIf(it -> it.kind.equals(kind) && it.atMostOnce);
+      bars.liftIf(Reason.FAILS_HERE, it -> it.lease.kind.equals(kind));
       if (quarantine.isOn() && broken.isEmpty() && kind.equals(suspectedFor)) {
-        stoodInARow = 0;
+        row.stood = 0;
         endQuarantine("That work does not pass elsewhere");
       }
     } else if ((leavesIt || othersDoBetter)
@@ -397,29 +387,31 @@ final class Blame {
   /** A machine that fails all work is quarantined if others pass it, or if no bar can help. */
   private void keepFrom(ProvisionalFailure failure, boolean othersPass) {
     HeldLease lease = failure.lease;
-    FailingSweeps.Row row = sweeps.of(lease.kind);
-    boolean failsAll = failsEveryFirstRun() && stoodInARow >= Evidence.ENOUGH;
-    boolean failsSweep = row.failed >= 2 * Evidence.ENOUGH && row.stood >= Evidence.ENOUGH;
-    boolean barred = lease.atMostOnce && (failsAll || failsSweep) && bars.add(lease);
+    boolean failsAll = row.callsForAStop();
+    boolean barred =
+        (failsAll || sweeps.of(lease.kind).callsForAStop()) && bars.add(failure, Reason.FAILS_HERE);
     if (failsAll && (othersPass || !barred)) {
       suspectedFor = lease.kind;
-      String why = othersPass ? "while like work passed elsewhere" : "and may not run again";
-      beginQuarantine("%d jobs in a row failed here, %s".formatted(failedInARow, why), failure);
+      String why = othersPass ? "while like work passed elsewhere" : "with no second run";
+      beginQuarantine("%d jobs in a row failed here, %s".formatted(row.firstRuns, why), failure);
     }
   }
 
   private void onWaitInVain(WorkKind kind, long ms) {
-    waitedInVainMs = Math.max(waitedInVainMs, ms);
+    row.waitedInVainMs = Math.max(row.waitedInVainMs, ms);
     sweeps.of(kind).waitedInVainMs = waitedInVainMs(kind);
   }
 
   private long waitedInVainMs(WorkKind kind) {
-    return Math.max(waitedInVainMs, sweeps.of(kind).waitedInVainMs);
+    return Math.max(row.waitedInVainMs, sweeps.of(kind).waitedInVainMs);
   }
 
-  /** Such a job is lost for good, so it is enough that other machines have yet to fail theirs. */
+  /**
+   * Such a failure is never erased, so it is enough that other machines have yet to fail theirs.
+   */
   private boolean isLeftToOthers(ProvisionalFailure failure) {
-    return failure.lease.atMostOnce
+    return failure.getsNoSecondRun()
+        && !failure.goesOn
         && failure.finding.getOthers() > 0
         && !SecondRuns.allFail(failure.finding)
         && waitedInVainMs(failure.lease.kind) < SecondRuns.LONGEST_MS;
@@ -444,23 +436,11 @@ final class Blame {
   }
 
   private boolean isExcused(ProvisionalFailure failure) {
-    return broken.contains(failure.lease.kind) && !failure.lease.atMostOnce;
+    return broken.contains(failure.lease.kind) && !failure.getsNoSecondRun();
   }
 
   private static boolean hasAnotherMachine(Finding job) {
     return job.getOthers() > 0 || job.getRefuted() || job.getStage() == Stage.STAGE_RUNNING;
-  }
-
-  private static boolean mayComeOfMachine(HeldLease lease, AttemptResult ending) {
-    return ending.outcome() == Outcome.OUTCOME_LAUNCH_FAILED
-        || (ending.outcome() == Outcome.OUTCOME_TIMEOUT
-            && !(lease.madeProgress && lease.hasRetryLeft))
-        || (ending.outcome() == Outcome.OUTCOME_FAILED
-            && CaseReports.fails(ending.stored().getReport())
-            && !ending.stored().getReport().getEarlierFailureStands())
-        || (ending.outcome() == Outcome.OUTCOME_UNSPECIFIED
-            && !lease.skipOn.contains(ending.exitCode())
-            && !lease.retryOn.contains(ending.exitCode()));
   }
 
   private void awaitAnotherOrStand(ProvisionalFailure failure, long nowMs) {
@@ -483,7 +463,7 @@ final class Blame {
       passing.remove(failure.lease.kind);
       reports.refer(failure);
     } else if (failure.onlyAwaitsRoom(nowMs) && hasFailedEnough() && !isRefuted()) {
-      var _ = bars.add(failure.lease);
+      var _ = bars.add(failure, Reason.AWAITS_ROOM);
     }
   }
 
@@ -505,14 +485,13 @@ final class Blame {
     byJob.values().removeIf(it -> !it.referred && (it.lease.closed || it.lease.last != null));
     if (runs(it -> quarantine.isTrial(it) && hasRun(it, trialMs))) {
       endQuarantine(TRIAL_PASSED);
-      failedInARow = 0;
+      row.interrupt();
     }
-    boolean waryOfAll = failedInARow >= SEVERAL || isRefuted();
+    boolean waryOfAll = row.doubtful >= SEVERAL || isRefuted();
     for (ProvisionalFailure failure : open().toList()) {
       boolean wary = waryOfAll || isOneOfSeveral(failure);
-      long enoughMs = asGoodAsAPassMs(failure, wary);
-      if (runs(it -> failure.isVouchedForBy(it) && hasRun(it, enoughMs))) {
-        failedInARow = 0;
+      if (isOutlasted(failure, wary)) {
+        row.interrupt();
         trustWith(failure.lease.kind);
         stand(failure);
       } else if (leaving && isExcused(failure)) {
@@ -531,7 +510,8 @@ final class Blame {
     }
     weighRefutations();
     byJob.values().forEach(failure -> pursue(failure, nowMs));
-    bars.liftIf(cause -> !cause.atMostOnce && !awaitsRoom(cause.kind));
+    bars.liftIf(Reason.AWAITS_ROOM, cause -> !awaitsRoom(cause.lease.kind));
+    bars.liftIf(Reason.FAILS_HERE, cause -> isOutlasted(cause, true));
     bars.review(inquiries::add);
     if (!byJob.isEmpty() || !bars.isEmpty() || (quarantine.isOn() && room.busySlots() > 0)) {
       alarm.setBy(nowMs + REVIEW_MS);
@@ -541,6 +521,10 @@ final class Blame {
 
   private boolean awaitsRoom(WorkKind kind) {
     return open().anyMatch(it -> it.lease.kind.equals(kind) && it.isWaiting());
+  }
+
+  private boolean isOutlasted(ProvisionalFailure failure, boolean wary) {
+    return runs(it -> failure.isVouchedForBy(it) && hasRun(it, asGoodAsAPassMs(failure, wary)));
   }
 
   private static long asGoodAsAPassMs(ProvisionalFailure failure, boolean wary) {
@@ -610,7 +594,7 @@ final class Blame {
     if (!failure.isOpen()) {
       return;
     }
-    stoodInARow++;
+    row.stood++;
     sweeps.of(failure.lease.kind).stood++;
     take(failure, Step.STEP_STAND);
     if (failure.referred) {
@@ -644,7 +628,7 @@ final class Blame {
     }
     reports.post(failure);
     if (nowMs >= failure.askAtMs
-        && (failure.referred || failure.lease.atMostOnce || !awaitsOthers(failure, nowMs))) {
+        && (failure.referred || failure.getsNoSecondRun() || !awaitsOthers(failure, nowMs))) {
       failure.askAtMs = nowMs + ASK_AGAIN_MS;
       inquiries.add(failure.inquiry(failsWhatPasses));
     }
@@ -659,25 +643,21 @@ final class Blame {
     // One that uses a retry gets no second run until there are several, so it lets them come.
     boolean severalMayCome =
         failure.lease.hasRetryLeft
-            && failedInARow < SEVERAL
+            && row.doubtful < SEVERAL
             && hasOthersLike(failure)
             && nowMs - failure.endedAtMs < Math.min(failure.outlastMs(), 5_000);
     boolean moreMayCome =
         room.busySlots() > 0
-            && failedInARow < SEVERAL
+            && row.doubtful < SEVERAL
             && !failure.lease.isSecondRun
             && nowMs - failure.endedAtMs < Math.min(2 * failure.ranMs, QUICK_MS / 2);
-    boolean passMayCome = runs(failure::isVouchedForBy) && !failsEveryFirstRun();
+    boolean passMayCome = runs(failure::isVouchedForBy) && !row.isLong();
     boolean slotsAreIdle =
         nowMs - failure.endedAtMs >= COMPANY_MS && room.spare().covers(failure.lease);
     return !isDoubtful(failure)
         || relapsesMayCome
         || severalMayCome
         || ((moreMayCome || passMayCome) && !slotsAreIdle);
-  }
-
-  private boolean failsEveryFirstRun() {
-    return Math.min(failedInARow, firstRunsFailed) >= 2 * Evidence.ENOUGH;
   }
 
   private boolean isRefuted() {

@@ -10,25 +10,19 @@ import java.util.SequencedMap;
 final class FailingSweeps {
   private static final int MOST = 256;
 
-  /** Its counts are like those that {@link Blame} keeps of the whole machine. */
-  static final class Row {
-    int failed;
-    int stood;
-    long waitedInVainMs;
-  }
-
-  private final SequencedMap<WorkKind, Row> rows = new LinkedHashMap<>();
+  private final SequencedMap<WorkKind, FailureRow> rows = new LinkedHashMap<>();
 
   /** Outside sweeps it is empty, and is not kept. */
-  Row of(WorkKind kind) {
-    return rows.getOrDefault(kind, new Row());
+  FailureRow of(WorkKind kind) {
+    return rows.getOrDefault(kind, new FailureRow());
   }
 
-  void onFailure(HeldLease lease) {
-    if (lease.kind.isSweep()) {
-      Row row = of(lease.kind);
-      row.failed++;
-      rows.putLast(lease.kind, row);
+  void add(ProvisionalFailure failure) {
+    WorkKind kind = failure.lease.kind;
+    if (kind.isSweep()) {
+      FailureRow row = of(kind);
+      row.add(failure);
+      rows.putLast(kind, row);
       if (rows.size() > MOST) {
         rows.pollFirstEntry();
       }

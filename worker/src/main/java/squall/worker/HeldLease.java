@@ -46,6 +46,9 @@ final class HeldLease {
   /** Its job has a provisional failure, so a pass is no verdict. */
   final boolean isSecondRun;
 
+  /** No earlier attempt of its job has failed. */
+  final boolean isFirstTry;
+
   /** It began with a checkpoint. */
   final boolean resumed;
 
@@ -171,6 +174,7 @@ final class HeldLease {
     retryOn = List.copyOf(lease.getSpec().getRetryOnList());
     hasRetryLeft = Retries.anyLeft(lease);
     isSecondRun = lease.getSecondRun();
+    isFirstTry = Retries.isFirstTry(lease);
     saveTimeMs = Limits.saveTimeMs(lease.getSpec());
     hasFinally = !lease.getSpec().getFinallyScript().isEmpty();
     skipOn = List.copyOf(lease.getSpec().getSkipOnList());

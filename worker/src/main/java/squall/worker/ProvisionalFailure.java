@@ -1,9 +1,11 @@
 package squall.worker;
 
+import squall.api.CaseReports;
 import squall.api.Finding;
 import squall.api.Finding.Stage;
 import squall.api.Inquiry;
 import squall.api.Inquiry.Step;
+import squall.api.Outcome;
 
 /** An attempt that failed here, from its end until the servers know whether it counts. */
 final class ProvisionalFailure {
@@ -12,6 +14,11 @@ final class ProvisionalFailure {
   final HeldLease lease;
   final long ranMs;
   final long endedAtMs;
+
+  final boolean mayComeOfMachine;
+
+  /** Its job has saved, and its next attempt carries on from there. */
+  final boolean goesOn;
 
   /** Only the end of its output is kept once it is referred. */
   AttemptResult ending;
@@ -49,6 +56,26 @@ final class ProvisionalFailure {
     this.ending = ending;
     ranMs = lease.ranMs(nowMs);
     endedAtMs = nowMs;
+    mayComeOfMachine = mayComeOfMachine(lease, ending);
+    goesOn =
+        lease.madeProgress && (lease.hasRetryLeft || lease.retryOn.contains(ending.exitCode()));
+  }
+
+  static boolean mayComeOfMachine(HeldLease lease, AttemptResult ending) {
+    return ending.outcome() == Outcome.OUTCOME_LAUNCH_FAILED
+        || (ending.outcome() == Outcome.OUTCOME_TIMEOUT
+            && !(lease.madeProgress && lease.hasRetryLeft))
+        || (ending.outcome() == Outcome.OUTCOME_FAILED
+            && CaseReports.fails(ending.stored().getReport())
+            && !ending.stored().getReport().getEarlierFailureStands())
+        || (ending.outcome() == Outcome.OUTCOME_UNSPECIFIED
+            && !lease.skipOn.contains(ending.exitCode())
+            && !lease.retryOn.contains(ending.exitCode()));
+  }
+
+  /** Then it is open only until a finding has told of the other machines. */
+  boolean getsNoSecondRun() {
+    return lease.atMostOnce || !mayComeOfMachine;
   }
 
   void hear(Finding news, long nowMs) {
@@ -72,7 +99,7 @@ final class ProvisionalFailure {
   }
 
   boolean holdsSaveForRetry() {
-    return !referred && lease.hasRetryLeft && lease.withheldSave != null;
+    return !referred && mayComeOfMachine && lease.hasRetryLeft && lease.withheldSave != null;
   }
 
   void notePass(HeldLease other) {

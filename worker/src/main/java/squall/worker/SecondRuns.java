@@ -54,7 +54,7 @@ final class SecondRuns {
   static long patienceMs(ProvisionalFailure failure, TrackRecord machine, long nowMs) {
     Finding found = failure.finding;
     boolean quorum = found.getFailedOn() >= QUORUM;
-    if (failure.lease.atMostOnce
+    if (failure.getsNoSecondRun()
         || found.getFailedOn() >= MOST_MACHINES
         || (quorum && machine.sound())) {
       return 0;

@@ -23,8 +23,16 @@ final class SweepBars {
   private final Scheduler scheduler;
   private final Map<WorkKind, Bar> bars = new LinkedHashMap<>();
 
+  enum Reason {
+    /** The machine has enough failures of it that wait for a second run. */
+    AWAITS_ROOM,
+    /** Too many of its failures here have stood. */
+    FAILS_HERE
+  }
+
   private final class Bar {
-    final HeldLease cause;
+    final ProvisionalFailure cause;
+    Reason reason = Reason.AWAITS_ROOM;
     final long sinceMs = scheduler.nowMs();
     long triedAtMs = sinceMs;
     long waitMs = MachineQuarantine.FIRST_WAIT_MS;
@@ -36,7 +44,7 @@ final class SweepBars {
     /** Until the sweep has lanes of its own, the servers cannot leave it out. */
     boolean confirmed;
 
-    Bar(HeldLease cause) {
+    Bar(ProvisionalFailure cause) {
       this.cause = cause;
     }
 
@@ -75,25 +83,30 @@ final class SweepBars {
   }
 
   /** Returns whether that job's sweep is now barred. */
-  boolean add(HeldLease failed) {
-    if (failed.kind.isSweep() && bars.size() < Limits.BARRED_SWEEPS) {
-      bars.putIfAbsent(failed.kind, new Bar(failed));
+  boolean add(ProvisionalFailure cause, Reason reason) {
+    WorkKind kind = cause.lease.kind;
+    if (kind.isSweep() && bars.size() < Limits.BARRED_SWEEPS) {
+      bars.putIfAbsent(kind, new Bar(cause));
     }
-    return has(failed.kind);
+    Bar bar = bars.get(kind);
+    if (bar != null && reason == Reason.FAILS_HERE) {
+      bar.reason = reason;
+    }
+    return bar != null;
   }
 
   void lift(WorkKind kind) {
     bars.remove(kind);
   }
 
-  /** The test is of the failed job that led to each. */
-  void liftIf(Predicate<HeldLease> test) {
-    bars.values().removeIf(it -> test.test(it.cause));
+  /** The test is of the failure that led to each. */
+  void liftIf(Reason reason, Predicate<ProvisionalFailure> test) {
+    bars.values().removeIf(it -> it.reason == reason && test.test(it.cause));
   }
 
   /** Those of which it wants no job just now. */
   List<String> sweeps() {
-    return isEmpty() ? List.of() : inForce().map(it -> it.cause.kind.sweep()).toList();
+    return isEmpty() ? List.of() : inForce().map(it -> it.cause.lease.kind.sweep()).toList();
   }
 
   boolean awaitServers() {
@@ -104,7 +117,7 @@ final class SweepBars {
   int allowed(int slots, int busySlots) {
     int allowed = slots;
     for (Bar bar : bars.values()) {
-      allowed = bar.wantsTrial ? Math.min(allowed, busySlots + bar.cause.slots) : allowed;
+      allowed = bar.wantsTrial ? Math.min(allowed, busySlots + bar.cause.lease.slots) : allowed;
     }
     return allowed;
   }
@@ -120,7 +133,7 @@ final class SweepBars {
 
   void onFinding(Finding finding) {
     if (finding.getBarred()) {
-      Predicate<Bar> asked = it -> it.cause.jobId().equals(finding.getJobId());
+      Predicate<Bar> asked = it -> it.cause.lease.jobId().equals(finding.getJobId());
       bars.values().stream().filter(asked).forEach(it -> it.confirmed = true);
       bars.values().removeIf(asked.and(_ -> finding.getStage() == Finding.Stage.STAGE_CLOSED));
     }
@@ -139,7 +152,7 @@ final class SweepBars {
       }
       if (missesTrial || (!bar.confirmed && nowMs >= bar.askAtMs)) {
         bar.askAtMs = nowMs + ASK_AGAIN_MS;
-        ask.accept(Inquiry.newBuilder().setJobId(bar.cause.jobId()).setBarred(true).build());
+        ask.accept(Inquiry.newBuilder().setJobId(bar.cause.lease.jobId()).setBarred(true).build());
       }
     }
   }

@@ -1,0 +1,127 @@
+package squall.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Job;
+import squall.api.JobState;
+import squall.api.Lease;
+import squall.simulation.client.Fate;
+import squall.simulation.client.Script;
+import squall.simulation.client.SimWorker;
+
+/** A machine that fails every job of a sweep stops getting them, in whatever way they fail. */
+final class BoundedHarmTest {
+  private static final int EXCUSED = 75;
+  private static final int TOO_MANY = 70;
+  private static final Fate SAVES_AND_HANGS = new Fate(6_000, 0, false, true);
+
+  private final JudgedFleet fleet = new JudgedFleet(1);
+  private final Lab lab = fleet.lab;
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void byAnExitCodeThatIsExcused(boolean fleetIsFull, boolean passesOtherWork) {
+    var _ = fleetIsFull ? fleet.full(40_000) : fleet.sound(2);
+    SimWorker machine = fleet.broken(4, new Fate(10, EXCUSED));
+    fleet.submit(150, sweep -> sweep.getJobBuilder().addRetryOn(EXCUSED));
+
+    run(30, passesOtherWork);
+
+    assertThat(testsMetBy(machine)).isLessThan(TOO_MANY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "5, false", "5, true"})
+  void byATimeoutAfterASave(int retries, boolean passesOtherWork) {
+    fleet.passMs = 2_500;
+    fleet.sound(8);
+    SimWorker machine = fleet.broken(8, SAVES_AND_HANGS);
+    fleet.submit(400, sweep -> sweep.getJobBuilder().setTimeoutMs(4_000).setRetries(retries));
+
+    run(70, passesOtherWork);
+
+    assertThat(testsMetBy(machine)).isLessThan(TOO_MANY);
+  }
+
+  @Test
+  void aTrialThatGetsOnWellLiftsTheBarBeforeItsEnd() {
+    fleet.full(Integer.MAX_VALUE);
+    SimWorker machine = fleet.broken(4);
+    fleet.passMs = 1_200_000;
+    fleet.submit(80, sweep -> sweep.getJobBuilder().setAtMostOnce(true));
+    lab.sim.runFor(25_000);
+    fleet.mend(machine);
+
+    lab.sim.runFor(80_000);
+
+    assertThat(machine.running()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobsThatSaveAndGoOnWaitForNoFullMachine(boolean byExcuse) {
+    fleet.full(Integer.MAX_VALUE);
+    Fate first = byExcuse ? new Fate(4_000, EXCUSED, true) : SAVES_AND_HANGS;
+    fleet.sound(48).decideFates(lease -> lease.getAttempt() < 3 ? first : new Fate(10, 0));
+    fleet.submit(
+        48, it -> it.getJobBuilder().setTimeoutMs(5_000).setRetries(2).addRetryOn(EXCUSED));
+
+    var _ = fleet.awaitVerdicts(18_000);
+
+    assertThat(fleet.misjudged()).isEmpty();
+    assertThat(fleet.jobs()).allMatch(job -> job.getAttemptsCount() == 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSweepGoesOnAfterAnOutageThatAllItsJobsMet(boolean oneIsFull) {
+    var _ = oneIsFull ? fleet.full(Integer.MAX_VALUE) : fleet.sound(2);
+    IntStream.range(0, 2).forEach(_ -> fleet.sound(4));
+    fleet.passMs = 200;
+    fleet.exitCode = EXCUSED;
+    fleet.fails = _ -> true;
+    fleet.submit(100, sweep -> sweep.getJobBuilder().addRetryOn(EXCUSED));
+    lab.sim.runFor(20_000);
+    assertThat(fleet.quarantined()).isZero();
+    fleet.fails = _ -> false;
+
+    var _ = fleet.awaitVerdicts(40_000);
+
+    assertThat(fleet.jobs()).extracting(Job::getState).containsOnly(JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void aFewJobsThatUseUpTheirExcusesWaitForNoFullMachine() {
+    fleet.full(Integer.MAX_VALUE);
+    fleet.sound(4);
+    fleet.exitCode = EXCUSED;
+    fleet.fails = _ -> true;
+    fleet.submit(20, sweep -> sweep.getJobBuilder().addRetryOn(EXCUSED).setRetryOnLimit(4));
+
+    var _ = fleet.awaitVerdicts(30_000);
+
+    assertThat(fleet.misjudged()).isEmpty();
+  }
+
+  private void run(int seconds, boolean withOtherWork) {
+    for (int i = 0; i < seconds; i++) {
+      if (withOtherWork) {
+        var _ = lab.submit(Script.lasting(100));
+      }
+      lab.sim.runFor(1_000);
+    }
+  }
+
+  private static long testsMetBy(SimWorker machine) {
+    return machine.started().stream()
+        .filter(JudgedFleet::isTest)
+        .map(Lease::getJobId)
+        .distinct()
+        .count();
+  }
+}
