@@ -8,7 +8,6 @@ import sys
 from driver.processes import Process
 from driver.waiting import eventually, until
 
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 # Runs a command with a folder covered by a mount that nobody serves, so every call to it hangs.
@@ -92,7 +91,6 @@ class StoreTest(WorkerTest):
 
         self.assertEqual("the input", self.output(job))
 
-    @KnownIssue("warden-4", "takes no job")
     def test_a_machine_that_lacks_only_an_earlier_store_runs_jobs_of_the_new_one(self) -> None:
         old = self.script("cat in", self.input)
         self.one.squall("store", "set", self.host.new_folder("next").as_uri())

@@ -230,16 +230,19 @@ public final class Downloads {
 
   private Address address(DownloadReply reply, int place, String name, Transfer transfer) {
     String folder = reply.getFoldersCount() > 0 ? reply.getFolders(place) : reply.getFolder();
-    return new Route(
-            Address.of(reply.getUrls(place), folder),
-            false,
-            () ->
-                calls
-                    .call(
-                        ObjectsGrpc.getDownloadMethod(),
-                        asker.toBuilder().addNames(name).setCheck(true).build())
-                    .getChecked())
+    return new Route(Address.of(reply.getUrls(place), folder), false, () -> check(name))
         .watchedBy(transfer);
+  }
+
+  private Route.Reached check(String name) {
+    DownloadReply reply =
+        calls.call(
+            ObjectsGrpc.getDownloadMethod(),
+            asker.toBuilder().addNames(name).setCheck(true).build());
+    if (!reply.getChecked()) {
+      return Route.Reached.NOTHING;
+    }
+    return reply.getInEarlierStore() ? Route.Reached.AN_EARLIER_STORE : Route.Reached.THE_STORE;
   }
 
   private static String describe(String what, String object, @Nullable String how) {

@@ -2,15 +2,22 @@ package squall.client.files;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import squall.client.SquallException;
 
 /**
  * An address whose failures can be told from an outage of the store.
  *
- * @param serversReach asks a server to try that store now
+ * @param check asks a server to try that store now
  */
-record Route(Address address, boolean writes, BooleanSupplier serversReach) implements Address {
+record Route(Address address, boolean writes, Supplier<Reached> check) implements Address {
+  /** What a server has found at the end of this way. */
+  enum Reached {
+    NOTHING,
+    THE_STORE,
+    AN_EARLIER_STORE
+  }
+
   /** Has a transfer that takes this way watch it, if it can hang. */
   Route watchedBy(Transfer transfer) {
     if (address instanceof FolderAddress folder) {
@@ -46,8 +53,10 @@ record Route(Address address, boolean writes, BooleanSupplier serversReach) impl
   /** It looks before and after a server does, since the store may come or go at any time. */
   void requireNotCutOff(String why) throws CutOffException {
     try {
-      if (!isReachable(writes) && serversReach.getAsBoolean() && !isReachable(writes)) {
-        throw new CutOffException(why, () -> isReachable(writes));
+      Reached reached = isReachable(writes) ? Reached.NOTHING : check.get();
+      if (reached != Reached.NOTHING && !isReachable(writes)) {
+        throw new CutOffException(
+            why, reached == Reached.AN_EARLIER_STORE, () -> isReachable(writes));
       }
     } catch (SquallException e) {
       // They cannot reach it either, or cannot be asked.

@@ -173,7 +173,7 @@ public final class Uploads {
           object.parts(
               reply.getDestinations(i),
               url ->
-                  new Route(Address.of(url, reply.getFolder()), true, this::serversReachStore)
+                  new Route(Address.of(url, reply.getFolder()), true, this::checkStore)
                       .watchedBy(transfer)));
     }
     Streams.run(steps, transfer);
@@ -196,9 +196,11 @@ public final class Uploads {
     record.put(GENERATION, now);
   }
 
-  private boolean serversReachStore() {
+  private Route.Reached checkStore() {
     UploadRequest request = UploadRequest.newBuilder().setUploader(uploader).setCheck(true).build();
-    return calls.call(ObjectsGrpc.getUploadMethod(), request).getChecked();
+    return calls.call(ObjectsGrpc.getUploadMethod(), request).getChecked()
+        ? Route.Reached.THE_STORE
+        : Route.Reached.NOTHING;
   }
 
   private NewObject.Builder nextLabel() {

@@ -189,7 +189,10 @@ class TransferTest {
   void aMachineIsCutOffOnlyFromAStoreThatTheServersReach(boolean serversReach) throws IOException {
     Path marker = source.resolve("README");
     Address address =
-        new Route(Address.of(out.toUri().toString(), marker.toString()), false, () -> serversReach);
+        new Route(
+            Address.of(out.toUri().toString(), marker.toString()),
+            false,
+            () -> serversReach ? Route.Reached.THE_STORE : Route.Reached.NOTHING);
     Transfer impatient = new Transfer(Duration.ZERO, Duration.ZERO, _ -> {});
 
     Throwable thrown = catchThrowable(() -> impatient.persist(() -> address.get(0, 1).close()));

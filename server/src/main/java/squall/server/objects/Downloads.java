@@ -175,6 +175,7 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
             .addAllUrls(Collections.nCopies(places.size(), ""))
             .addAllFolders(Collections.nCopies(places.size(), ""))
             .setChecked(request.getCheck())
+            .setInEarlierStore(places.stream().anyMatch(this::isInEarlierStore))
             .setTtlMs((int) Bucket.ADDRESS_LIFE.toMillis());
     Map<Place, List<Integer>> byPlace =
         IntStream.range(0, places.size())
@@ -185,6 +186,14 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
                 .map(each -> fill(reply, request, each.getKey(), each.getValue()))
                 .toList())
         .thenApply(_ -> reply.build());
+  }
+
+  private boolean isInEarlierStore(Place place) {
+    return parts
+        .store()
+        .last()
+        .filter(it -> !it.getLocation().equals(place.getLocation()))
+        .isPresent();
   }
 
   private CompletableFuture<DownloadReply.Builder> fill(

@@ -10,8 +10,13 @@ import squall.client.files.CutOffException;
 final class StoreReach {
   private static final Duration LOOK = Duration.ofSeconds(2);
 
-  /** No job may need the location that it lacks any more. */
   private static final Duration LONGEST = Duration.ofHours(1);
+
+  /**
+   * The next job may not need an earlier store. One that does finds that out before its command,
+   * and is handed back at no cost.
+   */
+  private static final Duration FOR_EARLIER_STORE = Duration.ofSeconds(20);
 
   private final Executor threads;
   private final AtomicBoolean cutOff = new AtomicBoolean();
@@ -31,9 +36,10 @@ final class StoreReach {
 
   void onCutOff(CutOffException cause) {
     long lacked = whereabouts;
+    Duration longest = cause.isOfEarlierStore() ? FOR_EARLIER_STORE : LONGEST;
     if (!cutOff.getAndSet(true)) {
       try {
-        threads.execute(() -> await(() -> whereabouts != lacked || cause.isOver()));
+        threads.execute(() -> await(longest, () -> whereabouts != lacked || cause.isOver()));
       } catch (OutOfMemoryError _) {
         // The machine has no room for a thread. The next transfer finds out again.
         cutOff.set(false);
@@ -41,9 +47,9 @@ final class StoreReach {
     }
   }
 
-  private void await(BooleanSupplier isOver) {
+  private void await(Duration longest, BooleanSupplier isOver) {
     try {
-      for (long left = LONGEST.dividedBy(LOOK); left > 0 && !isOver.getAsBoolean(); left--) {
+      for (long left = longest.dividedBy(LOOK); left > 0 && !isOver.getAsBoolean(); left--) {
         Thread.sleep(LOOK);
       }
     } catch (InterruptedException _) {
