@@ -51,6 +51,18 @@ class StoreTest(WorkerTest):
         self.assertEqual("the input", self.output(job))
         self.assertEqual(["ran"], self.host.lines("runs"))
 
+    def test_jobs_that_share_an_input_leave_such_a_machine_together(self) -> None:
+        jobs = [self.script("cat in", self.input) for _ in range(2)]
+        self.worker_without_store()
+        for job in jobs:
+            self.one.await_state(job, "running")
+
+        def queued() -> int:
+            return sum(self.one.state(job) == "queued" for job in jobs)
+
+        until(lambda: queued() > 0, 120, "a job is handed back")
+        self.assertTrue(eventually(lambda: queued() == 2, 20), "the other waits anew")
+
     def test_such_a_job_waits_with_its_pass_while_its_machine_leaves_others_alone(self) -> None:
         worker = self.worker_without_store()
         passes = self.script("echo built > out", "--output=out", "--at-most-once")

@@ -10,4 +10,4 @@ warden-4. Found by a model that tested [the fix for keeper-1](keeper-1.md).
 
 **Test.** `test_store`: `test_a_machine_that_lacks_only_an_earlier_store_runs_jobs_of_the_new_one`.
 
-**Cost.** One field in `DownloadReply`. While such old jobs wait, the machine keeps taking them, and holds each for 30 s. Those hand-backs count toward no limit.
+**Cost.** One field in `DownloadReply`. While such old jobs wait, the machine takes some after each pause, and hands them back at once. Newer jobs with files wait behind them there. Those hand-backs count toward no limit.

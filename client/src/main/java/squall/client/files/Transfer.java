@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.client.SquallException;
 
@@ -31,7 +32,7 @@ public final class Transfer {
   }
 
   private final Duration patience;
-  private final Duration cutOffPatience;
+  private final Supplier<Duration> cutOffPatience;
   private final Consumer<Transfer> listener;
   private final AtomicLong total = new AtomicLong();
   private final AtomicLong done = new AtomicLong();
@@ -53,11 +54,12 @@ public final class Transfer {
    * @param listener told of progress several times a second, on the thread that asked for it
    */
   public Transfer(Duration patience, Consumer<Transfer> listener) {
-    this(patience, FOR_EVER, listener);
+    this(patience, () -> FOR_EVER, listener);
   }
 
   /** The same, but after {@code cutOffPatience} it may throw {@link CutOffException}. */
-  public Transfer(Duration patience, Duration cutOffPatience, Consumer<Transfer> listener) {
+  public Transfer(
+      Duration patience, Supplier<Duration> cutOffPatience, Consumer<Transfer> listener) {
     this.patience = patience;
     this.cutOffPatience = cutOffPatience;
     this.listener = listener;
@@ -139,7 +141,7 @@ public final class Transfer {
     for (var mount : mounts.entrySet()) {
       if ((cancelled
               || hasPassed(patience, movedAtNanos)
-              || hasPassed(cutOffPatience, movedAtNanos))
+              || hasPassed(cutOffPatience.get(), movedAtNanos))
           && !Mounts.answers(mount.getKey())) {
         throw Mounts.hung(mount.getKey()).on(mount.getValue());
       }
@@ -168,7 +170,9 @@ public final class Transfer {
         return;
       } catch (StoreUnavailableException e) {
         waitsFor = String.valueOf(e.getMessage());
-        if (e.route != null && successes.get() == before && hasPassed(cutOffPatience, sinceNanos)) {
+        if (e.route != null
+            && successes.get() == before
+            && hasPassed(cutOffPatience.get(), sinceNanos)) {
           requireNotCutOff(e.route);
         }
       } catch (SquallException e) {

@@ -193,7 +193,7 @@ class TransferTest {
             Address.of(out.toUri().toString(), marker.toString()),
             false,
             () -> serversReach ? Route.Reached.THE_STORE : Route.Reached.NOTHING);
-    Transfer impatient = new Transfer(Duration.ZERO, Duration.ZERO, _ -> {});
+    Transfer impatient = new Transfer(Duration.ZERO, () -> Duration.ZERO, _ -> {});
 
     Throwable thrown = catchThrowable(() -> impatient.persist(() -> address.get(0, 1).close()));
 

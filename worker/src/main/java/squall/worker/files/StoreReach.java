@@ -21,13 +21,27 @@ final class StoreReach {
   private final Executor threads;
   private final AtomicBoolean cutOff = new AtomicBoolean();
   private volatile long whereabouts;
+  private volatile long lackedEarlierAtNanos = System.nanoTime() - LONGEST.toNanos();
 
   StoreReach(Executor threads) {
     this.threads = threads;
   }
 
-  boolean isCutOff() {
+  boolean lacksCurrentStore() {
     return cutOff.get();
+  }
+
+  boolean isCutOff() {
+    return wasCutOffWithin(FOR_EARLIER_STORE);
+  }
+
+  /** That includes the time in which it gets its next jobs after a pause. */
+  boolean wasLatelyCutOff() {
+    return wasCutOffWithin(FOR_EARLIER_STORE.multipliedBy(3));
+  }
+
+  private boolean wasCutOffWithin(Duration time) {
+    return cutOff.get() || System.nanoTime() - lackedEarlierAtNanos < time.toNanos();
   }
 
   void onStoreAt(long whereabouts) {
@@ -36,10 +50,11 @@ final class StoreReach {
 
   void onCutOff(CutOffException cause) {
     long lacked = whereabouts;
-    Duration longest = cause.isOfEarlierStore() ? FOR_EARLIER_STORE : LONGEST;
-    if (!cutOff.getAndSet(true)) {
+    if (cause.isOfEarlierStore()) {
+      lackedEarlierAtNanos = System.nanoTime();
+    } else if (!cutOff.getAndSet(true)) {
       try {
-        threads.execute(() -> await(longest, () -> whereabouts != lacked || cause.isOver()));
+        threads.execute(() -> await(() -> whereabouts != lacked || cause.isOver()));
       } catch (OutOfMemoryError _) {
         // The machine has no room for a thread. The next transfer finds out again.
         cutOff.set(false);
@@ -47,9 +62,9 @@ final class StoreReach {
     }
   }
 
-  private void await(Duration longest, BooleanSupplier isOver) {
+  private void await(BooleanSupplier isOver) {
     try {
-      for (long left = longest.dividedBy(LOOK); left > 0 && !isOver.getAsBoolean(); left--) {
+      for (long left = LONGEST.dividedBy(LOOK); left > 0 && !isOver.getAsBoolean(); left--) {
         Thread.sleep(LOOK);
       }
     } catch (InterruptedException _) {

@@ -110,7 +110,10 @@ public final class Transfers {
 
   /** Starts work. One of the callbacks is run on the loop, also after a cancel. */
   public <T> Transfer download(Work<T> work, Consumer<T> onDone, Consumer<IOException> onFailed) {
-    Transfer transfer = new Transfer(Transfer.FOR_EVER, cutOffPatience(), _ -> {});
+    // Jobs that share an input fetch it in turn, and must not each wait anew.
+    Transfer transfer =
+        new Transfer(
+            Transfer.FOR_EVER, () -> reach.wasLatelyCutOff() ? Duration.ZERO : CUT_OFF, _ -> {});
     start(() -> work.run(transfer), onDone, onFailed);
     return transfer;
   }
@@ -124,7 +127,8 @@ public final class Transfers {
   public <T> Transfer upload(
       boolean irreplaceable, Work<T> work, Consumer<T> onDone, Consumer<IOException> onFailed) {
     Meter meter = new Meter();
-    Transfer transfer = new Transfer(Transfer.FOR_EVER, cutOffPatience(), meter);
+    Duration patience = reach.lacksCurrentStore() ? Duration.ZERO : CUT_OFF;
+    Transfer transfer = new Transfer(Transfer.FOR_EVER, () -> patience, meter);
     if (irreplaceable) {
       transfer.insist(reach::onCutOff);
     }
@@ -143,10 +147,6 @@ public final class Transfers {
         onDone,
         onFailed);
     return transfer;
-  }
-
-  private Duration cutOffPatience() {
-    return reach.isCutOff() ? Duration.ZERO : CUT_OFF;
   }
 
   /** Whether this machine cannot reach a store that the servers can. Any thread may ask. */
