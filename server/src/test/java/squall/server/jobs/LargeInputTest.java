@@ -35,6 +35,19 @@ final class LargeInputTest {
   private final Desk desk = new Desk();
 
   @Test
+  void aCommandIsBoundedByTheColumnThatItTakesMost() {
+    SubmitSweepRequest.Builder sweep = SubmitSweepRequest.newBuilder().setJob(Desk.job("echo"));
+    for (int column = 0; column < 200; column++) {
+      sweep.addProductBuilder().setName("c" + column).addValues("v".repeat(60));
+      sweep.getJobBuilder().addCommand("{c" + column + "}");
+    }
+    assertThat(desk.get(desk.submit(sweep) + ":1").getSpec().getCommandCount()).isEqualTo(201);
+
+    sweep.getJobBuilder().addCommand("{c0}{C0}".repeat(100));
+    assertRefused(413, () -> desk.submit(sweep)).contains("with columns filled in");
+  }
+
+  @Test
   void dataThatNoClientCouldReadIsRefusedAndTheLeaseKept() {
     String id = desk.submit(job("test"));
     Lease lease = desk.lease(1).getFirst();

@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.toMap;
 import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.jobs.input.Checks.quote;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Axis;
@@ -89,11 +91,11 @@ final class SweepHeaders {
 
   /** Sets the size of the largest row, which decides how large a command can become. */
   static BatchHeader.Builder withLargestRow(BatchHeader.Builder header, long rowBytes) {
-    long placeholders = placeholders(Templates.of(header), header.getSweep().getColumnsList());
+    long copies = mostCopies(Templates.of(header), header.getSweep().getColumnsList());
     Checks.atMost("Bytes in a row", rowBytes, Limits.ROW_BYTES);
     Checks.atMost(
         "Bytes that a command and its variables may take with columns filled in",
-        placeholders * rowBytes,
+        copies * rowBytes,
         MAX_FILLED_COMMAND_BYTES);
     return header.setLargestRowBytes((int) rowBytes);
   }
@@ -177,13 +179,18 @@ final class SweepHeaders {
         .sum();
   }
 
-  /** How many values some texts take. No text has a NUL of its own. */
-  private static long placeholders(List<String> texts, List<String> columns) {
-    Map<String, String> marks = columns.stream().collect(toMap(column -> column, _ -> "\0"));
-    return texts.stream()
-        .map(Columns.filler(0, marks))
-        .flatMapToInt(String::chars)
-        .filter(c -> c == '\0')
-        .count();
+  /** How often some texts take the column that they take most. No text has a NUL of its own. */
+  private static int mostCopies(List<String> texts, List<String> columns) {
+    Map<String, String> marks =
+        IntStream.range(0, columns.size())
+            .boxed()
+            .collect(toMap(columns::get, place -> "\0" + (char) (place + 1)));
+    int[] copies = new int[columns.size() + 1];
+    for (String text : texts.stream().map(Columns.filler(0, marks)).toList()) {
+      for (int at = text.indexOf(0); at >= 0; at = text.indexOf(0, at + 1)) {
+        copies[text.charAt(at + 1)]++;
+      }
+    }
+    return Ints.max(copies);
   }
 }
