@@ -91,6 +91,19 @@ class EstimateOptionsTest {
   }
 
   @Test
+  void aRepeatGetsItsFirstIdThoughTheEarlierSweepIsGone() {
+    String first = submit("--key k --product test=a --like s1").out();
+
+    assertThat(submit("--key k --product test=a --like s9").out()).isNotBlank().isEqualTo(first);
+    assertThat(
+            cluster.received(SubmitSweepRequest.class).stream()
+                .map(it -> it.toBuilder().clearCallId().build())
+                .distinct())
+        .hasSize(1);
+    assertThat(submit("--key new --product test=a --like s9").err()).contains("no s9");
+  }
+
+  @Test
   void anEstimateFromAProductIsSentAsRowsInItsOrder() {
     submit("--product t=1s,2m --product seed=1,2 --estimate {T}");
 

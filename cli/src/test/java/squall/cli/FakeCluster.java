@@ -347,7 +347,19 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
 
   @Override
   public void submitSweep(SubmitSweepRequest request, StreamObserver<SubmitSweepReply> to) {
-    answer(request, to, () -> SubmitSweepReply.newBuilder().setId("s1").build());
+    answer(
+        request,
+        to,
+        () -> {
+          if (request.hasRows()
+              && received(StageRowsRequest.class).stream()
+                  .noneMatch(it -> it.getKey().equals(request.getKey()))) {
+            throw Status.INVALID_ARGUMENT
+                .withDescription("No rows are stored.")
+                .asRuntimeException();
+          }
+          return SubmitSweepReply.newBuilder().setId("s1").build();
+        });
   }
 
   @Override

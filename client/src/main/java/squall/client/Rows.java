@@ -165,7 +165,8 @@ public final class Rows implements Closeable {
             });
   }
 
-  RowSet seal() {
+  /** What a request names them by. No row may be added after this. */
+  public RowSet seal() {
     if (sealed == null) {
       sealed =
           RowSet.newBuilder()

@@ -2,6 +2,7 @@ package squall.cli.submit;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import io.grpc.Status;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import squall.cli.output.Text;
 import squall.client.PastRuns;
 import squall.client.Rows;
 import squall.client.SquallClient;
+import squall.client.SquallException;
 import squall.core.model.IndexRanges;
 
 /** A submission that has been read, and can be shown or sent. */
@@ -188,7 +190,15 @@ sealed interface Plan extends Closeable {
     public String submit(
         SquallClient client, JobSpec complete, Files shipped, String key, Terminal terminal)
         throws IOException {
-      Optional<PastRuns> past = estimates.pastRuns(columns(), client);
+      Optional<PastRuns> past;
+      try {
+        past = estimates.pastRuns(columns(), client);
+      } catch (SquallException e) {
+        if (e.code() != Status.Code.NOT_FOUND) {
+          throw e;
+        }
+        return firstId(client, toSend(complete, shipped, key)).orElseThrow(() -> e);
+      }
       AtomicInteger unmatched = new AtomicInteger();
       past.ifPresent(runs -> rows.estimate(row -> estimateMs(runs, row, unmatched)));
       String id;
@@ -208,6 +218,20 @@ sealed interface Plan extends Closeable {
     @Override
     public void checkWithoutCluster() {
       var _ = estimates.pastRuns(columns(), null);
+    }
+
+    /** For a repeat whose --like has been deleted. With no rows staged, it makes no new sweep. */
+    private Optional<String> firstId(SquallClient client, SubmitSweepRequest sweep) {
+      SubmitSweepRequest.Builder repeat = sweep.toBuilder().setRows(rows.seal());
+      repeat.getOptionsBuilder().setRowEstimates(true);
+      try {
+        return Optional.of(client.submitSweep(repeat.build()));
+      } catch (SquallException e) {
+        if (e.code() != Status.Code.INVALID_ARGUMENT) {
+          throw e;
+        }
+        return Optional.empty();
+      }
     }
 
     private static long estimateMs(PastRuns runs, List<String> row, AtomicInteger unmatched) {
