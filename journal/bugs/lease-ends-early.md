@@ -17,4 +17,8 @@ On real servers 29.7 s were left, against 20.3 s under 0.4.0.
 
 **Open.** An election that waits for hung disks still counts, but leaves each lease time to be renewed. Leaving out such voters mended that, and was undone: it put off requeues by 10 s more than `SlowMajorityTest.aLongElectionCounts…` allows. `DisksTest.norDoesAnElectionCountWhileItWaitsForHungDisks` is expected to fail.
 
+**Why no rule closes it.** Those two tests stage the same fault: the leader dies, and both other disks hang. After a hang of 20 s, one wants over 29 s of the lease left. After 40 s, the other wants 15 to 20.
+The spell is both an outage, which may take under a second off a lease, and an election, which counts. Any rule for it fails one test, unless it has a threshold that is fitted between the two.
+We count it, since a voter whose disk hangs looks like one whose disk is slow, and slow elections that went uncounted made requeues take 68 to 84 s. Each lease that had half its length keeps that much.
+
 Leases of 5 s were also lost in the simulation, once calls waited up to 6 s for a processor at each step. With waits of up to 4 s, or syncs of up to 6 s, none was.

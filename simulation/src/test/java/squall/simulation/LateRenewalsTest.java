@@ -9,8 +9,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Job;
 import squall.api.JobState;
+import squall.api.Lease;
 import squall.platform.sim.Host.Crash;
 import squall.simulation.client.Fate;
 import squall.simulation.client.SimWorker;
@@ -50,41 +54,69 @@ final class LateRenewalsTest {
         .hasMessageContainingAll("LEASE_LASTS", "A healthy machine lost one");
   }
 
-  /** See journal/bugs/held-renewals-count-as-new.md. */
-  @Test
-  @Tag("known-issue")
-  void aVanishedMachinesJobIsRequeuedInTimeThoughAProxyHeldItsRenewals() {
+  @ParameterizedTest
+  @ValueSource(ints = {15_000, 19_000, 25_000})
+  void aVanishedMachinesJobIsRequeuedInTimeThoughAProxyHeldItsRenewals(int gapMs) {
     Lab lab = new Lab(1);
     List<SimWorker> dead = lab.busyWorkers(1, 1);
     SimWorker worker = dead.getFirst();
-    worker.trickle(25_000);
+    worker.trickle(gapMs);
     int before = worker.link().renewals();
     lab.sim.await("two renewals", () -> worker.link().renewals() >= before + 2);
     worker.vanish();
 
-    long ms = lab.msUntil(() -> lab.stillHeldBy(dead) == 0);
+    assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) == 0)).isLessThan(PROMISED_MS);
+  }
+
+  /** Both were sent before it vanished. See journal/bugs/held-renewals-count-as-new.md. */
+  @Test
+  @Tag("known-issue")
+  void soIsOneWhoseRenewalsWerePlainCalls() {
+    Lab lab = new Lab(1);
+    lab.submit(Lab.ENDLESS);
+    Lease lease = lab.lease(1).getFirst();
+    for (int held = 0; held < 2; held++) {
+      lab.sim.runFor(25_000);
+      var _ = lab.callAt(lab.servers().getFirst(), Lab.renew(lease));
+    }
+
+    long ms = 50_000 + lab.msUntil(() -> !lab.isLive(lease));
 
     assertThatThrownBy(() -> assertThat(ms).as("the requeue").isLessThan(PROMISED_MS))
         .hasMessageContaining("the requeue");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 1", "0, 0"})
+  void aFailureOnAMachineThatWasCutOffForALeaseLeavesATrace(int exitCode, int others) {
+    Job job = cutOffForALease(exitCode, others, 30_000);
+
+    assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    assertThat(job.getFlaky()).isEqualTo(exitCode != 0);
+    assertThat(job.getAttempts(0).getExitCode()).isEqualTo(exitCode);
+  }
+
   /** See journal/bugs/failure-of-a-lost-lease.md. */
   @Test
   @Tag("known-issue")
-  void aFailureOnAMachineThatWasCutOffForALeaseLeavesATrace() {
+  void soDoesOneWhoseJobHasPassedElsewhereMeanwhile() {
+    Job job = cutOffForALease(1, 1, 1_000);
+
+    assertThatThrownBy(() -> assertThat(job.getFlaky()).as("flaky").isTrue())
+        .hasMessageContaining("flaky");
+  }
+
+  private static Job cutOffForALease(int exitCode, int others, int elsewhereMs) {
     Lab lab = new Lab(1);
     SimWorker worker = lab.worker(1);
-    worker.decideFates(lease -> new Fate(5_000, lease.getAttempt() == 1 ? 1 : 0));
+    worker.decideFates(lease -> new Fate(5_000, lease.getAttempt() == 1 ? exitCode : 0));
     String id = lab.submit(Lab.ENDLESS);
     lab.sim.await("its start", () -> worker.running() == 1);
     worker.cutOff(LEASE_MS + 10_000);
+    IntStream.range(0, others)
+        .forEach(_ -> lab.worker(1).decideFates(_ -> new Fate(elsewhereMs, 0)));
     lab.sim.awaitEnd();
-
-    Job job = lab.job(id);
-    boolean showsIt = job.getState() == JobState.JOB_STATE_FAILED || job.getFlaky();
-
-    assertThatThrownBy(() -> assertThat(showsIt).as("failed or flaky").isTrue())
-        .hasMessageContaining("failed or flaky");
+    return lab.job(id);
   }
 
   private static long leasesLostAtAServersDeath(int handshakeMs) {

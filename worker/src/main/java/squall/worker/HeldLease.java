@@ -2,6 +2,7 @@ package squall.worker;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Checkpoint;
@@ -353,14 +354,30 @@ final class HeldLease {
 
   /** A claim on the same lease that has no job, and only reports the output of a cancelled one. */
   HeldLease epilogue() {
+    return epilogue(lastWords, release -> release.setCancelled(true));
+  }
+
+  private HeldLease epilogue(String output, Consumer<ReleaseRequest.Builder> mark) {
     HeldLease epilogue =
         new HeldLease(Lease.newBuilder().setJobId(jobId()).setEpoch(ref.getEpoch()).build());
     Report.Builder report =
-        release(Outcome.OUTCOME_RELEASED, lastWords, AttemptResult.exited(0, "")).toBuilder();
-    report.getReleaseBuilder().setCancelled(true);
+        release(Outcome.OUTCOME_RELEASED, output, AttemptResult.exited(0, "")).toBuilder();
+    mark.accept(report.getReleaseBuilder());
     epilogue.unstarted = null;
     epilogue.last = report.build();
     return epilogue;
+  }
+
+  /** The same for a lost lease, if its command had failed through no fault of the machine. */
+  Optional<HeldLease> unheardFailure() {
+    return Optional.ofNullable(verdict)
+        .filter(it -> !neverRan && !it.passed(skipOn) && it.trouble() == null)
+        .filter(it -> !retryOn.contains(it.exitCode()))
+        .map(
+            it ->
+                epilogue(
+                    it.output(),
+                    release -> release.setFailedUnheard(true).setExitCode(it.exitCode())));
   }
 
   Report release(Outcome outcome, String detail, AttemptResult usage) {

@@ -314,6 +314,7 @@ final class HeldLeases {
     }
     if (reason == Outcome.OUTCOME_LOST && !claim.closed) {
       losses.onOutlived(claim.ref);
+      claim.unheardFailure().ifPresent(outbox::post);
     }
     claim.closed = true;
     claim.cancelled |= reason == Outcome.OUTCOME_CANCELLED;

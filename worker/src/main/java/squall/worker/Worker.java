@@ -224,7 +224,7 @@ public final class Worker {
       message.setHello(hello()).setSecret(secret);
     }
     if (renewals.isDue()) {
-      claims.addTo(message.getRenewalBuilder().setId(renewals.send()));
+      claims.addTo(message.getRenewalBuilder().setId(renewals.send()).setSentMs(scheduler.nowMs()));
     }
     if (newOffer) {
       sentOffer = offer;

@@ -84,7 +84,8 @@ final class JobView {
           running
               ? "-"
               : JobText.ending(attempt.getOutcome(), attempt.getExitCode())
-                  + JobText.aside(attempt.getErased() ? "erased: it was broken" : ""),
+                  + JobText.aside(attempt.getErased() ? "erased: it was broken" : "")
+                  + JobText.aside(attempt.getFailedUnheard() ? "it had failed" : ""),
           Text.clip(String.join("", detail), DETAIL_WIDTH));
     }
     return table;

@@ -119,6 +119,8 @@ public final class Leases {
     if (job == null) {
       if (finish.getCancelled()) {
         keepLastWords(finish);
+      } else if (finish.getFailedUnheard()) {
+        noteUnheardFailure(finish);
       }
       return Ruling.RULING_STALE;
     }
@@ -219,9 +221,22 @@ public final class Leases {
       return;
     }
     Ended record = records.find(finish.getBatch(), finish.getIndex());
-    if (record != null && record.hasVerdict() && record.getEpoch() == finish.getEpoch()) {
+    if (record != null
+        && record.hasVerdict()
+        && record.getEpoch() == finish.getEpoch()
+        && (record.getHolder() == 0 || record.getHolder() == finish.getHolder())) {
       records.addLastWords(
           finish.getBatch(), finish.getIndex(), tail(finish.getVerdict().getOutput()));
+    }
+  }
+
+  /** The cut that cost the lease may have caused that failure, so it changes no verdict. */
+  private void noteUnheardFailure(Finish finish) {
+    Started job = batches.started(finish.getBatch(), finish.getIndex());
+    if (job != null) {
+      Verdict failure = finish.getVerdict();
+      ledger.noteUnheardFailure(
+          job, finish.getEpoch(), failure.getExitCode(), tail(failure.getOutput()));
     }
   }
 

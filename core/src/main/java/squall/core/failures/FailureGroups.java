@@ -79,7 +79,7 @@ public final class FailureGroups {
   }
 
   /**
-   * Takes a flaky job if {@link #add} does not. Its failure was handed back in doubt, or it used up
+   * Takes a flaky job if {@link #add} does not. Its failure was in doubt or unheard, or it used up
    * the retries of its {@code retry_on}, or so many attempts followed that it is no longer kept.
    */
   void addUnexplained(Job job) {
@@ -92,7 +92,7 @@ public final class FailureGroups {
   /** With an exit code, it is grouped like any other failure. */
   private static Optional<Attempt> lastDoubt(Job job) {
     return job.getAttemptsList().reversed().stream()
-        .filter(Attempt::getFailedInDoubt)
+        .filter(it -> it.getFailedInDoubt() || it.getFailedUnheard())
         .findFirst()
         .map(
             it ->

@@ -59,6 +59,8 @@ final class Attempts {
   private boolean bearsOnVerdict(List<Attempt> all, int place) {
     Attempt attempt = all.get(place);
     return (attempt.hasFailedCases() && (now.format < 10 || !isRepeated(all, place)))
+        || (attempt.getFailedUnheard()
+            && all.stream().skip(place + 1L).noneMatch(Attempt::getFailedUnheard))
         || (attempt.getFailedInDoubt()
             && all.stream().skip(place + 1L).noneMatch(Attempt::getFailedInDoubt));
   }
@@ -89,6 +91,26 @@ final class Attempts {
     List<Attempt> all = new ArrayList<>(of(job));
     all.replaceAll(it -> it.getEpoch() == epoch ? it.toBuilder().setOutcome(outcome).build() : it);
     write(job, all);
+  }
+
+  /** Only for a lost attempt. One with a detail had left its result in time, or has this mark. */
+  void noteUnheardFailure(Started job, int epoch, int exitCode, String output) {
+    List<Attempt> all = new ArrayList<>(of(job));
+    for (int i = 0; i < all.size(); i++) {
+      Attempt lost = all.get(i);
+      if (lost.getEpoch() == epoch
+          && lost.getOutcome() == Outcome.OUTCOME_LOST
+          && lost.getDetail().isEmpty()) {
+        all.set(
+            i,
+            lost.toBuilder()
+                .setFailedUnheard(true)
+                .setExitCode(exitCode)
+                .setDetail(output)
+                .build());
+        write(job, all);
+      }
+    }
   }
 
   private void write(Started job, List<Attempt> all) {

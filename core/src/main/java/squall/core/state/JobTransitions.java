@@ -341,6 +341,10 @@ public final class JobTransitions {
     attempts.confirm(job, epoch, outcome);
   }
 
+  public void noteUnheardFailure(Started job, int epoch, int exitCode, String output) {
+    attempts.noteUnheardFailure(job, epoch, exitCode, output);
+  }
+
   public void eraseFailedAttempts(Started job, String worker) {
     attempts.erase(job, worker);
   }
@@ -389,7 +393,9 @@ public final class JobTransitions {
     Batch batch = job.batch;
     boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
     if (succeeded) {
-      batch.addSucceeded(job.index, hasFailedBefore(job), Exits.testedNothing(verdict));
+      boolean flaky =
+          hasFailedBefore(job) || attempts.of(job).stream().anyMatch(Attempt::getFailedUnheard);
+      batch.addSucceeded(job.index, flaky, Exits.testedNothing(verdict));
     } else {
       batch.addFailed(job.index);
     }
@@ -475,6 +481,7 @@ public final class JobTransitions {
     if (now.format >= 10
         && (verdict == null || verdict.getOutcome() == Outcome.OUTCOME_CANCELLED)) {
       failures.last(job).ifPresent(record::setFailureBeforeCancel);
+      record.setHolder(verdict == null ? 0 : job.holder());
     }
     if (record.hasFailureBeforeCancel()) {
       job.batch.addCancelledAfterFailure(job.index);

@@ -257,7 +257,8 @@ final class Reports {
             .setExited(request.hasExitCode())
             .setShutDown(request.getShutDown() && outcome == Outcome.OUTCOME_RELEASED)
             .setErased(request.getErased() && outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT)
-            .setCancelled(request.getCancelled());
+            .setCancelled(request.getCancelled())
+            .setFailedUnheard(request.getFailedUnheard());
     if (request.hasProvisional()) {
       finish.setForReview(
           provisionalVerdict(request.getId(), request.getEpoch(), request.getProvisional()));

@@ -15,6 +15,7 @@ import squall.api.Limits;
 import squall.api.MakeWay;
 import squall.api.Offer;
 import squall.api.Order;
+import squall.api.Renewal;
 import squall.api.ServerMessage;
 import squall.api.SetupFailure;
 import squall.api.Tail;
@@ -45,6 +46,10 @@ public final class Session implements Pull.Taker, Credits.Asker {
   boolean pointedAway;
   boolean retired;
   private long renewedMs;
+
+  /** Our clock less the worker's, at its quickest renewal. */
+  private long leastLagMs = Long.MAX_VALUE;
+
   private int renewEveryMs;
   private int gatherMs;
   private int inquiries;
@@ -77,6 +82,10 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   void hear(WorkerMessage message, Renewer.@Nullable Renewal renewal) {
     if (closed) {
+      return;
+    }
+    if (wasHeldBack(message.getRenewal())) {
+      close(Refusal.Kind.UNAVAILABLE.because("A renewal was held up on its way for too long."));
       return;
     }
     heardMs = sessions.loop.nowMs();
@@ -155,6 +164,16 @@ public final class Session implements Pull.Taker, Credits.Asker {
       }
       offer = now;
     }
+  }
+
+  /** Its machine may have vanished since. A live worker has long since renewed on a new stream. */
+  private boolean wasHeldBack(Renewal renewal) {
+    if (!renewal.hasSentMs()) {
+      return false;
+    }
+    long lagMs = sessions.loop.nowMs() - renewal.getSentMs();
+    leastLagMs = Math.min(leastLagMs, lagMs);
+    return lagMs - leastLagMs > sessions.longestDelayMs();
   }
 
   private void inquire(Inquiry inquiry) {

@@ -47,6 +47,11 @@ public final class Sessions {
   /** A worker is told of each change, so its wait to share a message grows in steps. */
   private static final int GATHER_STEP_MS = 500;
 
+  /**
+   * Of a renewal that counts. With the default lease and its grace, this makes the promised 60 s.
+   */
+  private static final int LONGEST_DELAY_MS = 20_000;
+
   private static final int SWEEP_MS = 1_000;
 
   /** When a zone goes, its servers' workers need the places that its machines still hold here. */
@@ -217,6 +222,10 @@ public final class Sessions {
   private boolean savesMustWait() {
     return partitions.areOverwhelmed()
         || (rush.holdsAt(loop.nowMs()) && partitions.wasBehindWithin(SWEEP_MS));
+  }
+
+  int longestDelayMs() {
+    return Math.max(LONGEST_DELAY_MS, leaseMs / 3 * 2);
   }
 
   int renewEveryMs() {

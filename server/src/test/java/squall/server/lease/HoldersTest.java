@@ -16,6 +16,7 @@ import squall.api.Outcome;
 import squall.api.ReleaseRequest;
 import squall.api.Report;
 import squall.api.ServerMessage;
+import squall.api.Verb;
 import squall.api.WorkerMessage;
 import squall.server.ToyMachine;
 import squall.server.jobs.Desk;
@@ -64,6 +65,18 @@ final class HoldersTest {
     send(hello(secret).addInquiries(erase));
 
     assertThat(desk.get(id).getAttempts(0).getErased()).isEqualTo(erased);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, its output", "8, ''"})
+  void soDoesOneThatSendsItsOutputAfterACancel(int secret, String kept) {
+    take(7);
+    desk.act(Verb.VERB_CANCEL, Desk.id(id));
+
+    var lastWords = release().setCancelled(true).setDetail("its output");
+    send(hello(secret).addReports(Report.newBuilder().setRelease(lastWords)));
+
+    assertThat(desk.get(id).getAttempts(0).getDetail()).isEqualTo(kept);
   }
 
   private CompleteRequest.Builder result(int exitCode) {
