@@ -12,6 +12,7 @@ from driver.waiting import until
 
 from faults.case import FaultTest
 from faults.cluster import Cluster
+from faults.verdicts import KnownIssue
 
 QUICK = {"SQUALL_SERVER_REPLACE_AFTER": "4s"}
 RESERVE_MIB = 1536
@@ -58,6 +59,24 @@ class JoiningTest(FaultTest):
 
         self.assertIn("Start it with their release", str(refused.body))
         self.assertEqual(cluster.listed(), "a")
+
+    def test_term_ends_a_server_with_0_though_it_has_yet_to_start(self) -> None:
+        cluster = self.quick_cluster("a")
+        spare = cluster.join("b", cluster.join_token())
+        awaits_vacancy(spare)
+
+        spare.send(signal.SIGTERM)
+
+        self.assertEqual(spare.wait(), 0, spare.log)
+
+    @KnownIssue("term-during-a-start-exits-143", "TERM exits with 0", sometimes=True)
+    def test_so_it_does_while_java_starts(self) -> None:
+        cluster = Cluster(self.host, "a")
+        cluster.start("a")
+
+        cluster.servers["a"].send(signal.SIGTERM)
+
+        self.assertEqual(cluster.servers["a"].wait(), 0, "TERM exits with 0")
 
     def test_all_servers_die_in_turn_and_no_worker_or_client_notices(self) -> None:
         cluster = self.quick_cluster("abc", "--tls")

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import squall.cli.CliException;
@@ -34,6 +35,7 @@ final class ServerCommand implements Callable<Integer> {
   private final ClusterNotes notes;
   @Mixin private final ConfigOptions options;
   @Mixin private final JoinOptions join;
+  private volatile @Nullable SquallServer running;
 
   ServerCommand(Terminal terminal) {
     this.terminal = terminal;
@@ -44,6 +46,17 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Thread onSignal = new Thread(this::stop, "stop");
+    Runtime.getRuntime().addShutdownHook(onSignal);
+    try {
+      serve();
+      return ExitCode.OK;
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(onSignal); // A failure keeps its own exit code.
+    }
+  }
+
+  private void serve() throws IOException, InterruptedException {
     if (join.given()) {
       serveOrStandBy();
     } else {
@@ -59,7 +72,6 @@ final class ServerCommand implements Callable<Integer> {
       start(options.file().orElseThrow(), config);
       Thread.currentThread().join();
     }
-    return ExitCode.OK;
   }
 
   static void startLog(ServerConfig config) {
@@ -85,13 +97,16 @@ final class ServerCommand implements Callable<Integer> {
     notes.addOfServer(file, tls == null ? List.of() : List.of(tls.key()));
     SquallServer server =
         notes.fill(PrivateFiles.createFolder(config.data()), () -> SquallServer.start(config));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
+    running = server;
     return server;
   }
 
   /** Halting gives the exit code of a success, where TERM would leave 143. */
-  private static void stop(SquallServer server) {
-    server.stop();
+  private void stop() {
+    SquallServer server = running;
+    if (server != null) {
+      server.stop();
+    }
     Runtime.getRuntime().halt(ExitCode.OK);
   }
 }

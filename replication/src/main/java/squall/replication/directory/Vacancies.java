@@ -26,7 +26,7 @@ final class Vacancies {
     this.roomBytes = roomBytes;
   }
 
-  /** The longest silent first. A server that runs gives way only while all that stay do. */
+  /** The longest silent first, and stand-ins next. A server that runs gives way only while all that stay do. */
   List<String> after(long silentMs) {
     List<String> silent =
         roster.names().stream()
@@ -42,6 +42,7 @@ final class Vacancies {
             .filter(server -> !server.getJoinProof().isEmpty())
             .filter(server -> !server.getPeerAddress().equals(spare.peerAddress()))
             .filter(this::givesWay)
+            .sorted(Comparator.comparing(server -> server.getStandsInFor().isEmpty()))
             .map(Listing::getName);
     return Stream.concat(silent.stream(), makeshifts).toList();
   }
