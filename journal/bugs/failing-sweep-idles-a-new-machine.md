@@ -10,9 +10,19 @@ inherited-50. A machine failed sixteen jobs in a row, while every other machine 
 
 **Cost.** Beside a full fleet, a machine that fails everything takes about 100 jobs of five sweeps, and not 20. They fail if it leaves unjudged, or if other work fills it for an hour when they are to return.
 
-**Still open.**
+## Why the sweep itself must wait
 
-- The sweep's own verdicts wait. [No rule can tell the two cases apart](leases-5.md). To trust the machine once other work passes would fail a whole sound sweep on one that lacks its library.
-- Single jobs, and a fifth sweep, still stop all work. With no bound, a broken machine would take some jobs of every sweep. `otherWorkRunsBehindManyFailingSweepsToo` is expected to fail.
+This covers sheriff-4, in which a sweep with `--at-most-once` stalls, and the case in which 0.4.0 ended 200 runs of `false` within a minute. **Open.**
 
-No planted bug covers the bars. One that forgot the lanes at a restart was not caught in 80 s of seeds, which may never reach a bar.
+Let one machine have room, and all others be full. In one world the sweep fails everywhere. In the other it is sound, and that machine lacks its library. The machine passes other work in both.
+Until another machine runs one of those jobs, the two give the same record, so any rule does the same in both.
+
+1. A broken machine must stop getting that work after some N jobs. So a sweep of over N true failures stalls too. 0.4.0 ended it only because it had no N, and [failed 200 of 200 sound jobs](broken-machine-drains-a-sweep.md).
+2. A machine that fails all work must stop after some M jobs in all. So over M true failures, in single jobs or many sweeps, hold up the work behind them.
+3. The first N could have their verdicts at once. That would fail N sound jobs for each broken machine, and the sweep would end no sooner.
+4. Only a run on a full machine tells the worlds apart, and a worker never runs more than its slots.
+
+The wait ends after an hour, as every job must end. That is longer than the jobs for which Squall is built, so a slot comes free first. `explain` names the machines that abstain.
+
+`aFailingSweepEndsThoughAnotherMachineStaysFull` therefore cannot have its minute back for one or two free machines. `theyTakeFewJobsAndFailNoneWhileOtherWorkFillsTheFleet` is its twin, and demands the opposite.
+The old limit stays in `aFailingSweepEndsWithinAMinuteOnMachinesThatHavePassedOtherWork`, which is expected to fail, as are `otherWorkRunsBehindManyFailingSweepsToo` and `BarredSweepsTest.oneThatMayRunOnlyOnceEndsWhereOtherWorkPasses`.

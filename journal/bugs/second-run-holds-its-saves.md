@@ -8,3 +8,5 @@ inherited-6. Found by a model that tried the known issues on real processes. **O
 [It was tried](../other-machines-judge.md#what-counts-as-evidence). To hold the saves costs work, and to send them costs verdicts.
 
 **Test.** `BrokenMachinesTest.aSecondRunsSavesAreAccepted`, which is expected to fail.
+
+**No other way is left.** Once such a save is accepted, the failed step can never run again on the first machine. The failure must then stand, which fails every victim that saves, or be erased on passes elsewhere alone, which passes flaky tests.

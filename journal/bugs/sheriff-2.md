@@ -1,11 +1,15 @@
-# Three waits that the bars on sweeps and early second runs leave
+# An early second run on a worker of 0.4.0 held up a verdict
 
-sheriff-2 to -4. Found by a model that tested the fixes for broken machines. **Open.** No fix has been tried, for want of time. Those fixes stay, as without them a broken machine could fail a whole sweep, and a sound one idle for an hour.
+sheriff-2. Found by a model that tested [early second runs](early-failure-waits-a-minute.md), which caused it.
 
-| | How it shows | Cause |
-|---|---|---|
-| 2 | An early second run on a worker of 0.4.0 goes on after the failure stands, and holds up the verdict. This is new | Only a new worker asks whether its run is still needed |
-| 3 | Under a queue's cap, a pool or a team's limit, a barred sweep of higher priority keeps other work off the machine | Not traced. Probably the limit's room is kept for that sweep |
-| 4 | An at-most-once sweep whose first 60 jobs truly fail stalls on a machine that passes other work, and `explain` says that it waits for free slots. This is new | A pass of other work no longer lifts the suspicion, and `SurveyedMachines.lack` knows no bars |
+**How it showed.** A failure stood after 31 s, but its job went on running on the old worker.
 
-**Tests.** The two in `BarredSweepsTest` are expected to fail. The first find needs a worker of 0.4.0, and has none.
+**Cause.** Only newer workers ask whether their second run is still needed.
+
+**Fix.** A finding says whether such a worker fits the job. The failure then waits for like work, as in 0.4.0.
+
+**Not chosen.** The partition could end that lease itself, but a lease is promised its whole term. To give old workers no second runs would fail a broken machine's victims.
+
+**Test.** `LoneFailureTest.noEarlySecondRunGoesToAnOlderWorker`.
+
+**Cost.** One field in `Finding`.

@@ -15,7 +15,10 @@ import squall.api.JobRequest;
 import squall.api.Queue;
 import squall.api.SetQueueRequest;
 
-/** A sweep truly fails on the only machine with room. See journal/bugs/sheriff-2.md. */
+/**
+ * A sweep truly fails on the only machine with room. See
+ * journal/bugs/failing-sweep-idles-a-new-machine.md.
+ */
 final class BarredSweepsTest {
   private final JudgedFleet fleet = new JudgedFleet(1);
   private final Lab lab = fleet.lab;

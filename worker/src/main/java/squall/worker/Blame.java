@@ -326,6 +326,10 @@ final class Blame {
       return;
     }
     long nowMs = scheduler.nowMs();
+    failure.mayMeetOlderWorker = finding.getOlderWorkers();
+    if (failure.mayMeetOlderWorker && !needsFindings(failure, nowMs)) {
+      return;
+    }
     failure.hear(finding, nowMs);
     long pauseMs = Math.clamp((nowMs - failure.waitsSinceMs) / 4, REVIEW_MS, LONGEST_SILENCE_MS);
     failure.askAtMs = nowMs + (failure.isOpen() ? pauseMs : REVIEW_MS);
@@ -627,11 +631,14 @@ final class Blame {
       return;
     }
     reports.post(failure);
-    if (nowMs >= failure.askAtMs
-        && (failure.referred || failure.getsNoSecondRun() || !awaitsOthers(failure, nowMs))) {
+    if (nowMs >= failure.askAtMs && needsFindings(failure, nowMs)) {
       failure.askAtMs = nowMs + ASK_AGAIN_MS;
       inquiries.add(failure.inquiry(failsWhatPasses));
     }
+  }
+
+  private boolean needsFindings(ProvisionalFailure failure, long nowMs) {
+    return failure.referred || failure.getsNoSecondRun() || !awaitsOthers(failure, nowMs);
   }
 
   /** A second run costs about what the first did, so a busy machine waits a while for like work. */
@@ -657,7 +664,7 @@ final class Blame {
     return !isDoubtful(failure)
         || relapsesMayCome
         || severalMayCome
-        || ((moreMayCome || passMayCome) && !slotsAreIdle);
+        || ((moreMayCome || passMayCome) && (!slotsAreIdle || failure.mayMeetOlderWorker));
   }
 
   private boolean isRefuted() {

@@ -29,6 +29,9 @@ final class ProvisionalFailure {
   /** It may call for a second run. */
   boolean doubtful;
 
+  /** A second run that turned out to be needless could not be stopped. */
+  boolean mayMeetOlderWorker;
+
   /** The servers were sent it, so that it outlives this machine. */
   boolean posted;
 

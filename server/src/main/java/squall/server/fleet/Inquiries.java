@@ -111,6 +111,7 @@ public final class Inquiries {
                 finding
                     .setOthers(others.getFitting())
                     .setOthersInDoubt(others.getInDoubt())
+                    .setOlderWorkers(others.getOlderWorkers())
                     .setMayMissOthers(others.getIncomplete())
                     .setLikeWorkGetsOn(replies.stream().anyMatch(QueryReply::getGetsOn))
                     .setLikePasses(replies.stream().mapToLong(QueryReply::getLikePasses).sum())

@@ -68,6 +68,7 @@ public final class SurveyedMachines implements Machines {
               return FitCount.newBuilder()
                   .setFitting(sum.getFitting())
                   .setInDoubt(sum.getInDoubt())
+                  .setOlderWorkers(parts.stream().anyMatch(FitCount::getOlderWorkers))
                   .setIncomplete(
                       !results.silent().isEmpty()
                           || parts.stream().anyMatch(FitCount::getIncomplete))
@@ -111,6 +112,8 @@ public final class SurveyedMachines implements Machines {
       countIfAbstaining(session, shape, count);
       if (lack == null) {
         count.setFitting(count.getFitting() + 1);
+        // Secrets came after 0.4.0.
+        count.setOlderWorkers(count.getOlderWorkers() || session.pull().secret == 0);
         count.setInDoubt(count.getInDoubt() + (session.status().getInDoubt() ? 1 : 0));
         count.setShortOfMemory(
             count.getShortOfMemory() + (isShortOfMemory(session.pull(), shape) ? 1 : 0));

@@ -26,6 +26,7 @@ import squall.worker.WorkerConfig;
 public final class SimWorker {
   private final Stage stage;
   private final int number;
+  private final boolean hasSecret;
   private final Gate awake = new Gate();
   private final Scheduler scheduler = new Timers();
   private final String name;
@@ -41,7 +42,14 @@ public final class SimWorker {
 
   /** With no name, it gets one of its own. */
   public SimWorker(Stage stage, Servers servers, int slots, @Nullable String name) {
+    this(stage, servers, slots, name, true);
+  }
+
+  /** With no secret, the servers take it for a worker of 0.4.0. */
+  public SimWorker(
+      Stage stage, Servers servers, int slots, @Nullable String name, boolean hasSecret) {
     this.stage = stage;
+    this.hasSecret = hasSecret;
     number = stage.history().machineJoined(slots);
     this.name = name == null ? "w" + number : name;
     wire = new Wire(stage, servers);
@@ -188,7 +196,7 @@ public final class SimWorker {
 
     @Override
     public int secret() {
-      return name().hashCode() | 1;
+      return hasSecret ? name().hashCode() | 1 : 0;
     }
 
     @Override
