@@ -101,7 +101,8 @@ def cluster_id(client: Client) -> str | None:
 def make_scaler(
     options: argparse.Namespace, budget: Budget, client: Client, hasty: Client
 ) -> Scaler:
-    settings = Settings(options.slots, options.max_machines, options.every, options.boot_time)
+    most = options.max_machines or sys.maxsize
+    settings = Settings(options.slots, most, options.every, options.boot_time)
     cluster = Cluster(BudgetedApi(client, hasty, budget), options.group)
     return Scaler(Cloud(options.script, options.group), cluster, settings, budget, time)
 
@@ -129,17 +130,14 @@ def scale(options: argparse.Namespace, client: Client, hasty: Client) -> None:
         raise
     except SquallError as error:
         logging.warning("%s", error)
-    if options.tear_down:
-        scaler.empty()
-        cloud.destroy()
-        logging.info("The group %s is deleted.", options.group)
-    elif budget.file and budget.limit_hours < math.inf:
-        second = standby.start(budget.file)
-        scaler.run()
+    second = standby.start(budget.file) if budget.file and budget.limit_hours < math.inf else None
+    (scaler.empty if options.tear_down else scaler.run)()
+    if second:
         second.kill()
         second.communicate()
-    else:
-        scaler.run()
+    if options.tear_down:
+        cloud.destroy()
+        logging.info("The group %s is deleted.", options.group)
 
 
 def main() -> int:

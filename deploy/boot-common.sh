@@ -6,6 +6,15 @@ refuse() {
   exit 2
 }
 
+# Whether the option $1 is among the other arguments.
+has_option() {
+  local option
+  for option in "${@:2}"; do
+    [[ ${option%%=*} != "$1" ]] || return 0
+  done
+  return 1
+}
+
 # Prints a line of a unit's environment file: a variable that holds a command's options.
 options_line() {
   local option line=""

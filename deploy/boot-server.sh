@@ -13,6 +13,7 @@ settings=${DESTDIR:-}/etc/squall
 # shellcheck source=deploy/boot-common.sh
 source "$root/deploy/boot-common.sh"
 
+! has_option --data "$@" || refuse "drop --data, and mount that disk at /var/lib/squall."
 token=$SQUALL_TOKEN
 unset SQUALL_TOKEN
 make_ca_file_absolute

@@ -18,6 +18,8 @@ settings=${DESTDIR:-}/etc/squall/worker.env
 source "$root/deploy/boot-common.sh"
 
 options=$(options_line WORKER_OPTIONS "$@")
+! has_option --work-dir "$@" || options+=$'\nWORK_DIR_OPTION='
+! has_option --job-user "$@" || refuse "drop --job-user. The firewall needs jobs to run as squall-job."
 previous=""
 variables=("${!SQUALL_@}")
 for option in "$@"; do

@@ -70,6 +70,18 @@ class AutoscalerTest(WorkerTest):
 
         self.assert_that_the_limit_holds()
 
+    def test_they_hold_after_a_tear_down_that_was_interrupted(self) -> None:
+        self.counting(limit_s=3600).stop(signal.SIGTERM)
+        self.standby_says("has ended")
+        tear_down = self.autoscale("--max-machine-hours=1", "--tear-down")
+        self.standby_says("Another autoscaler counts")
+        until(lambda: not self.machine.running, 60, "the job is handed back")
+
+        tear_down.stop(signal.SIGKILL)
+
+        (log,) = self.state.rglob("*.log")
+        until(lambda: log.read_text().count("has ended") == 2, 60, "a standby takes over")
+
     def test_a_limit_that_was_dropped_empties_no_group(self) -> None:
         self.counting(limit_s=3600).stop(signal.SIGTERM)
         self.standby_says("has ended")

@@ -43,14 +43,14 @@ class Budget:
         self.hours = 0.0
         self.removals_per_s = math.inf
         self._machines = 0
-        self._ordered = 0
+        self.ordered = 0
         self._counted_s: float | None = None
         # The machines at the last save, and the time for which nobody has counted them since.
         self._left_running, self._unwatched_s = 0, 0.0
         if file and file.exists():
             hours, _, machines = file.read_text().strip().partition(" ")
             self.hours, self._left_running = float(hours), int(machines or 0)
-            self._ordered = self._left_running
+            self.ordered = self._left_running
             self._unwatched_s = max(0.0, time.time() - file.stat().st_mtime)
         elif file:
             self._save()
@@ -73,7 +73,7 @@ class Budget:
 
     def order(self, size: int) -> None:
         """So many machines may run on if the autoscaler stops now."""
-        self._ordered = size
+        self.ordered = size
         self._try_to_save()
 
     def machines_for(self, seconds: float) -> float:
@@ -83,6 +83,14 @@ class Budget:
             return left_s / seconds
         # The n for which n * seconds + n * n / (2 * rate) is what is left.
         return rate * (math.sqrt(seconds**2 + 2 * left_s / rate) - seconds)
+
+    def lasts_s(self, now_s: float) -> float:
+        """For how long it pays for the machines, ordered ones too, before their removal begins."""
+        if self._counted_s is None:
+            return 0 if self.limit_hours < math.inf else math.inf
+        machines = max(1, self._machines, self.ordered)
+        left_s = (self.limit_hours - self.hours) * 3600 / machines
+        return left_s - (now_s - self._counted_s) - machines / (2 * self.removals_per_s)
 
     def ends_within(self, seconds: float) -> bool:
         return self.machines_for(seconds) <= max(1, self._machines)
@@ -96,7 +104,7 @@ class Budget:
     def _save(self) -> None:
         if self.file:
             fresh = self.file.with_name(self.file.name + ".new")
-            fresh.write_text(f"{self.hours:.6f} {max(self._machines, self._ordered)}\n")
+            fresh.write_text(f"{self.hours:.6f} {max(self._machines, self.ordered)}\n")
             _sync(fresh)
             fresh.replace(self.file)
             _sync(self.file.parent)

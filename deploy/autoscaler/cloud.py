@@ -3,7 +3,9 @@
 import math
 import subprocess
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+
+from .pace import Pace
 
 SCRIPT_LIMIT_S = 600
 # Linux allows a command 2 MiB of arguments, less 8 bytes for each.
@@ -14,14 +16,15 @@ class CloudError(Exception):
     """The script failed, or gave an answer that makes no sense."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class Cloud:
     script: str
     group: str
+    pace: Pace = field(default_factory=Pace)
 
     def size(self) -> int:
         """The machines that were asked for, which the cloud may not have delivered yet."""
-        answer = self.run("size").strip()
+        answer = self._paced("size").strip()
         if not answer.isdecimal():
             raise CloudError(
                 f"`{self.script} {self.group} size` printed {answer[:100]!r}, not a number. "
@@ -30,12 +33,13 @@ class Cloud:
         return int(answer)
 
     def names(self) -> set[str]:
-        return set(self.run("list").split())
+        return set(self._paced("list").split())
 
     def resize(self, size: int) -> None:
-        self.run("grow", str(size))
+        self._paced("grow", str(size))
 
     def remove(self, names: Collection[str]) -> None:
+        """It gets the whole limit, since a removal that is cut short would only cost more."""
         ordered = sorted(names)
         at_once = NAMES_BYTES // (max(map(len, ordered), default=0) + 9)
         for first in range(0, len(ordered), at_once):
@@ -44,15 +48,21 @@ class Cloud:
     def removal_rate(self) -> float:
         """The machines that it can remove in a second. A script need not know this call."""
         try:
-            answer = self.run("removal-rate", quiet=True).strip()
-        except CloudError:
+            rate = float(self.run("removal-rate", quiet=True))
+        except (CloudError, ValueError):
             return math.inf
-        return int(answer) if answer.isdecimal() and int(answer) else math.inf
+        return rate if rate > 0 else math.inf
 
     def destroy(self) -> None:
         self.run("destroy")
 
-    def run(self, verb: str, *arguments: str, quiet: bool = False) -> str:
+    def _paced(self, verb: str, *arguments: str) -> str:
+        with self.pace.call() as limit_s:
+            return self.run(verb, *arguments, limit_s=min(limit_s, SCRIPT_LIMIT_S))
+
+    def run(
+        self, verb: str, *arguments: str, limit_s: float = SCRIPT_LIMIT_S, quiet: bool = False
+    ) -> str:
         """What the script says on standard error goes to our own, unless `quiet`."""
         called = f"`{self.script} {self.group} {verb}`"
         try:
@@ -62,11 +72,11 @@ class Cloud:
                 stderr=subprocess.DEVNULL if quiet else None,
                 text=True,
                 errors="replace",
-                timeout=SCRIPT_LIMIT_S,
+                timeout=limit_s,
             )
         except subprocess.CalledProcessError as error:
             raise CloudError(f"{called} exited with {error.returncode}.") from None
         except subprocess.TimeoutExpired:
-            raise CloudError(f"{called} took more than {SCRIPT_LIMIT_S} s.") from None
+            raise CloudError(f"{called} took more than {limit_s:.0f} s.") from None
         except OSError as error:
             raise CloudError(f"{called} could not be run: {error.strerror}.") from None

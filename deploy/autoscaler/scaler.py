@@ -2,6 +2,7 @@
 
 import logging
 import math
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -12,6 +13,7 @@ from .cloud import Cloud, CloudError
 from .cluster import HASTY_CALL_S, Cluster, View
 from .demand import Demand, Need
 from .machines import Machines
+from .pace import Pace
 from .steps import Steps
 
 IDLE_LOOKS = 3
@@ -19,11 +21,15 @@ IDLE_LOOKS = 3
 IDLE_LOOKS_BESIDE_JOBS = 9
 RETIRE_POLLS = 10
 POLL_S = 1
+# Counted from when a worker was last seen to hold a job, up to the longest --save-time.
 HAND_BACK_S = 120
+LONGEST_SAVE_S = 3600
 # A machine that the cloud was already launching may show so long after its order was withdrawn.
 LAUNCH_S = 120
 # A cloud that limits removals is given only so many seconds' worth between two looks.
 REMOVAL_ROUND_S = 30
+# After a look's list come its size and grow, the next one's list, and a list, a size and a remove.
+CALLS_TO_STOP = 6
 
 
 class Clock(Protocol):
@@ -49,6 +55,7 @@ class Scaler:
         self._settings = settings
         self._budget = budget
         budget.removals_per_s = cloud.removal_rate()
+        cloud.pace = Pace(clock.monotonic, self._spare_s)
         self._clock = clock
         self._demand = Demand(settings.slots)
         self._machines = Machines(settings.boot_time_s)
@@ -58,6 +65,7 @@ class Scaler:
         self._may_retire = True
         self._looked_s: float | None = None
         self._launches_end_s = -math.inf
+        self._seen_busy_s = -math.inf
         self._warnings: set[str] = set()
 
     def run(self) -> None:
@@ -71,7 +79,9 @@ class Scaler:
         while True:
             try:
                 names = self._list()
-                if not self._size(names) and not names:
+                # The autoscaler's last order may still be on its way to the cloud.
+                self._note_order(self._budget.ordered, len(names))
+                if self._is_empty(names, self._size(names)):
                     return
             except CloudError as error:
                 logging.warning("Trying again in %g s: %s", self._settings.every_s, error)
@@ -100,7 +110,7 @@ class Scaler:
 
     def empty(self) -> None:
         """Removes every machine. Workers first get time to save their jobs and hand them back."""
-        give_up_s = self._clock.monotonic() + HAND_BACK_S
+        first_s = self._seen_busy_s = self._clock.monotonic()
         round_s: float = POLL_S
         # A limit that was passed while nobody watched is no reason to throw saves away too.
         grace_s = self._settings.every_s if self._budget.hours >= self._budget.limit_hours else 0
@@ -111,11 +121,12 @@ class Scaler:
                 names = self._list()
                 size = self._size(names)
                 now_s = self._clock.monotonic()
-                if not names and not size and now_s >= self._launches_end_s:
+                if self._is_empty(names, size):
                     logging.info("Empty, after %.3f machine-hours.", self._budget.hours)
                     return
                 # To wait on, the budget must cover this round, the next, and the removal.
                 is_ending = self._budget.ends_within(3 * max(round_s, now_s - began_s))
+                give_up_s = min(self._seen_busy_s, first_s + LONGEST_SAVE_S) + HAND_BACK_S
                 may_wait = (now_s < hurry_s or not is_ending) and now_s < give_up_s
                 self._remove(self._next_to_go(names, may_wait), "to empty the group")
                 if size and not names:
@@ -125,6 +136,9 @@ class Scaler:
             except CloudError as error:
                 logging.warning("Trying again in %g s: %s", self._settings.every_s, error)
                 self._clock.sleep(self._settings.every_s)
+
+    def _is_empty(self, names: set[str], size: int) -> bool:
+        return not names and not size and self._clock.monotonic() >= self._launches_end_s
 
     def _next_to_go(self, names: set[str], may_wait: bool) -> set[str]:
         """Machines that must wait for the cloud anyway hand their jobs back meanwhile."""
@@ -141,7 +155,11 @@ class Scaler:
         """The budget must last until the next look, and then while the machines are given back."""
         round_s = min(REMOVAL_ROUND_S, self._settings.max_machines / self._budget.removals_per_s)
         every_s = self._settings.every_s
-        return every_s + 2 * max(every_s, HASTY_CALL_S) + round_s
+        calls_s = CALLS_TO_STOP * self._cloud.pace.usual_s()
+        return every_s + 2 * max(every_s, HASTY_CALL_S) + round_s + calls_s
+
+    def _spare_s(self) -> float:
+        return self._budget.lasts_s(self._clock.monotonic()) - self._reserve_s()
 
     def _size(self, names: set[str]) -> int:
         size = self._cloud.size()
@@ -192,13 +210,32 @@ class Scaler:
             wasted += self._machines.count_new(lost)
             # A machine that must wait for the cloud keeps its worker, since more jobs may come.
             exited = (self._retiring.keys() & names) - view.loads.keys()
-            idle = self._one_round(idle, len(lost | exited))
+            surplus = self._surplus(names - lost, view)
+            idle = self._one_round(idle | surplus, len(lost | exited))
+            self._stop_work(idle & surplus, view)
             retired = self._one_round(self._retire(names - lost, view, idle), len(lost))
             self._remove(retired, "that are idle")
             wasted += self._machines.count_new(retired) if need.machines else 0
         except CloudError as error:
             logging.warning("Trying again in %g s: %s", self._settings.every_s, error)
         return wasted
+
+    def _surplus(self, names: set[str], view: View) -> set[str]:
+        """The machines with workers that must go, after --max-machines was lowered."""
+        most = self._settings.max_machines
+        if len(names) <= most:
+            return set()
+        # The list may have both a reclaimed machine and the one in its place.
+        over = max(0, min(len(names), self._size(names)) - most)
+        busy = {name: load.busy_slots for name, load in view.loads.items()}
+        by_cost = sorted(names, key=lambda it: (it not in self._retiring, busy.get(it, 0), it))
+        return set(by_cost[:over]) & busy.keys()
+
+    def _stop_work(self, names: set[str], view: View) -> None:
+        workers = [worker for name in names for worker in view.loads[name].workers]
+        # The wait for their exits says what is wrong with the token.
+        with suppress(DeniedError):
+            self._cluster.retire(workers, hand_back=True)
 
     def _grow(self, size: int, working: int, needed: int) -> None:
         wanted = self._steps.next_size(self._clock.monotonic(), size, working, needed)
@@ -264,6 +301,8 @@ class Scaler:
         except SquallError as error:
             logging.warning("Workers could not be told to hand their jobs back: %s", error)
             return names
+        if any(load.busy_slots for load in (view.strangers, *(view.loads[n] for n in told))):
+            self._seen_busy_s = self._clock.monotonic()
         # After an outage the cluster answers before all its workers are back.
         may_hide = view.may_hide_a_worker or view.has_unseen_jobs
         return told | (names - view.loads.keys() if may_hide else set())

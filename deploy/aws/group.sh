@@ -10,6 +10,10 @@ group=${1:?Name the group.}
 rate=${REMOVALS_PER_S:-20}
 step_s=10
 tries=12
+if [[ ! $rate =~ ^[0-9]*\.?[0-9]+$ || $rate != *[1-9]* ]]; then
+  echo "REMOVALS_PER_S is '$rate'. It must be a number above 0, such as 6.6." >&2
+  exit 2
+fi
 
 autoscaling() {
   aws autoscaling "$1" --auto-scaling-group-name "$group" "${@:2}"
@@ -68,7 +72,9 @@ terminate() {
 # The size falls first, or AWS would replace the machines. It stops no protected machine for that.
 # If they stay, so does the size, since the caller will name them again.
 remove_protected() {
-  local size lower step=$((rate * step_s > 1000 ? 1000 : rate * step_s)) count
+  local size lower step count
+  step=$(awk "BEGIN { print int($rate * $step_s + 0.5) }")
+  step=$((step > 1000 ? 1000 : step < 1 ? 1 : step))
   size=$(describe DesiredCapacity)
   while (($#)); do
     count=$(($# < step ? $# : step))

@@ -72,6 +72,8 @@ class World:
     quota: float = math.inf
     stock: float = math.inf
     call_s: float = 2
+    # The first such call from that time on never answers.
+    hangs: tuple[str, float] = ("", 0)
     removals_per_s: float = math.inf
     # How long a job takes to be handed back.
     save_s: float = 0
@@ -222,10 +224,15 @@ class PretendCloud(Cloud):
         self.world = world
         self.removed_s = -math.inf
 
-    def run(self, verb: str, *arguments: str, **_: bool) -> str:
+    def run(self, verb: str, *arguments: str, limit_s: float = SCRIPT_LIMIT_S, **_: bool) -> str:
         world = self.world
         if verb == "removal-rate":
             return str(world.removals_per_s)
+        hangs = verb == world.hangs[0] and world.now_s >= world.hangs[1]
+        if hangs or world.call_s > limit_s:
+            world.hangs = ("", 0) if hangs else world.hangs
+            world.sleep(limit_s)
+            raise CloudError("It took too long.")
         world.sleep(world.call_s)
         if verb == "grow":
             if int(arguments[0]) > world.quota:

@@ -1,6 +1,7 @@
 """The shell scripts in deploy/, with stand-ins for the programs that they call."""
 
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -117,6 +118,15 @@ class DeployScriptsTest(unittest.TestCase):
             " size 2000; 100 from i-400",
         )
 
+    def test_aws_takes_a_rate_that_is_not_whole_and_refuses_one_that_is_no_number(self) -> None:
+        self.variables["REMOVALS_PER_S"] = "6.6"
+        self.assertEqual(self.removal_of_500({}, 0)[:2], ["size 2434", "66 from i-0"])
+        for rate in ("6,6", "0"):
+            self.variables["REMOVALS_PER_S"] = rate
+            done = self.script("aws/group.sh", "spot", "size")
+            self.assertEqual(done.returncode, 2)
+            self.assertIn("REMOVALS_PER_S", done.stderr)
+
     def test_aws_keeps_the_size_for_machines_that_it_could_not_stop(self) -> None:
         self.assertEqual(
             "; ".join(self.removal_of_500({2: "(Unavailable)"}, 1)),
@@ -166,6 +176,22 @@ class DeployScriptsTest(unittest.TestCase):
         shown = subprocess.check_output(["/bin/sh", "-c", show], env={}, text=True)
         self.assertEqual(shown, f"{awkward}|p|{self.work.resolve()}/ca.pem|token||")
         self.assertEqual(settings.stat().st_mode & 0o777, 0o600)
+
+    def test_boot_worker_gives_the_unit_one_work_folder(self) -> None:
+        for options, folder in (((), "/var/lib/squall-worker"), (("--work-dir", "/ssd"), "/ssd")):
+            self.calls("boot-worker.sh", *options)
+            unit = (self.work / "etc/systemd/system/squall-worker.service").read_text()
+            defaults = "".join(f"export {it};" for it in re.findall("(?m)^Environment=(.*)", unit))
+            (arguments,) = re.findall("bin/squall worker (.*)", unit)
+            show = f"{defaults} . {self.work}/etc/squall/worker.env; eval echo {arguments}"
+            shown = subprocess.check_output(["/bin/sh", "-c", show], env={}, text=True)
+            self.assertEqual(shown, f"--job-user squall-job --work-dir {folder}\n")
+
+    def test_the_boot_scripts_refuse_the_options_that_their_units_fix(self) -> None:
+        for script, option in (("boot-worker.sh", "--job-user"), ("boot-server.sh", "--data")):
+            done = self.script(script, f"{option}=other")
+            self.assertEqual(done.returncode, 2)
+            self.assertIn(f"drop {option}", done.stderr)
 
     def test_boot_worker_hides_the_metadata_service_unless_told_not_to(self) -> None:
         rules = self.work / "etc/squall/jobs.nft"
