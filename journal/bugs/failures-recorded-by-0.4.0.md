@@ -12,6 +12,9 @@ keeper-5 and keeper-6. Found by a model that tested upgrades.
 
 **What stays.** Of an attempt that is retried, 0.4.0 kept no report, and no name of a failed set-up. Its record is that of a crash, so a retry that skips that set-up's cases passes: `EarlierFailuresTest.aSkipDoesNotClearASetUpThatFailedUnderAnOlderRelease` is expected to fail. The only rule left is to fail each such retry that skips any case. That would fail every sound suite with a standing skip, and was not taken.
 
+A model that tested this fix (assayer-5 and assayer-6) showed more that the old record cannot tell. A rerun passes if it leaves out the failed subtest, or one of two namesakes that only their timings told apart: see the test after that one. The second came with the fix, which stays, as before it no rerun of any timed case could pass.
+A digest of hundreds of timed names is never met, as in 0.4.0. A skipped case whose own name is like `size > 4G` is taken for a subtest of `size`. A name like `bank (2) in 5ms` is mended.
+
 **Tests.** `OldReportsTest`, `EarlierFailuresTest.aFailureUnderAnOlderReleaseNeedsEachCaseThatItsNameMayMean` and `ReportWatchTest.whatAnOlderReleaseSavedIsClearedByName`.
 
 **Cost.** If a job of 0.4.0 failed with no failed case, its rerun must pass a case of each GoogleTest suite that was wholly skipped with no reason given. A TAP case that failed under 0.4.0, and has a subtest that is always skipped, needs a waiver or a new job.

@@ -1,6 +1,7 @@
 package squall.worker.reports;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,7 +32,10 @@ final class OldNames {
     ListMultimap<String, String> skipsByParent = ArrayListMultimap.create();
     for (Case one : cases) {
       String name = one.getName();
-      byStart.put(CaseTexts.start(CaseNames.stem(name)), name);
+      // A number in brackets may be a namesake's, or part of the name.
+      for (String own : ImmutableSet.of(CaseTexts.start(CaseNames.stem(name)), name)) {
+        byStart.put(own, name);
+      }
       if (one.getState() == CaseState.CASE_STATE_SKIPPED) {
         CaseNames.scopesOf(name).stream()
             .filter(scope -> name.startsWith(scope + CaseNames.SUBTEST))

@@ -237,6 +237,7 @@ class EarlierFailuresTest {
           a | 1..1;    ok 1 b # SKIP;    ok 2 c;ok 1 a | 1..2;    ok 1 b;ok 1 a;    ok 1 b # SKIP;    ok 2 c;ok 2 ab
           a (2) | 1..2;ok 1 a;    ok 1 b # SKIP;    ok 2 c;ok 2 a | 1..2;ok 1 a;    ok 1 b;ok 2 a
           a in 5ms | 1..2;ok 1 a in 0ms # skip;ok 2 b in 5ms | 1..1;ok 1 a in 7ms
+          bank (2) in 5ms | 1..1;ok 1 bank (1) in 1ms | 1..2;ok 1 bank (1) in 0ms # skip;ok 2 bank (2) in 1ms
           a # timeout after 4s | 1..1;ok 1 b | 1..1;ok 1 a
           a # time=1.5ms (2) | 1..2;ok 1 - a # time=2ms;ok 2 - a # SKIP | 1..2;ok 1 - a # time=2ms;ok 2 - a # time=3ms
           a in 5ms | 1..2;ok 1 a in 1ms;ok 2 a in 0ms # skip | 1..2;ok 1 a in 1ms;ok 2 a in 2ms
@@ -312,6 +313,18 @@ class EarlierFailuresTest {
     CaseReport retry = run("a.xml=~Board/b;+Host/a", FailedCases.getDefaultInstance());
 
     assertThatThrownBy(() -> assertThat(retry).matches(CaseReports::fails))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Its record does not say how many subtests there were, or namesakes with other timings. */
+  @ParameterizedTest
+  @CsvSource({"a, 1..1;    ok 1 c;ok 1 a", "a in 5ms, 1..1;ok 1 a in 3ms"})
+  @Tag("known-issue")
+  void norDoesLeavingOutACaseThatAnOlderReleaseDidNotName(String name, String report)
+      throws IOException {
+    CaseReport rerun = run("a.tap=" + report, FailedCases.newBuilder().addNames(name).build());
+
+    assertThatThrownBy(() -> assertThat(rerun).matches(CaseReports::fails))
         .isInstanceOf(AssertionError.class);
   }
 
