@@ -58,9 +58,9 @@ class Budget:
             raise ValueError("it must hold a number of hours")
 
     def count(self, now_s: float, machines: int | None) -> None:
-        """With None, the cloud did not answer, and the last number stands."""
+        """With None, the cloud did not answer, and all that were ordered may be running."""
         before = self._machines
-        self._machines = before if machines is None else machines
+        self._machines = max(before, self.ordered) if machines is None else machines
         if machines is not None:
             self.hours += min(self._left_running, machines) * self._unwatched_s / 3600
             self._unwatched_s = 0
