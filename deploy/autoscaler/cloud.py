@@ -24,7 +24,7 @@ class Cloud:
 
     def size(self) -> int:
         """The machines that were asked for, which the cloud may not have delivered yet."""
-        answer = self._paced("size").strip()
+        answer = self._ask("size").strip()
         if not answer.isdecimal():
             raise CloudError(
                 f"`{self.script} {self.group} size` printed {answer[:100]!r}, not a number. "
@@ -33,10 +33,10 @@ class Cloud:
         return int(answer)
 
     def names(self) -> set[str]:
-        return set(self._paced("list").split())
+        return set(self._ask("list").split())
 
     def resize(self, size: int) -> None:
-        self._paced("grow", str(size))
+        self.run("grow", str(size), limit_s=min(self.pace.limit_s(), SCRIPT_LIMIT_S))
 
     def remove(self, names: Collection[str]) -> None:
         """It gets the whole limit, since a removal that is cut short would only cost more."""
@@ -56,9 +56,9 @@ class Cloud:
     def destroy(self) -> None:
         self.run("destroy")
 
-    def _paced(self, verb: str, *arguments: str) -> str:
-        with self.pace.call() as limit_s:
-            return self.run(verb, *arguments, limit_s=min(limit_s, SCRIPT_LIMIT_S))
+    def _ask(self, verb: str) -> str:
+        with self.pace.question(verb) as limit_s:
+            return self.run(verb, limit_s=min(limit_s, SCRIPT_LIMIT_S))
 
     def run(
         self, verb: str, *arguments: str, limit_s: float = SCRIPT_LIMIT_S, quiet: bool = False

@@ -21,21 +21,22 @@ class Pace:
     ) -> None:
         self._now = now
         self._spare_s = spare_s
-        self._latest_s: deque[float] = deque(maxlen=5)
-        self._failed_after_s = 0.0
+        self._latest_s: dict[str, deque[float]] = {}
+        self._least_s: dict[str, float] = {}
 
     def usual_s(self) -> float:
-        return statistics.median_low(self._latest_s or [0])
+        """For the slower kind of question."""
+        return max(map(statistics.median_low, self._latest_s.values()), default=0)
+
+    def limit_s(self) -> float:
+        return max(LEAST_CALL_S, 2 * self.usual_s(), self._spare_s())
 
     @contextmanager
-    def call(self) -> Iterator[float]:
-        """Yields its limit, which doubles whenever it is reached, so a slow cloud still works."""
+    def question(self, verb: str) -> Iterator[float]:
+        """Yields its limit. Emptying needs its answer, so it gets twice what it last took."""
         began_s = self._now()
-        least_s = max(LEAST_CALL_S, 2 * self.usual_s(), 2 * self._failed_after_s)
         try:
-            yield max(least_s, self._spare_s())
-        except Exception:
-            self._failed_after_s = self._now() - began_s
-            raise
-        self._latest_s.append(self._now() - began_s)
-        self._failed_after_s = 0
+            yield max(self.limit_s(), self._least_s.get(verb, 0))
+        finally:
+            self._least_s[verb] = 2 * (self._now() - began_s)
+        self._latest_s.setdefault(verb, deque(maxlen=5)).append(self._now() - began_s)

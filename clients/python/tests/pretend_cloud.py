@@ -23,6 +23,7 @@ KIND: Json = {
 }
 SETUP_RETRY_S = 45
 EXIT_S = 5
+WEEK_S = 7 * 24 * 3600
 
 
 @dataclass(eq=False)
@@ -72,6 +73,7 @@ class World:
     quota: float = math.inf
     stock: float = math.inf
     call_s: float = 2
+    slower_calls_s: dict[str, float] = field(default_factory=dict)
     # The first such call from that time on never answers.
     hangs: tuple[str, float] = ("", 0)
     removals_per_s: float = math.inf
@@ -229,11 +231,13 @@ class PretendCloud(Cloud):
         if verb == "removal-rate":
             return str(world.removals_per_s)
         hangs = verb == world.hangs[0] and world.now_s >= world.hangs[1]
-        if hangs or world.call_s > limit_s:
+        takes_s = world.slower_calls_s.get(verb, world.call_s)
+        if hangs or takes_s > limit_s:
             world.hangs = ("", 0) if hangs else world.hangs
             world.sleep(limit_s)
             raise CloudError("It took too long.")
-        world.sleep(world.call_s)
+        world.sleep(takes_s)
+        assert world.now_s < WEEK_S, "It would never end."
         if verb == "grow":
             if int(arguments[0]) > world.quota:
                 raise CloudError("Over the quota.")

@@ -48,6 +48,14 @@ class LimitsTest(unittest.TestCase):
             self.assertEqual(world.size, 0)
             self.assertLessEqual(world.hours, 10 * limit_s / HOUR, limit_s)
 
+    def test_nor_does_one_kind_of_call_that_is_slow_or_never_answers(self) -> None:
+        for verb, takes_s in (("size", 6), ("size", 20), ("list", 20), ("grow", math.inf)):
+            for limit_s in range(300, 400, 7):
+                world = busy_world(10)
+                world.slower_calls_s[verb] = takes_s
+                world.scaler(max_hours=10 * limit_s / HOUR, max_machines=11).run()
+                self.assertLessEqual(world.hours, 10 * limit_s / HOUR, (verb, limit_s))
+
     def test_a_rate_of_removals_need_not_be_whole(self) -> None:
         world = World(sweeps=[Sweep(3_000_000)], removals_per_s=6.6)
         world.scaler(max_hours=1_000).run()
