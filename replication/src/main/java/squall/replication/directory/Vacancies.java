@@ -26,7 +26,10 @@ final class Vacancies {
     this.roomBytes = roomBytes;
   }
 
-  /** The longest silent first, and stand-ins next. A server that runs gives way only while all that stay do. */
+  /**
+   * The longest silent first, and stand-ins next. A server that runs gives way only while all that
+   * stay do.
+   */
   List<String> after(long silentMs) {
     List<String> silent =
         roster.names().stream()
