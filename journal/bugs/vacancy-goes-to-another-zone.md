@@ -9,6 +9,7 @@ admin-5, found by a model that tested the operator's tools.
 If the whole zone was down, another's spare was rightly taken, but nothing moved the copy back when the zone returned. The directory now notes for which zone such a server stands in. It gives way to a spare of that zone which has room, if that evens the zones (`Vacancies`).
 
 A model that tested healing across zones (zoner-7) found that this missed a server that was declared lost or retired, and a second replacement. Now any server's note counts, a retired server leaves one too, and so does an empty zone whose server was declared lost.
+At first any joined server of the crowded zone could then go, which the fault test caught. Stand-ins go first.
 
 **Set aside.** To admit any spare whose zone would even the zones. A join token could then always get in, by naming a new one.
 

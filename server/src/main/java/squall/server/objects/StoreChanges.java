@@ -84,7 +84,7 @@ final class StoreChanges {
   private CompletableFuture<StoreSetting> set(
       Location location, SetStoreRequest how, StoreSetting old) {
     BucketLink link = store.newLink(location);
-    Place fresh = store.newPlace(location).build();
+    Place fresh = withReturn(store.newPlace(location), old);
     CompletableFuture<Boolean> wanted =
         how.getIfUnset() && old.getPlacesCount() > 0
             ? link.send(PATIENCE_MS, bucket -> isDefault(old, fresh, anchorsIn(bucket, old)))
@@ -92,6 +92,22 @@ final class StoreChanges {
     return wanted
         .thenCompose(yes -> yes ? change(link, fresh, how, old) : completedFuture(old))
         .whenComplete((_, _) -> link.close());
+  }
+
+  /** Other stores may have its anchor's marker from its last use, but lack what is stored next. */
+  private Place withReturn(Place.Builder fresh, StoreSetting old) {
+    if (old.getPlacesList().stream().anyMatch(it -> it.getFolder().equals(fresh.getFolder()))) {
+      Place last = old.getPlacesList().getLast();
+      fresh.setSinceReturn(
+          last.getFolder().equals(fresh.getFolder())
+              ? last.getSinceReturn()
+              : unique(fresh.getFolder() + "/return-"));
+    }
+    return fresh.build();
+  }
+
+  private String unique(String prefix) {
+    return prefix + Long.toHexString(parts.loop().random().nextLong());
   }
 
   /** Nothing is marked or given up until the servers are known to see one and the same store. */
@@ -224,23 +240,38 @@ final class StoreChanges {
   }
 
   private static List<String> anchorsIn(Bucket bucket, StoreSetting old) throws IOException {
-    List<String> found = new ArrayList<>();
+    List<String> found =
+        new ArrayList<>(old.getPlacesList().stream().map(Place::getAnchor).toList());
     for (Place place : old.getPlacesList()) {
-      if (Presence.isMarked(bucket, place.getAnchor())) {
-        found.add(place.getAnchor());
+      for (String folder : markedFolders(place)) {
+        if (!Presence.isMarked(bucket, folder)) {
+          found.removeIf(place.getAnchor()::equals);
+        }
       }
     }
     return found;
+  }
+
+  private static List<String> markedFolders(Place place) {
+    return place.getSinceReturn().isEmpty()
+        ? List.of(place.getAnchor())
+        : List.of(place.getAnchor(), place.getSinceReturn());
+  }
+
+  private static void mark(Bucket bucket, Place place) throws IOException {
+    for (String folder : markedFolders(place)) {
+      Presence.mark(bucket, folder);
+    }
   }
 
   /** Marks the new place, and with `only`, those that are gone. */
   private static Findings mark(
       Bucket bucket, Place fresh, StoreSetting old, boolean only, List<Copy> there)
       throws IOException {
-    Presence.mark(bucket, fresh.getFolder());
+    mark(bucket, fresh);
     for (Place place : old.getPlacesList()) {
       if (only && there.stream().noneMatch(it -> it.anchor().equals(place.getAnchor()))) {
-        Presence.mark(bucket, place.getAnchor());
+        mark(bucket, place);
       }
     }
     return new Findings(anchorsIn(bucket, old), there);
@@ -308,8 +339,7 @@ final class StoreChanges {
    * out by itself, and then sends its workers to the others.
    */
   private CompletableFuture<?> tryAtAll(BucketLink link, Place fresh) {
-    String folder =
-        fresh.getFolder() + "/trial-" + Long.toHexString(parts.loop().random().nextLong());
+    String folder = unique(fresh.getFolder() + "/trial-");
     Place trial = fresh.toBuilder().setFolder(folder).setAnchor(folder).build();
     List<Bucket.Item> marker = List.of(new Bucket.Item(Presence.marker(folder), 0, 0, ""));
     return link.send(

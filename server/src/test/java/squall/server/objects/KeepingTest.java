@@ -241,6 +241,29 @@ class KeepingTest {
     assertThat(depot.read(build.object)).isEqualTo(build.id);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStoreThatIsUsedAgainIsGivenUpOnlyForALaterCopyOrLoss(boolean lost) throws IOException {
+    giveUpTheFirstStore(lost);
+    depot.setStore(Depot.URL);
+    Build build = build();
+    depot.setStore(Depot.URL);
+
+    assertThat(depot.setOnlyStore(OTHER).getEarlierUrlsList()).containsExactly(Depot.URL);
+    assertThat(depot.read(build.object)).isEqualTo(build.id);
+
+    giveUpTheFirstStore(lost);
+  }
+
+  private void giveUpTheFirstStore(boolean lost) throws IOException {
+    if (!lost) {
+      copy(depot.bucket, OTHER, _ -> true);
+    }
+    depot.bucket.setDown(lost);
+    assertThat(depot.setOnlyStore(OTHER, Depot.URL).getEarlierUrlsList()).isEmpty();
+    depot.bucket.setDown(false);
+  }
+
   @Test
   void anUploadThatBeganInAnotherStoreCannotBeFinished() throws IOException {
     desk.submit(job("build").addOutputs("out"));
