@@ -58,9 +58,9 @@ class Budget:
             raise ValueError("it must hold a number of hours")
 
     def count(self, now_s: float, machines: int | None) -> None:
-        """With None, the cloud did not answer, and all that were ordered may be running."""
+        """With None, the last number stands."""
         before = self._machines
-        self._machines = max(before, self.ordered) if machines is None else machines
+        self._machines = before if machines is None else machines
         if machines is not None:
             self.hours += min(self._left_running, machines) * self._unwatched_s / 3600
             self._unwatched_s = 0
@@ -70,6 +70,10 @@ class Budget:
             self.hours += max(before, self._machines) * (now_s - self._counted_s) / 3600
         self._counted_s = now_s
         self._try_to_save()
+
+    def doubt(self) -> None:
+        """The cloud did not list its machines, so all that were ordered may be running."""
+        self._machines = max(self._machines, self.ordered)
 
     def order(self, size: int) -> None:
         """So many machines may run on if the autoscaler stops now."""

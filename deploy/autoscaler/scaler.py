@@ -176,6 +176,9 @@ class Scaler:
         listed = None
         try:
             listed = self._cloud.names()
+        except CloudError:
+            self._budget.doubt()
+            raise
         finally:
             self._budget.count(self._clock.monotonic(), None if listed is None else len(listed))
         return self._machines.keep(listed, self._clock.monotonic())

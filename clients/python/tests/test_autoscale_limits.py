@@ -56,6 +56,12 @@ class LimitsTest(unittest.TestCase):
                 world.scaler(max_hours=10 * limit_s / HOUR, max_machines=11).run()
                 self.assertLessEqual(world.hours, 10 * limit_s / HOUR, (verb, limit_s))
 
+    def test_machines_that_never_came_cost_nothing_while_the_cluster_is_down(self) -> None:
+        world = busy_world(1)
+        world.size, world.is_down = 10, True
+        world.scaler(max_hours=1, max_machines=10).run()
+        self.assertTrue(0.95 < world.hours <= 1, world.hours)
+
     def test_a_rate_of_removals_need_not_be_whole(self) -> None:
         world = World(sweeps=[Sweep(3_000_000)], removals_per_s=6.6)
         world.scaler(max_hours=1_000).run()
