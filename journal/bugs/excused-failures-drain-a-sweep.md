@@ -19,3 +19,8 @@ Found in the simulation by a model that tried each way to fail, with and without
 **Tests.** `BoundedHarmTest`.
 
 **Cost.** A sweep that truly fails in such a way, as with too little `--memory`, now [waits for full machines](failing-sweep-idles-a-new-machine.md) like any other. Jobs that save and go on by their retries do not.
+
+**It caused assayer-7,** which a model found that tested this fix. Sixty single jobs with a misspelt `--output` quarantined the only machine with room, and sound work waited behind them.
+Such failures now at most bar their sweep. Where no bar can help, a quarantine needs like work that gets on elsewhere, and ends without it. The test is `singleJobsThatAllFailSoKeepNoOtherWorkFromASoundMachine`.
+
+**Still open.** So beside a full fleet, a broken machine keeps taking such single jobs, and those of a fifth sweep. Left to try: lanes for a kind of single job, so that it too could be barred. `singleJobsLeaveItWhileTheFleetIsFullToo` is expected to fail.

@@ -1,18 +1,23 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Job;
+import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
 import squall.simulation.client.Fate;
 import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
+import squall.simulation.client.Submission;
 
 /** A machine that fails every job of a sweep stops getting them, in whatever way they fail. */
 final class BoundedHarmTest {
@@ -106,6 +111,64 @@ final class BoundedHarmTest {
     var _ = fleet.awaitVerdicts(30_000);
 
     assertThat(fleet.misjudged()).isEmpty();
+  }
+
+  @Test
+  void singleJobsThatAllFailSoKeepNoOtherWorkFromASoundMachine() {
+    fleet.full(Integer.MAX_VALUE);
+    fleet.sound(8);
+    fleet.exitCode = EXCUSED;
+    fleet.fails = _ -> true;
+    submitSingleJobs();
+    lab.sim.runFor(8_000);
+    String other = lab.submit(Script.lasting(100));
+
+    lab.sim.runFor(5_000);
+
+    assertThat(fleet.quarantined()).isZero();
+    assertThat(lab.job(other).hasResult()).isTrue();
+  }
+
+  @Test
+  void singleJobsLeaveABrokenOneOnceTheyGetOnElsewhere() {
+    fleet.passMs = 20_000;
+    fleet.sound(2);
+    SimWorker machine = fleet.broken(4, new Fate(500, EXCUSED));
+    submitSingleJobs();
+
+    lab.sim.runFor(30_000);
+
+    assertThat(testsMetBy(machine)).isLessThan(TOO_MANY);
+  }
+
+  /** See journal/bugs/excused-failures-drain-a-sweep.md. */
+  @Test
+  @Tag("known-issue")
+  void singleJobsLeaveItWhileTheFleetIsFullToo() {
+    fleet.full(Integer.MAX_VALUE);
+    SimWorker machine = fleet.broken(4, new Fate(10, EXCUSED));
+    submitSingleJobs();
+
+    lab.sim.runFor(20_000);
+
+    assertThatThrownBy(() -> assertThat(testsMetBy(machine)).as("its victims").isLessThan(TOO_MANY))
+        .hasMessageContaining("its victims");
+  }
+
+  private void submitSingleJobs() {
+    int number = lab.sim.submitter().nextNumber();
+    List<JobSpec> jobs =
+        IntStream.range(0, 100)
+            .mapToObj(i -> Script.lasting(100).job(number, Integer.toString(i)))
+            .map(job -> job.setQueue(JudgedFleet.QUEUE).addRetryOn(EXCUSED).build())
+            .toList();
+    String _ =
+        lab.sim.awaitAnswer(
+            done ->
+                lab.sim
+                    .submitter()
+                    .submit(
+                        Submission.plain(number, jobs), it -> done.accept(it.ids().getFirst())));
   }
 
   private void run(int seconds, boolean withOtherWork) {

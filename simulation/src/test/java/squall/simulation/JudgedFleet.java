@@ -25,7 +25,7 @@ import squall.simulation.cluster.Setup;
 
 /** Machines that may be broken, and tests of which it knows the right verdicts. */
 final class JudgedFleet {
-  private static final String QUEUE = "tests";
+  static final String QUEUE = "tests";
 
   final Lab lab;
 

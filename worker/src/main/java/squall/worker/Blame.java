@@ -373,28 +373,33 @@ final class Blame {
     boolean othersDoBetter = passes && 2L * found.getOthersInDoubt() < found.getOthers();
     if (!passes && !leavesIt) {
       bars.liftIf(Reason.FAILS_HERE, it -> it.lease.kind.equals(kind));
-      if (quarantine.isOn() && broken.isEmpty() && kind.equals(suspectedFor)) {
-        row.stood = 0;
-        endQuarantine("That work does not pass elsewhere");
-      }
     } else if ((leavesIt || othersDoBetter)
         && !quarantine.isOn()
         && !runs(it -> it.kind.equals(kind) && hasRun(it, failure.outlastMs()))) {
       keepFrom(failure, passes);
     }
-    if (passes && quarantine.isOn() && kind.equals(suspectedFor) && !failsWhatPasses) {
+    if (!quarantine.isOn() || !kind.equals(suspectedFor)) {
+      return;
+    }
+    if (passes && !failsWhatPasses) {
       failsWhatPasses = true;
       inquiries.add(failure.inquiry(true));
+    } else if (!passes && !(leavesIt && failure.lease.atMostOnce) && broken.isEmpty()) {
+      row.stood = 0;
+      endQuarantine("That work does not pass elsewhere");
     }
   }
 
-  /** A machine that fails all work is quarantined if others pass it, or if no bar can help. */
+  /**
+   * A machine that fails all work is quarantined if no bar can help, or if others pass it and the
+   * failures are not of a kind that is mostly a job's own mistake.
+   */
   private void keepFrom(ProvisionalFailure failure, boolean othersPass) {
     HeldLease lease = failure.lease;
     boolean failsAll = row.callsForAStop();
     boolean barred =
         (failsAll || sweeps.of(lease.kind).callsForAStop()) && bars.add(failure, Reason.FAILS_HERE);
-    if (failsAll && (othersPass || !barred)) {
+    if (failsAll && (!barred || (othersPass && failure.mayComeOfMachine))) {
       suspectedFor = lease.kind;
       String why = othersPass ? "while like work passed elsewhere" : "with no second run";
       beginQuarantine("%d jobs in a row failed here, %s".formatted(row.firstRuns, why), failure);
@@ -412,10 +417,12 @@ final class Blame {
 
   /**
    * Such a failure is never erased, so it is enough that other machines have yet to fail theirs.
+   * Only a job that may never run again is worth stopping other work for.
    */
   private boolean isLeftToOthers(ProvisionalFailure failure) {
     return failure.getsNoSecondRun()
         && !failure.goesOn
+        && (failure.lease.atMostOnce || bars.hasRoomFor(failure.lease.kind))
         && failure.finding.getOthers() > 0
         && !SecondRuns.allFail(failure.finding)
         && waitedInVainMs(failure.lease.kind) < SecondRuns.LONGEST_MS;

@@ -72,6 +72,10 @@ final class SweepBars {
     return bars.containsKey(kind);
   }
 
+  boolean hasRoomFor(WorkKind kind) {
+    return has(kind) || (kind.isSweep() && bars.size() < Limits.BARRED_SWEEPS);
+  }
+
   boolean hasLasted(WorkKind kind, long ms) {
     Bar bar = bars.get(kind);
     return bar != null && scheduler.nowMs() - bar.sinceMs >= ms;
@@ -85,7 +89,7 @@ final class SweepBars {
   /** Returns whether that job's sweep is now barred. */
   boolean add(ProvisionalFailure cause, Reason reason) {
     WorkKind kind = cause.lease.kind;
-    if (kind.isSweep() && bars.size() < Limits.BARRED_SWEEPS) {
+    if (hasRoomFor(kind)) {
       bars.putIfAbsent(kind, new Bar(cause));
     }
     Bar bar = bars.get(kind);
