@@ -1,8 +1,11 @@
 """A cloud's group of machines, reached through a script."""
 
 import math
+import os
+import signal
 import subprocess
 from collections.abc import Collection
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from .pace import Pace
@@ -66,17 +69,26 @@ class Cloud:
         """What the script says on standard error goes to our own, unless `quiet`."""
         called = f"`{self.script} {self.group} {verb}`"
         try:
-            return subprocess.check_output(
+            with subprocess.Popen(
                 [self.script, self.group, verb, *arguments],
                 stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
                 stderr=subprocess.DEVNULL if quiet else None,
                 text=True,
                 errors="replace",
-                timeout=limit_s,
-            )
-        except subprocess.CalledProcessError as error:
-            raise CloudError(f"{called} exited with {error.returncode}.") from None
+                start_new_session=True,
+            ) as script:
+                try:
+                    answer, _ = script.communicate(timeout=limit_s)
+                except BaseException:
+                    # Its children too, or one might order machines after the group was emptied.
+                    with suppress(ProcessLookupError):
+                        os.killpg(script.pid, signal.SIGKILL)
+                    raise
         except subprocess.TimeoutExpired:
             raise CloudError(f"{called} took more than {limit_s:.0f} s.") from None
         except OSError as error:
             raise CloudError(f"{called} could not be run: {error.strerror}.") from None
+        if script.returncode:
+            raise CloudError(f"{called} exited with {script.returncode}.")
+        return answer

@@ -250,6 +250,8 @@ class Scaler:
             try:
                 self._cloud.resize(wanted)
             except CloudError:
+                # It may have reached the cloud all the same.
+                self._note_order(wanted, size)
                 self._steps.on_refused(wanted - size)
                 raise
             self._steps.on_accepted()

@@ -13,7 +13,7 @@ zoner-1 to zoner-6. Found by a model that tested the autoscaler on a mock of a c
 
 **Wrong guesses.** A reserve from the longest call would empty a group an hour early after one hang, so it is from the median. The first fix missed a hang of the very first `list`, when no machine has been counted, and machines that came during a hang.
 It also kept one pace for all calls, so a quick `list` had a slow `size` cut short for ever, and the group was never emptied. A model that tested the fix found that (porter-6).
-Another found that ordered machines were billed after any error, and not only when `list` had failed (notary-1). Both are mended.
+Another found that ordered machines were billed after any error, and not only when `list` had failed (notary-1). It also found that the child of a `grow` that was given up could order machines after the end (notary-2). All three are mended.
 
 **What stays.** A `remove` gets its whole ten minutes. Nothing tells one that hangs from one that is slowly working, and to cut that short would cost more hours.
 

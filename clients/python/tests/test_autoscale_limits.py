@@ -4,10 +4,12 @@ import itertools
 import logging
 import math
 import tempfile
+import time
 import unittest
 from pathlib import Path
 
 from autoscaler.budget import Budget
+from autoscaler.cloud import Cloud, CloudError
 from autoscaler.cluster import Cluster
 from autoscaler.scaler import Scaler, Settings
 from pretend_cloud import SLOTS, PretendCloud, Sweep, World
@@ -58,9 +60,25 @@ class LimitsTest(unittest.TestCase):
 
     def test_machines_that_never_came_cost_nothing_while_the_cluster_is_down(self) -> None:
         world = busy_world(1)
-        world.size, world.is_down = 10, True
-        world.scaler(max_hours=1, max_machines=10).run()
+        world.size, world.stock = 10, 1
+        scaler = world.scaler(max_hours=1, max_machines=10)
+        scaler.look()
+        world.is_down = True
+        scaler.run()
         self.assertTrue(0.95 < world.hours <= 1, world.hours)
+
+    def test_a_call_that_is_given_up_orders_nothing_later(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            script, order = Path(folder, "group.sh"), Path(folder, "order")
+            script.write_text(
+                '#!/bin/sh\n(until [ -e "$1.go" ]; do sleep 0.1; done; : > "$1"); :\n'
+            )
+            script.chmod(0o755)
+            with self.assertRaisesRegex(CloudError, "took more than"):
+                Cloud(str(script), str(order)).run("grow", limit_s=1)
+            Path(folder, "order.go").touch()
+            time.sleep(1)
+            self.assertFalse(order.exists())
 
     def test_a_rate_of_removals_need_not_be_whole(self) -> None:
         world = World(sweeps=[Sweep(3_000_000)], removals_per_s=6.6)
