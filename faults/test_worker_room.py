@@ -10,10 +10,13 @@ from faults.workers import WorkerTest
 class RoomTest(WorkerTest):
     def setUp(self) -> None:
         super().setUp()
-        self.one.squall("store", "set", self.host.new_folder("store").as_uri())
+        self.store = self.host.new_folder("store")
+        self.one.squall("store", "set", self.store.as_uri())
         self.disk = self.host.new_folder("disk")
         self.host.run("mount", "-t", "tmpfs", "-o", "size=32m", "none", self.disk)
-        self.worker("--work-dir", self.disk)
+        self.only_worker = self.worker(
+            "--work-dir", self.disk, "--slots=1", under=("unshare", "-m")
+        )
 
     def input(self, mib: int) -> str:
         file = self.host.new_path("input")
@@ -23,12 +26,7 @@ class RoomTest(WorkerTest):
     def test_a_job_waits_while_others_leave_no_room_for_its_input(self) -> None:
         self.host.run("fallocate", "-l", "29M", self.disk / "ballast")
         job = self.script("true", self.input(4))
-
-        def has_had_its_chances() -> bool:
-            view = self.one.job(job)
-            return "result" in view or len(view.get("attempts", [])) > 5
-
-        until(has_had_its_chances, 90, "it ends or goes on")
+        self.await_its_chances(job)
         (self.disk / "ballast").unlink()
         self.output(job)
 
@@ -42,3 +40,22 @@ class RoomTest(WorkerTest):
     def test_unused_inputs_give_way_to_a_setup(self) -> None:
         self.output(self.script("true", self.input(20)))
         self.output(self.script("true", "--setup", "head -c 20M /dev/zero > tools"))
+
+    def test_no_job_is_failed_for_the_room_that_waiting_outputs_take(self) -> None:
+        inside = ("nsenter", "--mount", f"--target={self.only_worker.pid}")
+        self.output(self.script("true"))
+        self.host.run(*inside, "mount", "-t", "tmpfs", "none", self.store)
+        self.script("head -c 20M /dev/zero > out; touch $T/made", "--output=out", "--at-most-once")
+        self.await_file("made")
+
+        job = self.script("head -c 20M /dev/zero > scratch")
+        self.await_its_chances(job)
+        self.host.run(*inside, "umount", "--lazy", self.store)
+        self.output(job)
+
+    def await_its_chances(self, job: str) -> None:
+        def has_had_them() -> bool:
+            view = self.one.job(job)
+            return "result" in view or len(view.get("attempts", [])) > 5
+
+        until(has_had_them, 90, "it ends or goes on")

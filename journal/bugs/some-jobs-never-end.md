@@ -6,6 +6,9 @@ inherited-51. Found by a model that tried the known issues. **Open.**
 
 **Cause.** A failure on a full disk counts only against a job that [wrote much of it](worker-12.md), and reserved space is not written.
 
-**Left to try.** Count the blocks that a job reserved. One bound on hand-backs of every cause would end it too, but would fail the sound job under which another program filled the disk. There was no time for it.
+**Tried.** To count the blocks that a job reserved. The kernel keeps no such count: after `fallocate -l 20M`, `/proc/PID/io` showed no bytes written on tmpfs, and one block on ext4.
+One bound on hand-backs of every cause would end it, but would fail the sound job under which another program filled the disk.
+
+**Left to try.** Keep some room in reserve, free it, and see whether the job fills that too. A stranger that keeps writing would then fail a sound job, which is worse than this wait.
 
 **Test.** `test_worker_verdicts`: `test_a_job_that_reserves_the_disk_outside_its_folder_fails`, which is expected to fail. The other ways have none.

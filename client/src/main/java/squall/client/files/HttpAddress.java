@@ -134,13 +134,16 @@ record HttpAddress(URI uri) implements Address {
     }
   }
 
-  /** Any answer will do, also a refusal. */
+  /** A refusal will do, but not a gateway's word that it lacks the store itself. */
   @Override
   public boolean isReachable(boolean toWrite) {
     try {
       HttpURLConnection connection = new HttpAddress(uri.resolve("/")).open();
       connection.setRequestMethod("HEAD");
-      return connection.getResponseCode() > 0;
+      int status = connection.getResponseCode();
+      return status > 0
+          && (status < HttpURLConnection.HTTP_BAD_GATEWAY
+              || status > HttpURLConnection.HTTP_GATEWAY_TIMEOUT);
     } catch (IOException e) {
       return false;
     }

@@ -83,7 +83,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     reports = new JobReports(site);
     saves = new SaveChannel(site, conditions, reports, events, this);
     outputs = new JobOutputs(site, reports);
-    uploadWatch = new UploadWatch(machine, this::isStoring, events::stalled);
+    uploadWatch = new UploadWatch(machine, this::isStoring, this::onStalled);
     finallyScript = new FinallyScript(site);
   }
 
@@ -195,6 +195,11 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     if (tree != null) {
       tree.stop();
     }
+  }
+
+  private void onStalled() {
+    machine.health().onWaiting(site.folder);
+    events.stalled();
   }
 
   private void onStarted(ProcessTree started) {
@@ -468,9 +473,12 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
           if (decided) {
             events.decided(result);
           }
-          machine
-              .supervisor()
-              .remove(site.folder.root(), () -> conditions.close(() -> onEnd.accept(result)));
+          machine.supervisor().remove(site.folder.root(), () -> onRemoved(result));
         });
+  }
+
+  private void onRemoved(AttemptResult result) {
+    machine.health().onRemoved(site.folder);
+    conditions.close(() -> onEnd.accept(result));
   }
 }

@@ -43,6 +43,10 @@ final class MachineHealth {
   /** The jobs that wrote much while the disk filled, until it has room. Only running ones enter. */
   private final Set<String> fillers = new HashSet<>();
 
+  /** Of the attempts that only wait for the store, while other jobs have their slots. */
+  private final Set<JobFolder> waiting = new HashSet<>();
+
+  private long lastCrowdedIn;
   private long samples;
   private boolean sampling;
   private long freeBytes;
@@ -83,14 +87,28 @@ final class MachineHealth {
   @Nullable Trouble certainShortageSince(Before before) {
     sampleAll();
     if (lastDiskTroubleIn >= before.sample()) {
-      return new Trouble(
-          lastDiskTrouble, !before.diskInTrouble() || fillers.contains(before.jobId()));
+      boolean mayHaveFilledIt = !before.diskInTrouble() || fillers.contains(before.jobId());
+      return new Trouble(lastDiskTrouble, mayHaveFilledIt && !wasCrowdedSince(before));
     }
     return counters.stream()
         .filter(counter -> counter.roseIn > before.sample())
         .map(counter -> new Trouble(counter.meaning, true))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Until it is removed, this folder takes room that other jobs may need. */
+  void onWaiting(JobFolder folder) {
+    waiting.add(folder);
+  }
+
+  void onRemoved(JobFolder folder) {
+    waiting.remove(folder);
+  }
+
+  /** Whether the disk was in trouble while it held such a folder. */
+  private boolean wasCrowdedSince(Before before) {
+    return lastCrowdedIn >= before.sample();
   }
 
   /** What may explain a failure. Ask before the job's folder is removed. */
@@ -154,6 +172,7 @@ final class MachineHealth {
   boolean othersLeftNoRoom(long bytes, Before before) {
     boolean lacked = isDiskInTrouble() || bytes > Math.min(freeBytes, before.freeBytes());
     return before.diskInTrouble()
+        || !waiting.isEmpty()
         || ((lacked || lastDiskTroubleIn >= before.sample())
             && bytes < Disk.of(workDir, jobsAreRoot).bytes() / FILLERS);
   }
@@ -180,6 +199,9 @@ final class MachineHealth {
     }
     lastDiskTrouble = "the disk that holds " + workDir + " " + trouble;
     lastDiskTroubleIn = samples;
+    if (!waiting.isEmpty()) {
+      lastCrowdedIn = samples;
+    }
     return true;
   }
 
