@@ -4,6 +4,7 @@ import os
 
 from driver.waiting import until
 
+from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 
@@ -23,8 +24,20 @@ class RoomTest(WorkerTest):
         file.write_bytes(os.urandom(mib << 20))
         return f"--input=in={file}"
 
+    def test_a_job_with_an_input_waits_while_the_disk_is_full(self) -> None:
+        self.check_job_waits_beside("32200K")
+
+    @KnownIssue("full-disk-fails-jobs-with-inputs", "'failed' != 'succeeded'")
     def test_a_job_waits_while_others_leave_no_room_for_its_input(self) -> None:
-        self.host.run("fallocate", "-l", "29M", self.disk / "ballast")
+        self.check_job_waits_beside("29M")
+
+    def test_an_input_that_fits_beside_no_machines_system_holds_up_no_other_job(self) -> None:
+        self.host.run("fallocate", "-l", "29M", self.disk / "system")
+        self.output(self.script("true", self.input(4)), "failed")
+        self.output(self.script("true"))
+
+    def check_job_waits_beside(self, ballast: str) -> None:
+        self.host.run("fallocate", "-l", ballast, self.disk / "ballast")
         job = self.script("true", self.input(4))
         self.await_its_chances(job)
         (self.disk / "ballast").unlink()

@@ -165,6 +165,15 @@ class StorageTest(WorkerTest):
         self.host.run("sh", "-c", f"find {folder} -name '*.test' -delete; touch cleaned")
         self.output(job, "failed")
 
+    def test_a_skip_clears_no_case_that_had_failed_before_the_disk_was_full(self) -> None:
+        self.small_tmp()
+        suite = """
+            echo 1..2; echo ok 1 - boot
+            if [ $SQUALL_ATTEMPT != 1 ]; then echo "ok 2 - flash $HOW"; exit; fi
+            echo not ok 2 - flash; sleep 1; head -c 32200K /dev/zero > log; exit 1"""
+        self.output(self.script(suite, "--report=tap:-"))
+        self.output(self.script(suite, "--report=tap:-", "--env=HOW=# SKIP"), "failed")
+
     def test_a_program_that_was_cut_short_fails_its_job(self) -> None:
         whole, program = Path("/bin/sh").read_bytes(), self.host.folder / "test"
         program.write_bytes(whole[: whole.index(b"/ld-")])

@@ -18,6 +18,7 @@ An unconfined job would be failed for that, so its own files get no twins.
 |---|---|
 | A hard link as the twin | `gunzip` refuses a file that has one |
 | `fanotify`, as root, to learn who removed a file | It gives a process ID, and `rm` has often gone by then: for 57 of a job's 200 removals and 33 of a cleaner's 200. With the reader 2 ms late, those were 186 and 189 |
+| Twins that stay until the job ends | A cleaner of large old files took the twin of one that the job had long removed, and voided every pass (stoker-2, from a model that tested the fix). A later twin now has its files' time, and goes two looks after them. A cleaner that takes longer than that between the two is missed |
 | `fanotify` without root | All 200 events named no process |
 
 To hide the folder from the machine would also hide it from Docker, which jobs may ask to mount it.

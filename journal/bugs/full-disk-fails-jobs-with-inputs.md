@@ -6,8 +6,13 @@ deckhand-2. Found by a model that tested the worker.
 
 **Cause.** Every failed fetch was held against the job, in case its input was too large for all machines. After three such jobs, the rest of the sweep failed at its first attempt.
 
-**Fix.** A lack of room is the machine's alone if the disk was in trouble before the fetch, or if the files would take under a quarter of it. And no job that never ran is failed early for what its sweep's others met.
+**Fix.** A lack of room is the machine's alone if the disk was in trouble before the fetch. And no job that never ran is failed early for what its sweep's others met.
 
-**Test.** `test_worker_room`: `test_a_job_waits_while_others_leave_no_room_for_its_input`, and the next for an input that is truly too large.
+**What failed.** At first a job was also excused if its files took under a quarter of the disk. A model that tested the fix gave every machine less room than that (stoker-3).
+Those jobs never ended, and they quarantined the whole fleet, so that no other work ran. That rule is undone.
+
+**Open.** A disk that is not full, but too full for an input, still counts against the job, which fails at its fifth such attempt. Left to try: let servers know each machine's room, and place jobs by it.
+
+**Tests.** `test_worker_room`: `test_a_job_with_an_input_waits_while_the_disk_is_full`. The next is expected to fail, and the one after it shows stoker-3.
 
 **Cost.** Each job of a sweep whose input fits nowhere now takes five attempts or more to fail.

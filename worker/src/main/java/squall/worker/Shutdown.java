@@ -116,6 +116,9 @@ final class Shutdown {
   }
 
   private void releaseUnfinished(HeldLease claim) {
+    if (claim.verdict != null) {
+      claim.releaseMark = claim.releaseMark.andThen(claim.verdict::addFailedCasesTo);
+    }
     Runner.Run run = claim.run;
     if (run == null) {
       reports.release(claim);

@@ -172,6 +172,8 @@ final class Troubles {
     Outcome outcome =
         trouble.mayBeJobsDoing() ? Outcome.OUTCOME_MACHINE_IN_DOUBT : Outcome.OUTCOME_RELEASED;
     String detail = (trouble.mayBeJobsDoing() ? "it met trouble: " : "") + trouble.what();
-    report.accept(lease, lease.release(outcome, detail, ending));
+    Report.Builder release = lease.release(outcome, detail, ending).toBuilder();
+    ending.addFailedCasesTo(release.getReleaseBuilder());
+    report.accept(lease, release.build());
   }
 }

@@ -28,7 +28,11 @@ class GatewayTest {
     gateway.start();
     try {
       URI uri = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort() + "/bucket/object");
-      Route route = new Route(new HttpAddress(uri), false, () -> serversReach ? Route.Reached.THE_STORE : Route.Reached.NOTHING);
+      Route route =
+          new Route(
+              new HttpAddress(uri),
+              false,
+              () -> serversReach ? Route.Reached.THE_STORE : Route.Reached.NOTHING);
 
       Throwable thrown = catchThrowable(() -> route.requireNotCutOff("it fails"));
 

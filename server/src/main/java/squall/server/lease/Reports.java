@@ -246,7 +246,7 @@ final class Reports {
             .setSpentMs(Math.clamp(request.getSpentMs(), 0, Durations.LONGEST.toMillis()))
             .setCpuMs(request.getCpuMs())
             .setPeakMemoryMib(request.getPeakMemoryMib());
-    if (request.hasFailedCases() && outcome == Outcome.OUTCOME_RELEASED) {
+    if (request.hasFailedCases() && outcome != Outcome.OUTCOME_SETUP_FAILED) {
       FailedCases cases = request.getFailedCases();
       requireSize("failed_cases", cases.getSerializedSize(), Limits.FAILED_CASES_BYTES);
       verdict.getStoredBuilder().getReportBuilder().setFailedCases(cases);

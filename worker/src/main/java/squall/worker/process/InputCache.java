@@ -80,7 +80,7 @@ final class InputCache {
     evict(space.forInputs());
   }
 
-  static long roomFor(InputFiles input) {
+  private static long roomFor(InputFiles input) {
     return input.files().stream().mapToLong(it -> Math.max(LEAST_BYTES, it.getBytes())).sum();
   }
 

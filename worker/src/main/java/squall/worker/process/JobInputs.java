@@ -49,9 +49,6 @@ final class JobInputs {
   /** By name. Only the transfer's thread touches it, until that has ended. */
   private final Map<String, InputCache.Entry> entries = new LinkedHashMap<>();
 
-  /** The room for all that it has begun to fetch. The same thread counts it. */
-  private long wantedBytes;
-
   private final Map<Object, Path> mounted = new ConcurrentHashMap<>();
 
   /** Holds the checkpoint and the copies until the job has a folder. */
@@ -189,7 +186,6 @@ final class JobInputs {
     for (Input input : lease.getSpec().getInputsList()) {
       fetching = "its input " + input.getName();
       InputFiles files = machine.listings().find(lease, input, running);
-      wantedBytes += (mounts ? 1 : 2) * InputCache.roomFor(files);
       InputCache.Entry entry =
           machine.inputs().acquire(lease.getSpec().getQueue(), files, downloads, running);
       entries.put(input.getName(), entry);
@@ -200,7 +196,6 @@ final class JobInputs {
     if (lease.getCheckpoint().hasObject()) {
       fetching = "its checkpoint " + lease.getCheckpoint().getSequence();
       var file = FileSets.asFile(CHECKPOINT, lease.getCheckpoint().getObject());
-      wantedBytes += file.getBytes();
       downloads.into(folder, List.of(file), running);
       Spawner.awaitStarts();
     }
@@ -227,7 +222,7 @@ final class JobInputs {
     } else if (e instanceof CutOffException) {
       decision = Decision.incomplete(new Trouble(why, false));
     } else {
-      boolean mayBeJobsDoing = !machine.health().othersLeftNoRoom(wantedBytes, before);
+      boolean mayBeJobsDoing = !machine.health().othersLeftNoRoom(before);
       decision = Decision.incomplete(new Trouble(why, mayBeJobsDoing));
       machine.dropUnused();
     }

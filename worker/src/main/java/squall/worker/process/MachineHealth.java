@@ -165,16 +165,9 @@ final class MachineHealth {
     return isDiskInTrouble() && fillers.contains(jobId);
   }
 
-  /**
-   * Whether the disk lacked room for an attempt's files through no fault of its own. Files that
-   * would take much of the whole disk may be too large for every machine.
-   */
-  boolean othersLeftNoRoom(long bytes, Before before) {
-    boolean lacked = isDiskInTrouble() || bytes > Math.min(freeBytes, before.freeBytes());
-    return before.diskInTrouble()
-        || !waiting.isEmpty()
-        || ((lacked || lastDiskTroubleIn >= before.sample())
-            && bytes < Disk.of(workDir, jobsAreRoot).bytes() / FILLERS);
+  /** Whether a fetch that has failed was bound to, whatever its job. */
+  boolean othersLeftNoRoom(Before before) {
+    return before.diskInTrouble() || !waiting.isEmpty();
   }
 
   /** Whether a script that has just failed might not have, had so many more bytes been free. */

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.File;
@@ -20,7 +20,7 @@ final class Twins {
   private static final long REST_MS_PER_FILE = 2;
 
   private final RunnerContext machine;
-  private final Queue<Path> paths = new ConcurrentLinkedQueue<>();
+  private final Set<Path> paths = ConcurrentHashMap.newKeySet();
   private @Nullable Path folder;
   private @Nullable Path laterFolder;
   private boolean removed;
@@ -55,7 +55,7 @@ final class Twins {
             () -> {
               if (!removed) {
                 laterFolder = machine.workspace().newPath("t");
-                look(new LaterTwins(job, laterFolder, paths::add));
+                look(new LaterTwins(job, laterFolder, paths));
               }
             });
   }
@@ -81,8 +81,13 @@ final class Twins {
     if (paths.isEmpty()) {
       areThere.accept(true);
     } else {
-      machine.supervisor().inspect(() -> paths.stream().noneMatch(Files::notExists), areThere);
+      machine.supervisor().inspect(() -> paths.stream().noneMatch(this::isLost), areThere);
     }
+  }
+
+  /** One that is retired leaves the set before it leaves the disk. */
+  private boolean isLost(Path twin) {
+    return Files.notExists(twin) && paths.contains(twin);
   }
 
   /** It does not wait for a look, which clears up after itself. */

@@ -238,6 +238,17 @@ class TroubleTest extends Bench {
     eventually(() -> !outside("ls -d work/*/*/t-*"));
   }
 
+  @Test
+  void aCleanerFindsNoTwinOfAFileThatTheJobRemovedAWhileAgo() throws Exception {
+    Job job = withTwinsOfItsOwnFiles("rm -r vectors; await cleaned");
+    outside("touch go");
+    eventually(() -> !outside("ls -d work/*/*/t-*/work/vectors"));
+
+    outside("find work -name '*.dump' -delete; touch cleaned");
+
+    assertThat(job.end()).returns(null, AttemptResult::trouble).matches(AttemptResult::succeeded);
+  }
+
   /** It has more names than can have twins, one that is no text, and a file that grows. */
   private Job withTwinsOfItsOwnFiles(String end) throws Exception {
     assumeTrue(outside("unshare -Urm true"), "This system has no user namespaces.");
