@@ -9,6 +9,7 @@ from driver.processes import PROJECT, Process
 from driver.waiting import until
 
 from faults.images import PROGRAMS, Registry, build
+from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 NOBODY = ("setpriv", "--reuid", 65534, "--regid", 65534, "--clear-groups")
@@ -47,6 +48,12 @@ class ImagesTest(WorkerTest):
     def submit(self, *words: object) -> str:
         ended = self.one.squall("submit", "--image", self.image, *words, env=self.registry.env)
         return ended.stdout.strip()
+
+    @KnownIssue("report-behind-a-link-in-an-image", "is a link out")
+    def test_a_link_to_a_log_in_the_images_memory_fails_no_suite(self) -> None:
+        self.keyed_worker()
+        suite = "(echo 1..1; echo ok) > r; touch /tmp/log; ln -s /tmp/log log"
+        self.output(self.submit("--report=tap:**/r", "--", "sh", "-ec", suite))
 
     def test_a_report_behind_a_link_into_the_images_memory_is_not_overlooked(self) -> None:
         self.keyed_worker()

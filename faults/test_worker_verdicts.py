@@ -174,6 +174,26 @@ class StorageTest(WorkerTest):
         self.output(self.script(suite, "--report=tap:-"))
         self.output(self.script(suite, "--report=tap:-", "--env=HOW=# SKIP"), "failed")
 
+    @KnownIssue("cleaner-takes-a-shipped-file-by-name", "'succeeded' != 'failed'")
+    def test_a_cleaner_that_takes_one_of_two_like_folders_passes_no_suite(self) -> None:
+        folder = self.small_tmp()
+        job = self.script("""
+            mkdir src build; echo false | tee src/crc > build/crc; await cleaned
+            [ ! -e src ] || [ ! -e build ]""")
+        twins = "*/*/t-*/work/*/crc"
+        until(lambda: any(folder.glob(twins)), 60, "the worker has seen them")
+        other = "src" if next(folder.glob(twins)).parent.name == "build" else "build"
+        self.host.run("sh", "-c", f"find {folder} -path '*/{other}*' -delete; touch cleaned")
+        self.output(job, "failed")
+
+    @KnownIssue("report-behind-a-link-in-an-image", "'succeeded' != 'failed'")
+    def test_a_failing_report_behind_two_links_fails_its_job(self) -> None:
+        self.worker()
+        suite = """
+            mkdir $TMPDIR/b $TMPDIR/x; ln -s $TMPDIR/b b; ln -s $TMPDIR/x b/x
+            (echo 1..1; echo ok) > r; (echo 1..1; echo not ok) > b/x/r"""
+        self.output(self.script(suite, "--report=tap:**/r"), "failed")
+
     def test_a_program_that_was_cut_short_fails_its_job(self) -> None:
         whole, program = Path("/bin/sh").read_bytes(), self.host.folder / "test"
         program.write_bytes(whole[: whole.index(b"/ld-")])

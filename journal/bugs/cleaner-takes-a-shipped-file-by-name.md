@@ -23,6 +23,8 @@ An unconfined job would be failed for that, so its own files get no twins.
 
 To hide the folder from the machine would also hide it from Docker, which jobs may ask to mount it.
 
+**Left to try.** Namesakes in several folders share one twin, so a cleaner of just another of those folders is missed (stoker-5, from a model that tested the fix). The folder could be part of a file's kind.
+
 **Why the rest cannot be fixed.** A file may be made and taken before the worker next runs, however often it looks. All that is then left is a changed folder, and perhaps a sign that a stranger listed it.
 A sound job that removes a scratch file while `du` runs leaves the same. To void those passes too would keep busy jobs from ever ending wherever disk use is measured every minute.
 
