@@ -27,6 +27,7 @@ public final class NoticeOutbox {
   private static final int NOTICES_IN_PARCEL = 256;
   private static final int PARCEL_BYTES = 128 << 10;
 
+  private static final int LARGE_PARCEL_BYTES = 2 << 20;
   private static final long NUMBERS_IN_MS = 1 << 10;
   private static final long LEAST_SKIPPED = 1 << 20;
 
@@ -238,6 +239,9 @@ public final class NoticeOutbox {
     OutboxState.Builder state = OutboxState.newBuilder().setLast(last);
     if (query.hasTo()) {
       Parcel parcel = parcel(query.getTo()).build();
+      if (query.getOnlySmall() && parcel.getSerializedSize() > LARGE_PARCEL_BYTES) {
+        return state.setHasLargeParcel(true).build();
+      }
       long jobs = parcel.getNoticesList().stream().mapToLong(this::jobsToWalk).sum();
       return state.setParcel(parcel).setJobsToWalk(jobs).build();
     }

@@ -55,6 +55,7 @@ public final class OutboxRelay {
   private final SequencedSet<Integer> greeters = new LinkedHashSet<>();
 
   private int greetingsUnderWay;
+  private CompletableFuture<Long> lastLargeTrip = completedFuture(0L);
 
   public OutboxRelay(FrontParts parts) {
     this.parts = parts;
@@ -180,13 +181,26 @@ public final class OutboxRelay {
   }
 
   private CompletableFuture<Long> carry(Route route) {
-    return outbox(route.home, OutboxQuery.newBuilder().setTo(route.to))
+    return outbox(route.home, OutboxQuery.newBuilder().setTo(route.to).setOnlySmall(true))
         .thenCompose(
-            outbox ->
-                outbox.getParcel().getNoticesCount() == 0
-                    ? completedFuture(outbox.getLast())
-                    : turnOf(route, outbox.getJobsToWalk())
-                        .thenCompose(_ -> carry(route, outbox.getParcel())));
+            outbox -> outbox.getHasLargeParcel() ? carryLarge(route) : carry(route, outbox));
+  }
+
+  /** Each is in every replica's heap several times over, so they go one at a time. */
+  private CompletableFuture<Long> carryLarge(Route route) {
+    OutboxQuery.Builder whole = OutboxQuery.newBuilder().setTo(route.to);
+    CompletableFuture<Long> trip =
+        lastLargeTrip
+            .thenCompose(_ -> outbox(route.home, whole))
+            .thenCompose(outbox -> carry(route, outbox));
+    lastLargeTrip = trip.exceptionally(_ -> 0L);
+    return trip;
+  }
+
+  private CompletableFuture<Long> carry(Route route, OutboxState outbox) {
+    return outbox.getParcel().getNoticesCount() == 0
+        ? completedFuture(outbox.getLast())
+        : turnOf(route, outbox.getJobsToWalk()).thenCompose(_ -> carry(route, outbox.getParcel()));
   }
 
   /** Partitions share threads, so they act on a huge sweep in turn, with other work between. */

@@ -29,10 +29,27 @@ import squall.api.ListSweepsReply;
 import squall.api.ListSweepsRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Verb;
+import squall.server.TestCluster;
 
 /** Input that is small, and would become too large or too deep on its way. */
 final class LargeInputTest {
   private final Desk desk = new Desk();
+
+  /** Their indexes take over 2 MiB, and all copies at once would fill a small heap. */
+  @Test
+  void theScatteredJobsOfAHugeRerunGoToOnePartitionAtATime() {
+    Desk wide = new Desk(new TestCluster(1, 1, 16, TestCluster.DEFAULTS));
+    String sweep = wide.submit(Desk.array("1-20000000:10"));
+    wide.act(Verb.VERB_CANCEL, Desk.id(sweep));
+    IntStream.range(0, 16).forEach(it -> wide.cluster.partition(it).setCommitMs(50));
+    long beganMs = wide.cluster.world().nowMs();
+
+    String rerun = wide.rerun(Desk.id(sweep).putWhere("state", "cancelled"));
+
+    assertThat(wide.cluster.world().nowMs() - beganMs).isGreaterThan(15 * 50);
+    assertThat(wide.call(JobsService::count, Desk.id(rerun).build()).getQueued())
+        .isEqualTo(2_000_000);
+  }
 
   @Test
   void aCommandIsBoundedByTheColumnThatItTakesMost() {
