@@ -10,6 +10,8 @@ keeper-13. Found by a model that tested the upgrade.
 We chose this over a migration, which would have scanned every sweep in one entry, and left the old answer until then.
 A failure during a finally script left no attempt in 0.4.0's record, so nothing can bring that one back.
 
+**That fix caused** assayer-4, found by a model that tested it. Jobs that 0.4.0 had freed beside such a run then failed, since their source no longer passed. Their inputs now pass over it, as 0.4.0 did: `SourceRunsTest.jobsThatWereFreedBeforeAnUpgradeKeepTheirBuildBesideACancelledFailure`.
+
 **Tests.** `FamiliesTest.aRerunThatAnOlderReleaseCancelledStandsIfItHadFailed`, and `OneJobTest` for exports.
 
 **Cost.** If such a sweep has reruns or is one, its cancelled jobs' records are read once each time that it is loaded.

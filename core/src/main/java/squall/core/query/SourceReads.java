@@ -71,6 +71,7 @@ public final class SourceReads {
     for (Succession.Member member : succession.getMembersList().reversed()) {
       if (counts(query, member.getSweep(), member.getAfterUnsettled())) {
         RoaringBitmap standing = RoaringBitmap.and(page, Codecs.bitmap(member.getJobs()));
+        standing.andNot(unjudgedCancels(query, member.getSweep(), standing));
         page.andNot(standing);
         standing.stream().forEach(index -> addFiles(member.getSweep(), index, reply));
       }
@@ -82,6 +83,12 @@ public final class SourceReads {
     return query.getUnsettled()
         ? run == query.getBatch() || !afterUnsettled
         : query.getThrough() == 0 || run <= query.getThrough();
+  }
+
+  /** An earlier release passed over a cancelled run when it freed the job, even one that failed. */
+  private RoaringBitmap unjudgedCancels(OutputsQuery query, long run, RoaringBitmap among) {
+    Batch member = query.getUnsettled() ? state.batch(run) : null;
+    return member == null ? new RoaringBitmap() : state.cancelledAfterFailure(member, among);
   }
 
   /** Which runs have stood for some of a batch's jobs. */
@@ -261,8 +268,11 @@ public final class SourceReads {
         (through == 0 ? List.of(source) : judged)
             .stream()
                 .anyMatch(it -> !it.endedAmong(asked).equals(RoaringBitmap.and(asked, it.all()))));
+    RoaringBitmap mustPass = asked.clone();
+    judged.forEach(it -> mustPass.andNot(unjudgedCancels(query, it.id, asked)));
     reply.setLostRuns(
         (through != 0 && state.batch(through) == null && !state.wasDeleted(through))
-            || (query.getPassed() && !new Family(judged).notPassed(asked, everything()).isEmpty()));
+            || (query.getPassed()
+                && !new Family(judged).notPassed(mustPass, everything()).isEmpty()));
   }
 }

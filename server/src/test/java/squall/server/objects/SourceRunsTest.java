@@ -298,6 +298,21 @@ class SourceRunsTest {
     assertThat(depot.resolve(depot.lease(), build)).containsValue(mended);
   }
 
+  @Test
+  void jobsThatWereFreedBeforeAnUpgradeKeepTheirBuildBesideACancelledFailure() {
+    setFormat(9);
+    String build = desk.submit(array("1").setJob(job("build").addOutputs("out").setRetries(1)));
+    String first = depot.finish(depot.lease(), 0);
+    String rebuild = rerun(again(build));
+    depot.complete(depot.lease(), 1, Stored.newBuilder());
+    desk.act(Verb.VERB_CANCEL, id(rebuild));
+    desk.submit(array("1").setJob(testOf(build, "1/out")));
+    Lease test = depot.lease();
+    setFormat(10);
+
+    assertThat(depot.resolve(test, build)).containsValue(first);
+  }
+
   /** It was not held to the cases that had failed. */
   @Test
   void aRerunThatWasAnotherTestBeforeAnUpgradeStaysSo() {
