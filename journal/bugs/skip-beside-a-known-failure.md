@@ -12,4 +12,10 @@ We left the worker alone. Holding a failing run to all earlier ones would bring 
 
 **Test.** `ComparisonTest.besideAKnownFailureASkipChangesNoCasesResult`.
 
-**Cost.** The stored lists of the new sweep's replaced runs are read too. A baseline counts only its last failed attempt, as one in between may have passed the case. So a case that fails and is then skipped twice is a new failure each night.
+**Cost.** The stored lists of the new sweep's replaced runs are read too.
+
+**That fix caused** assayer-1, found by a model that tested it. An attempt also lists a passed namesake among what later runs owe. In a baseline that was read as a failure, and excused a true one. An attempt's failure in a baseline now excuses only another attempt's.
+The same model showed that failures past an attempt's 2 KiB of names were missed (assayer-2). Skipped cases are now matched by their keys.
+
+**Open** (assayer-3). An attempt keeps no passes, so one that a retry skips is missing: `aCaseThatAnAttemptPassedIsNotMissingForItsRetrysSkip` is expected to fail. Past about 500 failures it keeps no keys either, and a key names no case that is omitted.
+Storing each failed attempt's whole list would close both. That is a new kind of stored object, for which there was no time.

@@ -17,7 +17,9 @@ enum ChangeKind {
   /** The one list that a test is in, or null. */
   static @Nullable ChangeKind of(Mark old, Mark now) {
     return switch (now) {
-      case FAILED, WAIVED -> old.isFailure() ? STILL_FAILING : NEW_FAILURES;
+      case FAILED, WAIVED ->
+          old.isFailure() && old != Mark.FAILED_UNLISTED ? STILL_FAILING : NEW_FAILURES;
+      case FAILED_UNLISTED -> old.isFailure() ? STILL_FAILING : NEW_FAILURES;
       case FAILED_UNREAD -> NEW_FAILURES;
       case FLAKY -> FLAKY;
       case PASSED -> old.isFailure() ? FIXED : old == Mark.ABSENT ? ADDED : null;

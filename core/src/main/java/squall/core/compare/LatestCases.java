@@ -1,10 +1,13 @@
 package squall.core.compare;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -28,6 +31,12 @@ import squall.core.compare.Tests.Test;
  * be its own.
  */
 final class LatestCases {
+  private enum Source {
+    ATTEMPT,
+    REPLACED,
+    STANDING
+  }
+
   private final boolean isNew;
 
   /** The scopes in which something has failed that was no case. */
@@ -45,24 +54,25 @@ final class LatestCases {
 
   /** The skips of a run that does not stand say nothing any more. */
   void addReplaced(Job job, List<Case> cases) {
-    addRun(job, cases.stream().filter(it -> !isSkipped(it)).toList(), /* mustList= */ false);
+    addFailures(job, cases);
+    add(job, cases.stream().filter(it -> !isSkipped(it)).toList(), Source.REPLACED);
   }
 
   void addStanding(Job job, List<Case> cases) {
-    addRun(job, cases, /* mustList= */ isNew);
+    addFailures(job, cases);
+    add(job, cases, Source.STANDING);
   }
 
-  private void addRun(Job job, List<Case> cases, boolean mustList) {
-    boolean succeeded = job.getState() == JobState.JOB_STATE_SUCCEEDED;
-    for (UnlistedFailure failure : UnlistedFailure.of(job)) {
+  /** Those that are no plain case of its result. */
+  private void addFailures(Job job, List<Case> cases) {
+    for (UnlistedFailure failure : UnlistedFailure.of(job, cases)) {
       noteDoubts(failure.cases(), failure.isExplained());
-      // A worker holds a pass to these. An attempt in between may have passed a baseline's.
-      if (!succeeded && (isNew || failure.isLatest())) {
-        add(job, failure.cases(), /* mustList= */ false);
+      // A worker holds a pass to these.
+      if (job.getState() != JobState.JOB_STATE_SUCCEEDED) {
+        add(job, failure.cases(), Source.ATTEMPT);
       }
     }
     noteDoubts(cases, !Mark.of(job).isFailure() || CaseReports.explain(job));
-    add(job, cases, mustList);
   }
 
   private void noteDoubts(List<Case> cases, boolean isExplained) {
@@ -74,7 +84,8 @@ final class LatestCases {
         .forEach(it -> CaseNames.scope(it).ifPresent(inDoubt::add));
   }
 
-  private void add(Job job, List<Case> cases, boolean mustList) {
+  private void add(Job job, List<Case> cases, Source source) {
+    boolean mustList = isNew && source == Source.STANDING;
     LaterCases own = new LaterCases();
     for (int i = 0; i < cases.size() && !all.isEmpty(); i++) {
       own.add(cases.get(i), i);
@@ -82,14 +93,14 @@ final class LatestCases {
     Supplier<Set<String>> scopesThatRan = Suppliers.memoize(() -> scopesThatRan(cases));
     List<Test> next = new ArrayList<>();
     BitSet ranBefore = new BitSet();
-    BitSet failedBefore = new BitSet();
+    Map<Integer, Mark> before = new HashMap<>();
     for (Test earlier : all) {
       Optional<Integer> same = own.find(earlier.one());
       Optional<String> scope = CaseNames.scope(earlier.one());
       boolean stays;
       if (same.isPresent() && !isSkipped(cases.get(same.get()))) {
         stays = false;
-        same.filter(_ -> earlier.mark() != Mark.PASSED).ifPresent(failedBefore::set);
+        before.merge(same.get(), earlier.mark(), Comparators::max);
       } else if (scope.isPresent()) {
         stays =
             earlier.mark().isFailure()
@@ -109,15 +120,16 @@ final class LatestCases {
     for (int i = 0; i < cases.size(); i++) {
       Case one = cases.get(i);
       if (!ranBefore.get(i) || !isSkipped(one)) {
-        next.add(new Test(job, one, mark(job, one, failedBefore.get(i) || one.getFlaky()), 0));
+        next.add(
+            new Test(job, one, mark(job, one, source, before.getOrDefault(i, Mark.PASSED)), 0));
       }
     }
     all = next;
   }
 
   /** A cancelled run has no waiver of its own, so that of a later failure covers it. */
-  private static Test withWaiver(Test earlier, Job later) {
-    return later.hasWaiver() && Mark.of(earlier.job()) == Mark.CANCELLED
+  private Test withWaiver(Test earlier, Job later) {
+    return isNew && later.hasWaiver() && Mark.of(earlier.job()) == Mark.CANCELLED
         ? new Test(earlier.job(), earlier.one(), Mark.WAIVED, 0)
         : earlier;
   }
@@ -141,11 +153,15 @@ final class LatestCases {
     return one.getState() == CaseState.CASE_STATE_SKIPPED;
   }
 
-  private static Mark mark(Job job, Case one, boolean flaky) {
+  private Mark mark(Job job, Case one, Source source, Mark before) {
+    boolean isListed = source != Source.ATTEMPT || before == Mark.FAILED || before == Mark.WAIVED;
     return switch (one.getState()) {
-      case CASE_STATE_PASSED -> flaky ? Mark.FLAKY : Mark.PASSED;
+      case CASE_STATE_PASSED -> before != Mark.PASSED || one.getFlaky() ? Mark.FLAKY : Mark.PASSED;
       case CASE_STATE_SKIPPED -> Mark.SKIPPED;
-      default -> job.hasWaiver() ? Mark.WAIVED : Mark.FAILED;
+      default ->
+          job.hasWaiver() && (isListed || isNew)
+              ? Mark.WAIVED
+              : isListed ? Mark.FAILED : Mark.FAILED_UNLISTED;
     };
   }
 }

@@ -18,6 +18,8 @@ public enum Mark {
   FLAKY,
   WAIVED,
   CANCELLED,
+  /** An {@link UnlistedFailure}. It may have passed too, so it excuses no failure of a result. */
+  FAILED_UNLISTED,
   FAILED,
   /** A job whose report could not be read to its end. The rest may hold any failure. */
   FAILED_UNREAD,
@@ -46,7 +48,7 @@ public enum Mark {
   }
 
   boolean isFailure() {
-    return this == FAILED || this == FAILED_UNREAD || this == WAIVED;
+    return this == FAILED || this == FAILED_UNLISTED || this == FAILED_UNREAD || this == WAIVED;
   }
 
   boolean isByCases() {

@@ -291,7 +291,9 @@ final class Tests {
           .sorted(OLDEST_FIRST)
           .flatMap(sweep -> Streams.stream(side.list(ended.setId(sweep).build())))
           .filter(job -> !standing.contains(job.getId()))
-          .filter(job -> Mark.of(job) != Mark.CANCELLED || !UnlistedFailure.of(job).isEmpty())
+          .filter(
+              job ->
+                  Mark.of(job) != Mark.CANCELLED || !UnlistedFailure.of(job, List.of()).isEmpty())
           .map(job -> isNew ? readFailures(job) : read(job))
           .toList();
     }

@@ -17,12 +17,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Attempt;
 import squall.api.Case;
+import squall.api.CaseId;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.CaseState;
@@ -168,7 +170,10 @@ class ComparisonTest {
           ~b       | -b : +b             | ''
           ~b       | -b : ~b / +b        | ''
           -b : ~b  | -b : ~b             | ''
-          -b : : ~b | -b                 | new_failures tb skipped>failed
+          -b : : ~b | -b                 | new_failures tb failed>failed
+          -b : +c  | -b;+c               | new_failures tb failed>failed
+          -b / -b : ~b | -b              | ''
+          -b : : ~b | -b : : ~b          | ''
           ~m.b     | -m=m / ~m.b         | new_failures tm absent>failed
           ~m.b     | -m=m / ~m.b;+m.c    | ''
           """)
@@ -181,6 +186,31 @@ class ComparisonTest {
     assertThat(changes(50))
         .filteredOn(it -> it.startsWith("missing") || it.startsWith("new_failures"))
         .containsExactlyElementsOf(Splitter.on(';').omitEmptyStrings().split(breaches));
+  }
+
+  @Test
+  void aSkipClearsNoFailureThatItsAttemptKeptOnlyAsAKey() {
+    side = new Listed(jobs, true);
+    add("s1", 1, "t", "failed", "-a", "~b", "~c");
+    addHistory(2, ": ~b;~c");
+    Job.Builder job = jobs.removeLast().toBuilder();
+    job.getAttemptsBuilder(0).getFailedCasesBuilder().addKeys(CaseId.key("b", 0));
+    jobs.add(job.build());
+
+    assertThat(changes(50))
+        .containsExactly("new_failures tb skipped>failed", "still_failing ta failed>failed");
+  }
+
+  /** See journal/bugs/skip-beside-a-known-failure.md. */
+  @Test
+  @Tag("known-issue")
+  void aCaseThatAnAttemptPassedIsNotMissingForItsRetrysSkip() {
+    side = new Listed(jobs, true);
+    add("s1", 1, "t", "failed", "-a", "+b");
+    addHistory(2, "+b : ~b");
+
+    assertThatThrownBy(() -> assertThat(changes(50)).noneMatch(it -> it.startsWith("missing")))
+        .hasMessageContaining("missing tb");
   }
 
   private void addHistory(int firstSweep, String runs) {

@@ -1,5 +1,7 @@
 package squall.worker.reports;
 
+import static squall.api.CaseId.key;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -393,10 +395,6 @@ final class EarlierFailures {
 
   private static Stream<Integer> placesOrNone(Case one) {
     return Stream.concat(one.getPlacesList().stream(), Stream.of(0));
-  }
-
-  private static int key(String name, int place) {
-    return CasePlaces.hash(place + " case " + (place == 0 ? name : CaseNames.stem(name)));
   }
 
   private static int keyOfScope(String scope, int place) {
