@@ -3,9 +3,12 @@ package squall.cli.results;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import squall.api.Case;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
@@ -33,17 +36,23 @@ record CaseLayout(boolean csv) implements Layout {
   }
 
   @Override
-  public ChunkWriter.Chunk chunk(List<ListedJob> jobs) {
+  public List<ChunkWriter.Chunk> chunks(List<ListedJob> jobs) {
+    List<Map.Entry<Job, Case>> all = new ArrayList<>();
+    for (ListedJob listed : jobs) {
+      Job job = listed.parse();
+      rowsOf(job).forEach(one -> all.add(Map.entry(job, one)));
+    }
+    return Lists.transform(Lists.partition(all, CHUNK_CASES), this::chunk);
+  }
+
+  private ChunkWriter.Chunk chunk(List<Map.Entry<Job, Case>> cases) {
     return _ -> {
       StringBuilder rows = new StringBuilder();
-      for (ListedJob listed : jobs) {
-        Job job = listed.parse();
-        for (Case one : rowsOf(job)) {
-          var _ =
-              csv
-                  ? CsvLayout.addRow(rows, cells(job, one))
-                  : rows.append(json(job, one)).append('\n');
-        }
+      for (Map.Entry<Job, Case> one : cases) {
+        var _ =
+            csv
+                ? CsvLayout.addRow(rows, cells(one.getKey(), one.getValue()))
+                : rows.append(json(one.getKey(), one.getValue())).append('\n');
       }
       return ByteBuffer.wrap(rows.toString().getBytes(UTF_8));
     };

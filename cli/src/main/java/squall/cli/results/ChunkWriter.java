@@ -48,8 +48,12 @@ final class ChunkWriter implements AutoCloseable {
     }
   }
 
-  void flush() throws IOException {
+  void awaitAll() {
     await(written.getLast());
+  }
+
+  void flush() throws IOException {
+    awaitAll();
     out.flush();
   }
 

@@ -93,7 +93,11 @@ final class CsvLayout implements Layout {
   }
 
   @Override
-  public ChunkWriter.Chunk chunk(List<ListedJob> jobs) {
+  public List<ChunkWriter.Chunk> chunks(List<ListedJob> jobs) {
+    return List.of(chunk(jobs));
+  }
+
+  private ChunkWriter.Chunk chunk(List<ListedJob> jobs) {
     return _ -> ByteBuffer.wrap(rows(jobs));
   }
 

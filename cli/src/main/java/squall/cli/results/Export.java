@@ -76,8 +76,9 @@ final class Export {
       OutputStream to,
       boolean compressed)
       throws IOException {
-    Layout layout = new JsonLayout("{\"job\":", "}", new ListedFiles(client, onGap)::complete);
+    Layout layout = new JsonLayout("{\"job\":", "}");
     try (JobWriter out = new JobWriter(layout, to, compressed)) {
+      out.completeFiles(new ListedFiles(client, onGap)::complete);
       out.complete(new CaseFetches(client::casesAsync, Supplier::get, onGap));
       return new Export(client, out).write(selector);
     }

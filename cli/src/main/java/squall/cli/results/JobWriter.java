@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +25,16 @@ final class JobWriter implements Closeable {
   /** As sent. A structured result can take thirty times that once parsed. */
   private static final int CHUNK_BYTES = 256 << 10;
 
+  /** A larger chunk is written out before the next job is taken. */
+  private static final int LARGE_BYTES = 4 * CHUNK_BYTES;
+
   private final Layout layout;
   private final ChunkWriter out;
   private final boolean compresses;
   private List<ListedJob> jobs = new ArrayList<>();
   private int jobBytes;
   private @Nullable CaseFetches cases;
+  private UnaryOperator<ListedJob> files = UnaryOperator.identity();
 
   JobWriter(Layout layout, OutputStream out) throws IOException {
     this(layout, out, false);
@@ -46,6 +51,11 @@ final class JobWriter implements Closeable {
   /** Has each job go through this first, so that its whole size counts towards a chunk's. */
   void complete(CaseFetches first) {
     cases = first;
+  }
+
+  /** The same for lists of files. */
+  void completeFiles(UnaryOperator<ListedJob> first) {
+    files = first;
   }
 
   void write(ListedJob job) {
@@ -84,7 +94,8 @@ final class JobWriter implements Closeable {
     }
   }
 
-  private void append(ListedJob job) {
+  private void append(ListedJob listed) {
+    ListedJob job = files.apply(listed);
     jobs.add(job);
     jobBytes += job.bytes().size();
     if (jobs.size() == CHUNK_JOBS || jobBytes >= CHUNK_BYTES) {
@@ -101,10 +112,14 @@ final class JobWriter implements Closeable {
 
   private void handOver() {
     if (!jobs.isEmpty()) {
-      ChunkWriter.Chunk chunk = layout.chunk(jobs);
+      List<ChunkWriter.Chunk> chunks = layout.chunks(jobs);
+      boolean isLarge = jobBytes > LARGE_BYTES;
       jobs = new ArrayList<>(CHUNK_JOBS);
       jobBytes = 0;
-      add(chunk);
+      chunks.forEach(this::add);
+      if (isLarge) {
+        out.awaitAll();
+      }
     }
   }
 

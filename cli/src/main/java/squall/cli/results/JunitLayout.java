@@ -2,10 +2,11 @@ package squall.cli.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Streams;
+import com.google.common.collect.Lists;
 import com.google.common.xml.XmlEscapers;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -74,15 +75,37 @@ final class JunitLayout implements Layout {
   }
 
   @Override
-  public ChunkWriter.Chunk chunk(List<ListedJob> listed) {
-    List<Job> jobs = listed.stream().map(ListedJob::parse).toList();
-    List<TestNames.Name> named = jobs.stream().map(names::next).toList();
+  public List<ChunkWriter.Chunk> chunks(List<ListedJob> jobs) {
+    List<Entry> all = new ArrayList<>();
+    for (ListedJob listed : jobs) {
+      Job job = listed.parse();
+      TestNames.Name name = names.next(job);
+      CaseReport report = job.getResult().getReport();
+      for (Case one : report.getCasesList()) {
+        all.add(xml -> reported(xml, job, name, one).setTotal(1).build());
+      }
+      if (!CaseReports.explain(job) || !CaseReports.isWhole(report) || job.getFlaky()) {
+        all.add(
+            xml -> {
+              testCase(xml, job, name);
+              return JobCounts.of(job);
+            });
+      }
+    }
+    return Lists.transform(Lists.partition(all, CHUNK_CASES), this::chunk);
+  }
+
+  /** One testcase element. */
+  private interface Entry {
+    Counts addTo(StringBuilder xml);
+  }
+
+  private ChunkWriter.Chunk chunk(List<Entry> entries) {
     return _ -> {
       StringBuilder xml = new StringBuilder();
       Counts.Builder own = Counts.newBuilder();
-      Streams.forEachPair(jobs.stream(), named.stream(), (job, name) -> add(xml, job, name, own));
-      if (counts.isEmpty() && !jobs.isEmpty()) {
-
+      entries.forEach(entry -> JobCounts.add(own, entry.addTo(xml)));
+      if (counts.isEmpty()) {
         xml.insert(0, suiteStart(own.build())).append(SUITE_END);
       }
       return ByteBuffer.wrap(xml.toString().getBytes(UTF_8));
@@ -104,17 +127,6 @@ final class JunitLayout implements Layout {
       }
     }
     return xml.append(counts.isPresent() ? SUITE_END : "").append("</testsuites>\n").toString();
-  }
-
-  private static void add(StringBuilder xml, Job job, TestNames.Name name, Counts.Builder sum) {
-    CaseReport report = job.getResult().getReport();
-    for (Case one : report.getCasesList()) {
-      JobCounts.add(sum, reported(xml, job, name, one).setTotal(1).build());
-    }
-    if (!CaseReports.explain(job) || !CaseReports.isWhole(report) || job.getFlaky()) {
-      testCase(xml, job, name);
-      JobCounts.add(sum, JobCounts.of(job));
-    }
   }
 
   /** Returns what the case counts as. */

@@ -86,6 +86,9 @@ final class ResultsCommand extends ReadingCommand {
       if ((cases || format == Format.JUNIT) && jobs instanceof JobSource.Live(var client)) {
         writer.complete(new CaseFetches(client::casesAsync, this::patiently, terminal::warn));
       }
+      if (layout instanceof JsonLayout && jobs instanceof JobSource.Live(var client)) {
+        writer.completeFiles(new ListedFiles(client, terminal::warn)::complete);
+      }
       if (follow && jobs instanceof JobSource.Live(var client)) {
         new Following(client, selector, outages, cursorFile).writeTo(writer);
       } else {
@@ -137,10 +140,7 @@ final class ResultsCommand extends ReadingCommand {
       return new CaseLayout(format == Format.CSV);
     }
     return switch (format) {
-      case JSONL ->
-          jobs instanceof JobSource.Live(var client)
-              ? new JsonLayout("", "", new ListedFiles(client, terminal::warn)::complete)
-              : new JsonLayout();
+      case JSONL -> new JsonLayout();
       case CSV -> new CsvLayout(parameters(jobs, selector));
       case JUNIT -> junit(jobs, selector, filter);
     };

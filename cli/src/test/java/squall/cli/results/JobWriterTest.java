@@ -21,7 +21,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Case;
+import squall.api.CaseState;
 import squall.api.Job;
+import squall.api.StoredFile;
 import squall.client.ListedJob;
 
 @Timeout(60)
@@ -88,6 +90,43 @@ class JobWriterTest {
     write(3, new JunitLayout("s1", Optional.empty(), () -> 0, new TestNames(_ -> "run")), out);
 
     assertThat(out.toString(UTF_8)).contains("j2").endsWith("</testcase>\n</testsuite>\n");
+  }
+
+  @Test
+  void neitherListsOfFilesNorFailedCasesMakeAChunkLarge() throws IOException {
+    List<Integer> sizes = Collections.synchronizedList(new ArrayList<>());
+    OutputStream out =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            sizes.add(length);
+          }
+        };
+    Job.Builder withFiles = Job.newBuilder();
+    withFiles
+        .getResultBuilder()
+        .addAllFiles(
+            Collections.nCopies(2_000, StoredFile.newBuilder().setPath("f".repeat(100)).build()));
+    Job.Builder withCases = Job.newBuilder();
+    withCases
+        .getResultBuilder()
+        .setOutput("x".repeat(2_000))
+        .getReportBuilder()
+        .addAllCases(
+            Collections.nCopies(
+                20_000, Case.newBuilder().setState(CaseState.CASE_STATE_FAILED).build()));
+
+    try (JobWriter writer = new JobWriter(new JsonLayout(), out)) {
+      writer.completeFiles(_ -> ListedJob.of(withFiles.build()));
+      Collections.nCopies(100, ListedJob.of(Job.getDefaultInstance())).forEach(writer::write);
+    }
+    Layout junit = new JunitLayout("s1", Optional.empty(), () -> 0, new TestNames(_ -> "run"));
+    try (JobWriter writer = new JobWriter(junit, out)) {
+      writer.write(ListedJob.of(withCases.build()));
+    }
+
+    assertThat(sizes.stream().mapToLong(it -> it).sum()).isGreaterThan(40_000_000);
+    assertThat(Collections.max(sizes)).isLessThan(2_000_000);
   }
 
   @Test
