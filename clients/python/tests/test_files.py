@@ -5,6 +5,7 @@ import os
 import tempfile
 import unittest
 from pathlib import Path
+from unittest import mock
 from unittest.mock import ANY
 
 import squall
@@ -88,6 +89,30 @@ class FilesTest(unittest.TestCase):
         self.write("s/index.sh", b"PBS_ARRAYID=$SQUALL_INDEX\n")
         job = JobSpec(["sh", "s/run.sh"], inputs={"s": self.dir / "s"})
         self.assertTrue(self.client.wait(self.client.sweep(job, array="4")).all_succeeded)
+
+    def test_of_many_namesakes_the_one_that_runs_is_followed(self) -> None:
+        for number in range(300):
+            self.write(f"s/t{number}/run.sh", b"sh steps.sh" if number == 99 else b"true")
+        self.write("s/t99/steps.sh", b"set -e\r\n")
+        self.write("s/a/run.sh", b"set -e\r\n")
+        inputs = {"s": self.dir / "s"}
+        with self.assertRaisesRegex(InvalidError, r"steps\.sh has carriage"):
+            self.client.submit(JobSpec(shell("cd s/t99 && sh run.sh"), inputs=inputs))
+        self.client.submit(JobSpec(shell("cd s/t98 && sh run.sh"), inputs=inputs))
+
+    def test_many_rows_scripts_may_share_one_that_sets_their_index(self) -> None:
+        for number in range(150):
+            self.write(f"s/{number}.sh", b". s/index.sh\ntest $PBS_ARRAYID\n")
+        self.write("s/index.sh", b"PBS_ARRAYID=$SQUALL_INDEX\n")
+        job = JobSpec(["sh", "s/{index}.sh"], inputs={"s": self.dir / "s"})
+        self.client.cancel(self.client.sweep(job, array=range(150)))
+
+    def test_a_table_from_windows_that_nothing_names_costs_no_check(self) -> None:
+        self.write("s/run.sh", b"true")
+        self.write("s/vectors.csv", b"1,2\r\n")
+        with mock.patch.object(self.client, "_post", wraps=self.client._post) as post:
+            self.client.submit(JobSpec(["sh", "s/run.sh"], inputs={"s": self.dir / "s"}))
+        self.assertNotIn("/v1/query/scripts", [call.args[0] for call in post.call_args_list])
 
     def test_a_rerun_is_the_same_test_if_its_job_gets_the_same_files_and_modes(self) -> None:
         self.write("v/a/data", b"a")

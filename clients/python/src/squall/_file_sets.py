@@ -53,7 +53,7 @@ def digests(files: list[StoredFile]) -> Json:
         path = file.path.replace("\\", "\\\\").replace("\n", "\\n")
         lines.update(f"{file.sha256}  {path}\n".encode())
     modes = "".join("x" if file.executable else "-" for file in files)
-    with_modes = hashlib.sha256((lines.hexdigest() + modes).encode())
+    with_modes = hashlib.sha256((lines.hexdigest() + modes).encode()) if "x" in modes else lines
     return {"sha256": lines.hexdigest(), "sha256WithModes": with_modes.hexdigest()}
 
 

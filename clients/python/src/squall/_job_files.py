@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import hashlib
 import itertools
 import math
 import re
@@ -43,8 +44,14 @@ class Uploader:
             files = self._stored(tuple(local.files.values()))
             for old in earlier:
                 is_alike = (old["name"], old.get("path", "")) == (local.name, local.place)
-                if is_alike and "files" in old and self._gave(old["files"], local, files):
-                    return files | {"countsAs": _file_sets.identity(old["files"])}
+                if is_alike and "files" in old:
+                    identity, own = _file_sets.identity(old["files"]), files["sha256WithModes"]
+                    if old["files"].get("sha256WithModes") == own or self._gave(
+                        old["files"], local, files
+                    ):
+                        return files | {"countsAs": identity}
+                    if identity == own:  # A client of 0.4.0 told no modes, and these differ.
+                        return files | {"countsAs": hashlib.sha256(own.encode()).hexdigest()}
             return files
 
         return present(inputs=inputs.to_json(upload))

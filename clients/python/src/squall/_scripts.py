@@ -1,9 +1,9 @@
 """Has the servers check the scripts that a job names in its inputs, as the command does."""
 
 import base64
-import contextlib
 import enum
 import functools
+import itertools
 import posixpath
 import re
 from collections import deque
@@ -24,7 +24,8 @@ _MOST_FOLLOWED = 200
 # A call also has the scripts that led to its new ones.
 _NEW_BYTES_IN_CALL = 256 << 10
 _BYTES_IN_CALL = 1 << 20
-_FILES_OF_ROWS_IN_CALL = 100
+_ROWS_IN_CALL = 100
+_MOST_BLANKS = 10_000
 _JOBS_READ_WHOLE = 100
 _WORD = re.compile(r"[^\s;&|<>()`=,\"']+")
 _PIECE_OF_NAME = re.compile(r"\d+|[^\W\d_]+")
@@ -62,9 +63,10 @@ def _start_of(file: LocalFile, count: int) -> bytes:
 
 
 class Scripts:
-    """The servers say which names they looked for, and are sent those files, until none is new.
+    """The servers say which names they looked for, and get a blank for each file that may be meant.
 
-    They are not asked at all unless some file looks faulty.
+    The blanks that they then open are sent whole, until none is new. They are not asked at all
+    unless some file looks faulty.
     """
 
     def __init__(
@@ -78,9 +80,14 @@ class Scripts:
         self._jobs_seen = 0
         self._pieces_checked: set[tuple[str, ...]] = set()
         shipped = shared.get("files", {}).get("files", [])
-        if any(_Looks.FAULTY in it for it in self._looks.values()) or any(
-            _LIKE_A_FAULT.search(base64.b64decode(it.get("data", ""))) for it in shipped
-        ):
+        self._shipped = [base64.b64decode(it.get("data", "")) for it in shipped]
+        self._ships_a_suspect = any(map(_LIKE_A_FAULT.search, self._shipped))
+        self._suspects = list(filter(self._looks_faulty, self._looks))
+        self._name_starts = {
+            next(iter(_PIECE_OF_NAME.findall(posixpath.basename(path))), "")
+            for path, _ in self._suspects
+        }
+        if self._suspects or self._ships_a_suspect:
             for file in filter(self._looks.get, self._looks):
                 self._by_name.setdefault(file[0].rpartition("/")[2], []).append(file)
         paths = (path for alike in self._by_name.values() for path, _ in alike)
@@ -92,10 +99,22 @@ class Scripts:
         text += f" {job.get('setupScript', '')} {job.get('finallyScript', '')}"
         pieces = tuple(it for it in _PIECE_OF_NAME.findall(text) if it in self._pieces)
         is_new = self._jobs_seen < _JOBS_READ_WHOLE or pieces not in self._pieces_checked
-        if self._by_name and is_new:
-            self._search({"job": job}, [], set())
+        if is_new and (self._files_lead_to_a_suspect or self._names_a_suspect(text)):
+            self._search({"job": job}, [], set(), set())
             self._pieces_checked.add(pieces)
         self._jobs_seen += 1
+
+    @functools.cached_property
+    def _files_lead_to_a_suspect(self) -> bool:
+        """A table from Windows looks faulty too, but a shell reads it only by its name."""
+        if self._ships_a_suspect or any(map(self._is_script, self._suspects)):
+            return True
+        given = (_start_of(it, _BYTES_READ) for alike in self._by_name.values() for _, it in alike)
+        texts = itertools.chain(self._shipped, given)
+        return any(self._names_a_suspect(it.decode(errors="replace")) for it in texts)
+
+    def _names_a_suspect(self, text: str) -> bool:
+        return not self._name_starts.isdisjoint(["", *_PIECE_OF_NAME.findall(text)])
 
     def check_sweep(self, job: Json, rows: Rows) -> None:
         if not self._by_name:
@@ -103,25 +122,26 @@ class Scripts:
         columns = next((list(row) for _, row in rows()), [])
         request = {"job": job, "isSweep": True, "columns": columns}
         seen: set[_Placed] = set()
-        by_row, leading = self._search(request, [], seen)
-        files: list[_Placed] = []
+        by_row, leading = self._search(request, [], set(), seen)
+        offered = {frozenset[_Placed]()}
+        blanks: set[_Placed] = set()
         naming: Json = {}
         for index, row in rows() if by_row else ():
-            found = {
+            found = frozenset(
                 file for it in by_row for file in self._find(it, filled(it["path"], index, row))
-            }
-            for batch in _batches(sorted(found - seen, key=str)):
-                seen.update(batch)
-                files += batch
+            )
+            if found not in offered:
+                offered.add(found)
+                blanks |= found
                 naming[str(index)] = {"values": [spelling(row.get(it, "")) for it in columns]}
-                if len(files) >= _FILES_OF_ROWS_IN_CALL or _size(files) > _NEW_BYTES_IN_CALL:
-                    self._search(request | {"rows": naming}, leading + files, seen)
-                    files, naming = [], {}
-        if files:
-            self._search(request | {"rows": naming}, leading + files, seen)
+            if len(naming) == _ROWS_IN_CALL:
+                self._search(request | {"rows": naming}, leading, blanks, seen)
+                blanks, naming = set(), {}
+        if naming:
+            self._search(request | {"rows": naming}, leading, blanks, seen)
 
     def _search(
-        self, request: Json, first: list[_Placed], seen: set[_Placed]
+        self, request: Json, first: list[_Placed], blanks: set[_Placed], seen: set[_Placed]
     ) -> tuple[list[Json], list[_Placed]]:
         """Adds to `seen`. Returns the names that differ by row, and the files that led to those."""
         by_row: list[Json] = []
@@ -130,38 +150,61 @@ class Scripts:
         due = deque([first])
         while due:
             files = due.popleft()
-            reply = self._ask(request, files)
-            new = []
-            has_room = _size(files) < _BYTES_IN_CALL
+            reply, opened = self._ask(request, files, blanks)
             for name in reply.get("names", []):
                 if name.get("byRow") and name not in by_row:
                     by_row.append(name)
                     leading = list(dict.fromkeys(leading + files))
-                for file in () if name.get("byRow") else self._find(name, name["path"]):
-                    if file not in seen and (
-                        _Looks.FAULTY in self._looks[file] or (has_room and len(seen) < most_seen)
-                    ):
-                        seen.add(file)
-                        new.append(file)
-            # A script that is yet to be sent may set the variable that is missed.
-            if reply.get("refusal") and not new:
-                raise errors.InvalidError(reply["refusal"])
-            new.sort(key=lambda it: _Looks.FAULTY not in self._looks[it])
+            opened.sort(key=lambda it: not self._looks_faulty(it))
+            has_room = _size(files) < _BYTES_IN_CALL
+            if reply.get("refusal"):
+                if not opened or not has_room:
+                    raise errors.InvalidError(reply["refusal"])
+                # One of those may set the variable that is missed.
+                due.appendleft(files + next(_batches(opened)))
+                continue
+            new = []
+            for file in opened:
+                if file not in seen and (
+                    self._looks_faulty(file) or (has_room and len(seen) < most_seen)
+                ):
+                    seen.add(file)
+                    new.append(file)
             due.extend(files + batch for batch in _batches(new))
         return by_row, leading
 
-    def _ask(self, request: Json, files: list[_Placed]) -> Json:
-        inputs = [
-            {
-                "path": path,
-                "data": base64.b64encode(_start_of(file, _BYTES_READ)).decode(),
-                "executable": file.executable,
-            }
-            for path, file in files
-        ]
-        with contextlib.suppress(errors.NotFoundError):  # By servers of 0.4.0.
-            return self._call("/v1/query/scripts", self._shared | request | {"inputs": inputs})
-        return {}
+    def _ask(
+        self, request: Json, files: list[_Placed], blanks: set[_Placed]
+    ) -> tuple[Json, list[_Placed]]:
+        """Adds to `blanks`. Returns the last reply, and the blanks that were opened."""
+        whole = [_as_json(*it, _start_of(it[1], _BYTES_READ)) for it in files]
+        while True:
+            by_path: dict[str, list[_Placed]] = {}
+            for blank in sorted(blanks.difference(files), key=str):
+                by_path.setdefault(blank[0], []).append(blank)
+            inputs = [
+                _as_json(*alike[0], b"#!/bin/sh" if any(map(self._is_script, alike)) else b"")
+                for alike in by_path.values()
+            ] + whole
+            try:
+                reply = self._call("/v1/query/scripts", self._shared | request | {"inputs": inputs})
+            except errors.NotFoundError:  # By servers of 0.4.0.
+                return {}, []
+            known = len(blanks)
+            for name in reply.get("names", []):
+                for file in () if name.get("byRow") else self._find(name, name["path"]):
+                    if len(blanks) < _MOST_BLANKS or self._looks_faulty(file):
+                        blanks.add(file)
+            if len(blanks) == known:
+                return reply, [
+                    it for path in reply.get("opened", []) for it in by_path.get(path, [])
+                ]
+
+    def _looks_faulty(self, file: _Placed) -> bool:
+        return _Looks.FAULTY in self._looks[file]
+
+    def _is_script(self, file: _Placed) -> bool:
+        return _Looks.SCRIPT in self._looks[file]
 
     def _find(self, sought: Json, text: str) -> Iterator[_Placed]:
         """A row's value may be a whole command."""
@@ -173,9 +216,13 @@ class Scripts:
             matches = re.compile(f"(^|/){pattern}$").search
             for alike in self._by_name.values() if "*" in name else [self._by_name[name]]:
                 for file in alike:
-                    is_run = sought.get("forShell") or _Looks.SCRIPT in self._looks[file]
+                    is_run = sought.get("forShell") or self._is_script(file)
                     if is_run and matches(file[0]):
                         yield file
+
+
+def _as_json(path: str, file: LocalFile, data: bytes) -> Json:
+    return {"path": path, "data": base64.b64encode(data).decode(), "executable": file.executable}
 
 
 def _size(files: Iterable[_Placed]) -> int:

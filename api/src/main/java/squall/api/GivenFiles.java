@@ -25,6 +25,13 @@ public final class GivenFiles {
 
   /** A file that a word of a script may mean. */
   public record Candidate(String path, boolean executable, boolean isOfInput, Content content) {
+    /** Its start, unless it is binary or cannot be read from here. */
+    public Optional<Script> readText() {
+      return readScript(true)
+          .map(it -> Script.read(it, false))
+          .filter(it -> it.text().indexOf('\0') < 0);
+    }
+
     /** Empty if it cannot be read from here, or is no script and no shell reads it. */
     Optional<File> readScript(boolean isForShell) {
       try (InputStream in = content.open()) {

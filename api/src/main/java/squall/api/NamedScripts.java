@@ -43,6 +43,7 @@ public final class NamedScripts {
   private static final int MOST_NESTED = 30;
   private static final int MOST_WORDS = 100_000;
   private static final int MOST_GLOBS = 500;
+  private static final int MOST_DATA_OF_A_NAME = 20;
   private static final int MOST_BYTES = 64 << 20;
   private static final int LONGEST_NAME = 1_000;
 
@@ -75,6 +76,7 @@ public final class NamedScripts {
   private final Map<Script, List<Command>> followed = new HashMap<>();
   private final Map<Candidate, Script> read = new LinkedHashMap<>();
   private final SetMultimap<Object, Script> named = LinkedHashMultimap.create();
+  private final SetMultimap<Object, Candidate> data = LinkedHashMultimap.create();
   private final Map<String, List<Candidate>> tried = new HashMap<>();
   private final Map<String, String> copiedFrom = new HashMap<>();
   private final Set<Name> byRow = new LinkedHashSet<>();
@@ -103,6 +105,11 @@ public final class NamedScripts {
     return named.get(commandOrScript);
   }
 
+  /** The same for files that are no scripts. Of a glob, only the first few. */
+  public Set<Candidate> dataNamedBy(Object commandOrScript) {
+    return data.get(commandOrScript);
+  }
+
   /** Empty unless it is a shell's. */
   public List<Command> commands(Script script) {
     List<Command> known = followed.get(script);
@@ -113,7 +120,10 @@ public final class NamedScripts {
 
   /** What it has looked for, for a caller who has given it only some of the files. */
   public CheckScriptsReply sought() {
-    return CheckScriptsReply.newBuilder().addAllNames(sought).build();
+    return CheckScriptsReply.newBuilder()
+        .addAllNames(sought)
+        .addAllOpened(ofInputs.stream().map(File::getPath).distinct().toList())
+        .build();
   }
 
   List<File> ofInputs() {
@@ -315,15 +325,17 @@ public final class NamedScripts {
       noteSought(name, isForShell);
       return;
     }
-    for (Candidate file : scriptsAt(name, isForShell && !name.contains("*"), origin.folder())) {
+    for (Candidate file : filesAt(name, isForShell && !name.contains("*"), origin.folder())) {
       Script script = read.get(file);
-      if (script != null && named.put(origin.place(), script)) {
+      if (script == null) {
+        data.put(origin.place(), file);
+      } else if (named.put(origin.place(), script)) {
         follow(script);
       }
     }
   }
 
-  private List<Candidate> scriptsAt(String name, boolean isForShell, String folder) {
+  private List<Candidate> filesAt(String name, boolean isForShell, String folder) {
     String key = String.join("\n", name, folder, folders.version() + " " + isForShell);
     List<Candidate> known = tried.get(key);
     if (known != null) {
@@ -335,11 +347,16 @@ public final class NamedScripts {
             && (!NAMES_SOMETHING.matcher(name).find() || globs++ >= MOST_GLOBS))) {
       return List.of();
     }
-    List<Candidate> scripts =
-        folders.find(name, folder).stream().filter(file -> isScript(file, isForShell)).toList();
-    tried.put(key, scripts);
+    List<Candidate> files = new ArrayList<>();
+    int others = 0;
+    for (Candidate file : folders.find(name, folder)) {
+      if (isScript(file, isForShell) || others++ < MOST_DATA_OF_A_NAME) {
+        files.add(file);
+      }
+    }
+    tried.put(key, files);
     noteSought(name, isForShell);
-    return scripts;
+    return files;
   }
 
   private void noteSought(String name, boolean isForShell) {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import squall.api.FileSetIdentity;
 import squall.api.Input;
 import squall.api.Job;
 import squall.api.JobSpec;
@@ -56,6 +57,23 @@ class FilesTest extends OnACluster {
       cluster.squall("rerun", sweep, input, "--wait").ok();
       assertThat(cluster.squall("wait", sweep, "--with-reruns").exitCode())
           .isEqualTo(differs ? 1 : 0);
+    }
+  }
+
+  @Test
+  void anOlderClientsUploadIsTheSameTestUnlessItsModesAreSeenToDiffer() throws Exception {
+    write("src/test", "true");
+    try (SquallClient client = cluster.connect();
+        InputUpload upload = client.files().upload()) {
+      Input plain = upload.add("src", yard.dir.resolve("src"));
+      assertThat(yard.dir.resolve("src/test").toFile().setExecutable(true)).isTrue();
+      Input.Builder older = upload.add("src", yard.dir.resolve("src")).toBuilder();
+      String olderIdentity =
+          FileSetIdentity.of(older.getFilesBuilder().clearSha256WithModes().build());
+
+      assertThat(FileSetIdentity.of(plain.getFiles())).isEqualTo(olderIdentity);
+      Input rerun = client.files().asBefore(plain, List.of(older.build()), _ -> true);
+      assertThat(FileSetIdentity.of(rerun.getFiles())).isNotEqualTo(olderIdentity);
     }
   }
 

@@ -35,7 +35,7 @@ public final class FileSets {
   static String digestWithModes(List<StoredFile> files) {
     String modes =
         files.stream().map(it -> it.getExecutable() ? "x" : "-").collect(Collectors.joining());
-    return Sha256.of((digest(files) + modes).getBytes(UTF_8));
+    return modes.contains("x") ? Sha256.of((digest(files) + modes).getBytes(UTF_8)) : digest(files);
   }
 
   public static List<StoredFile> sorted(List<StoredFile> files) {
