@@ -62,8 +62,8 @@ class SbatchTest(unittest.TestCase):
             self.assertEqual(["ended-0"], [it.name for it in Path(name).glob("ended-*")])
             self.assertIn("cannot honour", client.logs(f"{sweep}:4"))
             self.assertEqual("2/3 2 quick\n", Path(name, "fw 02.out").read_text())
-            self.assertEqual(f"{sweep}_2\n", Path(name, f"{sweep}_2.err").read_text())
-            self.assertEqual(f"0/3 2 quick\n{sweep}_0\n", client.logs(f"{sweep}:0"))
+            number = int(Path(name, f"{sweep}_2.err").read_text())
+            self.assertEqual(f"0/3 2 quick\n{number - 2}\n", client.logs(f"{sweep}:0"))
 
     def test_a_call_of_slurm_that_no_text_shows_ends_its_job(self) -> None:
         script = "#!/bin/sh\n$SQUALL_PARAM_CALL\ntrue\n"

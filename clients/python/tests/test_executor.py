@@ -295,6 +295,36 @@ if __name__ == "__main__":
         print(pool.submit(call).result(), pool.submit(in_a_child).exception())
 """
 
+STARTS_SCRIPTS = """
+import os, pathlib, shutil, subprocess, sys, squall
+
+def write(path, text):
+    pathlib.Path(path).parent.mkdir(exist_ok=True)
+    pathlib.Path(path).write_text(text)
+    os.chmod(path, 0o755)
+
+def show(*command, **options):
+    future = pool.submit(subprocess.call, command, **options)
+    print(str(future.exception() or future.result()).split()[0])
+
+if __name__ == "__main__":
+    os.chdir(os.path.dirname(__file__))
+    write("candidate/colorsys.py", "raise SystemExit(3)")
+    write("candidate/sync", "#!/bin/sh\\nexit 4")
+    write("suite.sh", "#!/bin/sh\\npython3 -c 'import colorsys'")
+    write("board.sh", sys.argv[1])
+    for name in "PYTHONPATH", "PATH":
+        os.environ[name] = f"candidate:{os.environ[name]}"
+    with squall.Executor(cwd=os.getcwd()) as pool:
+        show("./suite.sh")
+        show("sync")
+        show("./board.sh")
+        show("./board.sh", env={})
+        shutil.rmtree("candidate")
+        show("./suite.sh")
+        show("true")
+"""
+
 LICENCE = "lic-7f3a9c1e55d2\n"
 
 
@@ -431,6 +461,11 @@ class ExecutorTest(unittest.TestCase):
     def test_a_variable_fails_only_the_calls_that_may_have_read_it(self) -> None:
         done = self.run_script(SOUND_COPIES, BUILD="7", MODE="fancy", BOARD="b2", TOKEN="t")
         self.assertRegex(done.stdout, "^0 TOKEN is set", done.stderr)
+
+    def test_a_calls_processes_test_what_the_programs_would_or_name_what_they_lack(self) -> None:
+        done = self.run_script(STARTS_SCRIPTS, "#!/bin/sh\nexit ${BOARD:-0}", BOARD="5")
+        expected = ["3", "4", "BOARD", "0", "PYTHONPATH", "0"]
+        self.assertEqual(expected, done.stdout.split(), done.stderr)
 
     def test_a_script_may_be_a_module_of_a_package_with_no_init_file(self) -> None:
         done = self.run_script(SUITE, as_module=True)

@@ -76,10 +76,11 @@ class SnakemakeTest(unittest.TestCase):
             'conda: "environment.yaml"\nparams: config["FW"]',
             'shell.prefix("export FW=1; ")\nrule a:\n shell: "run $FW"',
             'shell: "export FW=1 N=2; run $FW"',
+            'FW = 3\nrule a:\n shell: "echo with FW; env -u FW run {FW} FW/a FW.bin"',
         ):
             with mock.patch.dict(os.environ, FW="4.2"):
                 snakemake._submit(client, self.job_script(rules))
-        self.assertEqual(3, client.submit.call_count)
+        self.assertEqual(4, client.submit.call_count)
 
     def test_nor_by_another_way_to_read_it_or_beside_an_assignment_that_is_not_its_own(
         self,
@@ -90,6 +91,9 @@ class SnakemakeTest(unittest.TestCase):
             'rule a:\n shell: "FW=1; run"\nrule b:\n shell: "run $FW"',
             'shell: "FW=1 make; run $FW"',
             'shell: "run $FW; FW=1; run $FW"',
+            'shell: "[[ FW -eq 0 ]] || run"',
+            'shell: "v=FW; run ${{!v:-old}}"',
+            'shell: "env | grep ^FW= > settings"',
         ):
             with mock.patch.dict(os.environ, FW="4.2"), self.assertRaises(SystemExit, msg=rules):
                 snakemake._submit(mock.Mock(), self.job_script(rules))
@@ -112,6 +116,7 @@ class SnakemakeTest(unittest.TestCase):
             ("from lib import settings", "lib/settings.py", python),
             ("import lib", "lib/__init__.py", python),
             ('shell: "sh {workflow.basedir}/lib/run.sh"', "lib/run.sh", shell),
+            ('shell: "envsubst < lib/run.in | sh"', "lib/run.in", shell),
             ('shell: "cd lib && ./run.sh"', "lib/run.sh", shell),
             ('shell: "./build"', "build", f"#!/bin/sh\n{shell}"),
             ('sys.path.insert(0, "lib")\nimport settings', "lib/settings.py", python),
@@ -132,6 +137,12 @@ class SnakemakeTest(unittest.TestCase):
             snakemake._submit(client, self.job_script('shell: "FW={params.fw} sh run.sh"'))
             snakemake._submit(client, self.job_script('shell: "for FW in a b; do run $FW; done"'))
         self.assertEqual(2, client.submit.call_count)
+
+    def test_a_step_has_the_search_paths_of_the_workflow(self) -> None:
+        client = mock.Mock()
+        with mock.patch.dict(os.environ, PYTHONPATH="/candidate"):
+            snakemake._submit(client, self.job_script('shell: "python3 -m suite"'))
+        self.assertEqual("/candidate", client.submit.call_args.args[0].env.get("PYTHONPATH"))
 
     def test_the_profile_sets_no_variable_of_its_own(self) -> None:
         submit = Path(__file__).parents[2] / "snakemake/submit.sh"

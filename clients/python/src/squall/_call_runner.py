@@ -1,6 +1,8 @@
 """The program of an Executor's jobs. It imports nothing of Squall's, so that it starts quickly."""
 
 import base64
+import contextlib
+import functools
 import importlib
 import io
 import json
@@ -19,6 +21,7 @@ PROTOCOL = 5
 CALL_FILE = "squall-call"
 ANSWER_FILE = "squall-answer"
 CONTEXT_FILE = "squall-context.json"
+READER_FILE = "squall-reader.py"
 IMPORTING = "SQUALL_IMPORTING_MAIN"
 # In Base64, this fits a result's data.
 _SMALL_ANSWER_BYTES = 12_000
@@ -104,24 +107,54 @@ def checksum(value: str) -> int:
     return zlib.crc32(os.fsencode(value)) & 0xFFFF
 
 
+def _read_by_process(
+    event: str, arguments: tuple[Any, ...], lacked: set[str], context: dict[str, Any], program: str
+) -> set[str]:
+    given = ["sh", "-c", arguments[0]] if event == "os.system" else arguments[1]
+    words = list(map(os.fsdecode, given))
+    folder = os.fsdecode(arguments[2] or ".") if event == "subprocess.Popen" else "."
+    # Most programs have PYTHONPATH only to find their own modules, which are shipped.
+    names = set(context["in_shells"]) - {"PYTHONPATH"}
+    if not context["search_paths"].get("PYTHONPATH"):
+        lacked = lacked - {"PYTHONPATH"}
+    with contextlib.suppress(OSError):
+        names.update(_reader(program)(words, folder, lacked))
+    return names
+
+
+@functools.cache
+def _reader(program: str) -> Any:
+    module: dict[str, Any] = {"__name__": "squall-reader"}
+    exec(zipimport.zipimporter(program).get_data(READER_FILE), module)
+    return module["read_by_command"]
+
+
+def _add_search_paths(paths: dict[str, list[str]]) -> None:
+    """One of which this machine lacks a folder stays withheld."""
+    for name, folders in paths.items():
+        own = list(filter(None, os.environ.get(name, "").split(":")))
+        if folders and (own or all(map(os.path.exists, folders))):
+            os.environ[name] = ":".join([it for it in folders if it not in own] + own)
+
+
 class _Withheld:
     """With the default of a variable that its program has, a call would test something else.
 
     So it fails if it has missed one, unless its own default, or what it then set, is that value.
-    It misses one by looking it up, by copying the environment, or by a shell that may read it.
+    It misses one by looking it up, by copying the environment, or by a process that may read it.
     """
 
     def __init__(self, context: dict[str, Any], program: str, flags: str) -> None:
-        withheld = context["withheld"]
-        self._checksums = {name: it for name, it in withheld.items() if name not in os.environ}
+        named = context["withheld"]
+        self._checksums = {name: it for name, it in named.items() if name not in os.environ}
         self._places = {
-            name: place for place, name in enumerate(withheld) if name in self._checksums
+            name: at for at, name in enumerate(context["names"]) if name not in os.environ
         }
-        if not self._checksums:
+        if not self._places:
             return
         # A flag for each, which the call's children share.
         with open(flags, "a+b") as file:
-            file.truncate(len(withheld))
+            file.truncate(len(context["names"]))
             self._missed = mmap.mmap(file.fileno(), 0)
         kind: Any = type(os.environ)
         look_up, iterate = kind.__getitem__, kind.__iter__
@@ -130,14 +163,14 @@ class _Withheld:
             try:
                 return look_up(environ, name)
             except KeyError:
-                self._miss([name])
+                self._miss(self._checksums.keys() & {name})
                 raise
 
         def noting_get(environ: object, key: str, default: object = None) -> object:
             try:
                 return look_up(environ, key)
             except KeyError:
-                if not self._is_as_in_program(key, default):
+                if key in self._checksums and not self._is_as_in_program(key, default):
                     self._miss([key])
                 return default
 
@@ -149,13 +182,16 @@ class _Withheld:
                 self._miss(context["from_copies"])
             return iterate(environ)
 
-        def note_process(event: str, arguments: tuple[object, ...]) -> None:
+        def note_process(event: str, arguments: tuple[Any, ...]) -> None:
             if event in _PROCESS_STARTS:
-                own = arguments[-1] if isinstance(arguments[-1], dict) else os.environ
-                names = set(context["in_shells"])
-                if "PYTHONPATH" not in repr(arguments):
-                    names.discard("PYTHONPATH")  # Most programs have it only to find their modules.
-                self._miss(name for name in names if name not in own)
+                # Past the watches, since this is no read of the call's.
+                own = set(arguments[-1] if isinstance(arguments[-1], dict) else iterate(os.environ))
+                lacked = self._places.keys() - own
+                # An environment that is made from scratch would lack them in the program too.
+                if "SQUALL_JOB_DIR" in own:
+                    self._miss(
+                        lacked & _read_by_process(event, arguments, lacked, context, program)
+                    )
 
         kind.__getitem__, kind.get, kind.__iter__ = noting_look_up, noting_get, noting_iterate
         sys.addaudithook(note_process)
@@ -188,6 +224,7 @@ class _Withheld:
 def _main() -> int:
     main, store, inline = sys.argv[1:]
     context = json.loads(zipimport.zipimporter(sys.argv[0]).get_data(CONTEXT_FILE))
+    _add_search_paths(context["search_paths"])
     withheld = _Withheld(context, sys.argv[0], f"{os.environ['SQUALL_JOB_DIR']}/{_MISSED_FILE}")
     # Now, since a call may take them out of its environment.
     secrets = {name: os.environ.get(name, "").strip() for name in context["secrets"]}

@@ -8,13 +8,13 @@ import sys
 import sysconfig
 import threading
 import zipfile
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from . import _call_runner
+from . import _call_runner, _search_paths
 from ._variables import indirect_reads
 
 _SCRIPT = "__squall_main__"
@@ -58,7 +58,9 @@ class _ImportWatcher:
 class Program:
     """What one executor ships: the imported modules, and the rest of their packages."""
 
-    def __init__(self, secrets: Sequence[str] = ()) -> None:
+    def __init__(self, secrets: Sequence[str] = (), own_paths: Container[str] = ()) -> None:
+        """`own_paths` are the search paths that its jobs do not take from this program."""
+        self._own_paths = own_paths
         self._secrets = list(secrets)
         self._lock = threading.Lock()
         self._modules_seen = 0
@@ -78,15 +80,27 @@ class Program:
                 name: _call_runner.checksum(os.environ.get(name, ""))
                 for name in sorted(self._named_in.keys() & os.environ)
             }
-            context = {"argv": list(sys.argv), "withheld": withheld, "secrets": self._secrets}
+            context: dict[str, object] = {
+                "argv": list(sys.argv),
+                "withheld": withheld,
+                "secrets": self._secrets,
+            }
+            context |= {"names": sorted(os.environ), "search_paths": self._paths()}
             if has_changed or context != self._context:
                 whole = context | self._indirect_reads(list(withheld))
+                whole["search_paths"] = _needed_folders(self._paths())
                 runner = {
                     "__main__.py": self._files[f"{__package__}/_call_runner.py"],
+                    _call_runner.READER_FILE: self._files[f"{__package__}/_workflow_variables.py"],
                     _call_runner.CONTEXT_FILE: json.dumps(whole).encode(),
                 }
                 self._archive, self._context = _zipped(self._files | runner), context
             return self._archive
+
+    def _paths(self) -> dict[str, str]:
+        return {
+            name: it for name, it in _search_paths.here().items() if name not in self._own_paths
+        }
 
     def _indirect_reads(self, names: list[str]) -> dict[str, list[str]]:
         reads = [(name, indirect_reads(it)) for name in names for it in self._named_in[name]]
@@ -117,6 +131,18 @@ class Program:
             return False
         self._files, self._named_in = files, _sources_by_name(files)
         return True
+
+
+def _needed_folders(paths: dict[str, str]) -> dict[str, list[str]]:
+    """Those of each search path that may choose what a call tests."""
+    ours = str(Path(__file__).absolute().parents[1])
+    return {
+        name: [
+            it for it in map(os.path.abspath, path.split(":")) if os.path.exists(it) and it != ours
+        ]
+        for name, path in paths.items()
+        if path
+    }
 
 
 def _own(name: str, module: object) -> _Module | None:

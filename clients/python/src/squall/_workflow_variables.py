@@ -1,14 +1,18 @@
-"""Finds the variables that a Snakemake workflow would read here, and miss in its jobs."""
+"""Finds the variables that a Snakemake workflow or a command may read, also in the files it names.
+
+An Executor's jobs load this module by itself, so it imports nothing of Squall's.
+"""
 
 import os
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 from pathlib import Path
+from typing import NamedTuple
 
 _PASSED = re.compile(r"""(?:^|\s)(\w+)=(?:'[^']*'|"[^"]*")""")
 _ASSIGNED = re.compile(r"(?<![\w$])(\w+)=")
 _USES_ENVIRONMENT = re.compile(r"\b(?:environ|getenv)b?\b")
-_QUOTED_NAME = re.compile(r"""["'](\w+)(?=["'])""")
+_QUOTED_NAME = re.compile(r"""["'](\w+)(?=["'{%])""")
 _RULE = re.compile(r"(?m)^[ \t]*(?:rule|checkpoint)\b")
 # A rule's braces are doubled.
 _SHELL_READ = re.compile(r"\$\{*(\w+)")
@@ -18,55 +22,90 @@ _VALUE = r"""(?:\([^)]*\)|"[^"]*"|'[^']*'|[^\s;&"'(])*"""
 _SHELL_SET = re.compile(rf"(?<![\w$])(\w+)=(?={_VALUE}(?:[ \t]+\w+={_VALUE})*[ \t]*(?:;|&&|\n))")
 _OF_A_JOB = re.compile(
     r"PATH|HOME|USER|LOGNAME|LANG|TZ|TMPDIR|PWD|OLDPWD|SHELL|SHLVL|HOSTNAME|_|SQUALL_.*"
+    r"|LC_.*|TERM|COLUMNS|LINES"
 )
 _INCLUDE = re.compile(r"""(?m)^\s*(?:include|script|snakefile):\s*["']([^"'{}]+)["']""")
 _COMPUTED_INCLUDE = re.compile(r"""(?m)^\s*include:(?!\s*["'][^"']*["'][ \t]*(?:#.*)?$)""")
 _IMPORT = re.compile(r"(?m)^\s*(?:from\s+([\w.]+)\s+)?import\s+\(?([\w., ]*)")
 _PATH = re.compile(r"(?:\}/)?([\w./-]+)")
 _LOOP = re.compile(r"\bfor\s+(\w+)\s+in\b")
+_SHELL_SECTION = re.compile(r"(?ms)\bshell[:(].*?(?=^[ \t]*\w+:|\Z)")
+_NO_MENTION = re.compile(
+    r"""\s\#.* | \b(?:echo|printf|export|unset|read)\b[^;&|(`=\n]* | \b(?:for|local)\ \w+
+    | \s-u\ \w+ | (?<![\w^])\w+=(?!=) | (?<![\w-])[a-z]+\ \w+\ (?=[a-z]) | \{\w+}""",
+    re.VERBOSE,
+)
+_MENTION = re.compile(r"(?<![\w./${-])_?[A-Z][A-Z\d_]*(?![\w./])")
+_RUNS_PYTHON = re.compile(r"\b(?:python[\d.]*|pytest)(?![\w/.-])|(?m:^\S+\.py\b)")
+_OF_A_MACHINE = re.compile(r"/(proc|sys|dev)/")
+_DATA_BYTES_READ = 64 << 10
 
 
-def missed_by(job_script: str) -> Iterator[tuple[Path, str]]:
+class _Use(NamedTuple):
+    file: Path
+    lacked: frozenset[str]
+    is_data: bool = False
+
+
+def missed_by(job_script: str, given: Iterable[str]) -> Iterator[tuple[Path, str]]:
     """Each with the file that reads it."""
     before, _, options = _without_comments(job_script).rpartition(" -m snakemake ")
-    passed = frozenset(_PASSED.findall(before))
-    files = [(Path(it), passed) for it in re.findall(r"--snakefile '([^']+)'", options)]
-    roots = {Path.cwd(), *(file.parent for file, _ in files)}
-    for file, given in files:
-        text = _without_comments(file.read_text(errors="replace"))
-        for name in _read_in(text):
-            if name in os.environ and name not in given and not _OF_A_JOB.fullmatch(name):
-                yield file, name
-        used = {(it, given | own) for it, own in _used_by(file, text, roots | {file.parent})}
-        files += sorted(used.difference(files))
+    names = _not_of_a_job(os.environ).difference(given, _PASSED.findall(before))
+    files = [_Use(Path(it), names) for it in re.findall(r"--snakefile '([^']+)'", options)]
+    return _read_by(files, {Path.cwd(), *(it.file.parent for it in files)})
+
+
+def read_by_command(words: list[str], folder: str, lacked: Iterable[str]) -> Iterator[str]:
+    names, root = _not_of_a_job(lacked), Path(folder).absolute()
+    if "-c" in words and words[0].endswith("sh"):
+        yield from _read_in(" ".join(words[words.index("-c") + 1 :]), names, is_shell=True)
+    if _RUNS_PYTHON.search(" ".join(words)):
+        yield from names & {"PYTHONPATH"}
+    used = list(_used_by(root / "command", " ".join(words), {root}, names))
+    yield from (name for _, name in _read_by(used, {root}))
+
+
+def _not_of_a_job(names: Iterable[str]) -> frozenset[str]:
+    return frozenset(name for name in names if not _OF_A_JOB.fullmatch(name))
+
+
+def _read_by(files: list[_Use], roots: set[Path]) -> Iterator[tuple[Path, str]]:
+    for file, names, is_data in files:
+        if is_data:
+            yield from ((file, name) for name in names & _read_in_data(file))
+            continue
+        whole = file.read_text(errors="replace")
+        is_shell = file.suffix in (".sh", ".bash") or bool(re.match(r"#!.*sh\b", whole))
+        text = _without_comments(whole)
+        yield from ((file, name) for name in _read_in(text, names, is_shell))
+        files += sorted(set(_used_by(file, text, roots | {file.parent}, names)).difference(files))
 
 
 def _without_comments(text: str) -> str:
     return re.sub(r"(?m)^\s*#.*", "", text)
 
 
-def _used_by(file: Path, text: str, roots: set[Path]) -> Iterator[tuple[Path, set[str]]]:
-    """Each with the variables that its rule sets first. It may lie in any folder that is named."""
+def _used_by(file: Path, text: str, roots: set[Path], names: frozenset[str]) -> Iterator[_Use]:
+    """Each lacks the names that its rule does not set. It may lie in any folder that is named."""
     below = [it for it in _PATH.findall(text) if not it.startswith("/")]
     folders = roots | set(filter(Path.is_dir, _readable(below, roots)))
-    for module in filter(Path.is_file, _readable(_loaded_by(file, text), folders)):
-        yield module, set()
+    modules = set(filter(Path.is_file, _readable(_loaded_by(file, text), folders)))
+    yield from (_Use(module, names) for module in modules)
     for rule in _rules(text):
         for word in dict.fromkeys(_PATH.findall(rule)):
-            for script in _readable([word], folders):
-                if _is_script(script, roots):
-                    yield script, os.environ.keys() & _ASSIGNED.findall(rule, 0, rule.rfind(word))
+            for used in filter(Path.is_file, _readable([word], folders)):
+                lacked = names.difference(_ASSIGNED.findall(rule, 0, rule.rfind(word)))
+                if used != file and used not in modules:
+                    yield _Use(used, lacked, is_data=not _is_script(used, roots))
 
 
 def _readable(names: Iterable[str], folders: set[Path]) -> list[Path]:
     paths = {os.path.normpath(folder / name) for name in set(names) for folder in folders}
-    return [Path(it) for it in paths if os.access(it, os.R_OK)]
+    return [Path(it) for it in paths if not _OF_A_MACHINE.match(it) and os.access(it, os.R_OK)]
 
 
 def _is_script(path: Path, roots: set[Path]) -> bool:
     """A machine's own programs are not the workflow's."""
-    if not path.is_file():
-        return False
     with path.open("rb") as file:
         return path.suffix in (".py", ".sh", ".bash") or (
             file.read(2) == b"#!" and not roots.isdisjoint(path.parents)
@@ -91,12 +130,36 @@ def _loaded_by(file: Path, text: str) -> Iterator[str]:
                 yield from (f"{path}.py", f"{path}/__init__.py")
 
 
-def _read_in(text: str) -> Iterator[str]:
+def _read_in_data(file: Path) -> set[str]:
+    """Many tools fill in the variables of a template, a list of files or their settings."""
+    with file.open("rb") as opened:
+        data = opened.read(_DATA_BYTES_READ)
+    is_program = b"\0" in data or data.startswith(b"#!")
+    return set(() if is_program else _SHELL_READ.findall(_without_comments(data.decode("latin1"))))
+
+
+def _read_in(text: str, names: Set[str], is_shell: bool) -> Iterator[str]:
     if _USES_ENVIRONMENT.search(text):
-        yield from _QUOTED_NAME.findall(text)
+        for word in _QUOTED_NAME.findall(text):
+            yield from _meant_by(word, names)
+    if _RUNS_PYTHON.search(text):
+        yield from names & {"PYTHONPATH"}
     for rule in _rules(text):
-        for read in _SHELL_READ.finditer(rule):
-            if read[1] in os.environ and not any(
-                read[1] in setter.findall(rule, 0, read.start()) for setter in (_SHELL_SET, _LOOP)
-            ):
-                yield read[1]
+        reads = [(it[1], it.start()) for it in _SHELL_READ.finditer(rule)]
+        # A shell has many ways to read a variable by its bare name.
+        for code in re.finditer(r"(?s).+" if is_shell else _SHELL_SECTION, rule):
+            bare = _NO_MENTION.sub(lambda it: " " * len(it[0]), code[0])
+            reads += [(it[0], code.start() + it.start()) for it in _MENTION.finditer(bare)]
+        for word, at in reads:
+            for name in _meant_by(word, names):
+                if not any(name in setter.findall(rule, 0, at) for setter in (_SHELL_SET, _LOOP)):
+                    yield name
+
+
+def _meant_by(word: str, names: Set[str]) -> Iterable[str]:
+    """A name may be put together, as in FW_$board."""
+    if word.isupper() and word.endswith("_"):
+        return [name for name in names if name.startswith(word)]
+    if word.isupper() and word.startswith("_"):
+        return [name for name in names if name.endswith(word)]
+    return names & {word}

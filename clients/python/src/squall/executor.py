@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from types import TracebackType
 from typing import Any, ParamSpec, TypeVar
 
-from . import _forks, _keys, _outages, _sources
+from . import _forks, _keys, _outages, _search_paths, _sources
 from ._batcher import outlast_callbacks
 from ._call_jobs import CallJobs, Outcome, is_large, pickled
 from ._call_runner import IMPORTING
@@ -72,7 +72,11 @@ class Executor(concurrent.futures.Executor):
             raise RuntimeError('Each job imports the script. Use `if __name__ == "__main__":`.')
         own = {"executor": _keys.draw()}
         template = JobSpec([python], **settings | {"tags": {**(settings.get("tags") or {}), **own}})
-        self._program = _sources.Program(template.secrets)
+        own_paths = {
+            *template.secrets,
+            *(_search_paths.here() if template.image else template.env or {}),
+        }
+        self._program = _sources.Program(template.secrets, own_paths)
         self._program.pack()  # Before the files can change.
         self._owns_client = client is None
         self._client = client or Client()

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import _outages, _workflow_variables
+from . import _outages, _search_paths, _workflow_variables
 from .client import Client
 from .errors import NotFoundError, OverloadedError, UnavailableError
 from .replies import State
@@ -23,7 +23,7 @@ _CANCELS_AT_ONCE = 16
 
 def _check_variables(script: str) -> None:
     """A rule that took the default of a variable which is set here would build something else."""
-    for file, name in _workflow_variables.missed_by(script):
+    for file, name in _workflow_variables.missed_by(script, _search_paths.here()):
         sys.exit(
             f"{file} reads {name}, which is set here but would not reach its jobs."
             f" Run snakemake with --envvars {name}, or unset it."
@@ -41,7 +41,7 @@ def _submit(client: Client, script: Path) -> str:
         at_most_once=True,
         name=properties.get("rule", "group"),
         cwd=str(Path.cwd()),
-        env={"PATH": os.environ["PATH"]},
+        env=_search_paths.here(),
         slots=properties.get("threads", 1),
         queue=resources.get("squall_queue", "default"),
         memory_mib=int(resources.get("mem_mb", 0)),

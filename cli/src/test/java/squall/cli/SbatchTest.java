@@ -123,9 +123,17 @@ class SbatchTest {
   void aScriptThatWouldNotRunAsWrittenIsRefused() throws IOException {
     assertThat(submit("set -e\r\nfalse\r\n").err()).contains("carriage returns");
     assertThat(submit("run $SLURM_ARRAY_TASK_ID").err()).contains("needs --array");
-    assertThat(submit("seed=$((SLURM_JOB_ID % 1000))").err()).contains("no number");
+    assertThat(submit("seed=$((SLURM_ARRAY_JOB_ID % 1000))").err()).contains("no number");
     assertThat(submit("#SBATCH -o /logs/%03a\nrun $SLURM_JOB_ID $((1 + 2))").exitCode()).isZero();
     assertThat(submit("run ${SLURM_ARRAY_TASK_ID:-1}").exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v=FW_$1; run ${!v}", "eval run \\$${1}_B2"})
+  void aVariableWhoseNameIsPutTogetherIsNotDropped(String lines) throws IOException {
+    assertThat(submit(lines).exitCode()).isZero();
+    here.put("FW_B2", "candidate");
+    assertThat(submit(lines).err()).contains("--env FW_B2");
   }
 
   @Test
@@ -189,6 +197,12 @@ class SbatchTest {
         "t() { ./run.sh; }; cd tests; t",
         "for d in ./t*/; do (cd $d && ./run.sh); done",
         "old() { FW=a; }; old | tee log; { FW=b; } >log & run $FW",
+        "[[ FW -eq 0 ]] || run",
+        "v=FW; run ${!v}",
+        "for v in BOARD FW; do printenv $v; done",
+        "env | grep ^FW= > settings",
+        "run ${builds[FW]}",
+        "envsubst < tests/run.in | sh",
         "make test"
       })
   void aVariableThatIsSetHereAndReadThereIsNotDropped(String lines) throws IOException {
@@ -197,6 +211,7 @@ class SbatchTest {
         script.resolveSibling("inner.py"), "FW = None\nFW = os.getenv('FW', 'stable')");
     Path tests = Files.createDirectory(script.resolveSibling("tests"));
     Files.writeString(tests.resolve("run.sh"), "run $FW");
+    Files.writeString(tests.resolve("run.in"), "run '${FW}'");
     Files.writeString(tests.resolve("gate.py"), "import settings");
     Files.writeString(tests.resolve("settings.py"), "os.environ.get('FW')");
     Path makefile = script.resolveSibling(lines.contains("-C") ? "tests/Makefile" : "Makefile");
@@ -301,6 +316,9 @@ class SbatchTest {
         "case $1 in a) FW=a;; *) FW=b;; esac; run $FW",
         "go() { run $FW; }; choose() { FW=a; }; choose; go",
         "{ FW=own; run $FW; } 2>&1 | tee log",
+        "echo FW | tee log; env -u FW run FW/a FW.bin 'no FW here'; mkdir FW",
+        "case $1 in FW) run;; esac; [ $1 = FW ]; export FW",
+        "FW=own; v=FW; run ${!v}",
         "FW=own src/test.sh"
       })
   void aSoundScriptIsAccepted(String lines) throws IOException {

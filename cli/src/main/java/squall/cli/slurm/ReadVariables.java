@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import squall.api.GivenFiles.Candidate;
 import squall.api.NamedScripts;
 import squall.api.Script;
 import squall.api.shell.Arguments;
@@ -28,6 +29,7 @@ final class ReadVariables {
   record Read(String script, String name, boolean hasDefault) {}
 
   private static final int MOST_NESTED = 100;
+  private static final int MOST_DATA_FILES = 500;
 
   /** The read gets the environment's value unless the fact holds by then. */
   private record Need(Read read, Fact fact) {}
@@ -39,15 +41,18 @@ final class ReadVariables {
   private final Map<String, Body> functions = new HashMap<>();
   private final Map<Body, Walk> walks = new HashMap<>();
   private final Map<Script, Walk> scripts = new HashMap<>();
+  private final Map<Candidate, List<String>> inData = new HashMap<>();
+  private final Set<String> setHere;
   private int nested;
 
-  private ReadVariables(NamedScripts named) {
+  private ReadVariables(NamedScripts named, Set<String> setHere) {
+    this.setHere = setHere;
     this.named = named;
   }
 
   /** Those of the {@code others} that it does not name are taken to run at the script's end. */
-  static List<Read> in(Script main, NamedScripts named, List<Script> others) {
-    ReadVariables reader = new ReadVariables(named);
+  static List<Read> in(Script main, NamedScripts named, List<Script> others, Set<String> setHere) {
+    ReadVariables reader = new ReadVariables(named, setHere);
     Walk walk = reader.walk(main);
     walk.finish();
     for (Script script : Iterables.concat(named.all(), others)) {
@@ -122,7 +127,8 @@ final class ReadVariables {
     }
 
     void readOtherLanguage() {
-      VariableUses.readBy(script).forEach(name -> needs.add(need(name)));
+      VariableUses.readBy(script).forEach(name -> read(script.name(), name, Set.of()));
+      readData(script, Set.of());
       named.namedBy(script).forEach(helper -> start(walk(helper), end));
     }
 
@@ -157,12 +163,11 @@ final class ReadVariables {
         known.addAll(facts.get(block));
       }
       List<Code> inner = Code.givenTo(command).stream().filter(Code::isShell).toList();
-      for (String name : VariableUses.readBy(command, inner.isEmpty())) {
-        if (!known.contains(new Fact(name, false))) {
-          needs.add(need(name));
-        }
-      }
+      VariableUses.readBy(command, inner.isEmpty())
+          .forEach(name -> read(script.name(), name, known));
       known.addAll(VariableUses.givenToProgram(command));
+      VariableUses.mentionedBy(command).forEach(name -> read(script.name(), name, known));
+      readData(command, known);
       call(command, known);
       // What this shell expands, the inner one gets as text.
       VariableUses.readBy(command, false).forEach(name -> known.addAll(Fact.both(name)));
@@ -226,9 +231,35 @@ final class ReadVariables {
       }
     }
 
-    private Need need(String name) {
-      Read read = new Read(script.name(), name, VariableUses.hasDefault(script, name));
-      return new Need(read, new Fact(name, false));
+    private void readData(Object commandOrScript, Set<Fact> known) {
+      for (Candidate file : named.dataNamedBy(commandOrScript)) {
+        if (inData.size() < MOST_DATA_FILES) {
+          inData.computeIfAbsent(
+              file, it -> it.readText().map(VariableUses::readInData).orElse(List.of()));
+        }
+        inData.getOrDefault(file, List.of()).forEach(name -> read(file.path(), name, known));
+      }
     }
+
+    private void read(String where, String word, Set<Fact> known) {
+      for (String name : meantBy(word)) {
+        Fact isSet = new Fact(name, false);
+        if (!known.contains(isSet)) {
+          needs.add(new Need(new Read(where, name, VariableUses.hasDefault(script, name)), isSet));
+        }
+      }
+    }
+  }
+
+  /** A name may be put together, as in FW_$board. */
+  private List<String> meantBy(String word) {
+    if (word.matches("[A-Z]\\w*_")) {
+      return setHere.stream()
+          .filter(name -> name.startsWith(word) && !name.startsWith("SLURM"))
+          .toList();
+    }
+    return word.matches("_[A-Z]\\w*+")
+        ? setHere.stream().filter(name -> name.endsWith(word) && !name.startsWith("SLURM")).toList()
+        : List.of(word);
   }
 }

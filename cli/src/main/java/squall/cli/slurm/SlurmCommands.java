@@ -20,7 +20,7 @@ final class SlurmCommands {
 
   private static final Pattern ONE_TASK = Pattern.compile("\\s(-n ?|--ntasks[= ])1\\b");
 
-  private static final Pattern ID = Pattern.compile("\\bSLURM_(?:ARRAY_)?JOB_?ID\\b");
+  private static final Pattern ID = Pattern.compile("\\bSLURM_ARRAY_JOB_ID\\b");
 
   /** What only describes the job or the command. lacked.sh has the same rule. */
   private static final Pattern HARMLESS =
@@ -55,10 +55,10 @@ final class SlurmCommands {
                 + " that, or if it does not matter add --sbatch-ignore %2$s.",
             script.name(), name);
       }
-      if (!ignored.contains("SLURM_JOB_ID") && reckonsWithId(command)) {
+      if (!ignored.contains("SLURM_ARRAY_JOB_ID") && reckonsWithId(command)) {
         throw CliException.usage(
-            "%s reckons with SLURM_JOB_ID, which is no number here, so every job would get the same"
-                + " sum. Use SLURM_ARRAY_TASK_ID, or add --sbatch-ignore SLURM_JOB_ID.",
+            "%s reckons with SLURM_ARRAY_JOB_ID, which is no number here, so every array would get"
+                + " the same sum. Use SLURM_JOB_ID, or add --sbatch-ignore SLURM_ARRAY_JOB_ID.",
             script.name());
       }
     }

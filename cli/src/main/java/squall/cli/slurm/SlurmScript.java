@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -111,7 +112,7 @@ public final class SlurmScript {
     JobSpec job = given.getName().isEmpty() ? given.toBuilder().setName(name).build() : given;
     NamedScripts named = new NamedScripts(job, null, new GivenFiles(others, List.of()));
     named.follow(script);
-    SlurmVariables variables = variables(job, named, others);
+    SlurmVariables variables = variables(job, named, others, Set.of());
     if (!ignored.contains("output")) {
       translation.writeFilesNamedIn(
           Stream.concat(Stream.of(script), named.all().stream())
@@ -159,18 +160,18 @@ public final class SlurmScript {
     named.search(searched);
     named.follow(script);
     named.followRows(rows);
-    variables(job, named, others)
+    variables(job, named, others, here.keySet())
         .check(job, standIns(), Maps.filterKeys(here, name -> !searched.containsKey(name)));
     SlurmCommands.refuseLacked(script, ignored);
     named.all().forEach(helper -> SlurmCommands.refuseLacked(helper, ignored));
   }
 
-  private SlurmVariables variables(JobSpec job, NamedScripts named, Files others)
-      throws IOException {
+  private SlurmVariables variables(
+      JobSpec job, NamedScripts named, Files others, Set<String> setHere) throws IOException {
     List<Script> shipped =
         others.getFilesList().stream().flatMap(file -> Script.of(file).stream()).toList();
     return new SlurmVariables(
-        header, ReadVariables.in(script, named, shipped), job, translation.tasks());
+        header, ReadVariables.in(script, named, shipped, setHere), job, translation.tasks());
   }
 
   private static String standIns() throws IOException {

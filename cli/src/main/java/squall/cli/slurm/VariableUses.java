@@ -1,5 +1,6 @@
 package squall.cli.slurm;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,10 +33,14 @@ final class VariableUses {
               + " *+\\?=)|[\"'](?=\\w++[\"'] (?:not )?in os\\.environ))"
               + NAME);
 
-  private static final Pattern READS_BY_NAME =
-      Pattern.compile("(?:getenv\\(|environ(?:\\.get\\(|\\[))\\s*+\\w");
+  private static final Pattern READS_BY_NAME = Pattern.compile("(?i)\\b(?:get)?env(?:iron)?\\b");
   private static final Pattern QUOTED_NAME =
-      Pattern.compile("[\"'](?!SLURM)([A-Z][A-Z\\d_]++)[\"']");
+      Pattern.compile("[\"'](?!SLURM)(_?[A-Z][A-Z\\d_]++)(?:[\"'](?!:)|(?<=_)[{%$])");
+  private static final Pattern BARE_NAME =
+      Pattern.compile("(?<![\\w./-])(?!SLURM)(_?[A-Z]\\w*+)(?![./]|=\\S)");
+  private static final Pattern IN_DATA =
+      Pattern.compile("(?:\\$[{(]?(?!env:)|\\benv:)(?!SLURM)" + NAME);
+  private static final Pattern NO_PROSE = Pattern.compile("[^a-z]*+");
   private static final Pattern WORD = Pattern.compile("\\b" + NAME);
   private static final Pattern SET_IN_SUM = Pattern.compile("^ *+" + NAME + " *+=(?!=)([^;,]*+)");
   private static final Pattern SET_IN_MAKEFILE =
@@ -70,6 +75,39 @@ final class VariableUses {
       }
     }
     return names;
+  }
+
+  /**
+   * The words that are just names. A shell has many ways to read a variable by one, such as
+   * "${!pointer}" and "[[ NAME -eq 0 ]]", and so have the programs that it starts.
+   */
+  static Stream<String> mentionedBy(Command command) {
+    Arguments arguments = command.arguments();
+    String program = arguments.name(arguments.program());
+    boolean takesText =
+        program.matches("echo|printf|case")
+            || (command.runsNothingElse() && !program.matches("|for|local|\\[\\["));
+    List<String> bare = new ArrayList<>();
+    Set<String> set = setBy(command).stream().map(Fact::name).collect(Collectors.toSet());
+    String before = "";
+    for (Word word : Iterables.concat(command.assignments(), command.words())) {
+      if (!word.assigns().isEmpty()) {
+        String text = word.text(_ -> " ");
+        bare.add(text.substring(text.indexOf('=') + 1));
+      } else if (!takesText && !before.equals("-u") && !set.contains(word.text())) {
+        bare.add(word.text(_ -> " "));
+      }
+      word.allParts()
+          .filter(part -> part instanceof Word.Expansion it && !it.variable().isEmpty())
+          .forEach(it -> bare.add(new Word(((Word.Expansion) it).inside()).text(_ -> " ")));
+      before = word.text();
+    }
+    return bare.stream().filter(NO_PROSE.asMatchPredicate()).flatMap(it -> names(BARE_NAME, it));
+  }
+
+  /** Many tools fill in the variables of a template, a list of files or their settings. */
+  static List<String> readInData(Script data) {
+    return data.code().flatMap(line -> names(IN_DATA, line)).distinct().toList();
   }
 
   private static Stream<String> readBy(Word word, boolean mayBeCode) {

@@ -1,6 +1,8 @@
 #!/bin/sh
 # Sourced by a job of `squall submit --sbatch`, to give its script what Slurm would.
-export SLURM_JOB_ID="${SQUALL_JOB_ID%%:*}${SQUALL_INDEX:+_$SQUALL_INDEX}"
+# Scripts take seeds and shares from it, so it is a number, and one that a double holds.
+SLURM_JOB_ID=$(printf %s "${SQUALL_JOB_ID%%:*}" | sha256sum)
+export SLURM_JOB_ID=$((0x$(printf %.13s "$SLURM_JOB_ID") + ${SQUALL_INDEX:-0}))
 export SLURM_JOBID="$SLURM_JOB_ID"
 export SLURM_CPUS_ON_NODE="$SQUALL_SLOTS" SLURM_JOB_CPUS_PER_NODE="$SQUALL_SLOTS"
 export SLURM_CPUS_PER_TASK=$(((SQUALL_SLOTS + SLURM_NTASKS - 1) / SLURM_NTASKS))

@@ -1,0 +1,18 @@
+# Scripts still tested the default build, by reads that no check knew
+
+Leads of the models that tested the connectors, shown by the model that mended them.
+
+**How it showed.** Each of these failed where it was submitted, and passed as a job.
+
+- A Slurm script or a Snakemake rule read a variable by `[[ FW -eq 0 ]]`, `${!v}`, `${a[FW]}`, `env | grep` or `envsubst`.
+- A rule or a Python call started a program that `PYTHONPATH` or `PATH` chose.
+- A Python call ran a script that read `$FW`.
+- After `id=$SLURM_JOB_ID`, `$((id % 4))` was 0 in every task, as it was in awk.
+
+**Cause.** The checks listed the ways to read a variable, and there is no end to those. Only Slurm's jobs got the search paths. `SLURM_JOB_ID` was no number.
+
+**Fix.** A name that stands bare, or the start or end of one, counts as a read, whatever is then done with it. So does `$NAME` in any text file that is named. All three connectors pass the search paths on. A call's runner reads what each process is given, with Snakemake's reader. `SLURM_JOB_ID` is a number.
+
+**Tests.** `SbatchTest.aVariableThatIsSetHereAndReadThereIsNotDropped` and `aVariableWhoseNameIsPutTogetherIsNotDropped`, `test_snakemake.py`, `test_a_calls_processes_test_what_the_programs_would_or_name_what_they_lack`, and the array in `tools/tests/test_tools.py`.
+
+**Cost.** `run --level DEBUG` is refused while `DEBUG` is set. An executor stores the names of its program's variables, and the folders of its search paths. A log that is named by `%j` no longer shows Squall's ID. A compiled program's reads, and a name that comes wholly from data, still go unseen.
