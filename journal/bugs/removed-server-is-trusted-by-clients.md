@@ -13,3 +13,5 @@ inherited-43. Admitted in the manual, and shown by a model that tried the known 
 **Test.** `test_escapes`: `test_a_client_gives_no_token_to_a_server_that_was_removed`, which is expected to fail.
 
 **Checked** by a model that reviewed the checks. Nothing has been tried, and nothing shows a fix impossible.
+
+**What would remain.** Signed connections could guard Squall's own clients. `curl`, Prometheus and the clients of 0.4.0 send the token itself after a handshake that is the same as before the removal, so no change here can guard them.
