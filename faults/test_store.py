@@ -115,6 +115,16 @@ class StoreTest(WorkerTest):
 
         self.assertTrue(eventually(lambda: self.one.state(job) != "queued", 40), "it takes no job")
 
+    @KnownIssue("stoker-4", "waits behind")
+    def test_nor_do_those_wait_behind_jobs_of_the_earlier_store(self) -> None:
+        self.script("cat in", self.input, "--array=1-200", "--priority=1")
+        self.one.squall("store", "set", self.host.new_folder("next").as_uri())
+        job = self.script("echo built > out", "--output=out")
+
+        self.worker_without_store()
+
+        self.assertTrue(eventually(lambda: self.one.state(job) != "queued", 70), "it waits behind")
+
     def test_jobs_leave_a_machine_whose_mount_hangs(self) -> None:
         if not os.access("/dev/fuse", os.W_OK):
             self.skipTest("This system has no FUSE.")
