@@ -8,6 +8,7 @@ import sys
 from driver.processes import Process
 from driver.waiting import eventually, until
 
+from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 # Runs a command with a folder covered by a mount that nobody serves, so every call to it hangs.
