@@ -33,3 +33,24 @@ The same comparison, on the code of 71c0a9af without 83a8781f and 97ed7b62. Only
 | Longest requeue as the rig saw it, s | 33; 33; 35 | 33; 38; 35 | 58; 40; 56 | 44; 40; 59.8 |
 
 In the two sound runs, the servers' CPU time was within the spread of 7a0e92a5's. No run of 7a0e92a5 met a host as busy as the worst, so it is unknown how it would fare there.
+
+## With the fixes up to acf82f79
+
+The same comparison, on acf82f79. The host was short of processors for 223 s, 38 s and 15 s in the runs of 7a0e92a5, and for 41 s, 2 s and 2 s in those of the newer code, which thus had the calmer host. The rig kept up in all.
+
+| | 7a0e92a5 at 0.4 | Newer at 0.4 | 7a0e92a5 at 1 | Newer at 1 |
+|---|---|---|---|---|
+| Healthy leases lost, or violations | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Single jobs accepted | All | All | All | 99.1%; all; all |
+| Jobs refused at least once | 18,092; 6,752; 2,019 | 12,912; 8,182; 8,709 | 257,994; 50,838; 51,922 | 184,019; 68,840; 69,780 |
+| Median submission, ms | 19; 14; 13 | 17; 14; 13 | 622; 104; 72 | 565; 108; 102 |
+| Submission p99, s | | | 31.8; 2.4; 0.8 | 39.0; 10.1; 7.2 |
+| Longest submission, s | | | 69; 9; 6 | 67; 15; 18 |
+| Reads unanswered | 0; 0; 0 | 0; 0; 0 | 40,780; 24,210; 22,615 | 153,679; 40,230; 12,242 |
+| Checkpoint p99, s | 5.5; 5.3; 5.2 | 5.4; 5.4; 5.1 | 29.7; 15.4; 11.7 | 20.6; 11.2; 19.1 |
+| Longest requeue as the rig saw it, s | 33; 35; 33 | 33; 33; 35 | 59.5; 53; 55 | 59.98; 41; 50 |
+| Goodput, % | 97.4; 97.4; 97.4 | 97.4; 97.4; 97.4 | 94.9; 97.3; 97.4 | 97.3; 97.4; 97.4 |
+| Gates missed | 2; 1; 1 | 1; 2; 1 | 9; 9; 8 | 9; 8; 9 |
+| Refused jobs that the gate counts | | | 110,105; 4,138; 87 | 113,326; 31,332; 24,298 |
+
+The host's CPU time was the same: 3,169 s, 2,887 s and 2,896 s, against 3,156 s, 2,917 s and 2,920 s for 7a0e92a5. A run took 2% longer at the median. At scale 1, in the two calmer runs of each, the newer code refused a third more jobs, and its slowest submissions took longer.
