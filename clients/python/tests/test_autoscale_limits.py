@@ -56,6 +56,7 @@ class LimitsTest(unittest.TestCase):
                 world = busy_world(10)
                 world.slower_calls_s[verb] = takes_s
                 world.scaler(max_hours=10 * limit_s / HOUR, max_machines=11).run()
+                self.assertEqual(world.size, 0)
                 self.assertLessEqual(world.hours, 10 * limit_s / HOUR, (verb, limit_s))
 
     def test_machines_that_never_came_cost_nothing_while_the_cluster_is_down(self) -> None:
