@@ -186,13 +186,19 @@ class StorageTest(WorkerTest):
         self.host.run("sh", "-c", f"find {folder} -path '*/{other}*' -delete; touch cleaned")
         self.output(job, "failed")
 
-    @KnownIssue("report-behind-a-link-in-an-image", "'succeeded' != 'failed'")
     def test_a_failing_report_behind_two_links_fails_its_job(self) -> None:
         self.worker()
         suite = """
             mkdir $TMPDIR/b $TMPDIR/x; ln -s $TMPDIR/b b; ln -s $TMPDIR/x b/x
             (echo 1..1; echo ok) > r; (echo 1..1; echo not ok) > b/x/r"""
         self.output(self.script(suite, "--report=tap:**/r"), "failed")
+
+    def test_links_that_lead_out_and_back_fail_no_suite(self) -> None:
+        self.worker()
+        suite = """
+            mkdir $TMPDIR/b; ln -s $TMPDIR/b b; ln -s $PWD b/back; ln -s . b/loop; ln -s / b/top
+            (echo 1..1; echo ok) > r"""
+        self.output(self.script(suite, "--report=tap:**/r"))
 
     def test_a_program_that_was_cut_short_fails_its_job(self) -> None:
         whole, program = Path("/bin/sh").read_bytes(), self.host.folder / "test"

@@ -10,9 +10,13 @@ deckhand-6. Found by a model that tested the worker. **Partly open.**
 
 **Test.** `test_images`: `test_a_report_behind_a_link_into_the_images_memory_is_not_overlooked`.
 
-**Open.** A model that tested the fix found both of these, too late for a mend. Each has a test that is expected to fail.
+## Behind two links
 
-| What happens | Left to try |
-|---|---|
-| stoker-6, caused by the fix: such a link to a mere log fails a sound suite. The fix stays, as the false pass was worse | Keep the image's `/tmp` in the attempt's folder, where the worker can look |
-| stoker-7: with or without an image, the search behind a link out follows no second link, and misses a report there | Follow those links too, within the search's bound and past the folders that the job was given |
+stoker-7, found by a model that tested that fix. With or without an image, the search behind a link out followed no second link, and missed a report there. It now follows them, but not back to the job's folder or into what the job was given.
+`test_a_failing_report_behind_two_links_fails_its_job` shows it, and the next test is its sound twin. The search may now be longer.
+
+## Open
+
+stoker-6, caused by the first fix: a link to a mere log in an image's `/tmp` fails a sound suite. The fix stays, as the false pass was worse. `test_a_link_to_a_log_in_the_images_memory_fails_no_suite` is expected to fail.
+
+**Left to try.** Keep the image's `/tmp` in the attempt's folder, where the worker can look.

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystems;
+import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,19 +128,31 @@ public final class OutputGlob {
             && matches(path, depth + 1, matched + 1);
   }
 
-  /** It follows no further link. A folder that is too large to search may hold one. */
-  private boolean mayHoldMatch(Path folder, int matched, long sinceMs) throws IOException {
+  /** A folder that is too large to search may hold one. Further links lead to each folder once. */
+  private boolean mayHoldMatch(Path folder, int matched, long sinceMs, Predicate<Path> isLeftOut)
+      throws IOException {
+    Set<Path> behindLinks = new HashSet<>();
     var search =
         new SimpleFileVisitor<Path>() {
           int seen;
           boolean found;
 
           @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes facts) {
+          public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes facts)
+              throws IOException {
+            Path real = path.toFile().getCanonicalFile().toPath();
+            return real.equals(path) || (!isLeftOut.test(real) && behindLinks.add(real))
+                ? FileVisitResult.CONTINUE
+                : FileVisitResult.SKIP_SUBTREE;
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes facts)
+              throws IOException {
             found =
                 ++seen > MOST_BEHIND_LINKS
-                    || (facts.lastModifiedTime().toMillis() >= sinceMs
-                        && matches(folder.relativize(file), 0, matched));
+                    || (matches(folder.relativize(file), 0, matched)
+                        && Files.getLastModifiedTime(file, NOFOLLOW_LINKS).toMillis() >= sinceMs);
             return found ? FileVisitResult.TERMINATE : FileVisitResult.CONTINUE;
           }
 
@@ -148,7 +161,7 @@ public final class OutputGlob {
             return FileVisitResult.CONTINUE;
           }
         };
-    Files.walkFileTree(folder, search);
+    Files.walkFileTree(folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, search);
     return search.found;
   }
 
@@ -198,7 +211,9 @@ public final class OutputGlob {
         } else if (place.facts().isDirectory() && !root.startsWith(real)) {
           finds.onWayOut(
               path,
-              (sinceMs, isGiven) -> !isGiven.test(real) && mayHoldMatch(real, matched, sinceMs));
+              (sinceMs, isGiven) ->
+                  !isGiven.test(real)
+                      && mayHoldMatch(real, matched, sinceMs, isGiven.or(this::leadsBack)));
         }
       } else if (place.facts().isDirectory()) {
         boolean leadsBack =
@@ -216,6 +231,10 @@ public final class OutputGlob {
       } else if (isMatch && place.facts().isRegularFile()) {
         finds.onFile(path, place);
       }
+    }
+
+    private boolean leadsBack(Path real) {
+      return real.startsWith(root) || root.startsWith(real);
     }
 
     private void enter(JobPaths.Place folder, Path path, int matched) throws IOException {
