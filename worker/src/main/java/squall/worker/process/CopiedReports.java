@@ -11,7 +11,8 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.time.DateTimeException;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -44,13 +45,13 @@ final class CopiedReports {
       return of(sha256.toString(), shipped.getWrittenNs());
     }
 
-    private boolean wasWrittenAround(Instant time) {
-      Duration apart = Duration.between(time, Instant.EPOCH.plusNanos(writtenNs));
+    private boolean wasWrittenAround(LocalDateTime time) {
+      Duration apart = Duration.between(time, LocalDate.EPOCH.atStartOfDay().plusNanos(writtenNs));
       return apart.abs().compareTo(TRUE_WITHIN) < 0;
     }
   }
 
-  private record Dated(String path, Instant time) {}
+  private record Dated(String path, LocalDateTime time) {}
 
   private CopiedReports() {}
 
@@ -62,7 +63,7 @@ final class CopiedReports {
       try (var bytes =
           new HashingInputStream(
               Hashing.sha256(), Channels.newInputStream(report.source().open()))) {
-        Optional<Instant> time = timeIn(new String(bytes.readNBytes(HEAD_BYTES), ISO_8859_1));
+        Optional<LocalDateTime> time = timeIn(new String(bytes.readNBytes(HEAD_BYTES), ISO_8859_1));
         if (time.isPresent()) {
           ByteStreams.exhaust(bytes);
           byFingerprint.put(
@@ -81,11 +82,11 @@ final class CopiedReports {
     return copies;
   }
 
-  private static Optional<Instant> timeIn(String head) {
+  private static Optional<LocalDateTime> timeIn(String head) {
     Matcher stamp = TIMESTAMP.matcher(head);
     try {
       return stamp.find()
-          ? Optional.of(Instant.parse(stamp.group(1) + "T" + stamp.group(2) + "Z"))
+          ? Optional.of(LocalDateTime.parse(stamp.group(1) + "T" + stamp.group(2)))
           : Optional.empty();
     } catch (DateTimeException _) {
       return Optional.empty();
