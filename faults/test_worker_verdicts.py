@@ -125,6 +125,11 @@ class StorageTest(WorkerTest):
         job = self.script(f"head -c 50M /dev/zero > {self.small_tmp()}/image")
         self.assertIn("is full", self.output(job, "failed"))
 
+    def test_so_does_one_that_first_removes_what_it_filled_the_disk_with(self) -> None:
+        image = self.small_tmp() / "image"
+        job = self.script(f"rm -f {image}; sleep 1; head -c 50M /dev/zero > {image}")
+        self.assertIn("is full", self.output(job, "failed"))
+
     @KnownIssue("some-jobs-never-end", "no verdict after seven")
     def test_a_job_that_reserves_the_disk_outside_its_folder_fails(self) -> None:
         folder = self.small_tmp()

@@ -53,6 +53,10 @@ final class MachineHealth {
   private String lastDiskTrouble = "";
   private long lastDiskTroubleIn;
   private long nearProcessLimitIn;
+  private long lastRoomIn;
+
+  /** The most bytes that were free in the disk's latest spell without trouble. */
+  private long mostOfLastRoom;
 
   MachineHealth(RunnerSettings settings, Supervisor supervisor) throws IOException {
     this.supervisor = supervisor;
@@ -117,9 +121,7 @@ final class MachineHealth {
         && failure.outcome() != Outcome.OUTCOME_TIMEOUT) {
       return null;
     }
-    if (isDiskInTrouble()
-        && !before.diskInTrouble()
-        && failure.writtenBytes() >= before.freeBytes() / FILLERS) {
+    if (isDiskInTrouble() && tookMuchOfItsRoom(failure.writtenBytes(), before)) {
       fillers.add(before.jobId());
     }
     // A kill outside the worker's control group may be a stranger's, so it explains only a KILL.
@@ -129,6 +131,12 @@ final class MachineHealth {
       return new Trouble(NO_MEMORY, true);
     }
     return shortageSince(before);
+  }
+
+  /** Room may come only after the start, as when a job removes what its last attempt wrote. */
+  private boolean tookMuchOfItsRoom(long writtenBytes, Before before) {
+    long room = before.diskInTrouble() ? mostOfLastRoom : before.freeBytes();
+    return lastRoomIn >= before.sample() && writtenBytes >= room / FILLERS;
   }
 
   /** Returns whether the disk is in trouble. */
@@ -187,6 +195,8 @@ final class MachineHealth {
     } else if (disk.freeInodes() < Math.min(AMPLE_INODES, Math.ceilDiv(disk.inodes(), 32))) {
       trouble = "is out of inodes";
     } else {
+      mostOfLastRoom = Math.max(freeBytes, lastRoomIn > lastDiskTroubleIn ? mostOfLastRoom : 0);
+      lastRoomIn = samples;
       fillers.clear();
       return false;
     }
