@@ -1,9 +1,11 @@
 package squall.core.state;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import squall.api.Attempt;
+import squall.api.JobSpec;
 import squall.api.Outcome;
 import squall.api.Retries;
 import squall.api.RunTime;
@@ -17,6 +19,13 @@ import squall.core.proto.EarlierAttempts;
  */
 final class Attempts {
   private static final int KEPT = 20;
+
+  /** If so many bear on the verdict. Each may add 3 KiB to a lease. */
+  static final int MOST_KEPT = 100;
+
+  /** It is owed in place of the failed cases that were dropped, and no run has it. */
+  private static final String UNLISTED_CASES = "(failures of too many attempts to keep)";
+
   private static final int BYTES_IN_MEMORY = 128;
 
   private final Store store;
@@ -38,41 +47,71 @@ final class Attempts {
 
   /** Leaves room for the last attempt among those that are kept. */
   void add(Started job, Attempt attempt) {
+    JobSpec spec = job.batch.spec();
     List<Attempt> all = new ArrayList<>(of(job));
     all.add(attempt);
-    while (all.size() >= KEPT) {
-      int place = 0;
-      while (place < all.size() - 2 && bearsOnVerdict(all, place)) {
+    for (int place = 0; all.size() >= KEPT && place < all.size() - 1; ) {
+      if (bearsOnVerdict(all, place, spec)) {
         place++;
+      } else {
+        unlist(all, place);
       }
-      Attempt dropped = all.remove(place);
-      if (now.format >= 8) {
-        Attempt next = all.get(place);
-        long ms = dropped.getUnlistedRunMs() + RunTime.of(dropped).ms() + next.getUnlistedRunMs();
-        all.set(place, next.toBuilder().setUnlistedRunMs(ms).build());
+    }
+    while (all.size() >= (now.format < 10 ? KEPT : MOST_KEPT)) {
+      unlist(all, all.size() - 2);
+      if (now.format >= 10) {
+        letNoRunPass(all, spec);
       }
     }
     write(job, all);
   }
 
-  /** Whether it names cases that a pass must have, or alone makes a pass flaky. */
-  private boolean bearsOnVerdict(List<Attempt> all, int place) {
-    Attempt attempt = all.get(place);
-    return (attempt.hasFailedCases() && (now.format < 10 || !isRepeated(all, place)))
-        || (attempt.getFailedUnheard()
-            && all.stream().skip(place + 1L).noneMatch(Attempt::getFailedUnheard))
-        || (attempt.getFailedInDoubt()
-            && all.stream().skip(place + 1L).noneMatch(Attempt::getFailedInDoubt));
+  private void unlist(List<Attempt> all, int place) {
+    Attempt dropped = all.remove(place);
+    if (now.format >= 8) {
+      Attempt next = all.get(place);
+      long ms = dropped.getUnlistedRunMs() + RunTime.of(dropped).ms() + next.getUnlistedRunMs();
+      all.set(place, next.toBuilder().setUnlistedRunMs(ms).build());
+    }
   }
 
-  /** Each slice of a job may hand back the same failed cases, which would crowd out others. */
-  private static boolean isRepeated(List<Attempt> all, int place) {
+  /** Whether it alone names cases that a pass must have, or makes a pass flaky. */
+  private boolean bearsOnVerdict(List<Attempt> all, int place, JobSpec spec) {
     Attempt attempt = all.get(place);
-    return Retries.failedBeforeRelease(attempt)
-        && all.stream()
-            .skip(place + 1L)
-            .filter(Retries::failedBeforeRelease)
-            .anyMatch(later -> later.getFailedCases().equals(attempt.getFailedCases()));
+    List<Attempt> later = all.subList(place + 1, all.size());
+    return (attempt.hasFailedCases() && (now.format < 10 || owesMore(attempt, later, spec)))
+        || (attempt.getFailedUnheard() && later.stream().noneMatch(Attempt::getFailedUnheard))
+        || (attempt.getFailedInDoubt() && later.stream().noneMatch(Attempt::getFailedInDoubt));
+  }
+
+  private static boolean owesMore(Attempt attempt, List<Attempt> later, JobSpec spec) {
+    return Retries.isFailure(attempt, spec)
+        && later.stream()
+            .filter(it -> standsForGood(it, spec) || areErasedTogether(it, attempt, spec))
+            .noneMatch(it -> it.getFailedCases().equals(attempt.getFailedCases()));
+  }
+
+  private static boolean standsForGood(Attempt attempt, JobSpec spec) {
+    return Retries.isFailure(attempt, spec) && !mayBeErased(attempt, spec);
+  }
+
+  private static boolean mayBeErased(Attempt attempt, JobSpec spec) {
+    return attempt.getFailedInDoubt() && !Retries.usesOne(attempt, spec);
+  }
+
+  private static boolean areErasedTogether(Attempt one, Attempt other, JobSpec spec) {
+    return mayBeErased(one, spec)
+        && mayBeErased(other, spec)
+        && one.getWorker().equals(other.getWorker());
+  }
+
+  private static void letNoRunPass(List<Attempt> all, JobSpec spec) {
+    int place = Math.max(0, Iterables.indexOf(all, it -> standsForGood(it, spec)));
+    Attempt.Builder first = all.get(place).toBuilder();
+    if (!first.getFailedCases().getNamesList().contains(UNLISTED_CASES)) {
+      first.getFailedCasesBuilder().addNames(UNLISTED_CASES);
+      all.set(place, first.build());
+    }
   }
 
   /** Marks the attempts that failed in doubt of a machine, which has been found broken. */

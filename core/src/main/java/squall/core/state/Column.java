@@ -56,7 +56,7 @@ record Column(int word, int shift, int bits) {
     return (into & ~(mask() << shift)) | ((value & mask()) << shift);
   }
 
-  private long mask() {
+  long mask() {
     return -1L >>> (Long.SIZE - bits);
   }
 }

@@ -98,7 +98,7 @@ public final class Started {
   }
 
   void setAttempts(int count, byte @Nullable [] encoded) {
-    set(Column.ATTEMPT_COUNT, count);
+    set(Column.ATTEMPT_COUNT, Math.min(count, Column.ATTEMPT_COUNT.mask()));
     page.setAttempts(row, encoded);
   }
 
@@ -249,9 +249,10 @@ public final class Started {
     set(Column.EXCUSES, excuses);
   }
 
-  /** Of the attempts before the one in hand. */
+  /** Of the attempts before the one in hand. Past its column's range, it is an upper bound. */
   public int attemptCount() {
-    return (int) get(Column.ATTEMPT_COUNT);
+    long count = get(Column.ATTEMPT_COUNT);
+    return count == Column.ATTEMPT_COUNT.mask() ? Attempts.MOST_KEPT : (int) count;
   }
 
   /** Of its latest checkpoint, or 0 if it has none. */

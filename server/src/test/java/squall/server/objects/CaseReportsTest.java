@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -132,6 +134,45 @@ class CaseReportsTest {
     depot.pass(61_000);
 
     assertThat(depot.lease().getAttempts(0).getFailedCases().getNamesList()).containsExactly("crc");
+  }
+
+  @Test
+  void aRetryHearsOfACaseThatFailedOnceAmongManyFailuresOfAnother() {
+    Lease last = afterFailures(30, attempt -> attempt == 22 ? "crc" : "usb");
+
+    assertThat(owedBy(last)).contains("crc", "usb");
+    assertThat(last.getAttemptsList()).hasSize(19);
+  }
+
+  @Test
+  void itHearsOfEveryCaseThoughEachAttemptFailedAnother() {
+    assertThat(owedBy(afterFailures(99, attempt -> "t" + attempt)))
+        .isEqualTo(IntStream.range(0, 99).mapToObj(attempt -> "t" + attempt).toList());
+  }
+
+  @Test
+  void failuresThatAreTooManyToKeepLetNoRunPass() {
+    Lease last = afterFailures(110, attempt -> "t" + attempt);
+
+    assertThat(last.getAttemptsList()).hasSize(99);
+    assertThat(owedBy(last)).containsOnlyOnce("(failures of too many attempts to keep)");
+  }
+
+  private Lease afterFailures(int attempts, IntFunction<String> failedCase) {
+    desk.submit(suite.setRetries(attempts));
+    for (int i = 0; i < attempts; i++) {
+      var failed = FailedCases.newBuilder().addNames(failedCase.apply(i));
+      depot.complete(
+          depot.lease(), 1, Stored.newBuilder().setReport(report(0, 1).setFailedCases(failed)));
+      depot.pass(61_000);
+    }
+    return depot.lease();
+  }
+
+  private static List<String> owedBy(Lease lease) {
+    return lease.getAttemptsList().stream()
+        .flatMap(it -> it.getFailedCases().getNamesList().stream())
+        .toList();
   }
 
   @ParameterizedTest
