@@ -228,7 +228,7 @@ final class Actions {
           case VERB_UNSPECIFIED, UNRECOGNIZED -> 0;
         };
     if (act.getUnblock()) {
-      state.dependants.takeSources(batch, act);
+      state.dependants.beforeUnblock(batch, act);
       ledger.unblock(batch);
       state.watches.change(batch.id, Watch.Builder::clearAfter);
     }

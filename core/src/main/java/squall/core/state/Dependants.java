@@ -406,8 +406,11 @@ public final class Dependants {
     return act.build();
   }
 
-  /** Before a part of a batch is unblocked. One that is cancelled instead has used no source. */
-  public void takeSources(Batch part, Act unblock) {
+  /** For each part of a batch. One that is cancelled instead has used no source. */
+  public void beforeUnblock(Batch part, Act unblock) {
+    if (judgesEachLater(part)) {
+      addEach(part);
+    }
     if (part.blocked && unblock.getVerb() == Verb.VERB_CANCEL) {
       part.sources = null;
     } else if (part.blocked) {
@@ -420,16 +423,21 @@ public final class Dependants {
     if (jobs.isEmpty()) {
       return;
     }
-    if (events.getProblem().isEmpty()) {
+    if (!events.getProblem().isEmpty()) {
+      String what = "the job with its index in " + BatchIds.sweepText(events.getBatch());
+      ledger.cancel(part, jobs, reason(what, events));
+    } else if (!judgesEachLater(part)) {
       if (isSource(events.getBatch(), part)) {
         settleSource(part, judged(events, EACH).setJobs(Codecs.encode(jobs.clone())).build());
       }
       beforeRelease(part);
       ledger.reclassify(part, jobs, kind -> kind.withAwaiting(false));
-    } else {
-      String what = "the job with its index in " + BatchIds.sweepText(events.getBatch());
-      ledger.cancel(part, jobs, reason(what, events));
     }
+  }
+
+  /** A job that has passed may be rerun while the part's other prerequisites run. */
+  private boolean judgesEachLater(Batch part) {
+    return now.format >= 10 && part.blocked && !After.of(part.spec()).isEmpty();
   }
 
   private static String reason(String prerequisite, DueEvents.Builder events) {

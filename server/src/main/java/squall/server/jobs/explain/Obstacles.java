@@ -180,7 +180,7 @@ public record Obstacles(FrontParts parts, Machines machines) {
                         ids.size() == 1 ? ids.getFirst() : "ID")));
       }
     }
-    if (jobs.awaiting > 0) {
+    if (jobs.awaiting > 0 && (!jobs.blocked || After.of(jobs.spec).isEmpty())) {
       String which = jobs.awaiting == 1 ? "1 job waits" : count(jobs.awaiting, "job") + " wait";
       found.add(
           block(
