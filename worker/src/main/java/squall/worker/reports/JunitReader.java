@@ -288,8 +288,11 @@ public final class JunitReader {
   /** A case's first failure stands, whatever follows. */
   private void readMark(Case.Builder found, CaseState state) throws XMLStreamException {
     String message = attribute("message");
+    boolean staysSkipped =
+        found.getState() == CaseState.CASE_STATE_SKIPPED
+            && attribute("type").equals(StandIns.CANCELLED_BY_NODE);
     String text = readText();
-    if (found.getState() != CaseState.CASE_STATE_FAILED) {
+    if (found.getState() != CaseState.CASE_STATE_FAILED && !staysSkipped) {
       found
           .setState(state)
           .setMessage(message.isBlank() ? text.strip().lines().findFirst().orElse("") : message)

@@ -25,6 +25,9 @@ final class StandIns {
   /** Node lists a file that it could not run, by its path in the job's folder. */
   private static final Pattern FILE_OF_NODE = Pattern.compile("/.*\\.[cm]?[jt]s");
 
+  /** Node fails so every test of a suite whose set-up failed, even one that it never runs. */
+  static final String CANCELLED_BY_NODE = "cancelledByParent";
+
   /** Of Test::More. */
   private static final Pattern EMPTY_SUBTEST =
       Pattern.compile("(.*)No tests run for subtest \"(.+)\"");

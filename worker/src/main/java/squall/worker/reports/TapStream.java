@@ -38,6 +38,7 @@ final class TapStream {
               + " '[^']*') isa ");
 
   private static final String ANNOUNCEMENT = "# Subtest: ";
+  private static final String CANCELLED = "failureType: '" + StandIns.CANCELLED_BY_NODE + "'";
 
   private record Brace(Point parent, boolean toDo) {}
 
@@ -57,6 +58,10 @@ final class TapStream {
   private @Nullable Point open;
 
   private Level openLevel = top;
+
+  /** It is a subtest that says SKIP, whether or not it is "ok". */
+  private boolean isOpenSkip;
+
   private boolean anyFailed;
 
   /** As for {@link StandIns#inAnyFormat}. */
@@ -86,6 +91,10 @@ final class TapStream {
       return;
     }
     if (yamlIndent > 0 && indent >= yamlIndent && !text.equals("...")) {
+      if (open != null && isOpenSkip && text.equals(CANCELLED)) {
+        open.found().setState(CaseState.CASE_STATE_SKIPPED);
+        comments.setLength(0);
+      }
       describe(text);
       return;
     }
@@ -200,7 +209,8 @@ final class TapStream {
     if (level == top) {
       numbers.set(Math.min(number, MOST_POINTS));
     }
-    String name = name(directed ? rest.substring(0, directive.start()) : rest, point.group(3));
+    String description = directed ? rest.substring(0, directive.start()).strip() : rest;
+    String name = name(description, point.group(3));
     // A case at the top keeps its name, as exports of 0.4.0 have it.
     name = level == top ? name : FOUND_BY_ISA.matcher(name).replaceFirst("isa ");
     Case.Builder found = Case.newBuilder().setName(name.isEmpty() ? "" + number : name);
@@ -217,11 +227,12 @@ final class TapStream {
       found.setState(CaseState.CASE_STATE_PASSED);
     }
     adopt(level, parent, toDo, children);
-    if (rest.endsWith("{")) {
+    if (rest.endsWith("{") || description.endsWith("{")) {
       braces.put(indent, new Brace(parent, toDo));
     }
     open = parent;
     openLevel = level;
+    isOpenSkip = directed && !toDo && level != top && children.isEmpty();
   }
 
   /** Test2 and node-tap may put subtests after their parent's point, in braces. */

@@ -58,6 +58,7 @@ class EarlierFailuresTest {
           a.tap=1..2;ok 1 - a;# Error: generated asynchronous activity after the test ended;not ok 2 - /w/f.js | a.tap=1..1;ok 1 - a # SKIP | a.tap=1..1;ok 1 - a
           a.tap=1..1;    not ok 1 - undef isa 'B';not ok 1 - s | a.tap=1..1;    ok 1 - x;ok 1 - s | a.tap=1..1;    ok 1 - An object of class 'B' isa 'B';ok 1 - s
           a.tap=1..1;not ok 1 - No tests run for subtest "s" | a.tap=1..1;ok 1 - t | a.tap=1..1;    ok 1 - x;ok 1 - s
+          a.tap=1..2;ok 1 - w { # TODO;    not ok 1 - x # TODO;};not ok 2 - r | a.tap=1..2;ok 1 - w;ok 2 - r # SKIP | a.tap=1..2;ok 1 - w { # TODO;    not ok 1 - x # TODO;};ok 2 - r
           stm32f103.tap=1..1;not ok r & b.tap=1..1;ok r | nrf52840.tap=1..1;ok r & b.tap=1..1;ok r | stm32f103.tap=1..1;ok r
           a.xml=[baud 9600;-test/r;] | a.xml=[baud 4800;+test/r;] | a.xml=[baud 9600;+test/r;]
           a.xml=[spi;-test/r;];[usb;+test/r;] | a.xml=[can;+test/r;];[usb;+test/r;] | a.xml=[spi;+test/r;]
@@ -93,6 +94,21 @@ class EarlierFailuresTest {
     assertThat(standing).matches(CaseReport::getEarlierFailureStands).matches(CaseReports::fails);
     assertThat(run(sound, failed.getFailedCases())).matches(it -> !CaseReports.fails(it));
     assertThat(run(sound, standing.getFailedCases())).matches(it -> !CaseReports.fails(it));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cancelledByParent, false", "testCodeFailure, true"})
+  void aSkipThatNodeOnlyCancelledIsNotOwed(String type, boolean isOwed) throws IOException {
+    String tap = "a.tap=1..1;    %s 1 - r;    %<s 2 - t # SKIP;%s%1$s 1 - d";
+    String yaml = "      ---;      failureType: '%s';      ...;".formatted(type);
+    String xml =
+        "a.xml=<testsuite><testcase name='r'>%s</testcase>"
+            + "<testcase name='t'><skipped/>%<s</testcase></testsuite>";
+    FailedCases ofTap = run(tap.formatted("not ok", yaml), null).getFailedCases();
+    FailedCases ofXml = run(xml.formatted("<failure type='" + type + "'/>"), null).getFailedCases();
+
+    assertThat(CaseReports.fails(run(tap.formatted("ok", ""), ofTap))).isEqualTo(isOwed);
+    assertThat(CaseReports.fails(run(xml.formatted(""), ofXml))).isEqualTo(isOwed);
   }
 
   @Test
@@ -346,6 +362,24 @@ class EarlierFailuresTest {
   void aSuiteWithAStandingSkipPassesOnceItsSetUpIsMended() throws IOException {
     FailedCases owed = run("a.tap=1..3;ok 1 x;not ok 2 setup_file failed", null).getFailedCases();
     CaseReport rerun = run("a.tap=1..3;ok 1 x;ok 2 a;ok 3 b # skip", owed);
+
+    assertThatThrownBy(() -> assertThat(CaseReports.fails(rerun)).isFalse())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @ParameterizedTest
+  @Tag("known-issue")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a.xml=[pytest;-/m/collection failure;] | a.xml=[pytest;+h/a;]
+          a.xml=-test/drive | a.xml=[drive;+test/reads;]
+          a.tap=1..1;    ok 1 - a;    not ok 2 - died;not ok 1 - s | a.tap=1..1;    ok 1 - a;ok 1 - s
+          """)
+  void aSuitePassesThoughItsToolListsWhatFailedOnlyOnFailure(String first, String mended)
+      throws IOException {
+    CaseReport rerun = run(mended, run(first, null).getFailedCases());
 
     assertThatThrownBy(() -> assertThat(CaseReports.fails(rerun)).isFalse())
         .isInstanceOf(AssertionError.class);
