@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import time
+from pathlib import Path
 
 from driver.waiting import until
 
@@ -83,6 +84,27 @@ class SharedStoreTest(FaultTest):
         until(lambda: not later.exists(), 120, "the copy's collector has swept")
         cluster.stop("a", signal.SIGTERM)
         self.assertTrue(earlier.exists(), "the copy has deleted what came before it")
+
+    def test_a_snapshot_at_the_real_path_is_known_as_a_copy(self) -> None:
+        cluster = self.cluster("a")
+        cluster.squall("store", "set", self.host.new_folder("store").as_uri())
+        real, snapshot = cluster.data("a"), cluster.home / "snapshot"
+
+        def is_a_copy(volume: Path) -> bool:
+            self.host.run("mount", "--bind", volume, real)
+            cluster.start("a")
+            cluster.await_health()
+            status = cluster.ok("/v1/store")
+            cluster.stop("a", signal.SIGTERM)
+            self.host.run("umount", real)
+            return bool(status.get("awaitsAdoption"))
+
+        cluster.stop("a", signal.SIGTERM)
+        self.assertFalse(is_a_copy(real))
+        shutil.copytree(real, snapshot, ignore=shutil.ignore_patterns(".lock"))
+        (snapshot / ".lock").hardlink_to(real / ".lock")  # A snapshot has the same inodes.
+
+        self.assertTrue(is_a_copy(snapshot), "the snapshot may delete the real cluster's files")
 
     def start_copy(self, real: Cluster) -> Cluster:
         """It takes itself for server a, listens where b would, and is told to go on regardless."""

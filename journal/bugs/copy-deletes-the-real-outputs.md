@@ -41,9 +41,30 @@ Found by a model that reviewed this fix.
 
 **Test.** `RealContractTest.aCopyAtTheSamePathHasNotRunAtItsOriginalsPlace`.
 
-**Open, with no fix possible.** A snapshot of a stopped cluster's volumes, mounted at the same paths on the same machines, is what the real disks are, down to its inodes. So its servers must do what the real ones would, and those are promised to free a deleted job's files in ten minutes.
-The same goes for real disks that are then given up for an earlier copy. Only the files of jobs that are deleted there go, and checkpoints that are superseded there. A backup's pin keeps both.
+## Snapshots of volumes, and copies that 0.4.0 ran first
+
+Found by a model that read the argument here a second time. That said that a snapshot at the real paths is what the real disks are. Its files are, but its device is not.
+
+**How it showed.** A stopped server's ext4 image was copied and mounted in its place. A job was deleted there, and its output went. With the real image mounted again it went too, as it should.
+And a folder that was copied by `cp -a`, run under 0.4.0 and then upgraded, as a rehearsal would do, took itself for the real cluster.
+
+**Fix.** A disk's home also names its volume (`Volumes`): the serial numbers of the disks below it, its logical volume, dataset or export, and its path within the file system.
+Devices' numbers and paths are left out, as a reboot changes them. A folder of 0.4.0 is also a copy if its lock file, which is never written, is dated before its own birth.
+
+**Tests.** `test_a_snapshot_at_the_real_path_is_known_as_a_copy`, `RealContractTest.norHasACopyThatAnEarlierReleaseRanFirst` and `VolumesTest`. Both cases were run again on real processes, with their controls.
+LVM, NVMe, SCSI and ZFS were tried only as a folder laid out like sysfs.
+
+**Cost.** More clusters keep earlier files until `store adopt`: those whose servers all restart at once after a disk below each was added or replaced, and those whose folders were all moved, with their times, before the upgrade.
+
+## What stays open
+
+- A snapshot is written over the real disk, or its device has the same serial number, or neither has one.
+- A snapshot of 0.4.0's disks is upgraded in their place. That release noted no volume.
+- A copy of 0.4.0's folder kept no times or all of them, its birth too, and that release ran it first. Or it lies at its own path after a reboot.
+
+Such a server can read nothing that the real one would not, on its machine or in the store. So it must do what that would, and the manual says that a delete frees a job's files, even after a reboot.
+Only those go, and checkpoints that are superseded there. A backup's pin keeps both.
 `AdoptionTest.aDeleteAtAnExactCloneTakesNoFileOfTheStoppedCluster` is expected to fail. `CollectorTest.aRebootHoldsNeitherLaterGarbageNorADeletedJobsFiles` takes the same steps, and needs the files gone.
 
-**Also open.** A copy of 0.4.0's folder at its own path is not seen if it kept no times and the machine has rebooted since, or if the file system records no times of birth.
-To doubt every disk of 0.4.0 would cover those, but each upgrade would then skip epochs and keep its garbage, against two promises.
+**Not chosen.** Deletes could wait out the week after a reboot. That misses a clone with no reboot, or one that runs for longer. Nobody could then empty a full store after a power cut, and a machine that boots each day would never free an earlier day's files.
+To doubt every disk of 0.4.0 would make each upgrade skip epochs and keep its garbage, against two promises.

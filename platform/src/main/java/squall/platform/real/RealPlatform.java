@@ -31,6 +31,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
 
   private static final int WRONG_SETTINGS = 2;
   private static final String LOCK = ".lock";
+  private static final long COARSEST_FILE_TIME_MS = 2_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(RealPlatform.class);
 
@@ -134,14 +135,18 @@ public final class RealPlatform implements Platform, AutoCloseable {
     // It is never written, so its time is steady even where Java can give only the last change's.
     Path file = folder.path().resolve(LOCK).toRealPath();
     Map<String, Object> traits = new TreeMap<>(Files.readAttributes(file, "unix:ino,creationTime"));
-    return bootMemory.place().machine() + " " + file + " " + traits.values();
+    String volume = new Volumes(Path.of("/")).locate(file);
+    return bootMemory.place().machine() + " " + file + " " + traits.values() + " " + volume;
   }
 
   @Override
   public boolean isOwnBootPlace(String place) throws IOException {
-    // A copy's lock is younger than the traces of the last run.
-    FileTime made = (FileTime) Files.getAttribute(folder.path().resolve(LOCK), "creationTime");
-    return bootMemory.isOwn(place, made) && wasWrittenSince(made);
+    // A copy's lock is younger than the traces of the last run, or than the time that it has kept.
+    Path file = folder.path().resolve(LOCK);
+    FileTime made = (FileTime) Files.getAttribute(file, "creationTime");
+    return bootMemory.isOwn(place, made)
+        && wasWrittenSince(made)
+        && made.toMillis() <= Files.getLastModifiedTime(file).toMillis() + COARSEST_FILE_TIME_MS;
   }
 
   private boolean wasWrittenSince(FileTime time) throws IOException {

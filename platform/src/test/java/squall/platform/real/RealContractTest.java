@@ -126,6 +126,18 @@ class RealContractTest extends PlatformContract {
     assertThat(start(0).isOwnBootPlace(place)).isTrue();
   }
 
+  @Test
+  void norHasACopyThatAnEarlierReleaseRanFirst() throws Exception {
+    shell("mkdir server0; touch -d yesterday original; cp -a original server0/.lock");
+    Platform earlier = start(0);
+    var _ = earlier.bootMemory("marks", 8);
+    String place = earlier.bootPlace();
+    earlier.disk().open("identity").close();
+    stop(0);
+
+    assertThat(start(0).isOwnBootPlace(place)).isFalse();
+  }
+
   private int shell(String script) throws Exception {
     return new ProcessBuilder("sh", "-c", script).directory(folder.toFile()).start().waitFor();
   }
