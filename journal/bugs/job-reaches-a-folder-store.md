@@ -17,4 +17,8 @@ See `aJobThatBeganBeforeTheStoreWasSetCannotSeeIt` and `test_a_running_job_loses
 
 **Still open** until the worker has heard, which one that is cut off cannot. A mount that returns shows in the job at the same moment as at the worker. A cover on the empty mount point would hide the whole share, of which jobs may need the rest.
 
-**Checked** by a model that reviewed the checks. What is open stands for a mount that returns. For a worker that is cut off, `store set` could wait a lease before anything is stored. That is left to try, and neither case has a test of its own.
+**Checked** by a model that reviewed the checks. What is open stands for a mount that returns. For a worker that is cut off, `store set` could wait a lease before anything is stored.
+
+**Tried by hand, and it fails.** A worker was stalled, the store was set, and the first file was stored four leases later. The job read it. With the worker running, it read nothing.
+The end of a lease stops no process: only its worker does, and one that is cut off must keep its jobs through an outage. So no wait is long enough.
+That job's view was made before the store had a name, and nothing else of Squall's runs on its machine. Only a view that hides all but some listed folders would help, as `--image` gives, and other jobs are promised their user's files.

@@ -21,3 +21,9 @@ And a note names the partitions with the latest work first, not those that answe
 - The positions of 1,025 partitions take over 20 KiB, and proxies allow 4 KiB of headers in a reply and 8 KiB in a request. A client could gather them over several replies. But it would have to show them all before each answer, since behind a proxy nothing tells it that the server has changed.
 
 `SignedPositionsTest.threePositionsStillMissSomeOfManyPartitions` is expected to fail.
+
+**Checked** by a second reader, a model, against the code. It stands. Three ways around it were weighed, and none was built:
+
+- One sum of all partitions' indexes would fit any header. But one partition's growth hides another's loss, and each answer would wait for every partition.
+- To take a note that can no longer be judged as proof of a loss would let any old note stop a sound cluster.
+- Tighter packing moves the 30, but an index and a term for 1,025 partitions are still more than a header holds.

@@ -25,3 +25,6 @@ So the rule was a guess that could cost a verdict, and it narrowed a promise. Th
 A copy could refuse all calls until an operator says which it is. That would stop every cluster whose containers or machines are made anew around their disks, which must recover by itself. An operator who says so unasked has a way already: a restored backup signs as another cluster.
 
 **Tests.** `test_a_note_from_a_rehearsal_stops_no_cluster_that_served_meanwhile` is expected to fail. `RehearsalTest` has the losses that any fix must still find out.
+
+**Checked** by a second reader, a model, against both tests. It stands. In each, disks are copied, the copy acknowledges work, and its caller comes to the originals. Only the operator's intent differs.
+[Knowing volumes](copy-deletes-the-real-outputs.md) adds nothing, since a move changes them too. To refuse only the caller that shows such a note would keep the real cluster up, but after a move every caller with no note would then get old data, where the partition is promised to answer nobody.

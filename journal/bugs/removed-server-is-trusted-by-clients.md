@@ -8,10 +8,15 @@ inherited-43. Admitted in the manual, and shown by a model that tried the known 
 
 **What cannot mend it.** Such a client has a token from before the removal, and hears from no other server. All that it sees is as it was a moment before the removal, when it had to send its token. So no list of barred keys helps it, and certificates that expire only shorten the time, at the price of a cluster that cannot start after a long stop.
 
-**Left to try.** Never send the secret: derive a key pair from each token, and sign each connection with it. That changes every client, the stored tokens and what `curl` must send, and a client could then no longer speak to servers of 0.4.0. Short of that, barred keys in `Squall-Servers` would guard running clients. Neither has been built.
-
 **Test.** `test_escapes`: `test_a_client_gives_no_token_to_a_server_that_was_removed`, which is expected to fail.
 
-**Checked** by a model that reviewed the checks. Nothing has been tried, and nothing shows a fix impossible.
+**Why no fix is possible for today's tokens.** A model that reviewed the checks asked for connections that are signed, in place of a secret that is sent. A second reader went through that:
 
-**What would remain.** Signed connections could guard Squall's own clients. `curl`, Prometheus and the clients of 0.4.0 send the token itself after a handshake that is the same as before the removal, so no change here can guard them.
+1. A client with one address must be served through it, so it cannot ask a second server first.
+2. The mock can say all that the server could before its removal. So it gets whatever that server would have got.
+3. That has to be the secret. Servers keep only its SHA-256, and so does a dead server's folder. A proof that is made from that hash could be made by the thief too.
+
+A new kind of token, with a key pair, would escape the third step. But the interface promises bearer tokens, which are all that `curl` and Prometheus send, and Python's library cannot sign. The mock would still read that client's submissions, and answer them falsely.
+
+**Not chosen.** A server could delete its key as it leaves. That would pass this test, but not mend the bug: a dead server cannot, nor can one under the shipped unit, whose `/etc` is read-only.
+Barred keys in `Squall-Servers` would guard only a client that has heard from another server since the removal.

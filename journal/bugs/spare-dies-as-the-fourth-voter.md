@@ -11,3 +11,6 @@ One fault does the same, if a zone goes while a replica moves between two of its
 Joint consensus has neither gap, but the Raft library lacks it. We built neither: a mistake there could lose data, and this bug costs an outage.
 
 **Test.** `HealingTest.aPartitionServesThoughItsSpareDiesAsItsFourthVoter` is expected to fail, and also tries that command.
+
+**Checked** by a second reader, a model, who looked for a small change. Between {a, b, c} and {a, b, s}, single steps pass through four voters or through two. Four wait if c and s are down, and two wait if b is, while a and s run.
+So the other order only moves the gap.
