@@ -1,5 +1,6 @@
 package squall.replication;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -159,6 +160,34 @@ class HealingTest {
       assertThat(cluster.remove(a, dead, true)).isInstanceOf(Answer.Value.class);
     }
     cluster.within(30_000, () -> cluster.propose(a, 0) instanceof Answer.Value);
+  }
+
+  @Test
+  void sparesThatAreSlowToStartDoNotReplaceEachOtherForEver() {
+    SimCluster cluster = SimCluster.of(3, 2, 3);
+    Box a = cluster.box("a");
+    cluster.box("c").losePower();
+    Box starting = null;
+    Box waiting = cluster.newBox("");
+    long startsMs = Long.MAX_VALUE;
+
+    while (cluster.world.nowMs() < startsMs) {
+      assertThat(cluster.world.nowMs()).as("no spare has started").isLessThan(12 * SILENCE_MS);
+      if (admitted(cluster, a, waiting, 3)) {
+        starting = waiting;
+        startsMs = cluster.world.nowMs() + 5 * SILENCE_MS / 2;
+        waiting = cluster.newBox("");
+      }
+      cluster.world.runFor(1_000);
+    }
+    Box spare = requireNonNull(starting);
+    spare.start();
+
+    cluster.within(30_000, () -> spare.node().caughtUp() && names(a).size() == 3);
+    assertThat(names(a)).containsExactly("a", "b", spare.name);
+    spare.losePower();
+    cluster.world.runFor(SILENCE_MS + 1_000);
+    assertThat(admitted(cluster, a, waiting, 3)).as("once heard, it has the usual time").isTrue();
   }
 
   private static Box replace(SimCluster cluster, String dying, int size) {

@@ -16,6 +16,8 @@ final class Vacancies {
   /** Spares ask once a second. */
   private static final long OWN_ZONES_TURN_MS = 5_000;
 
+  private static final int MOST_EXTRA_WAITS = 19;
+
   private final Roster roster;
   private final Server spare;
   private final long roomBytes;
@@ -33,7 +35,7 @@ final class Vacancies {
   List<String> after(long silentMs) {
     List<String> silent =
         roster.names().stream()
-            .filter(name -> roster.absentMs(name) >= silentMs + yieldsMs(name))
+            .filter(name -> roster.absentMs(name) >= silentMs * patience(name) + yieldsMs(name))
             .filter(name -> !roster.lost(name))
             .sorted(Comparator.comparingLong(roster::absentMs).reversed())
             .toList();
@@ -48,6 +50,11 @@ final class Vacancies {
             .sorted(Comparator.comparing(server -> server.getStandsInFor().isEmpty()))
             .map(Listing::getName);
     return Stream.concat(silent.stream(), makeshifts).toList();
+  }
+
+  /** Spares that are all slow to start would otherwise replace each other for ever. */
+  private int patience(String silent) {
+    return 1 + Math.min(roster.unheardForerunners(silent), MOST_EXTRA_WAITS);
   }
 
   /** A spare that would crowd its zone lets those of the silent server's zone go first. */

@@ -49,6 +49,7 @@ public final class Roster {
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private volatile Listed listed;
   private final Map<String, Long> absentMs = new ConcurrentHashMap<>();
+  private final Newcomers newcomers = new Newcomers();
   private volatile long cutMs;
   private volatile PeerGuard.Standing standing = PeerGuard.Standing.WELCOME;
 
@@ -268,6 +269,11 @@ public final class Roster {
     return absentMs.getOrDefault(name, 0L);
   }
 
+  /** See {@link Newcomers}. It is 0 for any server that has been heard. */
+  public int unheardForerunners(String name) {
+    return newcomers.unheardForerunners(name);
+  }
+
   /** Since its last pulse. */
   public long silentMs(String name) {
     return peer(name).silentMs();
@@ -353,7 +359,9 @@ public final class Roster {
   boolean learn(Directory directory) {
     boolean newer = directory.getVersion() > directory().getVersion();
     if (newer) {
+      Set<String> before = listed.byName().keySet();
       listed = index(directory);
+      newcomers.listed(before, listed.byName());
       peers.keySet().retainAll(names());
       returned.clear();
     }
@@ -380,6 +388,7 @@ public final class Roster {
   void heard(String name, Pulse pulse) {
     var reports = ImmutableMap.<Integer, Report>builder();
     pulse.getReportsList().forEach(report -> reports.put(report.getGroup(), report));
+    newcomers.heard(name);
     boolean deaf = !name.equals(self) && pulse.getUnheardList().contains(self);
     peers.put(name, new Peer(pulse, reports.buildKeepingLast(), 0, deaf ? apartMs(name) : 0));
   }
