@@ -6,6 +6,8 @@ import static squall.server.call.Refusal.Kind.UNAVAILABLE;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import squall.platform.Bucket;
 import squall.server.FrontParts;
@@ -29,7 +31,7 @@ record Adoption(FrontParts parts, ObjectStore store) {
   CompletableFuture<Boolean> adopt() {
     return store
         .latest()
-        .thenCompose(_ -> Calls.all(store.othersPlaces().stream().map(this::prepare).toList()))
+        .thenCompose(_ -> prepare(store.othersPlaces()))
         .thenCompose(folders -> store.change(setting -> adopted(setting, folders)))
         .thenCompose(
             _ ->
@@ -37,16 +39,38 @@ record Adoption(FrontParts parts, ObjectStore store) {
                     done -> parts.cluster().confirmNoCopy(parts.loop(), () -> done.accept(true))));
   }
 
-  private CompletableFuture<String> prepare(Place place) {
+  /** A backup may name objects in any of these places, so each gets every pin. */
+  private CompletableFuture<List<String>> prepare(List<Place> places) {
+    return Calls.all(places.stream().map(this::markedPins).toList())
+        .thenCompose(marked -> Calls.all(places.stream().map(it -> takeIn(it, marked)).toList()));
+  }
+
+  private CompletableFuture<List<String>> markedPins(Place place) {
     long quietSinceMs = parts.loop().wallMs() - QUIET_MS;
+    return send(
+        place,
+        bucket -> {
+          requireQuiet(bucket, place, quietSinceMs);
+          return GuestPins.markedIn(bucket, place);
+        });
+  }
+
+  private CompletableFuture<String> takeIn(Place place, List<List<String>> marked) {
+    StoreSetting setting = store.withOwnPlace(store.setting().toBuilder()).build();
+    Set<String> pins = new TreeSet<>(GuestPins.knownTo(setting).toList());
+    marked.forEach(pins::addAll);
+    return send(
+        place,
+        bucket -> {
+          GuestPins.takeIn(bucket, place, pins);
+          return place.getFolder();
+        });
+  }
+
+  private <T> CompletableFuture<T> send(Place place, BucketLink.Request<T> request) {
     return store
         .link(place)
-        .send(
-            bucket -> {
-              requireQuiet(bucket, place, quietSinceMs);
-              GuestPins.takeIn(bucket, place);
-              return place.getFolder();
-            })
+        .send(request)
         .exceptionallyCompose(
             failure ->
                 failedFuture(
@@ -72,6 +96,6 @@ record Adoption(FrontParts parts, ObjectStore store) {
     setting.getPlacesBuilderList().stream()
         .filter(place -> folders.contains(place.getFolder()))
         .forEach(place -> place.setAdoptedBy(store.clusterId()));
-    return folders.isEmpty() ? setting : store.withOwnPlace(setting);
+    return folders.isEmpty() ? setting : store.withOwnPlace(setting).clearSourcePins();
   }
 }

@@ -3,22 +3,27 @@ package squall.server.objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
 import static java.util.function.BinaryOperator.minBy;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import squall.api.Pin;
 import squall.platform.Bucket;
 import squall.platform.Bucket.Item;
 import squall.server.proto.BackupPin;
 import squall.server.proto.Place;
+import squall.server.proto.StoreSetting;
 
 /**
  * A restored cluster's backups name objects that only its original collects. So their pins lie in
@@ -32,7 +37,7 @@ record GuestPins(ObjectStore store) {
 
   /** The name of this cluster's mark in another's place. */
   String marker(Place place, BackupPin pin) {
-    return folder(place) + Pins.id(pin) + suffix(store.clusterId());
+    return folder(place) + id(pin.getNumber(), store.clusterId());
   }
 
   private static String suffix(String clusterId) {
@@ -40,15 +45,41 @@ record GuestPins(ObjectStore store) {
         + Hashing.sha256().hashString(clusterId, UTF_8).toString().substring(0, CLUSTER_DIGITS);
   }
 
-  /** Makes guests of the pins of a place's own cluster, for the one that adopts it. */
-  static void takeIn(Bucket bucket, Place place) throws IOException {
-    for (Item item : Listings.whole(bucket, place, Pins.markers(place))) {
-      Long number = Pins.numberOf(place, item);
-      if (number != null) {
-        BackupPin pin = BackupPin.newBuilder().setNumber(number).build();
-        String name = folder(place) + Pins.id(pin) + suffix(place.getClusterId());
-        var _ = TimeMark.readOrWrite(bucket, place, name, number);
-      }
+  private static String id(long number, String clusterId) {
+    return Pins.id(BackupPin.newBuilder().setNumber(number).build()) + suffix(clusterId);
+  }
+
+  /** A restored cluster drops its original's pins, but notes that of its own backup. */
+  static StoreSetting.Builder inherit(StoreSetting.Builder setting) {
+    if (setting.getPinsCount() > 0) {
+      String original = setting.getPlacesList().getLast().getClusterId();
+      setting.addSourcePins(id(setting.getPinsList().getLast().getNumber(), original));
+    }
+    return setting.clearPins();
+  }
+
+  /** The IDs, as guests, of the pins that a place's own cluster has marked there. */
+  static List<String> markedIn(Bucket bucket, Place place) throws IOException {
+    return Listings.whole(bucket, place, Pins.markers(place)).stream()
+        .flatMap(item -> Stream.ofNullable(Pins.numberOf(place, item)))
+        .map(number -> id(number, place.getClusterId()))
+        .toList();
+  }
+
+  /** Those of a cluster that has its own place, and of its sources. They may have left no mark. */
+  static Stream<String> knownTo(StoreSetting setting) {
+    String own = setting.getPlacesList().getLast().getClusterId();
+    return Stream.concat(
+        setting.getSourcePinsList().stream(),
+        setting.getPinsList().stream().map(pin -> id(pin.getNumber(), own)));
+  }
+
+  /** Makes pins the guests of a place, for the cluster that adopts it. */
+  static void takeIn(Bucket bucket, Place place, Set<String> ids) throws IOException {
+    Set<String> there = guests(bucket, place).stream().map(Guest::id).collect(toSet());
+    for (String id : Sets.difference(ids, there)) {
+      long number = Long.parseLong(id, 1, id.indexOf('-'), Character.MAX_RADIX);
+      var _ = TimeMark.readOrWrite(bucket, place, folder(place) + id, number);
     }
   }
 

@@ -200,8 +200,7 @@ public final class ObjectStore {
     Place last = setting.getPlacesList().getLast();
     return isOwn(last)
         ? setting
-        : setting
-            .clearPins()
+        : GuestPins.inherit(setting)
             .addPlaces(
                 newPlace(last.getLocation()).setAnchor(last.getAnchor()).setTurn(last.getTurn()));
   }

@@ -28,20 +28,20 @@ final class StoreChanges {
   private static final int MOST_PLACES = 100;
 
   /** One of the locations of a place. */
-  private record Copy(String anchor, Location location) {}
+  private record Copy(String folder, Location location) {}
 
   /**
    * What the stores hold of the earlier places.
    *
-   * @param here the anchors of those that are to be found in the new store
+   * @param here the folders of those that are to be found in the new store
    * @param there where they still are. It is looked up only for `only`
    */
   private record Findings(List<String> here, List<Copy> there) {
     /** A store that is set again has its own place's marker, even if nothing was copied back. */
-    boolean isUncopied(String anchor, Location location) {
-      return there.contains(new Copy(anchor, location))
+    boolean isUncopied(String folder, Location location) {
+      return there.contains(new Copy(folder, location))
           && there.stream()
-              .anyMatch(it -> it.location.equals(location) && !here.contains(it.anchor));
+              .anyMatch(it -> it.location.equals(location) && !here.contains(it.folder));
     }
   }
 
@@ -77,7 +77,7 @@ final class StoreChanges {
     boolean inherited =
         !last.getClusterId().equals(fresh.getClusterId())
             || !last.getAnchor().equals(last.getFolder());
-    return found.contains(last.getAnchor())
+    return found.contains(last.getFolder())
         || (inherited && last.getLocation().getUrl().startsWith("file:"));
   }
 
@@ -87,7 +87,7 @@ final class StoreChanges {
     Place fresh = withReturn(store.newPlace(location), old);
     CompletableFuture<Boolean> wanted =
         how.getIfUnset() && old.getPlacesCount() > 0
-            ? link.send(PATIENCE_MS, bucket -> isDefault(old, fresh, anchorsIn(bucket, old)))
+            ? link.send(PATIENCE_MS, bucket -> isDefault(old, fresh, foldersIn(bucket, old)))
             : completedFuture(true);
     return wanted
         .thenCompose(yes -> yes ? change(link, fresh, how, old) : completedFuture(old))
@@ -173,12 +173,12 @@ final class StoreChanges {
     List<String> gone = how.getGoneList().stream().map(Buckets::standardUrl).toList();
     return stillThere(old)
         .thenCombine(
-            link.send(PATIENCE_MS, bucket -> anchorsIn(bucket, old)),
+            link.send(PATIENCE_MS, bucket -> foldersIn(bucket, old)),
             (there, copied) -> {
               for (Place place : old.getPlacesList()) {
                 for (Location at : locations(place)) {
-                  if (!copied.contains(place.getAnchor())
-                      && !there.contains(new Copy(place.getAnchor(), at))
+                  if (!copied.contains(place.getFolder())
+                      && !there.contains(new Copy(place.getFolder(), at))
                       && !isSameStore(at, fresh.getLocation())
                       && !gone.contains(at.getUrl())) {
                     throw INVALID.because(
@@ -206,7 +206,7 @@ final class StoreChanges {
     List<CompletableFuture<Optional<Copy>>> looks = new ArrayList<>();
     for (Place place : old.getPlacesList()) {
       for (Location location : locations(place)) {
-        Copy copy = new Copy(place.getAnchor(), location);
+        Copy copy = new Copy(place.getFolder(), location);
         Place onlyRead = place.toBuilder().setLocation(location).clearClusterId().build();
         looks.add(
             store
@@ -239,17 +239,29 @@ final class StoreChanges {
     }
   }
 
-  private static List<String> anchorsIn(Bucket bucket, StoreSetting old) throws IOException {
-    List<String> found =
-        new ArrayList<>(old.getPlacesList().stream().map(Place::getAnchor).toList());
+  private static List<String> foldersIn(Bucket bucket, StoreSetting old) throws IOException {
+    List<String> found = new ArrayList<>();
     for (Place place : old.getPlacesList()) {
-      for (String folder : markedFolders(place)) {
-        if (!Presence.isMarked(bucket, folder)) {
-          found.removeIf(place.getAnchor()::equals);
-        }
+      if (holds(bucket, place)) {
+        found.add(place.getFolder());
       }
     }
     return found;
+  }
+
+  /** A restored cluster's place has its original's anchor, which older copies have too. */
+  private static boolean holds(Bucket bucket, Place place) throws IOException {
+    for (String folder : markedFolders(place)) {
+      if (!Presence.isMarked(bucket, folder)) {
+        return false;
+      }
+    }
+    if (Presence.isMarked(bucket, place.getFolder())) {
+      return true;
+    }
+    try (Bucket.Listing objects = bucket.list(place.getFolder() + "/")) {
+      return !objects.next().isEmpty();
+    }
   }
 
   private static List<String> markedFolders(Place place) {
@@ -262,6 +274,9 @@ final class StoreChanges {
     for (String folder : markedFolders(place)) {
       Presence.mark(bucket, folder);
     }
+    if (!place.getFolder().equals(place.getAnchor())) {
+      Presence.mark(bucket, place.getFolder());
+    }
   }
 
   /** Marks the new place, and with `only`, those that are gone. */
@@ -270,18 +285,18 @@ final class StoreChanges {
       throws IOException {
     mark(bucket, fresh);
     for (Place place : old.getPlacesList()) {
-      if (only && there.stream().noneMatch(it -> it.anchor().equals(place.getAnchor()))) {
+      if (only && there.stream().noneMatch(it -> it.folder().equals(place.getFolder()))) {
         mark(bucket, place);
       }
     }
-    return new Findings(anchorsIn(bucket, old), there);
+    return new Findings(foldersIn(bucket, old), there);
   }
 
   private static StoreSetting.Builder with(
       StoreSetting.Builder setting, Place fresh, Findings found, boolean only) {
     List<Place> places = new ArrayList<>(setting.getPlacesList());
     if (!places.isEmpty() && !places.getLast().getClusterId().equals(fresh.getClusterId())) {
-      setting.clearPins();
+      GuestPins.inherit(setting);
     }
     Place.Builder current = fresh.toBuilder();
     if (!places.isEmpty()) {
@@ -290,11 +305,11 @@ final class StoreChanges {
     }
     places.replaceAll(
         place ->
-            found.here().contains(place.getAnchor()) || place.getFolder().equals(fresh.getFolder())
+            found.here().contains(place.getFolder()) || place.getFolder().equals(fresh.getFolder())
                 ? moved(
                     place,
                     fresh.getLocation(),
-                    it -> !only || found.isUncopied(place.getAnchor(), it))
+                    it -> !only || found.isUncopied(place.getFolder(), it))
                 : whereItStillIs(place, found.there()));
     for (Place place : List.copyOf(places)) {
       if (place.getFolder().equals(fresh.getFolder())) {
@@ -313,7 +328,7 @@ final class StoreChanges {
   /** Nobody has copied it, so whoever gives up another store may not have thought of this one. */
   private static Place whereItStillIs(Place place, List<Copy> there) {
     List<Location> left = locations(place);
-    left.removeIf(it -> !there.contains(new Copy(place.getAnchor(), it)));
+    left.removeIf(it -> !there.contains(new Copy(place.getFolder(), it)));
     return left.isEmpty()
         ? place
         : place.toBuilder()

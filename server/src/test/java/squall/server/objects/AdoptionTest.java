@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.AdoptStoreRequest;
 import squall.api.GetStoreRequest;
@@ -105,6 +106,31 @@ class AdoptionTest {
     restored.unpin(kept);
     restored.pass(TEN_MINUTES_MS);
     assertThat(restored.objects()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false", "true, true"})
+  void soDoesOneThatLeftNoMarkInTheStore(boolean restoreBefore, boolean restoreAfter)
+      throws IOException {
+    build(depot);
+    depot.pass(1_000); // The output's claim goes.
+    Depot source = restoreBefore ? depot.restored() : depot;
+    source.backUp();
+    for (String name : depot.bucket.names()) {
+      if (name.contains("/pin-") || name.contains("/guests/")) {
+        depot.bucket.delete(List.of(depot.bucket.stat(name)));
+      }
+    }
+    Depot last = restoreAfter ? source.restored(3) : source;
+
+    assertThat(adopt(last).getPinsList()).hasSize(1);
+    last.pass(TEN_MINUTES_MS);
+    assertThat(last.objects()).hasSize(1);
+
+    last.unpin(last.pins().getFirst());
+    last.pass(TEN_MINUTES_MS);
+    assertThat(last.objects()).isEmpty();
+    assertThat(last.pins()).isEmpty();
   }
 
   @Test

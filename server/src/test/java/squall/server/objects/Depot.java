@@ -99,7 +99,11 @@ final class Depot {
 
   /** Another cluster, with this one's settings and stores but none of its jobs. */
   Depot restored() {
-    TestCluster other = new TestCluster(2, 3, 4, TestCluster.DEFAULTS);
+    return restored(2);
+  }
+
+  Depot restored(int seed) {
+    TestCluster other = new TestCluster(seed, 3, 4, TestCluster.DEFAULTS);
     other.inherit(cluster);
     return new Depot(other);
   }

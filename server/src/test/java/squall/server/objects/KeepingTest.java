@@ -255,6 +255,31 @@ class KeepingTest {
     giveUpTheFirstStore(lost);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyFromBeforeARestoreDoesNotStandForWhatTheRestoredClusterHasStored(boolean lost)
+      throws IOException {
+    Build earlier = build();
+    copy(depot.bucket, OTHER, _ -> true);
+    Depot restored = depot.restored();
+    String id = restored.desk.submit(job("later").addOutputs("out"));
+    String later = restored.finish(restored.lease(), 0);
+    restored.setStore(OTHER);
+
+    assertThat(restored.setOnlyStore(OTHER).getEarlierUrlsList()).containsExactly(Depot.URL);
+    assertThat(restored.read(later)).isEqualTo(id);
+
+    if (lost) {
+      depot.bucket.setDown(true);
+      assertRefused(400, () -> restored.setOnlyStore(OTHER)).contains("--gone");
+    } else {
+      copy(depot.bucket, OTHER, _ -> true);
+    }
+    assertThat(restored.read(earlier.object)).isEqualTo(earlier.id);
+    assertThat(restored.setOnlyStore(OTHER, Depot.URL).getEarlierUrlsList()).isEmpty();
+    assertThat(restored.read(earlier.object)).isEqualTo(earlier.id);
+  }
+
   private void giveUpTheFirstStore(boolean lost) throws IOException {
     if (!lost) {
       copy(depot.bucket, OTHER, _ -> true);
