@@ -21,4 +21,4 @@ A lead of a model that tested the checks of scripts.
 
 **Tests.** `FilesTest.theJavaClientRefusesAFaultyScriptUnlessItRepeatsAnOlderSubmission`, `LoadSheddingTest.aSlowCheckOfScriptsHoldsUpNoSubmission`, and the first six of `test_files.py`.
 
-**Cost.** Python reads the start of each text file once more, and keeps a copy of a sweep's rows. Beside a file that looks faulty, 8 MB of shell took 46 s to submit, while others' submissions took at most 0.4 s. It follows no sound script that lies behind over 1 MiB of others. A program that calls the API itself must make that call itself.
+**Cost.** Python reads the start of each text file once more, and keeps a copy of a sweep's rows. Beside a file that looks faulty, 8 MB of shell took 46 s to submit, while others' submissions took at most 0.4 s. It follows no sound script that lies behind over 1 MiB of others: see [what came of that](script-from-windows-that-nothing-names.md). A program that calls the API itself must make that call itself.

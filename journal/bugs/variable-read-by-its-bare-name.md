@@ -15,4 +15,6 @@ Leads of the models that tested the connectors, shown by the model that mended t
 
 **Tests.** `SbatchTest.aVariableThatIsSetHereAndReadThereIsNotDropped` and `aVariableWhoseNameIsPutTogetherIsNotDropped`, `test_snakemake.py`, `test_a_calls_processes_test_what_the_programs_would_or_name_what_they_lack`, and the array in `tools/tests/test_tools.py`.
 
-**Cost.** `run --level DEBUG` is refused while `DEBUG` is set. An executor stores the names of its program's variables, and the folders of its search paths. A log that is named by `%j` no longer shows Squall's ID. A compiled program's reads, and a name that comes wholly from data, still go unseen.
+**Cost.** `run --level DEBUG` is refused while `DEBUG` is set. An executor stores the names of its program's variables, and the folders of its search paths. A log that is named by `%j` no longer shows Squall's ID.
+
+**Still open.** A compiled program's reads, and a name that comes wholly from data, go unseen: `SbatchTest.aVariableThatOnlyACompiledProgramReadsIsNotDropped`. No fix was built, for these reasons. The program may exist only on the workers, so no check at submission can read it, and a worker cannot see `getenv`, which is no system call. To refuse whenever any variable is left out would refuse everyone. To pass them all, as Slurm does, would store each user's keys and tokens in the cluster, its exports and its backups.

@@ -50,7 +50,7 @@ class FilesTest(unittest.TestCase):
     def test_a_faulty_script_that_a_job_names_in_an_input_is_refused(self) -> None:
         self.write("src/sound.sh", b"true\n")
         self.write("src/outer.sh", b"cd src && . ./settings\n")
-        self.write("src/settings", b"set -e\r\n")
+        self.write("src/settings", b"FW=1\r\n")
         inputs = {"src": self.dir / "src"}
         outer = JobSpec(["sh", "src/outer.sh"], inputs=inputs)
         by_row = JobSpec(["sh", "src/{test}.sh"], inputs=inputs)
@@ -67,7 +67,7 @@ class FilesTest(unittest.TestCase):
         filler = b"# filler\n" * 10_000
         for number in range(8):
             self.write(f"s/many/{number}.sh", filler + (b". s/lib" if number == 7 else b""))
-        self.write("s/lib", b"set -e\r\n")
+        self.write("s/lib", b"FW=1\r\n")
         self.write("s/late150.sh", filler + b"run $PBS_ARRAYID")
         inputs = {"s": self.dir / "s"}
 
@@ -84,6 +84,18 @@ class FilesTest(unittest.TestCase):
             with self.subTest(name), self.assertRaisesRegex(InvalidError, "s/lib has carriage"):
                 self.client.sweep(JobSpec(["sh", "s/{t}"], inputs=inputs), product={"t": [name]})
 
+    def test_a_shell_script_from_windows_is_refused_however_it_is_reached(self) -> None:
+        for number in range(8):
+            self.write(f"s/{number}.sh", b"bash s/%d.sh\n" % (number + 1) + b"# filler\n" * 28_000)
+        self.write("s/cube.msh", b"1 2\r\n")
+        job = JobSpec(["bash", "s/0.sh"], inputs={"s": self.dir / "s"})
+        for name, text in ("8.sh", b"true"), ("a", b"#!/bin/bash"), ("b", b"# b\r\nset -e"):
+            script = self.write(f"s/{name}", text + b"\r\n")
+            with self.subTest(name), self.assertRaisesRegex(InvalidError, f"s/{name} has carr"):
+                self.client.submit(job)
+            script.unlink()
+        self.client.submit(job)
+
     def test_a_script_may_have_its_index_set_by_one_that_it_sources(self) -> None:
         self.write("s/run.sh", b". s/index.sh\ntest $PBS_ARRAYID = 4\n")
         self.write("s/index.sh", b"PBS_ARRAYID=$SQUALL_INDEX\n")
@@ -93,10 +105,10 @@ class FilesTest(unittest.TestCase):
     def test_of_many_namesakes_the_one_that_runs_is_followed(self) -> None:
         for number in range(300):
             self.write(f"s/t{number}/run.sh", b"sh steps.sh" if number == 99 else b"true")
-        self.write("s/t99/steps.sh", b"set -e\r\n")
-        self.write("s/a/run.sh", b"set -e\r\n")
+        self.write("s/t99/steps.sh", b"run $PBS_ARRAYID")
+        self.write("s/a/run.sh", b"run $PBS_ARRAYID")
         inputs = {"s": self.dir / "s"}
-        with self.assertRaisesRegex(InvalidError, r"steps\.sh has carriage"):
+        with self.assertRaisesRegex(InvalidError, r"steps\.sh uses PBS_ARRAYID"):
             self.client.submit(JobSpec(shell("cd s/t99 && sh run.sh"), inputs=inputs))
         self.client.submit(JobSpec(shell("cd s/t98 && sh run.sh"), inputs=inputs))
 

@@ -16,6 +16,7 @@ class InputChecks:
     def __init__(self, call: Callable[..., Json], request: Json) -> None:
         self._call = call
         self._key = request["key"]
+        self._key_is_used = False
         shared = present(files=request.get("files"), indexes=request.get("indexes"))
         # Most jobs have the same files as one just before.
         self._scripts = functools.lru_cache(maxsize=8)(functools.partial(Scripts, call, shared))
@@ -24,7 +25,7 @@ class InputChecks:
         self, job: Json, inputs: Inputs, as_is: Container[str], rows: Rows | None = None
     ) -> None:
         """Raises for a faulty script, unless the key can make no more jobs. A sweep has `rows`."""
-        if not (files := inputs.in_job_folder(but=as_is)):
+        if self._key_is_used or not (files := inputs.in_job_folder(but=as_is)):
             return
         with self._unless_key_is_used():
             if rows is None:
@@ -41,6 +42,7 @@ class InputChecks:
             try:
                 self._call("/v1/jobs", {"key": self._key})
             except errors.ConflictError:
+                self._key_is_used = True
                 return
             except errors.InvalidError:
                 pass

@@ -1,4 +1,4 @@
-"""Has the servers check the scripts that a job names in its inputs, as the command does."""
+"""Has the servers check the scripts in a job's inputs, as the command does."""
 
 import base64
 import enum
@@ -18,7 +18,7 @@ _Placed = tuple[str, LocalFile]
 """A file, after its path in the job's folder."""
 
 # These three are as in the command.
-_HEAD_BYTES = 256
+_HEAD_BYTES = 4_096
 _BYTES_READ = _HEAD_BYTES + (256 << 10)
 _MOST_FOLLOWED = 200
 # A call also has the scripts that led to its new ones.
@@ -30,10 +30,13 @@ _JOBS_READ_WHOLE = 100
 _WORD = re.compile(r"[^\s;&|<>()`=,\"']+")
 _PIECE_OF_NAME = re.compile(r"\d+|[^\W\d_]+")
 _FOLDERS_ABOVE = re.compile(r"^(\.\./)+")
-# These two only save sending data, so they match more than the servers take for a script or refuse.
+# These only save sending data, so they match more than the servers take for a script or refuse.
 _LIKE_A_SCRIPT = re.compile(
     r"(sh|sbatch|slurm|pbs|sge|lsf|\.(p[yl]|rb?|R|jl|mk?|m?js|java|php|lua|tcl)|akefile)$"
 )
+_LIKE_A_SHELLS_NAME = re.compile(r"\.([a-z]{0,2}sh|sbatch|slurm|pbs|sge|lsf)$")
+_LIKE_A_SHELLS_HEAD = re.compile(rb"(?m)\A.{0,3}#!.*sh|\A\xef..set -|(^|\r)set -.*\r")
+_LIKE_WINDOWS = re.compile(rb"\r|\A[\xef\xfe\xff]")
 _LIKE_A_FAULT = re.compile(
     rb"(?m)\r|\A[\xef\xfe\xff]|^#([A-Z$]+| ?\w+:)[ \t]*-|_(JOB)?(INDEX|N?TASK|ARRAY|PROCID)"
     rb"|SQUALL_PARAM_\w*[\x80-\xff]"
@@ -44,11 +47,15 @@ class _Looks(enum.Flag):
     SCRIPT = enum.auto()
     TEXT = enum.auto()
     FAULTY = enum.auto()
+    SHELL_FROM_WINDOWS = enum.auto()
 
 
 @functools.lru_cache(maxsize=10_000)
 def _looks_of(path: str, file: LocalFile, _changed_ns: int) -> _Looks:
     head = _start_of(file, _HEAD_BYTES)
+    is_shells = _LIKE_A_SHELLS_NAME.search(path) or _LIKE_A_SHELLS_HEAD.search(head)
+    if is_shells and _LIKE_WINDOWS.search(_start_of(file, _BYTES_READ)):
+        return _Looks.SCRIPT | _Looks.FAULTY | _Looks.SHELL_FROM_WINDOWS
     if b"#!" in head[:5] or _LIKE_A_SCRIPT.search(path):
         looks = _Looks.SCRIPT
     elif b"\0" in head:
@@ -72,7 +79,7 @@ class Scripts:
     def __init__(
         self, call: Callable[[str, Json], Json], shared: Json, files: Iterable[_Placed]
     ) -> None:
-        """`shared` are the fields of each call that the submission gives."""
+        """`shared` are the submission's fields of each call. Raises for a script from Windows."""
         self._call = call
         self._shared = shared
         self._looks = {it: _looks_of(*it, it[1].source.stat().st_ctime_ns) for it in files}
@@ -92,6 +99,15 @@ class Scripts:
                 self._by_name.setdefault(file[0].rpartition("/")[2], []).append(file)
         paths = (path for alike in self._by_name.values() for path, _ in alike)
         self._pieces = set(_PIECE_OF_NAME.findall(" ".join(paths)))
+        self._check_line_ends()
+
+    def _check_line_ends(self) -> None:
+        """The servers check those of every shell script that they get, though no job names it."""
+        due = (it for it in self._suspects if _Looks.SHELL_FROM_WINDOWS in self._looks[it])
+        for batch in _batches(due):
+            reply, _ = self._ask({}, batch, set())
+            if reply.get("refusal"):
+                raise errors.InvalidError(reply["refusal"])
 
     def check_job(self, job: Json) -> None:
         """Of many jobs, a later one is checked only if it may name another file."""

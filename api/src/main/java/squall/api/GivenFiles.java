@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 
 /** What a job will find in its folder: its shipped files, and those of its uploaded inputs. */
 public final class GivenFiles {
-  private static final int HEAD_BYTES = 256;
   private static final int BYTES_READ = 256 << 10;
 
   public interface Content {
@@ -35,7 +34,7 @@ public final class GivenFiles {
     /** Empty if it cannot be read from here, or is no script and no shell reads it. */
     Optional<File> readScript(boolean isForShell) {
       try (InputStream in = content.open()) {
-        ByteString head = ByteString.copyFrom(in.readNBytes(HEAD_BYTES));
+        ByteString head = ByteString.copyFrom(in.readNBytes(Script.HEAD_BYTES));
         File.Builder file = File.newBuilder().setPath(path).setExecutable(executable).setData(head);
         if (!isForShell && Script.of(file.build()).isEmpty()) {
           return Optional.empty();

@@ -27,19 +27,31 @@ public record Script(String name, String text, boolean isShell) {
       Pattern.compile("(\\.(py|pl|rb|[Rr]|jl|m|m?js|java|php|lua|tcl|mk)|[Mm]akefile)$");
   private static final Pattern COMMENT = Pattern.compile("^\\s*+(#|//).*|\\s#[^#\"']*+$");
 
-  /** Linux reads no more of a "#!" line. */
-  private static final int SHEBANG_BYTES = 256;
+  /** The shell's "set -e" as Windows saves it, at which bash only complains. */
+  private static final Pattern SPOILT_SET =
+      Pattern.compile("\\A\\xEF\\xBB\\xBFset -\\w|(?m)^set -\\w.*\\r\\n");
 
-  /** Empty unless the file's name or first line shows that it is a script. */
+  private static final Pattern PROSE_NAME = Pattern.compile("README|\\.(md|rst|adoc|html)$");
+
+  /** So much of a file shows whether it is a script. */
+  static final int HEAD_BYTES = 4_096;
+
+  /** Empty unless the file's name or start shows that it is a script. */
   public static Optional<Script> of(File file) {
     ByteString data = file.getData();
-    String head = data.substring(0, Math.min(SHEBANG_BYTES, data.size())).toString(ISO_8859_1);
+    String head = data.substring(0, Math.min(HEAD_BYTES, data.size())).toString(ISO_8859_1);
     if (SHEBANG.matcher(head).lookingAt()) {
       return Optional.of(read(file, SHELL_SHEBANG.matcher(head).lookingAt()));
     }
     boolean isShell = SHELL_NAME.matcher(file.getPath()).find();
-    return isShell || OTHER_NAME.matcher(file.getPath()).find()
-        ? Optional.of(read(file, isShell))
+    if (isShell || OTHER_NAME.matcher(file.getPath()).find()) {
+      return Optional.of(read(file, isShell));
+    }
+    return head.contains("set -")
+            && SPOILT_SET.matcher(head).find()
+            && head.indexOf('\0') < 0
+            && !PROSE_NAME.matcher(file.getPath()).find()
+        ? Optional.of(read(file, true))
         : Optional.empty();
   }
 

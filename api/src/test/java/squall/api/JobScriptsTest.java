@@ -2,15 +2,17 @@ package squall.api;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JobScriptsTest {
-  private static final String CRLF = "set -e\r\nfalse\r\ntrue\r\n";
+  private static final String CRLF = "false\r\ntrue\r\n";
 
   @ParameterizedTest
   @ValueSource(
@@ -168,6 +170,32 @@ class JobScriptsTest {
                 refusal(job("sh", "-c", CRLF)),
                 refusal(job("true").setSetupScript(CRLF))))
         .allSatisfy(refusal -> assertThat(refusal).contains("CRLF"));
+  }
+
+  @Test
+  void aSpoiltSetShowsAScriptHoweverItIsRun() {
+    String spoilt = "set -e\r\n" + CRLF;
+    JobSpec.Builder loop = job("sh", "-c", "for t in *; do bash $t || exit; done");
+    assertThat(refusal(loop, file("boot", "# licence\r\n".repeat(99) + spoilt))).contains("CRLF");
+    assertThat(refusal(loop, file("boot", "\ufeffset -e\n"))).contains("byte-order mark");
+    assertThat(
+            List.of(
+                refusal(loop, file("boot", "set -e\nfalse\n")),
+                refusal(loop, file("use.md", spoilt)),
+                refusal(loop, file("make.py", spoilt)),
+                refusal(loop, file("all.tar", "boot\0\n" + spoilt)),
+                refusal(loop, file("ci.yml", "run: |\r\n  set -e\r\n")),
+                refusal(loop, file("run.bat", "set A=1\r\n"))))
+        .containsOnly("");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aScriptFromWindowsThatLooksLikeDataIsRefusedToo() {
+    String refusal = refusal(job("sh", "-c", "cat a | bash"), file("a", "! grep FAIL log\r\n"));
+
+    assertThatThrownBy(() -> assertThat(refusal).as("the refusal").contains("CRLF"))
+        .hasMessageContaining("the refusal");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package squall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -256,7 +258,7 @@ class SbatchTest {
   void aPlainSubmissionChecksTheScriptsThatItRunsFromAnInput(String part, String word)
       throws IOException {
     Path suite = Files.createDirectory(script.resolveSibling("tests"));
-    Files.writeString(suite.resolve("unused.sh"), "true\r\n");
+    Files.writeString(suite.resolve("unused.sh"), "#SBATCH --array=1-4\n");
     String[] words = {
       "submit", "--dry-run", "--array=1-1", "--input=src=" + suite + part, "--name=n", "bash", word
     };
@@ -269,6 +271,45 @@ class SbatchTest {
     assertThat(cluster.desk().run(words).err()).contains("carriage returns");
     words[4] = "--input-as-is=src";
     assertThat(cluster.desk().run(words).exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"boot.sh, true", "boot, #!/bin/bash", "boot, set -e"})
+  void anInputsShellScriptFromWindowsIsRefusedHoweverItIsRun(String name, String line)
+      throws IOException {
+    assertThat(submitToRunAll(name, line + "\n").exitCode()).isZero();
+    assertThat(submitToRunAll(name, line + "\r\n").err())
+        .contains("t/" + name + " has carriage returns", "--input-as-is");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void soIsOneThatReadsAnotherSchedulersIndex() throws IOException {
+    Desk.Run run = submitToRunAll("boot.sh", "run ${SGE_TASK_ID:-1}\n");
+
+    assertThatThrownBy(() -> assertThat(run.err()).as("the refusal").contains("SGE_TASK_ID"))
+        .hasMessageContaining("the refusal");
+  }
+
+  private Desk.Run submitToRunAll(String name, String text) throws IOException {
+    Path suite = Files.createDirectories(script.resolveSibling("tests"));
+    Files.writeString(suite.resolve("cases.csv"), "a,b\r\n");
+    Files.writeString(suite.resolve("tool.py"), "#!/usr/bin/python3\r\n");
+    Files.writeString(suite.resolve(name), text);
+    String all = "cd t; ls | grep -v -e csv -e py | xargs -n1 bash";
+    return cluster.desk().run("submit", "--dry-run", "--input=t=" + suite, "--", "sh", "-c", all);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aVariableThatOnlyACompiledProgramReadsIsNotDropped() throws IOException {
+    here.put("GTEST_FILTER", "Candidate.*");
+    Desk.Run run = submit("/opt/tests/unit", "--dry-run", "--json");
+
+    assertThatThrownBy(
+            () -> assertThat(run.out() + run.err()).as("job or refusal").contains("GTEST_FILTER"))
+        .hasMessageContaining("job or refusal");
+    assertThat(run.exitCode()).isZero();
   }
 
   @Test
@@ -327,7 +368,8 @@ class SbatchTest {
     Files.writeString(source.resolve("build.sh"), "true");
     Files.writeString(source.resolve("test.sh"), "run $FW");
     Files.writeString(source.resolve("settings"), "FW=own");
-    Files.writeString(Files.createDirectory(source.resolve("win")).resolve("build.sh"), "a\r\n");
+    Path elsewhere = Files.createDirectory(source.resolve("win"));
+    Files.writeString(elsewhere.resolve("build.sh"), "run $PBS_ARRAYID $FW");
     here.put("FW", "candidate");
 
     for (String option : List.of("--input=src=" + source, "--cwd=" + script.getParent())) {
@@ -349,7 +391,7 @@ class SbatchTest {
   void aScriptThatOnlyARowNamesIsChecked(String command, String value) throws IOException {
     Path source = Files.createDirectory(script.resolveSibling("src"));
     Files.writeString(source.resolve("sound.sh"), "true\n");
-    Files.writeString(source.resolve("faulty.sh"), "set -e\r\n");
+    Files.writeString(source.resolve("faulty.sh"), "#SBATCH --array=1-4\n");
     String[] start = {"submit", "--dry-run", "--input=src=" + source, "--each=" + script};
     String[] words = ObjectArrays.concat(start, command.split(",", -1), String.class);
     String rows = "test\n" + (value.replace("NAME", "sound") + "\n").repeat(2_000);
@@ -357,7 +399,7 @@ class SbatchTest {
     Files.writeString(script, rows);
     assertThat(cluster.desk().run(words).exitCode()).isZero();
     Files.writeString(script, rows + value.replace("NAME", "faulty"));
-    assertThat(cluster.desk().run(words).err()).contains("src/faulty.sh has carriage returns");
+    assertThat(cluster.desk().run(words).err()).contains("src/faulty.sh has", "#SBATCH");
   }
 
   @ParameterizedTest

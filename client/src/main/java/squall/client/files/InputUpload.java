@@ -62,7 +62,7 @@ public final class InputUpload implements AutoCloseable {
     return add(LocalInput.of(name, source));
   }
 
-  /** The client's submissions refuse a faulty script that their job names in it. */
+  /** The client's submissions refuse the faulty scripts that they find in it. */
   public Input add(LocalInput local) throws IOException {
     Input input = addAsIs(local);
     open.local.put(input, local);

@@ -33,6 +33,7 @@ public final class LocalInput {
   private final Set<String> places = new HashSet<>();
   private String history = "";
   private long bytes;
+  private volatile List<Candidate> inJobFolder = List.of();
 
   private LocalInput(String name, String place, String template) {
     input = Input.newBuilder().setName(name).setPath(place).build();
@@ -62,12 +63,23 @@ public final class LocalInput {
           "Job %d has no path for the input %s.".formatted(index, input.getName()));
     }
     if (places.add(place)) {
+      inJobFolder = List.of();
       addTree(place, Path.of(Columns.fill(template, index, row)));
     }
   }
 
-  /** By their paths in a job's folder, where each row may find another. */
+  /**
+   * By their paths in a job's folder, where each row may find another. They are made once, as
+   * checks remember them.
+   */
   public List<Candidate> inJobFolder() {
+    if (inJobFolder.isEmpty()) {
+      inJobFolder = List.copyOf(candidates());
+    }
+    return inJobFolder;
+  }
+
+  private List<Candidate> candidates() {
     List<Candidate> files = new ArrayList<>();
     for (String place : places.isEmpty() ? Set.of(input.getPath()) : places) {
       String folder = place.isEmpty() ? "" : place + "/";
