@@ -295,6 +295,24 @@ if __name__ == "__main__":
         print(pool.submit(call).result(), pool.submit(in_a_child).exception())
 """
 
+SEARCHES = """
+import os, pathlib, shutil, squall
+
+def call():
+    import colorsys
+    return colorsys.ONE_THIRD, "old-sdk" in shutil.which("sync")
+
+if __name__ == "__main__":
+    sdk = pathlib.Path(__file__).with_name("old-sdk")
+    sdk.mkdir()
+    (sdk / "sync").touch(0o755)
+    (sdk / "colorsys.py").write_text("ONE_THIRD = 'own'")
+    os.environ["PATH"] += f":{sdk}"
+    os.environ["PYTHONPATH"] += f":{sdk}"
+    with squall.Executor() as pool:
+        print(*pool.submit(call).result())
+"""
+
 STARTS_SCRIPTS = """
 import os, pathlib, shutil, subprocess, sys, squall
 
@@ -466,6 +484,10 @@ class ExecutorTest(unittest.TestCase):
         done = self.run_script(STARTS_SCRIPTS, "#!/bin/sh\nexit ${BOARD:-0}", BOARD="5")
         expected = ["3", "4", "BOARD", "0", "PYTHONPATH", "0"]
         self.assertEqual(expected, done.stdout.split(), done.stderr)
+
+    def test_a_call_finds_the_modules_and_tools_that_its_program_would(self) -> None:
+        done = self.run_script(SEARCHES)
+        self.assertEqual("own False\n", done.stdout, done.stderr)
 
     def test_a_script_may_be_a_module_of_a_package_with_no_init_file(self) -> None:
         done = self.run_script(SUITE, as_module=True)

@@ -26,6 +26,8 @@ IMPORTING = "SQUALL_IMPORTING_MAIN"
 # In Base64, this fits a result's data.
 _SMALL_ANSWER_BYTES = 12_000
 _PROCESS_STARTS = {"subprocess.Popen", "os.system", "os.exec", "os.posix_spawn"}
+_READ_AT_START = "PYTHONPATH", "LD_LIBRARY_PATH"
+_RESTARTED = "SQUALL_HAS_SEARCH_PATHS"
 _MISSED_FILE = ".squall-missed"
 _WATCH_CHILD = """
 import zipimport
@@ -134,7 +136,31 @@ def _add_search_paths(paths: dict[str, list[str]]) -> None:
     for name, folders in paths.items():
         own = list(filter(None, os.environ.get(name, "").split(":")))
         if folders and (own or all(map(os.path.exists, folders))):
-            os.environ[name] = ":".join([it for it in folders if it not in own] + own)
+            os.environ[name] = ":".join(_merged(folders, own))
+
+
+def _merged(programs: list[str], workers: list[str]) -> list[str]:
+    """In the program's order. A folder that only the worker has stays before its next one."""
+    merged = list(dict.fromkeys(programs))
+    at = len(merged)
+    for folder in reversed(dict.fromkeys(workers)):
+        if folder in merged:
+            at = merged.index(folder)
+        else:
+            merged.insert(at, folder)
+    return merged
+
+
+def _use_search_paths(paths: dict[str, list[str]]) -> None:
+    """Starts this program again if it changes one that is read only at the start."""
+    if os.environ.pop(_RESTARTED, None):
+        return
+    before = list(map(os.environ.get, _READ_AT_START))
+    _add_search_paths(paths)
+    if before != list(map(os.environ.get, _READ_AT_START)):
+        os.environ[_RESTARTED] = "1"
+        arguments = sys.orig_argv[1:] if hasattr(sys, "orig_argv") else sys.argv
+        os.execv(sys.executable, [sys.executable, *arguments])
 
 
 class _Withheld:
@@ -224,7 +250,7 @@ class _Withheld:
 def _main() -> int:
     main, store, inline = sys.argv[1:]
     context = json.loads(zipimport.zipimporter(sys.argv[0]).get_data(CONTEXT_FILE))
-    _add_search_paths(context["search_paths"])
+    _use_search_paths(context["search_paths"])
     withheld = _Withheld(context, sys.argv[0], f"{os.environ['SQUALL_JOB_DIR']}/{_MISSED_FILE}")
     # Now, since a call may take them out of its environment.
     secrets = {name: os.environ.get(name, "").strip() for name in context["secrets"]}

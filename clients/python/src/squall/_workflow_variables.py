@@ -3,6 +3,7 @@
 An Executor's jobs load this module by itself, so it imports nothing of Squall's.
 """
 
+import contextlib
 import os
 import re
 from collections.abc import Iterable, Iterator, Set
@@ -16,6 +17,9 @@ _QUOTED_NAME = re.compile(r"""["'](\w+)(?=["'{%])""")
 _RULE = re.compile(r"(?m)^[ \t]*(?:rule|checkpoint)\b")
 # A rule's braces are doubled.
 _SHELL_READ = re.compile(r"\$\{*(\w+)")
+# As in Perl and Ruby, unless it is being set.
+_HASH_READ = re.compile(r"""\bENV[{\[]["']?(\w+)["']?[}\]](?!\s*=[^=~])""")
+_MAKE_DEFAULT = re.compile(r"(?m)^(?:export )?(\w+)[ \t]*\?=")
 _PREFIX = re.compile(r"""(?s)shell\.prefix\(.*?["']\s*\)""")
 _VALUE = r"""(?:\([^)]*\)|"[^"]*"|'[^']*'|[^\s;&"'(])*"""
 # A whole statement. One that a command follows sets the variable for that command alone.
@@ -39,6 +43,7 @@ _MENTION = re.compile(r"(?<![\w./${-])_?[A-Z][A-Z\d_]*(?![\w./])")
 _RUNS_PYTHON = re.compile(r"\b(?:python[\d.]*|pytest)(?![\w/.-])|(?m:^\S+\.py\b)")
 _OF_A_MACHINE = re.compile(r"/(proc|sys|dev)/")
 _DATA_BYTES_READ = 64 << 10
+_MOST_PAIRS_TRIED = 10_000
 
 
 class _Use(NamedTuple):
@@ -92,11 +97,27 @@ def _used_by(file: Path, text: str, roots: set[Path], names: frozenset[str]) -> 
     modules = set(filter(Path.is_file, _readable(_loaded_by(file, text), folders)))
     yield from (_Use(module, names) for module in modules)
     for rule in _rules(text):
-        for word in dict.fromkeys(_PATH.findall(rule)):
-            for used in filter(Path.is_file, _readable([word], folders)):
-                lacked = names.difference(_ASSIGNED.findall(rule, 0, rule.rfind(word)))
+        last_at = {it[1]: it.start(1) for it in _PATH.finditer(rule)}
+        assigned = [it for it in _ASSIGNED.finditer(rule) if it[1] in names]
+        for word, homes in _homes(last_at.keys(), folders):
+            for used in filter(Path.is_file, _readable([word], homes)):
+                lacked = names.difference(it[1] for it in assigned if it.end() <= last_at[word])
                 if used != file and used not in modules:
                     yield _Use(used, lacked, is_data=not _is_script(used, roots))
+
+
+def _homes(words: Set[str], folders: set[Path]) -> Iterator[tuple[str, set[Path]]]:
+    """Each word with the folders that may have it. Listing those beats trying very many pairs."""
+    unlisted = set(folders)
+    having: dict[str, set[Path]] = {}
+    for folder in folders if len(words) * len(folders) > _MOST_PAIRS_TRIED else ():
+        with contextlib.suppress(OSError):
+            for entry in ["..", *(it.name for it in folder.iterdir())]:
+                having.setdefault(entry, set()).add(folder)
+            unlisted.remove(folder)
+    for word in words:
+        first = os.path.normpath(word).partition("/")[0]
+        yield word, (unlisted | having.get(first, set()) if first else {Path("/")})
 
 
 def _readable(names: Iterable[str], folders: set[Path]) -> list[Path]:
@@ -135,7 +156,8 @@ def _read_in_data(file: Path) -> set[str]:
     with file.open("rb") as opened:
         data = opened.read(_DATA_BYTES_READ)
     is_program = b"\0" in data or data.startswith(b"#!")
-    return set(() if is_program else _SHELL_READ.findall(_without_comments(data.decode("latin1"))))
+    text = "" if is_program else _without_comments(data.decode("latin1"))
+    return {*_SHELL_READ.findall(text), *_HASH_READ.findall(text), *_MAKE_DEFAULT.findall(text)}
 
 
 def _read_in(text: str, names: Set[str], is_shell: bool) -> Iterator[str]:
@@ -146,6 +168,7 @@ def _read_in(text: str, names: Set[str], is_shell: bool) -> Iterator[str]:
         yield from names & {"PYTHONPATH"}
     for rule in _rules(text):
         reads = [(it[1], it.start()) for it in _SHELL_READ.finditer(rule)]
+        reads += [(it[1], it.start()) for it in _HASH_READ.finditer(rule)]
         # A shell has many ways to read a variable by its bare name.
         for code in re.finditer(r"(?s).+" if is_shell else _SHELL_SECTION, rule):
             bare = _NO_MENTION.sub(lambda it: " " * len(it[0]), code[0])
