@@ -1,5 +1,6 @@
 """Wrong verdicts of which nothing that a worker or a server can see shows the cause."""
 
+import os
 import time
 
 from faults.verdicts import KnownIssue
@@ -74,3 +75,22 @@ class UnseenFaultTest(WorkerTest):
         said = self.output(self.script('mkdir "$TMPDIR/board.lock" && echo mine; true'))
 
         self.assertNotIn("mine", said, "both have the board")
+
+    def finds_its_build_current(self, source_age_s: int, build: str) -> bool:
+        """As make would judge it."""
+        source = self.host.write("main.c", "")
+        os.utime(source, (time.time() - source_age_s,) * 2)
+        self.worker()
+        script = f'{build}; if [ "$T/built" -nt {source.name} ]; then echo current; fi'
+        job = self.script(script, "--file", source)
+        return "current" in self.output(job)
+
+    @KnownIssue("kept-times-mislead-make", "the source is not built")
+    def test_a_shipped_source_is_newer_than_a_build_of_other_sources(self) -> None:
+        (self.host.folder / "built").touch()
+        self.assertFalse(self.finds_its_build_current(600, "true"), "the source is not built")
+
+    @KnownIssue("kept-times-mislead-make", "it is built for ever")
+    def test_a_build_is_newer_than_a_source_from_a_clock_that_is_ahead(self) -> None:
+        is_current = self.finds_its_build_current(-600, 'touch "$T/built"')
+        self.assertTrue(is_current, "it is built for ever")
