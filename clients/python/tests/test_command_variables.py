@@ -1,4 +1,4 @@
-"""Which variables a command reads through the files that it names."""
+"""Which variables a command reads through the files that it names, and its search paths."""
 
 import os
 import tempfile
@@ -6,6 +6,7 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
+from squall._call_runner import _merged
 from squall._workflow_variables import read_by_command
 
 
@@ -40,3 +41,7 @@ class CommandVariablesTest(unittest.TestCase):
             with self.subTest(text):
                 self.assertEqual(expected, self.reads("run", "build"))
                 self.assertEqual(set(), self.reads("env", "FW=own", "run", "build"))
+
+    def test_a_workers_first_folder_stays_before_all_that_followed_it(self) -> None:
+        merged = _merged(["/new", "/bin", "/sbin", "/old"], ["/venv", "/sbin", "/bin"])
+        self.assertEqual(["/new", "/venv", "/bin", "/sbin", "/old"], merged)

@@ -140,12 +140,12 @@ def _add_search_paths(paths: dict[str, list[str]]) -> None:
 
 
 def _merged(programs: list[str], workers: list[str]) -> list[str]:
-    """In the program's order. A folder that only the worker has stays before its next one."""
+    """In the program's order. A folder that only the worker has stays before its later ones."""
     merged = list(dict.fromkeys(programs))
     at = len(merged)
     for folder in reversed(dict.fromkeys(workers)):
         if folder in merged:
-            at = merged.index(folder)
+            at = min(at, merged.index(folder))
         else:
             merged.insert(at, folder)
     return merged
