@@ -11,3 +11,5 @@ deckhand-10. Found by a model that tested the worker.
 **Test.** `GatewayTest`.
 
 **Cost.** A store that answers one machine so for 30 s, and serves the servers, costs that machine's waiting jobs a run.
+
+**Still open.** A gateway's 403 holds jobs, by reading and by `GatewayTest.soIsOneWhoseGatewayForbidsTheStore`. No fix was tried before the release. A probe by GET could tell it from the store's own by S3's error code.
