@@ -71,3 +71,12 @@ healthy machine lost a lease. Neither is meant to meet the gates: frozen machine
 |---|---|
 | `zombies.toml` | All 148,230 jobs ended with one result, and 7,242 stale reports were rejected |
 | `overload.toml` | Of 18.2 million jobs offered, 2.2 million were accepted and the rest refused with a hint. The small submitter was never refused, and no server took over 2.6 GiB |
+
+## At 0.4.0
+
+| Check | Result |
+|---|---|
+| 32,100 [new seeds](seeds-of-0.4.0.md) | None lost a job. **13 failed:** one by a repeated epoch, which is mended, ten by a slow verdict on a broken machine, and two by the simulation's own faults |
+| `simulation/plant-bugs` | All 54 were caught |
+| 571,000 [recorded calls](../promise-check.md) to real processes under faults, in four runs | The five promises held, and no job passed wrongly. **A broken machine failed 7 of 2,220 tests, and starved servers were too slow to return** |
+| `tools/try_upgrade.py` from seven earlier releases, after TERM and after kills | Results were whole, and running jobs kept their leases |
