@@ -16,11 +16,27 @@ CLOUD = """#!/bin/sh
 while [ -e slow ]; do touch asked; sleep 0.1; done
 case $2 in size) echo 1 ;; list) echo m1 ;; esac
 """
+DELETABLE_CLOUD = """#!/bin/sh
+[ ! -e deleted ] || exit 2
+case $2 in
+  size) if [ -e removed ]; then echo 0; else echo 1; fi ;;
+  list) [ -e removed ] || echo m1 ;;
+  remove) touch removed ;;
+  destroy) touch deleted ;;
+esac
+"""
 BUDGET_S = 15
 
 
 def hours(file: Path) -> float:
     return float(file.read_text().split()[0])
+
+
+def has_ended(pid: int) -> bool:
+    try:
+        return not Path(f"/proc/{pid}/cmdline").read_bytes()
+    except OSError:
+        return True
 
 
 class AutoscalerTest(WorkerTest):
@@ -103,3 +119,23 @@ class AutoscalerTest(WorkerTest):
 
         self.standby_says("was deleted")
         self.assertFalse(count.exists())
+
+    @KnownIssue("standby-outlives-a-tear-down", "outlives its group")
+    def test_a_tear_down_ends_a_standby_that_has_another_file(self) -> None:
+        self.cloud.write_text(DELETABLE_CLOUD)
+        scaler = self.autoscale("--max-machine-hours=1", f"--hours-file={self.state}/own.txt")
+        until(lambda: any(map(hours, self.state.rglob("*.txt"))), 60, "it counts")
+        standby = int(re.findall(r"Process (\d+) keeps", scaler.log)[0])
+        scaler.stop(signal.SIGTERM)
+        self.standby_says("has ended")
+
+        # The group goes between two of its looks.
+        os.kill(standby, signal.SIGSTOP)
+        try:
+            tear_down = self.autoscale("--tear-down")
+            until(lambda: "is deleted" in tear_down.log, 120, "the group is deleted")
+        finally:
+            os.kill(standby, signal.SIGCONT)
+
+        ended = eventually(lambda: has_ended(standby), 10)
+        self.assertTrue(ended, "the standby outlives its group")
