@@ -110,16 +110,16 @@ class StoredFormatsTest {
     submit(spec(), 1);
     shard.restless.restart(0);
 
-    assertThat(Codecs.parse(Image.parser(), stored(TableKeys.IMAGE)).getFormat()).isEqualTo(11);
+    assertThat(Codecs.parse(Image.parser(), stored(TableKeys.IMAGE)).getFormat()).isEqualTo(12);
   }
 
   @Test
   void aStoreOfALaterFormatIsRefusedByName() {
     MemoryStore later = new MemoryStore();
-    later.put(TableKeys.IMAGE, Image.newBuilder().setFormat(12).build().toByteArray());
+    later.put(TableKeys.IMAGE, Image.newBuilder().setFormat(13).build().toByteArray());
 
     assertThatThrownBy(() -> Partition.open(3, 4, later))
-        .hasMessageContaining("3 is stored in format 12");
+        .hasMessageContaining("3 is stored in format 13");
   }
 
   private List<Long> submit(JobSpec.Builder spec, int batches) {
