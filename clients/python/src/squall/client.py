@@ -186,6 +186,7 @@ class Client:
         reuse: bool = False,
         timeout_s: float | None = None,
         memory_mib: int | None = None,
+        may_skip: Sequence[str] = (),
         key: str | None = None,
     ) -> str:
         """Makes a new sweep of a sweep's failed jobs.
@@ -195,9 +196,13 @@ class Client:
         `reuse` says that those serve for the new value too.
         `timeout_s` and `memory_mib` replace the original's, and 0 means none.
         Each of `inputs` replaces the original's of that name, which also makes other tests,
-        unless it gives the jobs the same files.
+        unless it gives the jobs the same files. `may_skip` adds to the original's.
         """
-        request = _submission(key, files) | present(selector=_selector(sweep), reuse=reuse)
+        if isinstance(may_skip, str):
+            raise TypeError(f"may_skip takes a list, such as [{may_skip!r}].")
+        request = _submission(key, files) | present(
+            selector=_selector(sweep), reuse=reuse, maySkip=list(may_skip)
+        )
         if setup_script is not None:
             request["setupScript"] = setup_script
         request["set"] = values_text(params or {})

@@ -11,7 +11,7 @@ from typing import Literal
 
 from ._json import Json, present
 
-_GLOBS = ("outputs", "outputs_on_failure", "reports")
+_GLOBS = ("outputs", "outputs_on_failure", "reports", "may_skip")
 
 Indexes = str | Iterable[int]
 """Text such as "1-100", "0-10:2" or "1,5,9"; a range; or the numbers themselves."""
@@ -58,6 +58,8 @@ class JobSpec:
         keep_log: When to store its whole output.
         reports: Its test cases: "junit:GLOB", "tap:GLOB", or "tap:-" for its output. A failed case
             fails the job, and so does a missing or cut report.
+        may_skip: Globs of the cases that are always skipped. After a crash or a timeout, a run that
+            skips any other case does not pass.
         image: The OCI image that it runs in: a name from `pin_image`, or "oci-archive:NAME" for
             one of its inputs.
         after: A job or sweep, or a list of them, that must succeed first. Reruns and waivers count.
@@ -104,6 +106,7 @@ class JobSpec:
     after_any: bool = False
     after_each: str = ""
     notify: str = ""
+    may_skip: Sequence[str] = ()
 
     def __post_init__(self) -> None:
         # A str is a sequence of str, so no type checker would object.
@@ -151,6 +154,7 @@ class JobSpec:
             outputsOnFailure=list(self.outputs_on_failure),
             keepLog=self.keep_log and f"KEEP_LOG_{self.keep_log.upper()}",
             reports=list(self.reports),
+            maySkip=list(self.may_skip),
             image=self.image,
             afterEach=self.after_each,
             notify=self.notify,

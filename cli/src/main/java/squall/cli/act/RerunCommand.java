@@ -89,6 +89,14 @@ final class RerunCommand extends ClientCommand {
       description = "Memory set aside for each job. Default: the original's.")
   private @Nullable String memory;
 
+  @Option(
+      names = "--may-skip",
+      paramLabel = "GLOB",
+      description =
+          "Cases that may be skipped though the original crashed or timed out. It adds to the"
+              + " original's.")
+  private List<String> maySkip = new ArrayList<>();
+
   @Mixin private Submission submission = new Submission();
   @Mixin private Filter filter = new Filter();
 
@@ -104,7 +112,7 @@ final class RerunCommand extends ClientCommand {
     }
     var request = RerunRequest.newBuilder().setSelector(selector);
     request.putAllSet(Pairs.parse("--set", set));
-    request.setReuse(reuse);
+    request.setReuse(reuse).addAllMaySkip(maySkip);
     if (setup != null) {
       request.setSetupScript(setup);
     }

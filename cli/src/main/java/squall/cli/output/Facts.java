@@ -49,6 +49,7 @@ public final class Facts {
         .addIf(spec.getPreempt(), "Preempts", "jobs of lower priority")
         .add("Inputs", String.join(" ", Lists.transform(spec.getInputsList(), JobText::input)))
         .add("Reports", Text.shell(spec.getReportsList()))
+        .add("May skip", Text.shell(spec.getMaySkipList()))
         .add("Outputs", Text.shell(spec.getOutputsList()))
         .add("On failure", Text.shell(spec.getOutputsOnFailureList()))
         .addIf(

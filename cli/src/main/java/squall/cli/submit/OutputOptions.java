@@ -48,9 +48,18 @@ final class OutputOptions {
               + " failed case fails the job, and so does a missing or cut report.")
   private List<String> reports = new ArrayList<>();
 
+  @Option(
+      names = "--may-skip",
+      paramLabel = "GLOB",
+      order = 129,
+      description =
+          "With --report: cases that are always skipped. After a crash or a timeout, a run that"
+              + " skips any other case does not pass.")
+  private List<String> maySkip = new ArrayList<>();
+
   void addTo(JobSpec.Builder spec) {
     reports.stream().map(ReportSource::parse).map(ReportSource::place).forEach(OutputGlob::new);
-    spec.addAllReports(reports);
+    spec.addAllReports(reports).addAllMaySkip(maySkip);
     always.forEach(OutputGlob::new);
     onFailure.forEach(OutputGlob::new);
     spec.addAllOutputs(always).addAllOutputsOnFailure(onFailure);

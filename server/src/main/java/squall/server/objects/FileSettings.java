@@ -26,7 +26,25 @@ import squall.server.jobs.input.SubmittedFiles;
 public final class FileSettings {
   private static final int IMAGE_BYTES = 1_024;
 
+  private static final int MAY_SKIP_GLOBS = 100;
+
+  /** Enough for the longest name of a case. */
+  private static final int MAY_SKIP_CHARS = 600;
+
   private FileSettings() {}
+
+  public static void checkMaySkip(JobSpec.Builder job) {
+    if (job.getMaySkipCount() == 0) {
+      return;
+    }
+    if (job.getReportsCount() == 0) {
+      throw INVALID.because("`may_skip` names cases of a report, and the job has no `reports`.");
+    }
+    Checks.atMost("Globs in `may_skip`", job.getMaySkipCount(), MAY_SKIP_GLOBS);
+    for (String glob : job.getMaySkipList()) {
+      Checks.atMost("Characters in a glob of `may_skip`", glob.length(), MAY_SKIP_CHARS);
+    }
+  }
 
   /** Also makes the job wait for those whose outputs it takes. */
   public static void complete(JobSpec.Builder job) {
@@ -38,6 +56,7 @@ public final class FileSettings {
       job.getReportsList()
           .forEach(it -> checkGlob("report", Checks.parsed(() -> ReportSource.parse(it)).place()));
     }
+    checkMaySkip(job);
     if (!StoreNeeds.any(job) && job.getKeepLogValue() == 0) {
       return;
     }

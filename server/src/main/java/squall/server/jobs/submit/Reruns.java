@@ -237,6 +237,11 @@ record Reruns(Finder finder, Intake intake) {
       Checks.inRange("timeout_ms", request.getTimeoutMs(), Durations.LONGEST.toMillis());
       spec.setTimeoutMs(request.getTimeoutMs()).clearTimeoutColumn();
     }
+    for (String glob : request.getMaySkipList()) {
+      if (!spec.getMaySkipList().contains(glob)) {
+        FileSettings.checkMaySkip(spec.addMaySkip(glob));
+      }
+    }
     if (!RowSetting.anyIn(sweep.getOptions())) {
       sweep.clearRowLanes();
     }
