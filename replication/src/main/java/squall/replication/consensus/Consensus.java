@@ -259,6 +259,9 @@ public final class Consensus {
 
   /** Invites a voter that has the whole log, all of it committed, to take over. */
   public void transferTo(String voter) {
+    // The library looks up the entry at which it last knew the voter. After a restart it may count
+    // that entry as held though it never had it, so first tell it where the voter is now.
+    handle(new LibraryMessages(group, new LibraryEndpoint(voter), log.term()).ack(log.lastIndex()));
     transfer = node.transferLeadership(new LibraryEndpoint(voter));
     succeed(transfer);
   }
