@@ -60,6 +60,9 @@ public final class Limits {
   /** What one failed run asks of later ones, serialized. */
   public static final int FAILED_CASES_BYTES = 2 << 10;
 
+  /** What one report may add to the cases that a job owes, serialized. */
+  public static final int OWED_REPORT_BYTES = 64 << 10;
+
   /** The failed cases that a checkpoint can carry. */
   public static final int SAVED_FAILURES = 8_192;
 

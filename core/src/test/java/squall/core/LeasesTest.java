@@ -22,14 +22,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Attempt;
 import squall.api.CompleteRequest;
 import squall.api.Job;
+import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
+import squall.api.OwedCases;
 import squall.api.Verb;
 import squall.core.model.EntryLayout;
 import squall.core.model.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.Commands;
+import squall.core.proto.Finish;
 import squall.core.proto.Query;
 import squall.core.proto.Ruling;
 import squall.core.proto.Verdict;
@@ -442,6 +445,28 @@ class LeasesTest {
 
     shard.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_DELETE));
     assertThat(sendLastWords(lease, "late")).isEqualTo(Ruling.RULING_NO_SUCH_JOB);
+  }
+
+  @Test
+  void owedCasesAreTakenFromTheHolderEvenAfterACancelAndEndNothing() {
+    JobId job = shard.submitOne(spec());
+    Lease lost = shard.lease();
+    shard.letLeasesLapse();
+    Lease lease = shard.lease();
+
+    assertThat(owe(lost)).isEqualTo(Ruling.RULING_STALE);
+    assertThat(owe(lease)).isEqualTo(Ruling.RULING_ACCEPTED);
+    assertThat(shard.job(job).getState()).isEqualTo(JobState.JOB_STATE_RUNNING);
+
+    shard.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_CANCEL));
+    assertThat(owe(lost)).isEqualTo(Ruling.RULING_CANCELLED);
+    assertThat(owe(lease)).isEqualTo(Ruling.RULING_ACCEPTED);
+  }
+
+  private Ruling owe(Lease lease) {
+    Finish.Builder report =
+        shard.finish(lease, Verdict.newBuilder()).setOwed(OwedCases.getDefaultInstance());
+    return shard.apply(Commands.newBuilder().addFinishes(report)).getFinishes(0);
   }
 
   private Ruling sendLastWords(Lease lease, String output) {

@@ -148,6 +148,9 @@ final class HeldLease {
   /** The report that ends the lease. It goes after the checkpoint. */
   @Nullable Report last;
 
+  /** How many additions to its job's owed cases are unanswered. Its other reports wait for them. */
+  int unansweredOwes;
+
   /** Where it waits in the outbox, if it does. */
   @Nullable ReportQueue waitsIn;
 
@@ -212,7 +215,7 @@ final class HeldLease {
   /** The failure that it is to report, if a checkpoint that needs the store must go first. */
   @Nullable CompleteRequest failureBehindStoredSave() {
     Report next = last != null || provisional == null ? last : provisional.report();
-    if (closed || next == null || checkpoint == null || !hasStoredASave) {
+    if (closed || unansweredOwes > 0 || next == null || checkpoint == null || !hasStoredASave) {
       return null;
     }
     CompleteRequest result =
@@ -269,7 +272,9 @@ final class HeldLease {
   }
 
   boolean hasReport() {
-    return !closed && (checkpoint != null || provisional != null || last != null);
+    return !closed
+        && unansweredOwes == 0
+        && (checkpoint != null || provisional != null || last != null);
   }
 
   int saveBytes() {

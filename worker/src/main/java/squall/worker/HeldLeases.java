@@ -60,7 +60,7 @@ final class HeldLeases {
     this.onChange = onChange;
     room = new WorkerCapacity(settings);
     devices = new Devices(settings);
-    outbox = new ReportSender(scheduler, observer, onChange, this::close);
+    outbox = new ReportSender(scheduler, observer, onChange, this::close, this::forgetIfDone);
     reports = new LastReports(scheduler, room, outbox);
     shutdown = new Shutdown(worker, scheduler, byJob.values(), reports);
     interimVerdicts = new InterimVerdicts(scheduler, outbox);
@@ -346,7 +346,8 @@ final class HeldLeases {
   }
 
   private void forgetIfDone(HeldLease claim) {
-    boolean done = claim.closed && claim.run == null && claim.predecessor == null;
+    boolean done =
+        claim.closed && claim.run == null && claim.predecessor == null && claim.unansweredOwes == 0;
     if (done
         && byJob.remove(claim.jobId(), claim)
         && claim.cancelled

@@ -15,6 +15,10 @@ final class ReportQueue {
   /** The bytes of one kind, heavy saves or all else, that are unanswered. */
   static final class Window {
     long bytes;
+
+    boolean hasRoom() {
+      return bytes < WINDOW_BYTES;
+    }
   }
 
   final Window window;
@@ -98,7 +102,7 @@ final class ReportQueue {
   }
 
   private boolean maySend() {
-    return window.bytes < WINDOW_BYTES && (name == null || spentBytes < creditBytes);
+    return window.hasRoom() && (name == null || spentBytes < creditBytes);
   }
 
   private boolean mustAsk() {

@@ -2,18 +2,23 @@ package squall.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.Credit;
 import squall.api.Outcome;
+import squall.api.OweRequest;
+import squall.api.OwedCases;
 import squall.api.Rejection;
 import squall.api.Report;
 import squall.api.WorkerMessage;
@@ -25,6 +30,9 @@ import squall.worker.ReportQueue.Window;
  *
  * <p>A checkpoint needs credit from the server, unless its job is stopping. Heavy ones have credit
  * for each queue, and all others share one.
+ *
+ * <p>Additions to a job's owed cases wait for nothing else, and go even once the lease is over. The
+ * lease's other reports wait for their answers, so no save or ending can be applied ahead of them.
  */
 final class ReportSender {
   private static final long LEAST_RETRY_MS = 50;
@@ -34,10 +42,14 @@ final class ReportSender {
 
   private record Sent(HeldLease claim, Report report, Window window, long atMs) {}
 
+  private record Owe(HeldLease claim, OweRequest request) {}
+
   private final Scheduler scheduler;
   private final Observer observer;
   private final Runnable onReady;
   private final BiConsumer<HeldLease, Outcome> onClosed;
+  private final Consumer<HeldLease> onNothingOwed;
+  private final Queue<Owe> owes = new ArrayDeque<>(0);
   private final Window lightWindow = new Window();
   private final Window heavyWindow = new Window();
   private final ReportQueue urgent = new ReportQueue(null, lightWindow);
@@ -67,12 +79,15 @@ final class ReportSender {
    *
    * @param onReady told when there may be something to send
    * @param onClosed told when a lease is over, and what to tell its job if that still runs
+   * @param onNothingOwed told when all of a lease's additions to the owed cases are answered
    */
   ReportSender(
       Scheduler scheduler,
       Observer observer,
       Runnable onReady,
-      BiConsumer<HeldLease, Outcome> onClosed) {
+      BiConsumer<HeldLease, Outcome> onClosed,
+      Consumer<HeldLease> onNothingOwed) {
+    this.onNothingOwed = onNothingOwed;
     this.scheduler = scheduler;
     this.observer = observer;
     this.onReady = onReady;
@@ -88,6 +103,7 @@ final class ReportSender {
   /** Whether it has something to say now that is worth a message of its own. */
   boolean isDue() {
     return !overtaking.isEmpty()
+        || mayOwe()
         || urgent.isDue(true)
         || light.isDue(due)
         || (!heavy.isEmpty() && heavy.values().stream().anyMatch(queue -> queue.isDue(due)));
@@ -115,6 +131,22 @@ final class ReportSender {
     } else {
       gathered.setBy(claim.unsentSinceMs + gatherMs);
     }
+  }
+
+  void owe(HeldLease claim, OwedCases added) {
+    claim.unansweredOwes++;
+    OweRequest.Builder request =
+        OweRequest.newBuilder().setId(claim.jobId()).setEpoch(claim.ref.getEpoch());
+    queue(new Owe(claim, request.setOwed(added).build()));
+  }
+
+  private void queue(Owe owe) {
+    owes.add(owe);
+    onReady.run();
+  }
+
+  private boolean mayOwe() {
+    return !owes.isEmpty() && lightWindow.hasRoom();
   }
 
   private void overtake(HeldLease claim) {
@@ -145,7 +177,7 @@ final class ReportSender {
   void onOpen() {
     light.forgetCredit();
     heavy.values().forEach(ReportQueue::forgetCredit);
-    inFlight.values().forEach(sent -> repost(sent.claim()));
+    inFlight.values().forEach(this::sendAgain);
     inFlight.clear();
     lightWindow.bytes = 0;
     heavyWindow.bytes = 0;
@@ -155,6 +187,11 @@ final class ReportSender {
   long fill(WorkerMessage.Builder message) {
     overtaking.forEach(it -> message.addReportsBuilder().setId(nextId++).setProvisional(it));
     overtaking.clear();
+    while (mayOwe()) {
+      Owe owe = owes.remove();
+      Report report = Report.newBuilder().setId(nextId++).setOwe(owe.request()).build();
+      send(message, owe.claim(), report, lightWindow);
+    }
     fill(message, urgent);
     fill(message, light);
     heavy.values().forEach(queue -> fill(message, queue));
@@ -196,15 +233,30 @@ final class ReportSender {
     if (sent == null) {
       return;
     }
-    HeldLease claim = sent.claim();
     switch (rejection.getKind()) {
-      case KIND_STALE -> onClosed.accept(claim, Outcome.OUTCOME_LOST);
-      case KIND_CANCELLED -> onClosed.accept(claim, Outcome.OUTCOME_CANCELLED);
+      case KIND_STALE -> onOver(sent, Outcome.OUTCOME_LOST);
+      case KIND_CANCELLED -> onOver(sent, Outcome.OUTCOME_CANCELLED);
       case KIND_OLD_SEQUENCE -> moveOn(sent);
       case KIND_INVALID -> onInvalid(sent, rejection.getMessage());
       case KIND_TRY_AGAIN, KIND_UNSPECIFIED, UNRECOGNIZED ->
           scheduler.schedule(
-              Math.max(LEAST_RETRY_MS, rejection.getRetryAfterMs()), () -> repost(claim));
+              Math.max(LEAST_RETRY_MS, rejection.getRetryAfterMs()), () -> sendAgain(sent));
+    }
+  }
+
+  private void onOver(Sent sent, Outcome how) {
+    if (sent.report().hasOwe()) {
+      moveOn(sent); // The lease's own last report may be what ended it.
+    } else {
+      onClosed.accept(sent.claim(), how);
+    }
+  }
+
+  private void sendAgain(Sent sent) {
+    if (sent.report().hasOwe()) {
+      queue(new Owe(sent.claim(), sent.report().getOwe()));
+    } else {
+      repost(sent.claim());
     }
   }
 
@@ -219,14 +271,17 @@ final class ReportSender {
 
   private void fill(WorkerMessage.Builder message, ReportQueue queue) {
     for (HeldLease claim; (claim = queue.poll()) != null; ) {
-      Report report = nextReport(claim);
       claim.reporting = true;
       claim.unsentSinceMs = Long.MAX_VALUE;
-      inFlight.put(report.getId(), new Sent(claim, report, queue.window, scheduler.nowMs()));
-      queue.window.bytes += report.getSerializedSize();
-      message.addReports(report);
+      send(message, claim, nextReport(claim), queue.window);
     }
     queue.endMessage(message);
+  }
+
+  private void send(WorkerMessage.Builder message, HeldLease claim, Report report, Window window) {
+    inFlight.put(report.getId(), new Sent(claim, report, window, scheduler.nowMs()));
+    window.bytes += report.getSerializedSize();
+    message.addReports(report);
   }
 
   private Report nextReport(HeldLease claim) {
@@ -247,6 +302,13 @@ final class ReportSender {
 
   private void moveOn(Sent sent) {
     HeldLease claim = sent.claim();
+    if (sent.report().hasOwe()) {
+      if (--claim.unansweredOwes == 0) {
+        post(claim);
+        onNothingOwed.accept(claim);
+      }
+      return;
+    }
     if (sent.report().hasProvisional()) {
       HeldLease.Provisional newest = requireNonNull(claim.provisional);
       if (newest.report().getProvisional().equals(sent.report().getProvisional())) {

@@ -7,6 +7,7 @@ import squall.api.Ability;
 import squall.api.Checkpoint;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.OwedCases;
 import squall.api.Stored;
 
 /** Turns leases into running jobs. No method blocks, or reports an event before it returns. */
@@ -131,6 +132,13 @@ public interface Runner {
     default void savedUnasked(Checkpoint checkpoint) {
       saved(checkpoint.getData());
     }
+
+    /**
+     * Its reports have shown these failures, of at most {@link
+     * squall.api.Limits#OWED_REPORT_BYTES}. They reach the servers before any later save or ending
+     * does, even if the job was cancelled.
+     */
+    default void owes(OwedCases added) {}
 
     /**
      * The job has come to its end by itself, and only tidying up is left. It is told at once, when

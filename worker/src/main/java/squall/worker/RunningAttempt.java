@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Checkpoint;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.OwedCases;
 
 /** Follows one attempt from its setup to its end, and says what its lease reports. */
 final class RunningAttempt implements Runner.Events {
@@ -97,6 +98,11 @@ final class RunningAttempt implements Runner.Events {
       LastReports.passOnSave(claim);
       leases.outbox.post(claim);
     }
+  }
+
+  @Override
+  public void owes(OwedCases added) {
+    leases.outbox.owe(claim, added);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
+import squall.api.Case;
 import squall.api.Cause;
 import squall.api.Checkpoint;
 import squall.api.CompleteRequest;
@@ -18,6 +19,7 @@ final class FakeJob {
   long runMs;
   final JobSpec.Builder spec = JobSpec.newBuilder().setQueue("default");
   final List<Attempt> attempts = new ArrayList<>();
+  final List<Case> owed = new ArrayList<>();
   int exitCode;
 
   int lastExitCode;

@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Ability;
+import squall.api.Case;
 import squall.api.Checkpoint;
 import squall.api.Lease;
 import squall.api.ObjectRef;
 import squall.api.Outcome;
+import squall.api.OwedCases;
 import squall.api.Report;
 import squall.api.Stored;
 import squall.api.WorkerMessage;
@@ -132,6 +134,10 @@ final class FakeMachine implements Runner {
       if (!ended) {
         events.saved(ByteString.copyFromUtf8(text));
       }
+    }
+
+    void owe(String name) {
+      events.owes(OwedCases.newBuilder().addCases(Case.newBuilder().setName(name)).build());
     }
 
     void saveInStore() {

@@ -320,6 +320,15 @@ final class FakeServers {
       return switch (report.getKindCase()) {
         case CHECKPOINT -> save(report.getCheckpoint());
         case COMPLETE -> complete(report.getComplete());
+        case OWE -> {
+          FakeJob job = job(report.getOwe().getId());
+          boolean held = job.isHeldWith(report.getOwe().getEpoch());
+          if (held || job.state == JobState.JOB_STATE_CANCELLED) {
+            job.owed.addAll(report.getOwe().getOwed().getCasesList());
+            yield true;
+          }
+          yield false;
+        }
         case PROVISIONAL -> {
           FakeJob job = job(report.getProvisional().getId());
           boolean held = job.isHeldWith(report.getProvisional().getEpoch());

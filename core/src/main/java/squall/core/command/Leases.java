@@ -56,6 +56,7 @@ public final class Leases {
   private final Records records;
   private final FailureLimits failureLimits;
   private final AtMostOnce atMostOnce;
+  private final Owing owing;
   final Reviews reviews;
 
   public Leases(State state) {
@@ -68,6 +69,7 @@ public final class Leases {
     records = state.records;
     failureLimits = state.failureLimits;
     reviews = new Reviews(state);
+    owing = new Owing(state);
     atMostOnce = new AtMostOnce(ledger, now);
   }
 
@@ -117,7 +119,9 @@ public final class Leases {
   public Ruling finish(Finish finish) {
     Started job = holder(finish.getBatch(), finish.getIndex(), finish.getEpoch());
     if (job == null) {
-      if (finish.getCancelled()) {
+      if (finish.hasOwed() && wasCancelledUnder(finish)) {
+        return owe(finish);
+      } else if (finish.getCancelled()) {
         keepLastWords(finish);
       } else if (finish.getFailedUnheard()) {
         noteUnheardFailure(finish);
@@ -126,6 +130,9 @@ public final class Leases {
     }
     if (!job.isHeldBy(finish.getHolder()) && !finish.getUndelivered()) {
       return Ruling.RULING_NOT_HOLDER;
+    }
+    if (finish.hasOwed()) {
+      return owe(finish);
     }
     if (isPassWithoutFiles(job, finish)) {
       return voidPass(job, finish);
@@ -216,18 +223,28 @@ public final class Leases {
     return MachineIds.of(job.worker(), release.getInstance());
   }
 
+  private Ruling owe(Finish report) {
+    owing.add(report.getBatch(), report.getIndex(), report.getEpoch(), report.getOwed());
+    return Ruling.RULING_ACCEPTED;
+  }
+
   private void keepLastWords(Finish finish) {
-    if (whyStale(finish.getBatch(), finish.getIndex()) != Ruling.RULING_CANCELLED) {
-      return;
-    }
-    Ended record = records.find(finish.getBatch(), finish.getIndex());
-    if (record != null
-        && record.hasVerdict()
-        && record.getEpoch() == finish.getEpoch()
-        && (record.getHolder() == 0 || record.getHolder() == finish.getHolder())) {
+    if (wasCancelledUnder(finish)) {
       records.addLastWords(
           finish.getBatch(), finish.getIndex(), tail(finish.getVerdict().getOutput()));
     }
+  }
+
+  /** The fence for a cancelled job: the sender held its lease at the moment of the cancel. */
+  private boolean wasCancelledUnder(Finish finish) {
+    if (whyStale(finish.getBatch(), finish.getIndex()) != Ruling.RULING_CANCELLED) {
+      return false;
+    }
+    Ended record = records.find(finish.getBatch(), finish.getIndex());
+    return record != null
+        && record.hasVerdict()
+        && record.getEpoch() == finish.getEpoch()
+        && (record.getHolder() == 0 || record.getHolder() == finish.getHolder());
   }
 
   /** The cut that cost the lease may have caused that failure, so it changes no verdict. */
@@ -320,7 +337,10 @@ public final class Leases {
   /** Likewise, but the winner may repeat its result: our first answer may have been lost. */
   public Ruling whyStale(Finish finish) {
     Ruling why = whyStale(finish.getBatch(), finish.getIndex());
-    if (why != Ruling.RULING_STALE || finish.getProvisional() || isRelease(finish.getVerdict())) {
+    if (why != Ruling.RULING_STALE
+        || finish.getProvisional()
+        || finish.hasOwed()
+        || isRelease(finish.getVerdict())) {
       return why;
     }
     Ended record = records.find(finish.getBatch(), finish.getIndex());

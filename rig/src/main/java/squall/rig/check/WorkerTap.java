@@ -125,7 +125,7 @@ public final class WorkerTap {
       case RELEASE ->
           event(report.getRelease().getId(), report.getRelease().getEpoch(), nowMs)
               .setMark(Mark.MARK_RELEASED);
-      case PROVISIONAL, KIND_NOT_SET -> null;
+      case PROVISIONAL, OWE, KIND_NOT_SET -> null;
     };
   }
 

@@ -107,6 +107,7 @@ final class Delivery implements WorkerMessageReader.Visitor {
       case CHECKPOINT -> reports.checkpoint(report.getCheckpoint(), secret);
       case COMPLETE -> reports.complete(report.getComplete(), secret);
       case PROVISIONAL -> reports.provisional(report.getProvisional(), secret);
+      case OWE -> reports.owe(report.getOwe(), secret);
       case RELEASE -> reports.release(report.getRelease(), to.hello().getInstance(), secret);
       case KIND_NOT_SET -> throw Refusal.Kind.INVALID.because("The report is empty.");
     };

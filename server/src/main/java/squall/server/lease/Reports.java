@@ -16,6 +16,7 @@ import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.Outputs;
+import squall.api.OweRequest;
 import squall.api.ReleaseRequest;
 import squall.api.ResultData;
 import squall.core.model.EntryLayout;
@@ -145,6 +146,13 @@ final class Reports {
   CheckedReport provisional(CompleteRequest request, int secret) {
     Verdict.Builder verdict = provisionalVerdict(request.getId(), request.getEpoch(), request);
     Finish.Builder finish = Finish.newBuilder().setVerdict(verdict).setProvisional(true);
+    return finish(request.getId(), request.getEpoch(), finish.setHolder(secret));
+  }
+
+  CheckedReport owe(OweRequest request, int secret) {
+    requireSize(
+        "list of owed cases", request.getOwed().getSerializedSize(), Limits.OWED_REPORT_BYTES);
+    Finish.Builder finish = Finish.newBuilder().setOwed(request.getOwed());
     return finish(request.getId(), request.getEpoch(), finish.setHolder(secret));
   }
 

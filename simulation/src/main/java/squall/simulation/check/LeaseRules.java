@@ -214,6 +214,9 @@ final class LeaseRules {
   private void finishes(Commands commands, Replies replies) {
     for (int i = 0; i < commands.getFinishesCount(); i++) {
       Finish end = commands.getFinishes(i);
+      if (end.hasOwed()) {
+        continue;
+      }
       Held lease = new Held(new JobId(end.getBatch(), end.getIndex()), end.getEpoch());
       trace.count("slices", end.getVerdict().getSliced() ? 1 : 0);
       trace.count("victims", end.getVerdict().getOutput().startsWith(MADE_WAY) ? 1 : 0);

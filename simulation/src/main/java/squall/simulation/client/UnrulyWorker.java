@@ -178,7 +178,8 @@ public final class UnrulyWorker {
         case CHECKPOINT -> front.leases().saveCheckpoint(report.getCheckpoint(), caller);
         case COMPLETE -> front.leases().complete(report.getComplete(), caller);
         case RELEASE -> front.leases().release(report.getRelease(), caller);
-        case PROVISIONAL, KIND_NOT_SET -> throw new IllegalArgumentException("It has no call.");
+        case PROVISIONAL, OWE, KIND_NOT_SET ->
+            throw new IllegalArgumentException("It has no call.");
       }
     };
   }
