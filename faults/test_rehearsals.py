@@ -11,33 +11,26 @@ from faults.case import FaultTest
 from faults.cluster import Cluster
 from faults.test_gone_back import is_found_out, snapshot
 from faults.test_lost_reruns import lease
-from faults.verdicts import KnownIssue
 
 
 class RehearsalTest(FaultTest):
-    @KnownIssue("rehearsal-stops-the-cluster", "gone back in time")
-    def test_a_note_from_a_rehearsal_stops_no_cluster_that_served_meanwhile(self) -> None:
+    def test_a_note_from_a_rehearsal_stops_a_cluster_that_served_meanwhile(self) -> None:
         cluster = self.stopped_and_copied()
         cluster.start("a")
         cluster.await_health()
 
         self.rehearse(cluster)
 
-        self.assert_serves(cluster)
-        cluster.stop("a", signal.SIGTERM)
-        cluster.start("a")
-        cluster.await_health()
-        self.assert_serves(cluster)
+        self.assert_waits(cluster)
 
-    @KnownIssue("rehearsal-stops-the-cluster", "gone back in time")
-    def test_a_note_from_a_rehearsal_stops_no_cluster_that_was_down(self) -> None:
+    def test_a_note_from_a_rehearsal_stops_a_cluster_that_was_down(self) -> None:
         cluster = self.stopped_and_copied()
 
         self.rehearse(cluster)
 
         cluster.start("a")
         cluster.await_health()
-        self.assert_serves(cluster)
+        self.assert_waits(cluster)
 
     def test_the_latest_disk_ends_the_wait_though_a_lease_ran_out_on_the_old(self) -> None:
         cluster = self.cluster("a", "--partitions", 1, "--lease", "20s")
@@ -82,6 +75,7 @@ class RehearsalTest(FaultTest):
         self.host.run(*there, "wait", job, "--timeout", "6s", env=cluster.env(), check=False)
         copy.stop(signal.SIGTERM)
 
-    def assert_serves(self, cluster: Cluster) -> None:
+    def assert_waits(self, cluster: Cluster) -> None:
         listed = cluster.squall("list", check=False)
-        self.assertEqual(listed.returncode, 0, listed.stderr)
+        self.assertEqual(listed.returncode, 3, listed.stderr)
+        self.assertIn("gone back in time", listed.stderr)

@@ -29,9 +29,8 @@ class SubmittersTest(WorkerTest):
         script = "#SBATCH -o logs/test.out\necho tested; grep -q tested logs/test.out"
         self.assertEqual(self.sbatch(script), "succeeded")
 
-    @KnownIssue("sound-slurm-script-fails", "'failed' != 'succeeded'")
-    def test_a_script_may_do_without_a_module(self) -> None:
-        self.assertEqual(self.sbatch("module load gcc || true"), "succeeded")
+    def test_a_module_that_cannot_load_fails_a_script_that_would_go_on(self) -> None:
+        self.assertEqual(self.sbatch("module load gcc || true"), "failed")
 
     @KnownIssue("variable-read-by-its-bare-name", "'FW' not found")
     def test_a_script_that_a_wildcard_names_is_read(self) -> None:

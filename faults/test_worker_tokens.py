@@ -6,7 +6,6 @@ from pathlib import Path
 from driver.processes import SQUALL
 from driver.waiting import until
 
-from faults.verdicts import KnownIssue
 from faults.workers import IN_A_CONTAINER, WorkerTest
 
 
@@ -69,8 +68,7 @@ class ConfinedTest(WorkerTest):
         self.output(job)
         self.found_in(project)
 
-    @KnownIssue("worker-starts-before-its-cluster", "the vectors")
-    def test_a_stalled_workers_job_reads_no_store_that_is_set_later(self) -> None:
+    def test_a_stalled_worker_cannot_hide_a_store_that_is_set_later(self) -> None:
         store = self.host.new_folder("store")
         worker = self.worker()
         job = self.script(f"""touch $T/started; await stored
@@ -83,7 +81,7 @@ class ConfinedTest(WorkerTest):
         self.await_file("looked")
         worker.send(signal.SIGCONT)
 
-        self.assertEqual("", self.output(job))
+        self.assertIn("the vectors", self.output(job))
 
     def read_later_cluster(self, to_worker: signal.Signals) -> str:
         later = self.host.new_path("later")

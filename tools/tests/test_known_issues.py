@@ -6,6 +6,7 @@ from pathlib import Path
 
 PROJECT = Path(__file__).resolve().parents[2]
 README = PROJECT / "README.md"
+LIMITS = PROJECT / "docs/limits.md"
 
 TABLE = re.compile(r"^\|---.*\n((?:\|.*\n)+)", re.MULTILINE)
 LINK = re.compile(r'\]\((\S+) "(\w+)"\)')
@@ -46,3 +47,13 @@ class KnownIssuesTest(unittest.TestCase):
 
     def test_each_test_that_is_expected_to_fail_has_a_row(self) -> None:
         self.assertEqual(expected_to_fail().difference(*links_by_row().values()), set())
+
+    def test_each_limit_links_to_a_test_that_passes(self) -> None:
+        marked = expected_to_fail()
+        untested = []
+        for limit in re.findall(r"^- .*", LIMITS.read_text("utf-8"), re.MULTILINE):
+            ((path, name),) = LINK.findall(limit)
+            source = (LIMITS.parent / path).resolve()
+            if f" {name}(" not in source.read_text("utf-8") or (source, name) in marked:
+                untested.append(name)
+        self.assertEqual(untested, [])

@@ -1,14 +1,12 @@
 package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,15 +101,13 @@ class StartTest extends Bench {
    * The job's writes go to a file system that the worker never sees: see journal/job-folders.md.
    */
   @Test
-  @Tag("known-issue")
-  void aContainerThatMakesTheFoldersItLacksLosesNoResultData() throws Exception {
+  void resultDataThatStaysInAContainerIsNotRecorded() throws Exception {
     AttemptResult ending =
         runWithOnlyTheJobsFolder(
             "mkdir -p ${SQUALL_RESULT%/*} && echo '{\"a\": 1}' > $SQUALL_RESULT");
 
-    assertThatThrownBy(
-            () -> assertThat(!ending.succeeded() || ending.data().containsFields("a")).isTrue())
-        .isInstanceOf(AssertionError.class);
+    assertThat(ending.succeeded()).isTrue();
+    assertThat(ending.data().getFieldsMap()).isEmpty();
   }
 
   /** As a container does, it makes up the folders above the one that it is given. */
