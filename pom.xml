@@ -10,6 +10,7 @@
 
   <!-- Each module may depend only on those above it. -->
   <modules>
+    <module>messages</module>
     <module>api</module>
     <module>core</module>
     <module>platform</module>
@@ -29,9 +30,7 @@
     <!-- The gRPC version that the tests' Armeria is built against. -->
     <grpc.version>1.78.0</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
-    <!-- check or apply -->
-    <format>check</format>
-    <lint>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=squall -XepOpt:NullAway:JSpecifyMode=true</lint>
+    <java.launcher>${java.home}/bin/java</java.launcher>
   </properties>
 
   <dependencyManagement>
@@ -56,6 +55,11 @@
       <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-classic</artifactId><version>1.6.8</version></dependency>
       <dependency><groupId>org.awaitility</groupId><artifactId>awaitility</artifactId><version>4.4.0</version></dependency>
       <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version></dependency>
+      <dependency><groupId>squall</groupId><artifactId>squall-api-messages</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>squall</groupId><artifactId>squall-core-messages</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>squall</groupId><artifactId>squall-replication-messages</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>squall</groupId><artifactId>squall-server-messages</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>squall</groupId><artifactId>squall-rig-messages</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>squall</groupId><artifactId>squall-api</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>squall</groupId><artifactId>squall-core</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>squall</groupId><artifactId>squall-platform</artifactId><version>${project.version}</version></dependency>
@@ -92,86 +96,37 @@
           </configuration>
         </plugin>
         <plugin>
-          <groupId>io.github.ascopes</groupId>
-          <artifactId>protobuf-maven-plugin</artifactId>
-          <version>3.10.3</version>
-          <configuration><protocVersion>${protobuf.version}</protocVersion></configuration>
-          <executions><execution><goals><goal>generate</goal></goals></execution></executions>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>exec-maven-plugin</artifactId>
+          <version>3.6.4</version>
+          <configuration>
+            <executable>${java.launcher}</executable>
+            <includePluginDependencies>true</includePluginDependencies>
+          </configuration>
         </plugin>
       </plugins>
     </pluginManagement>
     <plugins>
       <plugin>
-        <artifactId>maven-toolchains-plugin</artifactId>
-        <version>3.3.0</version>
-        <executions>
-          <execution>
-            <goals><goal>select-jdk-toolchain</goal></goals>
-            <!-- Select a toolchain even when Maven runs on 25, or the format step takes java from PATH. -->
-            <configuration><version>[25,26)</version><useJdk>Never</useJdk></configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.16.0</version>
         <configuration>
-          <!-- Always fork, so that the -J flags apply whichever JDK runs Maven. -->
-          <fork>true</fork>
           <compilerArgs>
             <arg>-Xlint:all,-processing,-serial,-classfile,-path</arg>
             <arg>-Werror</arg>
-            <arg>-XDcompilePolicy=simple</arg>
-            <arg>--should-stop=ifError=FLOW</arg>
-            <arg>${lint}</arg>
-            <arg>-J-XX:TieredStopAtLevel=1</arg>
-            <arg>-J-XX:+UseSerialGC</arg>
-            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
-            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
-            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>
-            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.model=ALL-UNNAMED</arg>
-            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.parser=ALL-UNNAMED</arg>
-            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.processing=ALL-UNNAMED</arg>
-            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.tree=ALL-UNNAMED</arg>
-            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.util=ALL-UNNAMED</arg>
-            <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.code=ALL-UNNAMED</arg>
-            <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.comp=ALL-UNNAMED</arg>
+            <arg>-proc:none</arg>
           </compilerArgs>
-          <annotationProcessorPaths>
-            <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>2.53.0</version></path>
-            <path><groupId>com.uber.nullaway</groupId><artifactId>nullaway</artifactId><version>0.14.4</version></path>
-          </annotationProcessorPaths>
         </configuration>
       </plugin>
       <plugin>
-        <groupId>org.codehaus.mojo</groupId>
-        <artifactId>exec-maven-plugin</artifactId>
-        <version>3.6.4</version>
-        <inherited>false</inherited>
-        <dependencies>
-          <dependency><groupId>com.google.googlejavaformat</groupId><artifactId>google-java-format</artifactId><version>1.36.1</version></dependency>
-        </dependencies>
+        <!-- Writes down the tests' class path, for tools/Lint.java and the simulation's planted bugs. -->
+        <artifactId>maven-dependency-plugin</artifactId>
         <executions>
           <execution>
-            <id>format</id>
-            <phase>validate</phase>
-            <goals><goal>exec</goal></goals>
-            <configuration>
-              <executable>java</executable>
-              <includePluginDependencies>true</includePluginDependencies>
-              <arguments>
-                <argument>--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</argument>
-                <argument>--add-exports=jdk.compiler/com.sun.tools.javac.code=ALL-UNNAMED</argument>
-                <argument>--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</argument>
-                <argument>--add-exports=jdk.compiler/com.sun.tools.javac.parser=ALL-UNNAMED</argument>
-                <argument>--add-exports=jdk.compiler/com.sun.tools.javac.tree=ALL-UNNAMED</argument>
-                <argument>--add-exports=jdk.compiler/com.sun.tools.javac.util=ALL-UNNAMED</argument>
-                <argument>-cp</argument>
-                <classpath/>
-                <argument>tools/Format.java</argument>
-                <argument>${format}</argument>
-              </arguments>
-            </configuration>
+            <id>tests</id>
+            <phase>test-compile</phase>
+            <goals><goal>build-classpath</goal></goals>
+            <configuration><outputFile>${project.build.directory}/test-classpath</outputFile></configuration>
           </execution>
         </executions>
       </plugin>
@@ -180,10 +135,91 @@
 
   <profiles>
     <profile>
-      <!-- SKIP_LINT=1 leaves out Error Prone and NullAway, which take most of a build's time. -->
-      <id>skip-lint</id>
-      <activation><property><name>env.SKIP_LINT</name></property></activation>
-      <properties><lint>-proc:none</lint></properties>
+      <!-- On JDK 25, Maven compiles in its own process, which is quicker. On any other, it starts JDK 25's programs. -->
+      <id>other-jdk</id>
+      <activation><jdk>!25</jdk></activation>
+      <properties><java.launcher>java</java.launcher></properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-toolchains-plugin</artifactId>
+            <version>3.3.0</version>
+            <executions>
+              <execution>
+                <goals><goal>select-jdk-toolchain</goal></goals>
+                <configuration><version>[25,26)</version></configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- mvn -N validate -Dformat=check, or -Dformat=apply -->
+      <id>format</id>
+      <activation><property><name>format</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <inherited>false</inherited>
+            <dependencies>
+              <dependency><groupId>com.google.googlejavaformat</groupId><artifactId>google-java-format</artifactId><version>1.36.1</version></dependency>
+            </dependencies>
+            <executions>
+              <execution>
+                <id>format</id>
+                <phase>validate</phase>
+                <goals><goal>exec</goal></goals>
+                <configuration>
+                  <arguments>
+                    <argument>@tools/javac-internals.options</argument>
+                    <argument>-cp</argument>
+                    <classpath/>
+                    <argument>tools/Format.java</argument>
+                    <argument>${format}</argument>
+                  </arguments>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- mvn -N validate -Dlint=PATH,PATH after mvn package -DskipTests. tools/lint-java.sh runs both. -->
+      <id>lint</id>
+      <activation><property><name>lint</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <inherited>false</inherited>
+            <dependencies>
+              <dependency><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>2.53.0</version></dependency>
+              <dependency><groupId>com.uber.nullaway</groupId><artifactId>nullaway</artifactId><version>0.14.4</version></dependency>
+            </dependencies>
+            <executions>
+              <execution>
+                <id>lint</id>
+                <phase>validate</phase>
+                <goals><goal>exec</goal></goals>
+                <configuration>
+                  <arguments>
+                    <argument>@tools/javac-internals.options</argument>
+                    <argument>-cp</argument>
+                    <classpath/>
+                    <argument>tools/Lint.java</argument>
+                    <argument>${lint}</argument>
+                  </arguments>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
   </profiles>
 </project>

@@ -6,6 +6,7 @@
   <description>A partition's rules: jobs, leases, order. No I/O, clock or threads.</description>
 
   <dependencies>
+    <dependency><groupId>squall</groupId><artifactId>squall-core-messages</artifactId></dependency>
     <dependency><groupId>squall</groupId><artifactId>squall-api</artifactId></dependency>
     <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
     <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId></dependency>
@@ -15,16 +16,4 @@
     <dependency><groupId>org.openjdk.jol</groupId><artifactId>jol-core</artifactId><version>0.17</version><scope>test</scope></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><scope>test</scope></dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-        <configuration>
-          <importPaths><importPath>${project.basedir}/../api/src/main/protobuf</importPath></importPaths>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -6,15 +6,10 @@
   <description>Raft groups, their shared log, snapshots, recovery and placement. Knows nothing of jobs.</description>
 
   <dependencies>
+    <dependency><groupId>squall</groupId><artifactId>squall-replication-messages</artifactId></dependency>
     <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId></dependency>
     <dependency><groupId>squall</groupId><artifactId>squall-platform</artifactId></dependency>
     <dependency><groupId>io.microraft</groupId><artifactId>microraft</artifactId><version>0.9</version></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin><groupId>io.github.ascopes</groupId><artifactId>protobuf-maven-plugin</artifactId></plugin>
-    </plugins>
-  </build>
 </project>

@@ -6,6 +6,7 @@
   <description>Scenarios, the churn injector, the history checker and benchmarks.</description>
 
   <dependencies>
+    <dependency><groupId>squall</groupId><artifactId>squall-rig-messages</artifactId></dependency>
     <dependency><groupId>squall</groupId><artifactId>squall-worker</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-toml</artifactId></dependency>
@@ -17,14 +18,4 @@
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
     <dependency><groupId>org.webjars.npm</groupId><artifactId>uplot</artifactId><version>1.6.30</version></dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-        <configuration><importPaths><importPath>${project.basedir}/../api/src/main/protobuf</importPath></importPaths></configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -6,6 +6,7 @@
   <description>The front, dispatch and dashboard.</description>
 
   <dependencies>
+    <dependency><groupId>squall</groupId><artifactId>squall-server-messages</artifactId></dependency>
     <dependency><groupId>squall</groupId><artifactId>squall-core</artifactId></dependency>
     <dependency><groupId>squall</groupId><artifactId>squall-replication</artifactId></dependency>
     <dependency><groupId>com.linecorp.armeria</groupId><artifactId>armeria-grpc</artifactId><scope>test</scope></dependency>
@@ -38,19 +39,4 @@
     <dependency><groupId>org.webjars.npm</groupId><artifactId>uplot</artifactId><version>1.6.30</version></dependency>
     <dependency><groupId>org.awaitility</groupId><artifactId>awaitility</artifactId><scope>test</scope></dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-        <configuration>
-          <importPaths>
-            <importPath>${project.basedir}/../api/src/main/protobuf</importPath>
-            <importPath>${project.basedir}/../core/src/main/protobuf</importPath>
-          </importPaths>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -16,8 +16,9 @@ if [[ -d $root/simulation/lib ]]; then # A folder that simulation/pack made.
 else
   if [[ ! -f $built || -n $(find "$root"/*/src -newer "$built" -print -quit) ]]; then
     echo "Building, which takes a minute or so..." >&2
-    (cd "$root" && mvn --quiet --threads 1C --projects simulation --also-make package \
-      -DskipTests -Dexec.skip </dev/null >&2)
+    # shellcheck source=tools/maven.sh
+    source "$root/tools/maven.sh"
+    maven --quiet --threads 1C --projects simulation --also-make package -DskipTests >&2
     touch "$built"
   fi
   classpath=$root/simulation/target/classes:$(<"$root/simulation/target/classpath")

@@ -24,12 +24,6 @@
             <goals><goal>build-classpath</goal></goals>
             <configuration><includeScope>runtime</includeScope><outputFile>${project.build.directory}/classpath</outputFile></configuration>
           </execution>
-          <execution>
-            <id>tests</id>
-            <phase>package</phase>
-            <goals><goal>build-classpath</goal></goals>
-            <configuration><outputFile>${project.build.directory}/test-classpath</outputFile></configuration>
-          </execution>
         </executions>
       </plugin>
     </plugins>

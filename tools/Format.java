@@ -3,12 +3,33 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import com.google.googlejavaformat.java.Formatter;
 import com.google.googlejavaformat.java.FormatterException;
 
+/** Holds a digest of each source that this formatter has passed, so that it is not parsed twice. */
+static final Path PASSED = Path.of("target/formatted");
+
 /** Checks, or with "apply" rewrites, every Java source of the checkout. */
 void main(String[] args) throws IOException {
   List<Path> sources = sourcesIn(Path.of(".")).toList();
   boolean apply = args[0].equals("apply");
-  long unformatted = sources.parallelStream().filter(file -> !format(file, apply)).count();
-  System.exit(unformatted == 0 ? 0 : 1);
+  Set<String> known = Set.copyOf(Files.exists(PASSED) ? Files.readAllLines(PASSED) : List.of());
+  List<String> passed =
+      sources.parallelStream()
+          .filter(file -> known.contains(digest(file)) || format(file, apply))
+          .map(this::digest)
+          .toList();
+  Files.createDirectories(PASSED.getParent());
+  Files.write(PASSED, passed);
+  System.exit(passed.size() == sources.size() ? 0 : 1);
+}
+
+/** Covers the class path too, which names the formatter's version. */
+String digest(Path file) {
+  try {
+    var digest = MessageDigest.getInstance("SHA-256");
+    digest.update(System.getProperty("java.class.path").getBytes(StandardCharsets.UTF_8));
+    return HexFormat.of().formatHex(digest.digest(Files.readAllBytes(file)));
+  } catch (IOException | NoSuchAlgorithmException e) {
+    throw new IllegalStateException(e);
+  }
 }
 
 /** Stays out of the folders that tools fill, where files may come and go meanwhile. */

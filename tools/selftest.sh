@@ -70,8 +70,8 @@ with_cpython_tests() {
 
 run_part() {
   case $1 in
-    java) ./squall selftest --threads "$at_once" ;;
-    merge) tools/lint.sh && ./squall selftest --threads "$at_once" '-Dsurefire.excludes=squall/cli/**' ;;
+    java) tools/lint-java.sh && ./squall selftest --threads "$at_once" ;;
+    merge) tools/lint.sh && tools/lint-java.sh && ./squall selftest --threads "$at_once" '-Dsurefire.excludes=squall/cli/**' ;;
     examples) tool_tests examples curl ;;
     cpython) with_cpython_tests tool_tests cpython ;;
     selftest) tool_tests selftest ;;

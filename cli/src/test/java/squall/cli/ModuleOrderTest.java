@@ -2,6 +2,7 @@ package squall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,7 +26,7 @@ class ModuleOrderTest {
       assertThat(dependencies(module, "true()")).as(module).isSubsetOf(above);
       above.add(module);
     }
-    assertThat(above).startsWith("api", "core").endsWith("cli");
+    assertThat(above).startsWith("messages", "api", "core").endsWith("cli");
   }
 
   @Test
@@ -51,10 +52,19 @@ class ModuleOrderTest {
     return reached;
   }
 
+  /** A module's generated messages count as part of it. */
   private static List<String> dependencies(String module, String condition) throws Exception {
     String path = "/project/dependencies/dependency[groupId='squall' and %s]/artifactId";
-    return select(ROOT.resolve(module), path.replace("%s", condition)).stream()
-        .map(artifact -> artifact.substring("squall-".length()))
+    List<String> artifacts = new ArrayList<>();
+    for (Path folder : List.of(ROOT.resolve(module), ROOT.resolve("messages").resolve(module))) {
+      if (Files.exists(folder)) {
+        artifacts.addAll(select(folder, path.replace("%s", condition)));
+      }
+    }
+    return artifacts.stream()
+        .map(artifact -> artifact.replaceAll("^squall-|-messages$", ""))
+        .filter(dependency -> !dependency.equals(module))
+        .distinct()
         .toList();
   }
 
