@@ -19,6 +19,7 @@ import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
 import squall.core.proto.Watch;
 import squall.core.query.Family;
+import squall.core.query.Family.IfNotFailed;
 import squall.core.query.RowFilters;
 import squall.core.query.Selection;
 import squall.core.state.Batch;
@@ -242,8 +243,9 @@ final class Actions {
     Waiver waiver = act.getWaiver().toBuilder().setAtMs(state.now.wallMs()).build();
     Family family = new Family(state.families.members(batch));
     boolean onlyIfFailed = act.getWithReruns() || state.now.format() < 10;
+    IfNotFailed others = state.now.format() == 10 ? IfNotFailed.ALL : IfNotFailed.SELECTED;
     return family
-        .failedRuns(among, selection, act.getWithReruns(), onlyIfFailed)
+        .failedRuns(among, selection, act.getWithReruns(), onlyIfFailed ? IfNotFailed.NONE : others)
         .entrySet()
         .stream()
         .mapToLong(runs -> state.batches.waive(runs.getKey(), runs.getValue(), waiver))

@@ -27,7 +27,9 @@ import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
 import squall.core.proto.Staged;
 import squall.core.proto.Submit;
+import squall.core.proto.Succession;
 import squall.core.proto.SweepDefinition;
+import squall.core.query.OldSuccessions;
 import squall.core.query.SourceReads;
 import squall.core.state.ApplyContext;
 import squall.core.state.Batch;
@@ -329,12 +331,13 @@ final class BatchCommands {
 
   /** Its jobs must all have ended. */
   void delete(Batch batch) {
-    if (now.format() >= 10 && !batch.reruns().isEmpty() && StoreNeeds.forResult(batch.spec())) {
+    if (now.format() >= (batch.reruns().isEmpty() ? 11 : 10) && StoreNeeds.forResult(batch.spec())) {
       // Earlier formats left some of these out.
       for (Batch rerun : Iterables.skip(state.families.members(batch), 1)) {
         state.objects.standsFor(rerun, requireNonNull(state.families.original(rerun)));
       }
-      state.objects.keepSuccession(batch, sources.succession(batch, batch.all()));
+      Succession runs = sources.succession(batch, batch.all());
+      state.objects.keepSuccession(batch, now.format() == 10 ? OldSuccessions.inFormat10(runs) : runs);
     }
     ByteString rowsId = batch.header().getSweep().getRowsId();
     if (!rowsId.isEmpty()) {
@@ -347,6 +350,7 @@ final class BatchCommands {
     }
     state.noteDelete(batch);
     state.prerequisites.deleted(batch, gate);
+    state.dependants.deleted(batch);
     state.failureLimits.deleted(batch);
     state.rows.products.delete(batch);
     state.losses.deleted(batch);

@@ -67,13 +67,19 @@ public record Family(List<Batch> members) {
   /** Which runs have stood for the original's tests at some indexes, of those that have ended. */
   public Succession succession(RoaringBitmap indexes, Selection selection) {
     List<RoaringBitmap> stood = Fold.succession(ended(selection), indexes);
-    Succession.Builder all = Succession.newBuilder();
+    Succession.Builder all = Succession.newBuilder().setHasVerdicts(true);
     for (int place = 0; place < members.size(); place++) {
+      Batch member = members.get(place);
+      RoaringBitmap jobs = stood.get(place);
+      RoaringBitmap own = RoaringBitmap.and(indexes, member.all());
       all.addMembersBuilder()
-          .setSweep(members.get(place).id)
-          .setAfterUnsettled(members.get(place).header().getSweep().getAfterUnsettled())
-          .setSubmittedMs(members.get(place).header().getSubmittedMs())
-          .setJobs(Codecs.encode(stood.get(place)));
+          .setSweep(member.id)
+          .setAfterUnsettled(member.header().getSweep().getAfterUnsettled())
+          .setSubmittedMs(member.header().getSubmittedMs())
+          .setSucceeded(Codecs.encode(RoaringBitmap.and(jobs, member.succeeded())))
+          .setNotPassed(Codecs.encode(notPassed(member, jobs)))
+          .setUnfinished(Codecs.encode(RoaringBitmap.andNot(own, member.endedAmong(own))))
+          .setJobs(Codecs.encode(jobs));
     }
     return all.build();
   }
@@ -104,25 +110,37 @@ public record Family(List<Batch> members) {
     return tests;
   }
 
+  /** Which failed runs of a test a waiver covers, if the job that it selected has not failed. */
+  public enum IfNotFailed {
+    NONE,
+    /** Those that the filter would select too, so that {@code state!=failed} covers none. */
+    SELECTED,
+    /** Only in entries of format 10. */
+    ALL
+  }
+
   /**
    * By member: every failed run of the tests that a filter selects, either among the original's
    * jobs or among those that stand.
-   *
-   * @param onlyIfFailed leaves out a test unless the very job that is selected has failed
    */
   public Map<Long, RoaringBitmap> failedRuns(
-      RoaringBitmap among, Selection selection, boolean amongStanding, boolean onlyIfFailed) {
+      RoaringBitmap among, Selection selection, boolean amongStanding, IfNotFailed others) {
     Family chosenFrom = amongStanding ? this : new Family(List.of(original()));
     RoaringBitmap anyFailed = new RoaringBitmap();
     members.forEach(member -> anyFailed.or(RoaringBitmap.and(among, member.failed())));
     Map<Long, RoaringBitmap> runs = new TreeMap<>();
     for (Share share : chosenFrom.pick(anyFailed, selection)) {
-      RoaringBitmap chosen = onlyIfFailed ? selection.failed(share.batch, share.jobs) : share.jobs;
+      RoaringBitmap ownFailures = selection.failed(share.batch, share.jobs);
+      RoaringBitmap chosen = others == IfNotFailed.NONE ? ownFailures : share.jobs;
       for (Batch member : members) {
         if (!RoaringBitmap.intersects(chosen, member.failed())) {
           continue;
         }
         RoaringBitmap failed = selection.failed(member, chosen);
+        if (others == IfNotFailed.SELECTED) {
+          RoaringBitmap selected = selection.pick(member, failed);
+          failed = RoaringBitmap.or(selected, RoaringBitmap.and(failed, ownFailures));
+        }
         runs.computeIfAbsent(member.id, _ -> new RoaringBitmap())
             .or(Fold.sameTests(selection.jobsOf(share.batch), selection.jobsOf(member), failed));
       }

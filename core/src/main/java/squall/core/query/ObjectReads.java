@@ -54,7 +54,7 @@ final class ObjectReads {
           records
               .originalsOf(query.getOriginals())
               .forEach(original -> reply.addSources(ObjectName.outputsOf(original)));
-      case OUTPUTS -> sources.outputs(query.getOutputs(), reply);
+      case OUTPUTS -> new SourceOutputs(state, sources).answer(query.getOutputs(), reply);
       case INHERITED -> sources.inherited(query.getInherited(), reply);
       case SUCCESSOR -> reply.setSuccessor(sources.successor(query.getSuccessor()));
       case CHORES -> chores(query.getChores(), reply);

@@ -3,7 +3,6 @@ package squall.core.query;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -19,7 +18,6 @@ import squall.core.proto.BatchHeader;
 import squall.core.proto.Filter;
 import squall.core.proto.ObjectsReply;
 import squall.core.proto.OutputsQuery;
-import squall.core.proto.ResultFiles;
 import squall.core.proto.SourceRuns;
 import squall.core.proto.Succession;
 import squall.core.proto.SuccessorQuery;
@@ -27,12 +25,10 @@ import squall.core.state.Batch;
 import squall.core.state.ObjectRecords;
 import squall.core.state.PartitionView;
 
-/**
- * Finds the outputs that a {@code job:} input means: those of the runs that {@link Fold} counts.
- */
+/** Finds the runs that a {@code job:} input means: those that {@link Fold} counts. */
 public final class SourceReads {
   /** Each takes at most some 4 KiB. */
-  private static final int RESULTS_IN_PAGE = 512;
+  static final int RESULTS_IN_PAGE = 512;
 
   private final PartitionView state;
   private final RowFilters rowFilters;
@@ -42,53 +38,6 @@ public final class SourceReads {
     this.state = state;
     this.rowFilters = rowFilters;
     records = state.objects();
-  }
-
-  void outputs(OutputsQuery query, ObjectsReply.Builder reply) {
-    Batch batch = state.batch(query.getBatch());
-    reply.setMissing(batch == null && !records.isDeleted(query.getBatch()));
-    if (batch != null) {
-      checkJudged(batch, query, reply);
-      reply.setMayBeEmpty(ObjectRecords.keepsOnlyDumps(batch.spec()));
-    } else {
-      reply.setMayBeEmpty(records.keptOnlyDumps(query.getBatch()));
-    }
-    RoaringBitmap page = new RoaringBitmap();
-    Succession.Builder withFiles = Succession.newBuilder();
-    for (long member : members(query.getBatch())) {
-      RoaringBitmap found = withFiles(member, query);
-      page.or(found);
-      withFiles.addMembersBuilder().setSweep(member).setJobs(Codecs.encode(found));
-    }
-    if (page.cardinalityExceeds(RESULTS_IN_PAGE)) {
-      reply.setNext(page.select(RESULTS_IN_PAGE));
-      page = page.limit(RESULTS_IN_PAGE);
-    }
-    Succession succession =
-        batch == null
-            ? Objects.requireNonNullElse(records.succession(query.getBatch()), withFiles.build())
-            : succession(batch, page);
-    for (Succession.Member member : succession.getMembersList().reversed()) {
-      if (counts(query, member.getSweep(), member.getAfterUnsettled())) {
-        RoaringBitmap standing = RoaringBitmap.and(page, Codecs.bitmap(member.getJobs()));
-        standing.andNot(unjudgedCancels(query, member.getSweep(), standing));
-        page.andNot(standing);
-        standing.stream().forEach(index -> addFiles(member.getSweep(), index, reply));
-      }
-    }
-  }
-
-  /** Whether a run was there when the job that asks was freed. */
-  private static boolean counts(OutputsQuery query, long run, boolean afterUnsettled) {
-    return query.getUnsettled()
-        ? run == query.getBatch() || !afterUnsettled
-        : query.getThrough() == 0 || run <= query.getThrough();
-  }
-
-  /** An earlier release passed over a cancelled run when it freed the job, even one that failed. */
-  private RoaringBitmap unjudgedCancels(OutputsQuery query, long run, RoaringBitmap among) {
-    Batch member = query.getUnsettled() ? state.batch(run) : null;
-    return member == null ? new RoaringBitmap() : state.cancelledAfterFailure(member, among);
   }
 
   /** Which runs have stood for some of a batch's jobs. */
@@ -215,7 +164,7 @@ public final class SourceReads {
   }
 
   /** One more than a page. */
-  private RoaringBitmap withFiles(long member, OutputsQuery query) {
+  RoaringBitmap withFiles(long member, OutputsQuery query) {
     RoaringBitmap found = new RoaringBitmap();
     records.scanFiles(
         member,
@@ -225,15 +174,8 @@ public final class SourceReads {
     return found;
   }
 
-  private void addFiles(long member, int index, ObjectsReply.Builder reply) {
-    ResultFiles run = records.files(member, index);
-    if (run != null && run.getStored().getFiles().getCount() > 0) {
-      reply.putFiles(index, run.getStored().getFiles());
-    }
-  }
-
   /** Formats up to 9 recorded no rerun with a new value, though rows may have had that already. */
-  private Set<Long> members(long source) {
+  Set<Long> members(long source) {
     Set<Long> members = new TreeSet<>(records.rerunsOf(source));
     members.add(source);
     Batch batch = state.batch(source);
@@ -243,36 +185,12 @@ public final class SourceReads {
     return members;
   }
 
-  private Family family(Batch source) {
+  Family family(Batch source) {
     return new Family(
         members(source.id).stream().flatMap(id -> Stream.ofNullable(state.batch(id))).toList());
   }
 
   private Selection everything() {
     return rowFilters.selection(Filter.getDefaultInstance());
-  }
-
-  /**
-   * A partition that has gone back may lack the runs that freed a job, or have them yet to run. The
-   * rest must not be given as if it were the whole.
-   */
-  private void checkJudged(Batch source, OutputsQuery query, ObjectsReply.Builder reply) {
-    long through = query.getThrough();
-    RoaringBitmap asked = source.all().selectRange(query.getFrom(), query.getTo());
-    List<Batch> all = family(source).members();
-    List<Batch> judged =
-        all.stream()
-            .filter(it -> counts(query, it.id, it.header().getSweep().getAfterUnsettled()))
-            .toList();
-    reply.setUnfinished(
-        (through == 0 ? List.of(source) : judged)
-            .stream()
-                .anyMatch(it -> !it.endedAmong(asked).equals(RoaringBitmap.and(asked, it.all()))));
-    RoaringBitmap mustPass = asked.clone();
-    judged.forEach(it -> mustPass.andNot(unjudgedCancels(query, it.id, asked)));
-    reply.setLostRuns(
-        (through != 0 && state.batch(through) == null && !state.wasDeleted(through))
-            || (query.getPassed()
-                && !new Family(judged).notPassed(mustPass, everything()).isEmpty()));
   }
 }

@@ -2,6 +2,7 @@ package squall.core.state;
 
 import static squall.core.model.InputRuns.EACH;
 import static squall.core.state.Prerequisites.ALL;
+import static squall.core.state.Prerequisites.NEWEST_RUN;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -61,6 +62,7 @@ public final class Dependants {
   private final JobTransitions ledger;
   private final Questions questions;
   private final WebhookEvents webhookEvents;
+  private final MixedWaits mixedWaits;
   private final ArrayDeque<DueEvents> due;
 
   Dependants(
@@ -81,6 +83,7 @@ public final class Dependants {
     this.ledger = ledger;
     this.questions = questions;
     this.webhookEvents = webhookEvents;
+    mixedWaits = new MixedWaits(store, now, questions, ledger, this::freeEach);
     this.due = new ArrayDeque<>(due);
   }
 
@@ -184,6 +187,8 @@ public final class Dependants {
       int event = TableKeys.dependantsEvent(key);
       if (event == ALL) {
         sweeps.add(prerequisite);
+      } else if (event == NEWEST_RUN) {
+        questions.askForNewestRun(prerequisite);
       } else if (prerequisite != ROOM) {
         jobs.computeIfAbsent(prerequisite, _ -> new RoaringBitmap())
             .or(
@@ -212,10 +217,14 @@ public final class Dependants {
       due.add(events);
       if (BatchIds.isSweep(batch)
           && !events.getUnjudged()
-          && Codecs.bitmap(events.getEvents()).first() != ALL) {
+          && isIndex(Codecs.bitmap(events.getEvents()).first())) {
         makeDue(events.toBuilder().setJobs(events.getEvents()), RoaringBitmap.bitmapOf(EACH));
       }
     }
+  }
+
+  private static boolean isIndex(int event) {
+    return event != ALL && event != NEWEST_RUN;
   }
 
   /**
@@ -322,11 +331,19 @@ public final class Dependants {
     if (event == EACH) {
       return;
     }
+    boolean fails = !events.getProblem().isEmpty() && !how.getAnyEnd();
+    if (how.getMixed()) {
+      if (dependant != null) {
+        String whyNot = fails ? reason(idOf(events.getBatch(), event), events) : "";
+        mixedWaits.hear(dependant, events.getBatch(), event, events.getThrough(), whyNot);
+      }
+      return;
+    }
     Countdown countdown = countDown(id, events.getThrough());
     if (dependant == null || !dependant.blocked) {
       return;
     }
-    if (!events.getProblem().isEmpty() && !how.getAnyEnd()) {
+    if (fails) {
       String why = reason(idOf(events.getBatch(), event), events);
       act.accept(
           dependant,
@@ -409,6 +426,7 @@ public final class Dependants {
   /** For each part of a batch. One that is cancelled instead has used no source. */
   public void beforeUnblock(Batch part, Act unblock) {
     if (judgesEachLater(part)) {
+      mixedWaits.forget(part);
       addEach(part);
     }
     if (part.blocked && unblock.getVerb() == Verb.VERB_CANCEL) {
@@ -427,12 +445,25 @@ public final class Dependants {
       String what = "the job with its index in " + BatchIds.sweepText(events.getBatch());
       ledger.cancel(part, jobs, reason(what, events));
     } else if (!judgesEachLater(part)) {
-      if (isSource(events.getBatch(), part)) {
-        settleSource(part, judged(events, EACH).setJobs(Codecs.encode(jobs.clone())).build());
+      SourceRuns partners = judged(events, EACH).setJobs(Codecs.encode(jobs)).build();
+      if (mixedWaits.covers(part)) {
+        mixedWaits.partnersPassed(part, partners);
+      } else {
+        freeEach(part, partners);
       }
-      beforeRelease(part);
-      ledger.reclassify(part, jobs, kind -> kind.withAwaiting(false));
     }
+  }
+
+  private void freeEach(Batch part, SourceRuns partners) {
+    if (isSource(partners.getSweep(), part)) {
+      settleSource(part, partners);
+    }
+    beforeRelease(part);
+    ledger.reclassify(part, Codecs.bitmap(partners.getJobs()), kind -> kind.withAwaiting(false));
+  }
+
+  public void deleted(Batch batch) {
+    mixedWaits.forget(batch);
   }
 
   /** A job that has passed may be rerun while the part's other prerequisites run. */

@@ -84,7 +84,7 @@ public final class ObjectRecords {
     }
   }
 
-  /** For a sweep that is to be deleted, since its outputs outlast all else that is known of it. */
+  /** For a batch that is to be deleted, since its outputs outlast all else that is known of it. */
   public void keepSuccession(Batch sweep, Succession succession) {
     store.put(key(SUCCESSIONS, sweep.id), succession.toByteArray());
   }
@@ -245,7 +245,7 @@ public final class ObjectRecords {
                   (int) TableKeys.lastNumber(key), Codecs.parse(ResultFiles.parser(), value)));
     }
 
-    /** Of a deleted sweep. Null if it had no reruns, or was deleted in a format up to 9. */
+    /** Of a deleted batch. Formats up to 9 kept none, and format 10 only if it had reruns. */
     public @Nullable Succession succession(long sweep) {
       return read(key(SUCCESSIONS, sweep), Succession.parser());
     }

@@ -89,6 +89,10 @@ public final class PartitionView {
     return state.prerequisites.wasDeleted(batch);
   }
 
+  public RoaringBitmap notPassedWhenDeleted(long batch) {
+    return state.prerequisites.notPassedWhenDeleted(batch);
+  }
+
   public boolean awaitsWaiver(Batch sweep) {
     return state.prerequisites.awaitsWaiver(sweep);
   }

@@ -24,6 +24,12 @@ public final class Prerequisites {
   /** The end of all of a batch's jobs in one partition, and of those of its reruns. */
   static final int ALL = InputRuns.ALL;
 
+  /**
+   * Happens at once, and only asks a sweep's home for the newest of its runs. A deleted sweep has
+   * none, here as in its verdicts.
+   */
+  static final int NEWEST_RUN = -3;
+
   /** In a deleted sweep's record: some of its events had no verdict, as after a loss. */
   private static final int NO_VERDICT = -2;
 
@@ -65,6 +71,14 @@ public final class Prerequisites {
   public void await(long id, RoaringBitmap events, int partition, Gate gate) {
     families.placeResults();
     Batch batch = batches.find(id);
+    if (events.checkedRemove(NEWEST_RUN)) {
+      long newest = batch == null ? 0 : families.members(batch).getLast().id;
+      RoaringBitmap event = RoaringBitmap.bitmapOf(NEWEST_RUN);
+      tell(partition, id, event, new RoaringBitmap(), Endings.newBuilder().setThrough(newest));
+      if (events.isEmpty()) {
+        return;
+      }
+    }
     if (BatchIds.holdsSingles(id)) {
       RoaringBitmap gone =
           batch == null ? events.clone() : RoaringBitmap.andNot(events, batch.all());
@@ -113,6 +127,12 @@ public final class Prerequisites {
 
   public boolean wasDeleted(long batch) {
     return store.get(TableKeys.deleted(batch)) != null;
+  }
+
+  /** Not for a batch of single jobs. */
+  RoaringBitmap notPassedWhenDeleted(long batch) {
+    byte[] record = store.get(TableKeys.deleted(batch));
+    return Codecs.bitmap(record == null ? ByteString.EMPTY : ByteString.copyFrom(record));
   }
 
   void ended(Batch batch, int index) {

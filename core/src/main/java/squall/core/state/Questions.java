@@ -61,6 +61,11 @@ final class Questions {
     }
   }
 
+  /** Every rerun has its original's home. */
+  void askForNewestRun(long sweep) {
+    ask(BatchIds.home(sweep), sweep, RoaringBitmap.bitmapOf(Prerequisites.NEWEST_RUN));
+  }
+
   void askAboutAll(long sweep) {
     if (!BatchIds.isSpread(sweep)) {
       ask(BatchIds.home(sweep), sweep, RoaringBitmap.bitmapOf(ALL));

@@ -190,6 +190,11 @@ final class TableKeys {
     return numbered('u', batch);
   }
 
+  /** See {@link MixedWaits}. */
+  static byte[] mixedWait(long part) {
+    return numbered('x', part);
+  }
+
   /** The round of questions about a spread sweep that is under way. */
   static byte[] round(long sweep) {
     return numbered('r', sweep);

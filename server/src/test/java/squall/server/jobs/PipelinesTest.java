@@ -1,7 +1,6 @@
 package squall.server.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
@@ -11,7 +10,6 @@ import static squall.server.jobs.Desk.queue;
 import static squall.server.jobs.Desk.request;
 
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,26 +105,6 @@ class PipelinesTest {
     desk.cluster.advance(1_000);
     assertThat(passAll()).isEqualTo(failure.isEmpty() ? List.of(ship + ":2") : List.of());
     assertThat(state(ship + ":2")).isNotEqualTo(JobState.JOB_STATE_QUEUED);
-  }
-
-  /** See journal/bugs/each-pass-is-frozen.md. */
-  @Test
-  @Tag("known-issue")
-  void aRerunCountsWhileOnlyTheJobWithItsIndexRuns() {
-    String build = desk.submit(array("1"));
-    passAll();
-    String tests = desk.submit(array("1"));
-    List<Lease> test = desk.lease(1);
-    desk.submit(array("1").setJob(job("ship").setAfterEach(tests).setAfter(build)));
-    desk.cluster.advance(1_000);
-    desk.rerun(id(build).putWhere("state", ENDED));
-    desk.run(_ -> 1);
-
-    desk.end(test, _ -> "");
-    desk.cluster.advance(1_000);
-
-    assertThatThrownBy(() -> assertThat(passAll()).as("shipped").isEmpty())
-        .hasMessageContaining("shipped");
   }
 
   @ParameterizedTest

@@ -199,6 +199,18 @@ class WaiversTest {
         .containsExactly(2L, 1L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"failed, 0", "waived, 2", "succeeded, 1"})
+  void aWaiverCoversNoRerunsFailureThatItsFilterSpares(String sparedState, int waived) {
+    String sweep = desk.submit(array("1-2"));
+    desk.run(index -> index == 1 ? 0 : 1);
+    desk.rerun(id(sweep).putWhere("state", "succeeded"));
+    desk.run(_ -> 1);
+    Condition.Builder spared = Condition.newBuilder().setKey("state").setValue(sparedState);
+
+    assertThat(desk.waive(id(sweep).addWhereNot(spared), "known")).isEqualTo(waived);
+  }
+
   @Test
   void aCursorIsOnlyForAWaiverAndMustBeOne() {
     Selector.Builder job = id(desk.submit(job("test")));

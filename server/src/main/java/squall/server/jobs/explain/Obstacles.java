@@ -182,12 +182,14 @@ public record Obstacles(FrontParts parts, Machines machines) {
     }
     if (jobs.awaiting > 0 && (!jobs.blocked || After.of(jobs.spec).isEmpty())) {
       String which = jobs.awaiting == 1 ? "1 job waits" : count(jobs.awaiting, "job") + " wait";
+      String others = String.join(", ", After.of(jobs.spec).stream().map(After::id).toList());
+      String reruns = others.isEmpty() ? "" : ", and for any rerun of " + Checks.abridge(others);
       found.add(
           block(
               "after",
-              ("%s for the job with the same index in %s. `squall status %2$s --with-reruns` shows"
-                      + " how that is going.")
-                  .formatted(which, jobs.spec.getAfterEach())));
+              ("%s for the job with the same index in %s%s. `squall status %2$s --with-reruns`"
+                      + " shows how that is going.")
+                  .formatted(which, jobs.spec.getAfterEach(), reruns)));
     }
   }
 

@@ -1,6 +1,7 @@
 package squall.server.jobs.submit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static squall.server.call.Refusal.Kind.INVALID;
 
 import java.util.ArrayList;
@@ -12,17 +13,25 @@ import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.After;
 import squall.api.JobSpec;
+import squall.api.Verb;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
+import squall.core.proto.Act;
+import squall.core.proto.ActOnBatch;
+import squall.core.proto.Order;
 import squall.core.proto.Part;
+import squall.server.chores.OutboxRelay;
 import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.Indexes;
 import squall.server.jobs.find.Standing;
 import squall.server.jobs.find.Standings;
 import squall.server.jobs.find.Target;
 
 /**
  * Refuses a rerun that would wait for itself. Whatever waits for a sweep waits for its reruns too,
- * so a rerun alone can close a circle. It runs on the front's loop.
+ * so a rerun alone can close a circle. Two that come together may each pass that check, so it is
+ * made again once a rerun is saved: the later of the two then sees the other. It runs on the
+ * front's loop.
  */
 final class Cycles {
   /** The search ends there, and finds nothing. */
@@ -44,11 +53,54 @@ final class Cycles {
         Stream.concat(After.of(rerun).stream().map(After::id), Stream.of(rerun.getAfterEach()))
             .filter(id -> !id.isEmpty())
             .toList();
+    return awaited.isEmpty()
+        ? completedFuture(true)
+        : new Cycles(finder, indexes).search(original, awaited);
+  }
+
+  /**
+   * Cancels a saved rerun if it waits for itself. A repeated call does so too, since the server of
+   * the first may have died before it could.
+   */
+  static CompletableFuture<?> cancelIfCircular(Finder finder, OutboxRelay courier, String rerun) {
+    Target target = Target.of(rerun, finder.partitionCount());
+    return Standings.WITH_HEADER
+        .read(finder, List.of(target.batch()))
+        .thenCompose(found -> checkSaved(finder, target, found.getFirst()))
+        .exceptionallyCompose(
+            failure ->
+                INVALID.explains(failure)
+                    ? cancel(finder, courier, target.batch())
+                    : failedFuture(failure));
+  }
+
+  private static CompletableFuture<Boolean> checkSaved(Finder finder, Target id, Standing rerun) {
+    List<String> awaited = rerun.exists() ? awaitedBy(rerun) : List.of();
     if (awaited.isEmpty()) {
       return completedFuture(true);
     }
-    Cycles search = new Cycles(finder, indexes);
-    return search.addOriginals(original).thenCompose(_ -> search.follow(awaited, List.of()));
+    long original = rerun.header().getSweep().getRerunOf();
+    return Indexes.select(finder, id)
+        .thenCompose(indexes -> new Cycles(finder, indexes).search(original, awaited));
+  }
+
+  private static CompletableFuture<Boolean> cancel(Finder finder, OutboxRelay courier, long rerun) {
+    Act.Builder cancel =
+        Act.newBuilder()
+            .setVerb(Verb.VERB_CANCEL)
+            .setReason("it would have waited for itself, through a rerun that came at the same time");
+    Order.Builder order =
+        Order.newBuilder().setActOnBatch(ActOnBatch.newBuilder().setBatch(rerun).setAct(cancel));
+    int home = BatchIds.home(rerun);
+    return finder
+        .partitions()
+        .order(home, order.build())
+        .thenCompose(reply -> courier.delivered(home, reply.getNotice()))
+        .thenApply(_ -> true);
+  }
+
+  private CompletableFuture<Boolean> search(long original, List<String> awaited) {
+    return addOriginals(original).thenCompose(_ -> follow(awaited, List.of()));
   }
 
   private CompletableFuture<Boolean> addOriginals(long sweep) {
@@ -86,10 +138,12 @@ final class Cycles {
   private static List<String> awaitedBy(Standing batch) {
     JobSpec spec = batch.header().getSpec();
     List<String> awaited = new ArrayList<>();
-    if (batch.home().getBlocked() && batch.unfinished() > 0) {
+    boolean anyAwaitsItsOwn = batch.parts().stream().mapToLong(Part::getAwaiting).sum() > 0;
+    // A job that still waits for its own prerequisite also waits for reruns of the others.
+    if (anyAwaitsItsOwn || (batch.home().getBlocked() && batch.unfinished() > 0)) {
       After.of(spec).forEach(after -> awaited.add(after.id()));
     }
-    if (batch.parts().stream().mapToLong(Part::getAwaiting).sum() > 0) {
+    if (anyAwaitsItsOwn) {
       awaited.add(spec.getAfterEach());
     }
     return awaited;

@@ -20,6 +20,7 @@ import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Submit;
 import squall.server.FrontParts;
+import squall.server.call.Calls;
 import squall.server.chores.OutboxRelay;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.input.Digest;
@@ -34,6 +35,7 @@ import squall.server.objects.FileSettings;
  */
 public final class SubmitCalls {
   private final Finder finder;
+  private final OutboxRelay courier;
   private final Intake intake;
   private final Staging staging;
   private final Reruns reruns;
@@ -42,6 +44,7 @@ public final class SubmitCalls {
 
   public SubmitCalls(FrontParts parts, Finder finder, OutboxRelay courier) {
     this.finder = finder;
+    this.courier = courier;
     Admission admission = new Admission(parts);
     intake = new Intake(parts, finder, courier, admission);
     staging = new Staging(finder, courier, admission);
@@ -101,7 +104,13 @@ public final class SubmitCalls {
   }
 
   public Supplier<CompletableFuture<SubmitSweepReply>> rerun(RerunRequest request, Token token) {
-    return reruns.rerun(request, token);
+    Supplier<CompletableFuture<SubmitSweepReply>> save = reruns.rerun(request, token);
+    return () ->
+        save.get()
+            .thenCompose(
+                saved ->
+                    Calls.afterSaving(Cycles.cancelIfCircular(finder, courier, saved.getId()))
+                        .thenApply(_ -> saved));
   }
 
   /** Jobs and sweeps share their keys, so that one key never stands for both. */
