@@ -331,13 +331,15 @@ final class BatchCommands {
 
   /** Its jobs must all have ended. */
   void delete(Batch batch) {
-    if (now.format() >= (batch.reruns().isEmpty() ? 11 : 10) && StoreNeeds.forResult(batch.spec())) {
+    if (now.format() >= (batch.reruns().isEmpty() ? 11 : 10)
+        && StoreNeeds.forResult(batch.spec())) {
       // Earlier formats left some of these out.
       for (Batch rerun : Iterables.skip(state.families.members(batch), 1)) {
         state.objects.standsFor(rerun, requireNonNull(state.families.original(rerun)));
       }
       Succession runs = sources.succession(batch, batch.all());
-      state.objects.keepSuccession(batch, now.format() == 10 ? OldSuccessions.inFormat10(runs) : runs);
+      state.objects.keepSuccession(
+          batch, now.format() == 10 ? OldSuccessions.inFormat10(runs) : runs);
     }
     ByteString rowsId = batch.header().getSweep().getRowsId();
     if (!rowsId.isEmpty()) {

@@ -104,7 +104,10 @@ final class SourceOutputs {
    * a gate, on this page or a later one.
    */
   private boolean give(
-      OutputsQuery query, List<Member> newestFirst, RoaringBitmap page, ObjectsReply.Builder reply) {
+      OutputsQuery query,
+      List<Member> newestFirst,
+      RoaringBitmap page,
+      ObjectsReply.Builder reply) {
     RoaringBitmap taken = new RoaringBitmap();
     boolean anyFails = false;
     for (Function<Member, RoaringBitmap> eligible : preferences(query)) {

@@ -155,7 +155,8 @@ class MixedWaitsTest {
       boolean isJudged = rebuild.isEmpty();
       assertThat(desk.run(_ -> 0)).hasSameElementsAs(isJudged && buildPasses ? ready : List.of());
       if (isJudged) {
-        ready.forEach(it -> assertThat(desk.get(it).getState()).isNotEqualTo(JobState.JOB_STATE_QUEUED));
+        ready.forEach(
+            it -> assertThat(desk.get(it).getState()).isNotEqualTo(JobState.JOB_STATE_QUEUED));
         ready.clear();
       }
     }

@@ -24,7 +24,8 @@ import squall.server.jobs.JobsService;
 class CircularRerunsTest {
   private final Depot depot = new Depot();
   private final Desk desk = depot.desk;
-  private final JobSpec.Builder build = job("build").addOutputs("out").addInputs(depot.input("seed"));
+  private final JobSpec.Builder build =
+      job("build").addOutputs("out").addInputs(depot.input("seed"));
 
   @ParameterizedTest
   @ValueSource(ints = {1, 1_100})
@@ -50,7 +51,8 @@ class CircularRerunsTest {
     passAll();
     passAll();
 
-    assertThat(reruns).allMatch(it -> desk.get(it + ":1").getState() == JobState.JOB_STATE_SUCCEEDED);
+    assertThat(reruns)
+        .allMatch(it -> desk.get(it + ":1").getState() == JobState.JOB_STATE_SUCCEEDED);
   }
 
   @Test

@@ -88,7 +88,8 @@ final class Cycles {
     Act.Builder cancel =
         Act.newBuilder()
             .setVerb(Verb.VERB_CANCEL)
-            .setReason("it would have waited for itself, through a rerun that came at the same time");
+            .setReason(
+                "it would have waited for itself, through a rerun that came at the same time");
     Order.Builder order =
         Order.newBuilder().setActOnBatch(ActOnBatch.newBuilder().setBatch(rerun).setAct(cancel));
     int home = BatchIds.home(rerun);
