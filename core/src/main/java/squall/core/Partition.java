@@ -281,6 +281,7 @@ public final class Partition {
   /** Whether any job is running or backing off, or ticks have other work to carry on. */
   public boolean hasTimers() {
     return state.ledger.hasTimers()
+        || state.meter.hasRecentUse()
         || !state.decrees.pending().isEmpty()
         || state.pruner.isBehind()
         || state.deletedKeys.isBehind()

@@ -22,6 +22,7 @@ import squall.core.state.Bucket;
 import squall.core.state.LengthIndex;
 import squall.core.state.ObjectRecords;
 import squall.core.state.PartitionView;
+import squall.core.state.RecentUse;
 import squall.core.state.SingleJob;
 import squall.core.state.Started;
 
@@ -87,6 +88,7 @@ final class PackagesTest {
             BatchSettings.class,
             SingleJob.class,
             Started.class,
+            RecentUse.class,
             ObjectRecords.Reader.class,
             LengthIndex.Block.class);
     noClasses()

@@ -87,6 +87,9 @@ export class History {
 
   showTiles() {
     const latest = this.latest();
+    // Short jobs are leased before they have slots, and keep their leases for a second after.
+    const leased = number(latest.running);
+    const running = latest.slots ? Math.min(leased, number(latest.busySlots)) : leased;
     const retired = this.lastMinute("retirements");
     fill(
       this.tiles,
@@ -99,7 +102,12 @@ export class History {
       tile("Machine-hours", latest.machineHours, "so far", hours),
       tile("Slots alive", latest.slots, `${percent(latest.busySlots, latest.slots)} busy`),
       tile("Slots wanted", latest.wantedSlots),
-      tile("Running", latest.running, `${compact(this.lastMinute("ended"))} ended in a minute`),
+      tile(
+        "Running",
+        running,
+        (running < leased ? `of ${compact(leased)} leased; ` : "") +
+          `${compact(this.lastMinute("ended"))} ended in a minute`,
+      ),
       tile("Queued", latest.queued, `+${compact(this.lastMinute("submitted"))} in a minute`),
       tile("Requeued", this.lastMinute("requeues"), "in a minute"),
     );

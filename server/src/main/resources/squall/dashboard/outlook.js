@@ -1,8 +1,8 @@
 // How a sweep stands, at a glance.
 
 import { call } from "./api.js";
-import { badge, bar, element, listAddress, muted } from "./dom.js";
-import { count, duration, number, time } from "./format.js";
+import { badge, bar, element, link, listAddress, muted } from "./dom.js";
+import { count, counted, duration, number, time } from "./format.js";
 
 /** @import { Sweep } from "./types.js" */
 
@@ -79,29 +79,41 @@ function verdict(sweep) {
 /** @param {Sweep} sweep */
 function prospect(sweep) {
   const { forecast } = sweep;
-  const { pace, blockedBy } = sweep.outlook ?? {};
+  const { pace, blockedBy, stragglers, worstStraggler = "" } = sweep.outlook ?? {};
+  const hung = stragglers
+    ? element(
+        "span.row",
+        badge(`${counted(stragglers, "job")} may be hung`, "warn"),
+        link(worstStraggler),
+      )
+    : "";
   const deadlineMs = number(sweep.options?.deadlineMs);
-  const sooner = forecast?.fleetGrowing ? ", or sooner as the fleet grows" : "";
+  const sooner = stragglers
+    ? " at best"
+    : forecast?.fleetGrowing
+      ? ", or sooner as the fleet grows"
+      : "";
   const finish = forecast?.finishMs
     ? element("span", `ends about ${time(forecast.finishMs, "short")}${sooner}`)
     : blockedBy
       ? badge(BLOCKS[blockedBy] ?? "blocked", blockedBy === "after" ? "plain" : "warn")
       : muted(sweep.running ? "too early to tell" : "waiting");
   if (!deadlineMs) {
-    return [finish];
+    return [hung, finish];
   }
   const due = muted(`due ${time(deadlineMs, "short")}`);
   if (pace === "PACE_OVERDUE") {
-    return [badge("overdue", "bad"), finish, due];
+    return [badge("overdue", "bad"), hung, finish, due];
   }
-  if (!forecast?.finishMs) {
-    return [finish, due];
+  if (!forecast?.finishMs || pace === "PACE_STRAGGLING") {
+    return [hung, finish, due];
   }
   const short = forecast.slotsShort ? `short by about ${count(forecast.slotsShort)} slots` : "late";
   const open = number(forecast.earliestMs) <= deadlineMs && deadlineMs < number(forecast.latestMs);
   const doubt = open ? "probably " : "";
   return [
     pace === "PACE_ON_TRACK" ? badge(`${doubt}on track`, "good") : badge(doubt + short, "bad"),
+    hung,
     finish,
     due,
   ];

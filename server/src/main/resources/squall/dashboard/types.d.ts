@@ -70,7 +70,11 @@ export interface Sweep extends Counts, Numbers<"submittedMs"> {
     fleetGrowing?: boolean;
   };
   usage?: Usage;
-  outlook?: { pace?: string; blockedBy?: string; lateMs?: Numeric };
+  outlook?: Numbers<"lateMs" | "stragglers"> & {
+    pace?: string;
+    blockedBy?: string;
+    worstStraggler?: string;
+  };
   cancelReason?: string;
   notes?: string[];
   rerunOf?: string;

@@ -17,6 +17,9 @@ final class Lookahead {
   private static final int MOST_FOR_A_SLOT = 8;
   private static final long LEAST_PATIENCE_MS = 250;
 
+  /** No lease waits longer for a slot, even in a line that moves. */
+  static final long LONGEST_WAIT_MS = SHORT_JOB_MS + LEAST_PATIENCE_MS;
+
   private final Scheduler scheduler;
   private final int most;
   private final Alarm lapse;

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Leases that came with no room for them. Each starts as soon as there is, the most urgent first.
- * If one has waited too long, all are handed back, since another machine may have room.
+ * If the line stands still or one has waited too long, all are handed back, since another machine
+ * may have room.
  */
 final class WaitingLeases {
   private final Scheduler scheduler;
@@ -16,6 +17,7 @@ final class WaitingLeases {
   private final Consumer<HeldLease> onNoRoom;
   private final Alarm overdue;
   private final List<HeldLease> line = new ArrayList<>();
+  private long movedAtMs = Long.MIN_VALUE;
 
   WaitingLeases(
       Scheduler scheduler, WorkerCapacity room, Lookahead lookahead, Consumer<HeldLease> onNoRoom) {
@@ -50,6 +52,7 @@ final class WaitingLeases {
     }
     HeldLease claim = line.removeFirst();
     room.seat(claim);
+    movedAtMs = scheduler.nowMs();
     return claim;
   }
 
@@ -59,7 +62,8 @@ final class WaitingLeases {
       return;
     }
     long sinceMs = line.stream().mapToLong(claim -> claim.admittedAtMs).min().orElseThrow();
-    long leftMs = sinceMs + lookahead.patienceMs() - scheduler.nowMs();
+    long stalledMs = Math.max(sinceMs, movedAtMs) + lookahead.patienceMs();
+    long leftMs = Math.min(stalledMs, sinceMs + Lookahead.LONGEST_WAIT_MS) - scheduler.nowMs();
     if (leftMs > 0) {
       overdue.setIn(leftMs);
       return;

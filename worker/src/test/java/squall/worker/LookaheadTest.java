@@ -6,6 +6,7 @@ import static squall.api.JobState.JOB_STATE_RUNNING;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import squall.api.JobState;
@@ -31,6 +32,19 @@ class LookaheadTest {
     }
 
     cluster.time.advance(30_000);
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_SUCCEEDED && job.epoch == 1);
+  }
+
+  @Test
+  void aLineThatSlowsButMovesIsNotHandedBack() {
+    List<FakeJob> jobs = new ArrayList<>();
+    for (int round = 0; round < 5; round++) {
+      jobs.addAll(cluster.sweep(200, 10));
+      jobs.addAll(cluster.sweep(60, 100));
+    }
+
+    cluster.time.advance(60_000);
+
     assertThat(jobs).allMatch(job -> job.state == JOB_STATE_SUCCEEDED && job.epoch == 1);
   }
 

@@ -78,6 +78,9 @@ final class SweepView {
     if (!sweep.getOutlook().getBlockedBy().isEmpty()) {
       return "none while jobs cannot start (see below)";
     }
+    if (!sweep.hasForecast() && sweep.getOutlook().getStragglers() > 0) {
+      return "none, " + stragglers(sweep);
+    }
     if (!sweep.hasForecast()) {
       return sweep.getRunning() == 0 ? "none while no job runs" : "none until more jobs have ended";
     }
@@ -90,7 +93,21 @@ final class SweepView {
             Text.duration(forecast.getFinishMs() - System.currentTimeMillis()),
             forecast.getFleetGrowing() ? ", with no more machines" : "",
             forecast.getRemainingSlotHours());
+    if (isInDoubt(sweep, deadlineMs)) {
+      return standing(sweep, deadlineMs) + ". At best it " + finish;
+    }
     return deadlineMs == 0 ? finish : standing(sweep, deadlineMs) + ": " + finish;
+  }
+
+  private static boolean isInDoubt(Sweep sweep, long deadlineMs) {
+    return sweep.getOutlook().getStragglers() > 0
+        && (deadlineMs == 0 || sweep.getForecast().getFinishMs() <= deadlineMs);
+  }
+
+  private static String stragglers(Sweep sweep) {
+    int count = sweep.getOutlook().getStragglers();
+    return "as %s far longer than expected"
+        .formatted(count == 1 ? "1 job runs" : Text.count(count, "job") + " run");
   }
 
   private static String deadline(Sweep sweep, long deadlineMs) {
@@ -100,12 +117,13 @@ final class SweepView {
     return Text.time(deadlineMs) + (lateMs > 0 ? late + Text.duration(lateMs) : "");
   }
 
-  /** Empty once the range is too narrow to matter. */
+  /** Empty once the range is too narrow to matter, and while stragglers leave it open. */
   private static String range(Sweep sweep) {
     Forecast forecast = sweep.getForecast();
     long nowMs = System.currentTimeMillis();
     long widthMs = forecast.getLatestMs() - forecast.getEarliestMs();
-    if (widthMs <= Math.max(NARROW_MS, (forecast.getFinishMs() - nowMs) / NARROW_SHARE)) {
+    if (sweep.getOutlook().getStragglers() > 0
+        || widthMs <= Math.max(NARROW_MS, (forecast.getFinishMs() - nowMs) / NARROW_SHARE)) {
       return "";
     }
     return "in %s to %s, as %s"
@@ -121,6 +139,9 @@ final class SweepView {
 
   /** How a sweep with a forecast stands against its deadline. */
   static String standing(Sweep sweep, long deadlineMs) {
+    if (isInDoubt(sweep, deadlineMs)) {
+      return "in doubt, " + stragglers(sweep);
+    }
     Forecast forecast = sweep.getForecast();
     boolean open = forecast.getEarliestMs() <= deadlineMs && deadlineMs < forecast.getLatestMs();
     String doubt = open ? "probably " : "";

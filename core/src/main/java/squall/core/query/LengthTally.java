@@ -1,9 +1,6 @@
 package squall.core.query;
 
-import com.google.protobuf.ByteString;
-import org.HdrHistogram.Histogram;
 import org.roaringbitmap.RoaringBitmap;
-import squall.core.model.Codecs;
 import squall.core.model.Lengths;
 import squall.core.proto.LengthCounts;
 import squall.core.proto.Part;
@@ -11,14 +8,13 @@ import squall.core.state.Batch;
 import squall.core.state.LengthIndex;
 import squall.core.state.PartitionView;
 import squall.core.state.Started;
-import squall.core.state.Usage;
 
 /** Counts a sweep's jobs of one class of length, for the forecast. */
 final class LengthTally {
   private final Batch sweep;
   private final long clockMs;
   private final LengthCounts.Builder counts = LengthCounts.newBuilder();
-  private final Histogram startedMs = Codecs.histogram(ByteString.EMPTY);
+  private final AgeTally ages = new AgeTally();
 
   private LengthTally(Batch sweep, long clockMs) {
     this.sweep = sweep;
@@ -32,7 +28,8 @@ final class LengthTally {
     LengthTally tally = new LengthTally(sweep, state.now().clockMs());
     state.scanLengths(sweep, LengthIndex.firstOf(from), tally::add);
     if (tally.counts.getLength() != 0) {
-      part.addLengths(tally.counts.setStartedMs(Codecs.encode(tally.startedMs)));
+      part.addLengths(
+          tally.counts.setStartedMs(tally.ages.startedMs()).setOldJobs(tally.ages.oldJobs()));
     }
     return tally.counts.getLength() != 0;
   }
@@ -47,7 +44,7 @@ final class LengthTally {
         RoaringBitmap.andCardinality(rows, sweep.all())
             - sweep.cancelledAmong(rows).getCardinality();
     for (Started job : sweep.startedAmong(rows)) {
-      Usage.record(startedMs, job.heldMs(clockMs));
+      ages.add(job, clockMs);
       unstarted--;
     }
     int ended =

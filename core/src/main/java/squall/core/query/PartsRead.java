@@ -2,16 +2,14 @@ package squall.core.query;
 
 import static java.util.Comparator.comparingInt;
 
-import com.google.protobuf.ByteString;
+import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.filter.Fold;
-import squall.core.model.Codecs;
 import squall.core.proto.Filter;
 import squall.core.proto.Part;
 import squall.core.proto.PartsQuery;
@@ -19,8 +17,8 @@ import squall.core.proto.UsageHistograms;
 import squall.core.state.Batch;
 import squall.core.state.Bucket;
 import squall.core.state.PartitionView;
+import squall.core.state.RecentUse;
 import squall.core.state.Started;
-import squall.core.state.Usage;
 
 /** Describes what this partition holds of some batches, one batch in a step. */
 final class PartsRead extends Read {
@@ -37,9 +35,12 @@ final class PartsRead extends Read {
 
   // For the last part's detail: the jobs that had started when it was counted, and their ages.
   private IntIterator started = new RoaringBitmap().getIntIterator();
-  private @Nullable Histogram heldMs;
+  private @Nullable Walk walk;
   private boolean hasMoreLengths;
   private final ArrayDeque<Long> reruns = new ArrayDeque<>();
+
+  /** What is gathered from the started jobs. */
+  private record Walk(AgeTally ages, RecentUse.Reading use) {}
 
   PartsRead(PartitionView state, RowFilters rowFilters, PartsQuery query) {
     this.rowFilters = rowFilters;
@@ -49,8 +50,8 @@ final class PartsRead extends Read {
 
   @Override
   boolean advance() {
-    if (heldMs != null) {
-      addAges(heldMs);
+    if (walk != null) {
+      addAges(walk);
     } else if (hasMoreLengths) {
       addLength();
     } else if (!reruns.isEmpty()) {
@@ -58,7 +59,7 @@ final class PartsRead extends Read {
     } else if (reply.getPartsCount() < query.getBatchesCount()) {
       describe(query.getBatches(reply.getPartsCount()), reply.addPartsBuilder());
     }
-    return heldMs != null
+    return walk != null
         || hasMoreLengths
         || !reruns.isEmpty()
         || reply.getPartsCount() < query.getBatchesCount();
@@ -102,7 +103,7 @@ final class PartsRead extends Read {
       part.setUsage(usage);
       reruns.addAll(batch.reruns());
       started = batch.startedIndexes().getIntIterator();
-      heldMs = Codecs.histogram(ByteString.EMPTY);
+      walk = new Walk(new AgeTally(), batch.recentUse().read(state.now().clockMs()));
       hasMoreLengths = batch.hasEstimates();
       part.setUnfinishedSlots(
           batch.buckets().stream()
@@ -135,21 +136,27 @@ final class PartsRead extends Read {
     hasMoreLengths = batch != null && LengthTally.addNext(state, batch, part);
   }
 
-  private void addAges(Histogram ages) {
+  private void addAges(Walk found) {
     Part.Builder part = reply.getPartsBuilder(reply.getPartsCount() - 1);
     for (int i = 0; i < AGES_IN_STEP && started.hasNext(); i++) {
       Started job = state.started(part.getBatch(), started.next());
       if (job != null) {
-        Usage.record(ages, job.heldMs(state.now().clockMs()));
-        if (job.isRunning() && job.batch.hasRowSettings()) {
+        found.ages.add(job, state.now().clockMs());
+        if (job.isRunning()) {
+          found.use.addRunning(job);
           part.setRunningSlots(part.getRunningSlots() + job.slots());
-          part.setUnfinishedSlots(part.getUnfinishedSlots() + job.slots());
+          if (job.batch.hasRowSettings()) {
+            part.setUnfinishedSlots(part.getUnfinishedSlots() + job.slots());
+          }
         }
       }
     }
     if (!started.hasNext()) {
-      part.setStartedMs(Codecs.encode(ages));
-      heldMs = null;
+      part.setStartedMs(found.ages.startedMs())
+          .setOldJobs(found.ages.oldJobs())
+          .addAllUsedSlotMs(Longs.asList(found.use.slotMs()))
+          .setSettledSlots(found.use.settledSlots());
+      walk = null;
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -892,6 +893,11 @@ public final class Batch {
   /** Null unless it is a sweep's. */
   public @Nullable UsageHistograms usage() {
     return usage == null ? null : usage.encode();
+  }
+
+  /** Only a sweep has one. */
+  public RecentUse recentUse() {
+    return Objects.requireNonNull(usage).recent;
   }
 
   public CaseCounts cases() {

@@ -31,9 +31,6 @@ public final class SlotMeter {
   private static final int HOURS_IN_DAY = 24;
   private static final int MOST_UNFILED = 1_000;
 
-  /** More than this comes of an outage, and says nothing of the next jobs. */
-  private static final int MOST_UNUSED_MS = 4_000;
-
   /** Between these, readings are a millisecond apart for each running job. */
   private static final int SHORTEST_PAUSE_MS = 1_000;
 
@@ -45,6 +42,7 @@ public final class SlotMeter {
   private final ApplyContext now;
   private final AttemptClock clock;
   private final Queues queues;
+  private final Batches batches;
   private final StartedJobs started;
 
   private final UsagePeriods hours;
@@ -55,9 +53,11 @@ public final class SlotMeter {
 
   private long hour;
   private long readMs;
+  private long recentUntilMs;
 
-  SlotMeter(Store store, ApplyContext now, Queues queues, StartedJobs started, StoredMeter stored) {
-    this.started = started;
+  SlotMeter(Store store, ApplyContext now, Queues queues, Batches batches, StoredMeter stored) {
+    this.batches = batches;
+    started = batches.started();
     this.now = now;
     this.queues = queues;
 
@@ -67,12 +67,14 @@ public final class SlotMeter {
     stored.getUnfiledList().forEach(entry -> unfiled.put(entry.getQueue(), entry.toBuilder()));
     hour = stored.getHour();
     readMs = stored.getReadMs();
+    recentUntilMs = stored.getRecentUntilMs();
   }
 
   StoredMeter encode() {
     return StoredMeter.newBuilder()
         .setHour(hour)
         .setReadMs(readMs)
+        .setRecentUntilMs(recentUntilMs)
         .addAllUnfiled(unfiled())
         .addAllHours(hours.numbers)
         .addAllDays(days.numbers)
@@ -91,21 +93,45 @@ public final class SlotMeter {
   void charge(Started job, RunTime known, Outcome outcome) {
     if (isOn()) {
       QueueState queue = queues.change(job.batch.queue());
-      long slotMs = clock.likelyMs(job, known, outcome) * job.slots();
+      long ranMs = clock.likelyMs(job, known, outcome);
+      long slotMs = ranMs * job.slots();
       long paid = queue.running == 1 ? queue.advanceSlotMs : Math.min(slotMs, queue.advanceSlotMs);
       queue.advanceSlotMs -= paid;
       add(queue, slotMs - paid);
       if (!known.atLeast()) {
-        countUnused(queue, job, known.ms());
+        countUnused(queue, job, unusedMs(job, ranMs));
+      }
+      if (job.batch.usage != null && now.format >= 11) {
+        addToSweep(job, job.batch.usage.recent, ranMs, !known.atLeast());
       }
     }
   }
 
-  /** The lease clock's steps err either way, and cancel out. */
-  private void countUnused(QueueState queue, Started job, long ranMs) {
-    long unusedMs =
-        Math.clamp(
-            now.clockMs - job.startedClockMs() - ranMs, -2L * ApplyContext.TICK_MS, MOST_UNUSED_MS);
+  private void addToSweep(Started job, RecentUse recent, long ranMs, boolean timed) {
+    recent.add(job, ranMs, now.clockMs);
+    if (timed) {
+      recent.addUnused(unusedMs(job, ranMs));
+    }
+    batches.changed(job.batch);
+    recentUntilMs = now.clockMs + RecentUse.KEPT_MS;
+  }
+
+  /** If so, the lease clock must go on, or that use would stay recent for ever. */
+  public boolean hasRecentUse() {
+    return now.clockMs < recentUntilMs;
+  }
+
+  /**
+   * The lease clock's steps err either way, and cancel out. An outage says nothing of later jobs.
+   */
+  private long unusedMs(Started job, long ranMs) {
+    return Math.clamp(
+        now.clockMs - job.startedClockMs() - ranMs,
+        -2L * ApplyContext.TICK_MS,
+        RecentUse.MOST_UNUSED_MS);
+  }
+
+  private static void countUnused(QueueState queue, Started job, long unusedMs) {
     queue.unusedSlotMs += unusedMs * job.slots();
     if (queue.team != null) {
       queue.team.unusedSlotMs += unusedMs * job.slots();

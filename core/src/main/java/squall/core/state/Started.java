@@ -378,6 +378,17 @@ public final class Started {
     return heldBeforeMs() + (isRunning() ? clockMs - startedClockMs() : 0);
   }
 
+  /**
+   * How long its command has been at its present work, or 0 if that does not run. Earlier attempts
+   * count only if it goes on from a checkpoint.
+   */
+  public long runningMs(long clockMs) {
+    if (!isRunning() || ranMs() != 0) {
+      return 0;
+    }
+    return checkpointSequence() == 0 ? clockMs - startedClockMs() : heldMs(clockMs);
+  }
+
   /** The attempt in hand, so far. */
   public Attempt.Builder attempt() {
     return Attempt.newBuilder().setEpoch(epoch()).setWorker(worker()).setStartedMs(startedWallMs());

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.CaseCounts;
 import squall.api.CaseReports;
 import squall.core.model.Codecs;
+import squall.core.proto.StoredUse;
 import squall.core.proto.UsageHistograms;
 import squall.core.proto.Verdict;
 
@@ -31,6 +32,7 @@ public final class Usage {
   private long missedSaves;
   private int missedSaveIndex;
   private CaseCounts cases;
+  final RecentUse recent;
 
   Usage(UsageHistograms stored) {
     runMs = Codecs.histogram(stored.getRunMs());
@@ -47,6 +49,7 @@ public final class Usage {
     missedSaves = stored.getMissedSaves();
     missedSaveIndex = stored.getMissedSaveIndex();
     cases = stored.getCases();
+    recent = new RecentUse(stored.getRecentUse());
   }
 
   /** Takes a running job that has its result, and how long it has held slots in all. */
@@ -102,6 +105,10 @@ public final class Usage {
 
   UsageHistograms encode() {
     UsageHistograms.Builder encoded = UsageHistograms.newBuilder();
+    StoredUse use = recent.encode();
+    if (!use.equals(StoredUse.getDefaultInstance())) {
+      encoded.setRecentUse(use);
+    }
     return (cases.getTotal() == 0 ? encoded : encoded.setCases(cases))
         .setRunMs(Codecs.encode(runMs))
         .setCpuMs(Codecs.encode(cpuMs))

@@ -1,5 +1,6 @@
 package squall.server.jobs;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.id;
@@ -10,11 +11,16 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.Lease;
 import squall.api.ListSweepsRequest;
 import squall.api.Pace;
+import squall.api.RenewRequest;
+import squall.api.RowSet;
 import squall.api.SetFleetRequest;
+import squall.api.StageRowsRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
+import squall.api.SweepOptions;
 import squall.api.Verb;
 
 final class OutlookTest {
@@ -44,6 +50,64 @@ final class OutlookTest {
     assertThat(blocked.getOutlook().getBlockedBy()).isEqualTo(reason);
     assertThat(blocked.hasForecast()).isFalse();
     assertThat(late()).containsExactly(sweep);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2s, 2000", "40s, 40000", "'', 2000", "'', 40000"})
+  void aSweepWithAStragglerIsNotOnTrack(String estimate, int usualMs) {
+    var request = estimate.isEmpty() ? array("1-12") : estimated(nCopies(12, estimate));
+    request.getOptionsBuilder().setDeadlineMs(nowMs() + 3_600_000);
+    String sweep = desk.submit(request);
+    List<Lease> leases = desk.lease(12);
+    List<Lease> hung = leases.subList(0, 1);
+    keep(leases, usualMs);
+    desk.end(leases.subList(1, 12), _ -> "");
+
+    keep(hung, usualMs);
+    assertThat(pace(sweep)).as("at twice the usual time").isEqualTo(Pace.PACE_ON_TRACK);
+
+    keep(hung, Math.max(usualMs, 16_000));
+    Sweep read = desk.sweep(sweep);
+    assertThat(read.getOutlook().getPace()).isEqualTo(Pace.PACE_STRAGGLING);
+    assertThat(read.getForecast().getOnTrack()).isFalse();
+    assertThat(read.getOutlook().getStragglers()).isEqualTo(1);
+    assertThat(read.getOutlook().getWorstStraggler()).isEqualTo(hung.getFirst().getJobId());
+    assertThat(late()).containsExactly(sweep);
+
+    desk.end(hung, _ -> "");
+    assertThat(desk.sweep(sweep).getOutlook().getStragglers()).isZero();
+  }
+
+  @Test
+  void aJobThatIsLongByItsEstimateIsNoStraggler() {
+    var request = estimated(List.of("10m", "1s"));
+    request.getOptionsBuilder().setDeadlineMs(nowMs() + 3_600_000);
+    String sweep = desk.submit(request);
+    List<Lease> leases = desk.lease(2);
+    desk.end(leases.subList(1, 2), _ -> "");
+
+    keep(leases.subList(0, 1), 300_000);
+
+    assertThat(pace(sweep)).isEqualTo(Pace.PACE_ON_TRACK);
+  }
+
+  private SubmitSweepRequest.Builder estimated(List<String> times) {
+    var options = SweepOptions.newBuilder().setEstimateColumn("took");
+    var set = RowSet.newBuilder().addColumns("took").setCount(times.size()).setDigest("d");
+    var rows = StageRowsRequest.newBuilder().setKey("k").setRowSet(set).setOptions(options);
+    times.forEach(took -> rows.addRowsBuilder().addValues(took));
+    desk.call(JobsService::stageRows, rows.build());
+    return array("").clearIndexes().setKey("k").setRows(set).setOptions(options);
+  }
+
+  private void keep(List<Lease> leases, int forMs) {
+    RenewRequest.Builder renewal = RenewRequest.newBuilder();
+    leases.forEach(
+        it -> renewal.addLeasesBuilder().setJobId(it.getJobId()).setEpoch(it.getEpoch()));
+    for (int ms = 0; ms < forMs; ms += 2_000) {
+      desk.cluster.call(desk.cluster.front(0).leases()::renew, renewal.build());
+      desk.cluster.advance(2_000);
+    }
   }
 
   @Test
@@ -110,9 +174,12 @@ final class OutlookTest {
   }
 
   private String submit(SubmitSweepRequest.Builder request) {
-    long nowMs = desk.get(desk.submit(job("probe").putRequire("rack", "none"))).getSubmittedMs();
-    request.getOptionsBuilder().setDeadlineMs(nowMs + DUE_IN_MS);
+    request.getOptionsBuilder().setDeadlineMs(nowMs() + DUE_IN_MS);
     return desk.submit(request);
+  }
+
+  private long nowMs() {
+    return desk.get(desk.submit(job("probe").putRequire("rack", "none"))).getSubmittedMs();
   }
 
   private String underWay(SubmitSweepRequest.Builder request) {

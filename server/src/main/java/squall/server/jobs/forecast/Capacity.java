@@ -1,40 +1,71 @@
 package squall.server.jobs.forecast;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.stream.LongStream;
 import squall.api.SweepOrBuilder;
 import squall.core.proto.Part;
+import squall.core.state.RecentUse;
 
 /**
  * The slots that a sweep has, counted in jobs.
  *
- * @param atOnce how many of its unfinished jobs they can run
+ * @param atOnce how many of its unfinished jobs they run, on average
  * @param most how many it could run, with any number of slots
  * @param slotsEach the mean width of those jobs
  * @param morePerMs how fast {@code atOnce} would rise if it got all that the fleet is gaining
  */
-public record Capacity(long atOnce, long most, double slotsEach, double morePerMs) {
-  /** For jobs that are all equally wide, on a fleet that does not grow. */
-  static Capacity of(SweepOrBuilder sweep) {
-    return of(sweep, List.of(), 0);
+public record Capacity(double atOnce, double most, double slotsEach, double morePerMs) {
+  /** Partitions' seconds begin at different moments, so the first two of a run are partly empty. */
+  private static final int PARTIAL_SECONDS = 2;
+
+  /**
+   * From the slots that the sweep has lately used, which may be far fewer than it has leased. Empty
+   * while no job runs, or while it is too early to tell.
+   *
+   * @param parts with their detail
+   */
+  public static Optional<Capacity> of(
+      SweepOrBuilder sweep, List<Part> parts, double newSlotsPerMs) {
+    double leased = parts.stream().mapToLong(Part::getRunningSlots).sum();
+    OptionalDouble measured = meanSlotsUsed(parts);
+    boolean mayLeaseAhead = parts.stream().anyMatch(part -> part.getUsage().getTimed() > 0);
+    if (sweep.getRunning() == 0 || leased == 0 || (measured.isEmpty() && mayLeaseAhead)) {
+      return Optional.empty();
+    }
+    double settled = parts.stream().mapToLong(Part::getSettledSlots).sum();
+    double used = Math.min(leased, Math.max(settled, measured.orElse(leased)));
+    // With slots by row, the jobs that run now may be far wider than the rest.
+    long unfinished = (long) sweep.getRunning() + sweep.getQueued();
+    double byRow = parts.stream().mapToLong(Part::getUnfinishedSlots).sum();
+    double slotsEach = byRow > 0 ? byRow / unfinished : Math.max(1, sweep.getJob().getSlots());
+    // A cap counts leases, whether or not they have slots.
+    int cap = sweep.getOptions().getMaxRunning();
+    double most = cap == 0 ? unfinished : Math.min(cap * used / leased, (double) unfinished);
+    double atOnce = Math.min(used / slotsEach, most);
+    boolean hasRoom = sweep.getRunning() < (cap == 0 ? unfinished : Math.min(cap, unfinished));
+    return Optional.of(
+        new Capacity(atOnce, most, slotsEach, hasRoom ? newSlotsPerMs / slotsEach : 0));
   }
 
-  /** With slots by row, the jobs that run now may be far wider than the rest. */
-  public static Capacity of(SweepOrBuilder sweep, List<Part> parts, double newSlotsPerMs) {
-    long unfinished = Math.max(1, (long) sweep.getRunning() + sweep.getQueued());
-    int cap = sweep.getOptions().getMaxRunning();
-    long most = cap == 0 ? unfinished : Math.min(cap, unfinished);
-    long atOnce = sweep.getRunning();
-    double slotsEach = Math.max(1, sweep.getJob().getSlots());
-    long runningSlots = parts.stream().mapToLong(Part::getRunningSlots).sum();
-    if (runningSlots > 0) {
-      slotsEach = (double) parts.stream().mapToLong(Part::getUnfinishedSlots).sum() / unfinished;
-      atOnce = Math.clamp(Math.round(runningSlots / slotsEach), 1, most);
+  /** Over the seconds since the sweep last used none, as it does before it starts or while held. */
+  private static OptionalDouble meanSlotsUsed(List<Part> parts) {
+    long[] slotMs = new long[RecentUse.SECONDS];
+    for (Part part : parts) {
+      for (int ago = 0; ago < part.getUsedSlotMsCount(); ago++) {
+        slotMs[ago] += part.getUsedSlotMs(ago);
+      }
     }
-    return new Capacity(atOnce, most, slotsEach, atOnce < most ? newSlotsPerMs / slotsEach : 0);
+    long unbroken = LongStream.of(slotMs).takeWhile(ms -> ms > 0).count();
+    return LongStream.of(slotMs)
+        .limit(Math.max(0, unbroken - PARTIAL_SECONDS))
+        .mapToDouble(ms -> (double) ms / RecentUse.SECOND_MS)
+        .average();
   }
 
   /** The mean number of jobs at once over so long, if the fleet goes on growing. */
-  long meanOver(long ms) {
-    return Math.min(most, atOnce + (long) (morePerMs * ms / 2));
+  double meanOver(long ms) {
+    return Math.min(most, atOnce + morePerMs * ms / 2);
   }
 }

@@ -39,13 +39,13 @@ final class Course implements Projection {
   }
 
   @Override
-  public long finishInMs(long atOnce) {
+  public long finishInMs(double atOnce) {
     long latestMs = (long) (workLeftMs / atOnce + runTimes.longest());
     return Projection.least(0, latestMs, inMs -> endsWithin(inMs, atOnce));
   }
 
   @Override
-  public boolean endsWithin(long inMs, long atOnce) {
+  public boolean endsWithin(long inMs, double atOnce) {
     double left = 0;
     for (Cohort cohort : started) {
       left += cohort.jobs * runTimes.outlasts(cohort.ageMs + inMs) / cohort.chance;

@@ -40,7 +40,7 @@ public final class Forecaster {
   }
 
   /**
-   * Empty while too few jobs have ended, or none is running.
+   * Empty while too few jobs have ended.
    *
    * @param endedMs the run times of the jobs that have ended
    * @param startedMs the time held so far by those that have started and not ended
@@ -53,9 +53,8 @@ public final class Forecaster {
       Histogram startedMs,
       long nowMs,
       long deadlineMs) {
-    int running = sweep.getRunning();
     int enough = Math.min(ENOUGH_ENDED, Math.ceilDiv(sweep.getTotal(), 4));
-    if (running == 0 || endedMs.getTotalCount() < Math.max(enough, running / RUNNING_PER_ENDED)) {
+    if (endedMs.getTotalCount() < Math.max(enough, sweep.getRunning() / RUNNING_PER_ENDED)) {
       return Optional.empty();
     }
     Forecaster forecaster = new Forecaster(sweep, capacity, nowMs, deadlineMs);
@@ -69,8 +68,8 @@ public final class Forecaster {
   }
 
   /**
-   * The same from a sweep's estimates, which needs no job to have ended. Empty while none is
-   * running, and unless most have an estimate.
+   * The same from a sweep's estimates, which needs no job to have ended. Empty unless most have an
+   * estimate.
    *
    * @param lengths from all partitions
    */
@@ -82,7 +81,7 @@ public final class Forecaster {
       long nowMs,
       long deadlineMs) {
     EstimatedJobs jobs = new EstimatedJobs(lengths);
-    if (sweep.getRunning() == 0 || !jobs.areMostlyKnown()) {
+    if (!jobs.areMostlyKnown()) {
       return Optional.empty();
     }
     double factor = jobs.factor(endedMs);
@@ -96,7 +95,7 @@ public final class Forecaster {
   }
 
   private Forecast forecast(Projection likeliest, Projection shortest, Projection longest) {
-    long running = capacity.atOnce();
+    double running = capacity.atOnce();
     long finishMs = nowMs + likeliest.finishInMs(running);
     long earliestMs = nowMs + soonestInMs(shortest);
     long latestMs = nowMs + longest.finishInMs(running);
@@ -121,8 +120,8 @@ public final class Forecaster {
 
   /** 0 if no number would do. */
   private int slotsShort(Projection course, long inMs) {
-    long most = capacity.most();
-    long needed = course.neededFor(inMs, capacity.atOnce(), most);
+    long most = (long) capacity.most();
+    long needed = course.neededFor(inMs, (long) Math.ceil(capacity.atOnce()), most);
     long slots = Math.round((needed - capacity.atOnce()) * capacity.slotsEach());
     return needed > most ? 0 : Math.clamp(slots, 1, Integer.MAX_VALUE);
   }

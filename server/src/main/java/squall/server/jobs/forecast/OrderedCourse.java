@@ -45,8 +45,8 @@ final class OrderedCourse implements Projection {
   }
 
   @Override
-  public long finishInMs(long atOnce) {
-    int slots = (int) Math.min(atOnce, MAX_SLOTS);
+  public long finishInMs(double atOnce) {
+    int slots = Math.clamp((long) atOnce, 1, MAX_SLOTS);
     double[] busyMs = busyMs(slots, atOnce);
     double finishMs =
         Math.max(busyMs[0], started.isEmpty() ? 0 : started.getFirst().leftMs(factor));
@@ -68,9 +68,9 @@ final class OrderedCourse implements Projection {
   }
 
   /** The time left of each slot's share of the started jobs, some of which may have no slot now. */
-  private double[] busyMs(int slots, long atOnce) {
+  private double[] busyMs(int slots, double atOnce) {
     double[] busyMs = new double[slots];
-    double share = (double) Math.max(atOnce, startedJobs) / slots;
+    double share = Math.max(atOnce, (double) startedJobs) / slots;
     double from = 0;
     for (Cohort cohort : started) {
       double to = from + cohort.jobs();

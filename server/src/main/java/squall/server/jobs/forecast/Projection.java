@@ -7,14 +7,14 @@ interface Projection {
   double workLeftMs();
 
   /** With this many jobs running at once. */
-  long finishInMs(long atOnce);
+  long finishInMs(double atOnce);
 
   /** The fewest jobs at once, within a range, that end it in time; else one more than the most. */
   default long neededFor(long inMs, long fewest, long most) {
-    return least(fewest, most, atOnce -> endsWithin(inMs, atOnce));
+    return least(fewest, most, atOnce -> endsWithin(inMs, (double) atOnce));
   }
 
-  default boolean endsWithin(long inMs, long atOnce) {
+  default boolean endsWithin(long inMs, double atOnce) {
     return finishInMs(atOnce) <= inMs;
   }
 

@@ -1,11 +1,15 @@
 package squall.server.jobs.read;
 
+import static java.lang.Math.toIntExact;
+
 import java.util.List;
 import squall.api.Outlook;
 import squall.api.Pace;
 import squall.api.Sweep;
+import squall.core.model.JobId;
 import squall.core.proto.Part;
 import squall.server.jobs.explain.Obstacle;
+import squall.server.jobs.forecast.Stragglers;
 
 /** The one place that judges a sweep against its deadline. Commands and pages only show that. */
 final class Outlooks {
@@ -47,10 +51,29 @@ final class Outlooks {
     long lateMs = (unfinished ? nowMs : lastResultMs) - deadlineMs;
     if (lateMs > 0) {
       outlook.setPace(unfinished ? Pace.PACE_OVERDUE : Pace.PACE_ENDED_LATE).setLateMs(lateMs);
+    } else if (sweep.getForecast().getFinishMs() > deadlineMs) {
+      outlook.setPace(Pace.PACE_BEHIND);
+    } else if (outlook.getStragglers() > 0 && outlook.getPace() != Pace.PACE_BLOCKED) {
+      outlook.setPace(Pace.PACE_STRAGGLING);
     } else if (sweep.hasForecast()) {
-      outlook.setPace(sweep.getForecast().getOnTrack() ? Pace.PACE_ON_TRACK : Pace.PACE_BEHIND);
+      outlook.setPace(Pace.PACE_ON_TRACK);
     }
     return sweep.build();
+  }
+
+  /** A forecast supposes that they end soon, which nothing shows. */
+  static void addStragglers(Sweep.Builder sweep, long batch, Stragglers found) {
+    String worst = new JobId(batch, found.worstIndex()).toString();
+    sweep.getOutlookBuilder().setStragglers(toIntExact(found.count())).setWorstStraggler(worst);
+    if (sweep.hasForecast()) {
+      sweep.getForecastBuilder().setOnTrack(false);
+    }
+    sweep.addNotes(
+        (found.count() == 1
+                ? "The job %s has run far longer than expected, and may be hung.".formatted(worst)
+                : "%d jobs have run far longer than expected, and may be hung. The worst is %s."
+                    .formatted(found.count(), worst))
+            + " `squall logs %s` shows its output.".formatted(worst));
   }
 
   /**
@@ -58,7 +81,7 @@ final class Outlooks {
    */
   static boolean isAtRisk(Sweep sweep) {
     return switch (sweep.getOutlook().getPace()) {
-      case PACE_BEHIND, PACE_OVERDUE -> true;
+      case PACE_BEHIND, PACE_OVERDUE, PACE_STRAGGLING -> true;
       case PACE_BLOCKED -> !sweep.getOutlook().getBlockedBy().equals("after");
       case PACE_UNSPECIFIED, PACE_ON_TRACK, PACE_ENDED_LATE, UNRECOGNIZED -> false;
     };

@@ -25,7 +25,7 @@ final class RecentOutlooks<Q> {
     return running >= MANY_RUNNING;
   }
 
-  /** Only its forecast and usage are set. */
+  /** Only its forecast, usage and stragglers are set. */
   @Nullable Sweep find(Q question) {
     return outlooks.get(question);
   }

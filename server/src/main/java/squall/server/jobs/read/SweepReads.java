@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import squall.api.CaseReports;
 import squall.api.Counts;
+import squall.api.Forecast;
 import squall.api.GetSweepRequest;
 import squall.api.Spread;
 import squall.api.Sweep;
@@ -34,6 +35,7 @@ import squall.server.jobs.find.Standings;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.forecast.Capacity;
 import squall.server.jobs.forecast.Forecaster;
+import squall.server.jobs.forecast.Stragglers;
 
 /** Describes sweeps from their counters. Callers who watch the same sweep share their reads. */
 public final class SweepReads {
@@ -114,7 +116,7 @@ public final class SweepReads {
     return otherMs != 0 ? otherMs : standing.header().getSweep().getOptions().getDeadlineMs();
   }
 
-  /** Its usage and forecast alone, from a standing with detail. */
+  /** Its usage, forecast and stragglers alone, from a standing with detail. */
   Sweep outlook(Standing standing, long otherDeadlineMs) {
     Sweep.Builder sweep = summary(standing);
     Sweep.Builder outlook = Sweep.newBuilder();
@@ -123,16 +125,24 @@ public final class SweepReads {
       outlook.setUsage(usage(standing, runMs));
     }
     long deadlineMs = deadlineMs(standing, otherDeadlineMs);
+    Capacity.of(sweep, standing.parts(), obstacles.machines().growth().slotsPerMs())
+        .flatMap(capacity -> forecast(standing, sweep, capacity, runMs, deadlineMs))
+        .ifPresent(outlook::setForecast);
+    Stragglers.among(standing.parts(), runMs)
+        .ifPresent(found -> Outlooks.addStragglers(outlook, standing.batch(), found));
+    missedSaves(standing).ifPresent(outlook::addNotes);
+    return outlook.build();
+  }
+
+  private Optional<Forecast> forecast(
+      Standing standing, Sweep.Builder sweep, Capacity capacity, Histogram runMs, long deadlineMs) {
     Histogram startedMs = standing.histogram(Part::getStartedMs);
     List<LengthCounts> lengths =
         standing.parts().stream().flatMap(part -> part.getLengthsList().stream()).toList();
-    Capacity capacity =
-        Capacity.of(sweep, standing.parts(), obstacles.machines().growth().slotsPerMs());
-    Forecaster.fromEstimates(sweep, capacity, runMs, lengths, loop.wallMs(), deadlineMs)
-        .or(() -> Forecaster.forecast(sweep, capacity, runMs, startedMs, loop.wallMs(), deadlineMs))
-        .ifPresent(outlook::setForecast);
-    missedSaves(standing).ifPresent(outlook::addNotes);
-    return outlook.build();
+    return Forecaster.fromEstimates(sweep, capacity, runMs, lengths, loop.wallMs(), deadlineMs)
+        .or(
+            () ->
+                Forecaster.forecast(sweep, capacity, runMs, startedMs, loop.wallMs(), deadlineMs));
   }
 
   private static Optional<String> missedSaves(Standing standing) {

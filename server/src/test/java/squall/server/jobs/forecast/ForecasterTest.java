@@ -58,7 +58,9 @@ class ForecasterTest {
               .setRunning((int) running.getTotalCount())
               .setQueued((int) (starts.length - running.getTotalCount() - ended.getTotalCount()))
               .setJob(spec.setSlots(1));
-      return Forecaster.forecast(sweep, Capacity.of(sweep), ended, running, nowMs, deadlineMs)
+      Capacity capacity =
+          new Capacity(sweep.getRunning(), (double) sweep.getRunning() + sweep.getQueued(), 1, 0);
+      return Forecaster.forecast(sweep, capacity, ended, running, nowMs, deadlineMs)
           .orElse(Forecast.getDefaultInstance());
     }
 

@@ -97,7 +97,9 @@ class OrderedForecastTest {
     List<LengthCounts> lengths = new ArrayList<>();
     counts.values().forEach(alike -> lengths.add(alike.build()));
     ages.forEach((length, ms) -> lengths.add(started(length, ms)));
-    return Forecaster.fromEstimates(sweep, Capacity.of(sweep), endedMs, lengths, nowMs, 0)
+    Capacity capacity =
+        new Capacity(sweep.getRunning(), (double) sweep.getRunning() + sweep.getQueued(), 1, 0);
+    return Forecaster.fromEstimates(sweep, capacity, endedMs, lengths, nowMs, 0)
         .orElseThrow()
         .getFinishMs();
   }
