@@ -2,19 +2,21 @@
 
 Usage: python3 tools/record_release.py RELEASE/bin/squall PORT OUT.zip
 
-The archive holds the folder of a one-server cluster that was killed at work, and calls.json: what
-the release answered when it was started on that folder again. Its tokens open nothing else.
+The archive holds the folder of a one-server cluster that was killed at work, and two accounts of
+what the release did when it was started on that folder again: calls.json has its answers, and
+verdicts.json has how its worker ended the unfinished jobs. The cluster's tokens open nothing else.
 """
 
 import base64
 import json
+import os
 import shutil
 import subprocess
 import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -32,6 +34,35 @@ SINGLE = {"queue": "singles", "priority": -1, "env": {f"V{n}": "ü" * 20 for n i
 # More than one segment of a log of 1 MiB.
 FILLER = "x" * 600_000
 
+# Only real workers have this label, and the jobs that need it are those of verdicts.json.
+REAL = "real=yes"
+
+# A suite of two cases. On the worker "before", the second case fails and the attempt ends as $1
+# says. On any later worker, that case does as $2 says.
+SUITE = """
+report() { printf '1..2\\nok 1 - boots\\n%s\\n' "$1" > report.tap; }
+if [ "$SQUALL_WORKER" != before ]; then
+  case $2 in
+    passes) report "ok 2 - spins up" ;;
+    skips) report "ok 2 - spins up # SKIP" ;;
+    omits) printf '1..1\\nok 1 - boots\\n' > report.tap ;;
+  esac
+  exit 0
+fi
+report "not ok 2 - spins up"
+case $1 in
+  saves) echo 1 > "$SQUALL_CHECKPOINT.new" && mv "$SQUALL_CHECKPOINT.new" "$SQUALL_CHECKPOINT" ;;
+  fails) sleep 4; exit 1 ;;
+esac
+exec sleep 600
+"""
+
+PASSED_CASES = {
+    "counts": {"total": 1, "passed": 1},
+    "cases": [{"name": "boots", "state": "CASE_STATE_PASSED"}],
+    "fullyNamed": True,
+}
+
 
 class Release:
     def __init__(self, launcher: str, port: str, home: Path) -> None:
@@ -42,8 +73,8 @@ class Release:
         self.token = (home / "admin.token").read_text().strip()
 
     @contextmanager
-    def serving(self) -> Iterator[None]:
-        options = [f"--config={self.home}/a/server.toml", "--set=raft_log_mib=1"]
+    def serving(self, *settings: str) -> Iterator[None]:
+        options = [f"--config={self.home}/a/server.toml", "--set=raft_log_mib=1", *settings]
         with subprocess.Popen([self.launcher, "server", *options]) as server:
             try:
                 while server.poll() is None and not self._healthy():
@@ -53,10 +84,35 @@ class Release:
             finally:
                 server.kill()
 
-    def squall(self, words: str) -> str:
-        command, *rest = words.split()
-        cluster = [f"--servers={self.url}", f"--token-file={self.home}/admin.token"]
-        return subprocess.check_output([self.launcher, command, *cluster, *rest], text=True).strip()
+    @contextmanager
+    def worker(self, name: str) -> Iterator[None]:
+        """A real worker, which hands its jobs back at the end."""
+        words = f"worker --name={name} --slots=64 --label={REAL} --no-confine"
+        with (
+            tempfile.TemporaryDirectory() as folder,
+            subprocess.Popen(
+                [self.launcher, *words.split(), f"--work-dir={folder}"], env=self._environment()
+            ) as worker,
+        ):
+            try:
+                yield
+            finally:
+                worker.terminate()
+
+    def squall(self, words: str, *more: str) -> str:
+        command = [self.launcher, *words.split(), *more]
+        return subprocess.check_output(command, text=True, env=self._environment()).strip()
+
+    def jobs(self, name: str) -> list[Json]:
+        jobs: list[Json] = self.call("/v1/query/list", {"selector": {"id": name}})["jobs"]
+        return jobs
+
+    def await_all(self, name: str, condition: Callable[[Json], object]) -> None:
+        deadline = time.monotonic() + 120
+        while not all(map(condition, self.jobs(name))):
+            if time.monotonic() > deadline:
+                sys.exit(f"The jobs of {name} did not get on: {self.jobs(name)}")
+            time.sleep(0.2)
 
     def call(self, path: str, body: Json | None = None) -> Json:
         request = urllib.request.Request(
@@ -79,10 +135,154 @@ class Release:
         data = base64.b64encode(text.encode()).decode()
         self.report(job, "checkpoint", sequence=sequence, data=data)
 
+    def _environment(self) -> dict[str, str]:
+        return {**os.environ, "SQUALL_SERVERS": self.url, "SQUALL_TOKEN": self.token}
+
     def _healthy(self) -> bool:
         with suppress(OSError), urllib.request.urlopen(f"{self.url}/healthz"):
             return True
         return False
+
+
+def running(job: Json) -> bool:
+    return bool(job["state"] == "JOB_STATE_RUNNING")
+
+
+def ended(job: Json) -> bool:
+    return not running(job) and job["state"] != "JOB_STATE_QUEUED"
+
+
+def lease_one(release: Release, worker: str, label: str, **request: object) -> Json:
+    labels = {label: "yes"}
+    asked = {"worker": worker, "slots": 1, "waitMs": 10_000, "labels": labels, **request}
+    lease: Json = release.call("/v1/leases", asked)["leases"][0]
+    return lease
+
+
+def lose_leases(release: Release) -> str:
+    """Leaves a suspect: a job whose lease has run out three times in a row."""
+    job = release.squall(f"submit --queue suspects --require {REAL} -- true")
+    for loss in range(3):
+        lease_one(release, f"lost-{loss}", "real")
+        release.await_all(job, lambda it: not running(it))
+    release.act("HOLD", "suspects")
+    return job
+
+
+def shut_machines_down(release: Release, queue: str) -> str:
+    """Leaves a suspect of the other kind: three machines in a row were shut down under it."""
+    job = release.squall(f"submit --queue {queue} --require {REAL} -- true")
+    for loss in range(3):
+        epoch = lease_one(release, f"shut-{loss}", "real")["epoch"]
+        release.report(job, "release", epoch=epoch, shutDown=True)
+    release.act("HOLD", queue)
+    return job
+
+
+def fail_provisionally(release: Release, queue: str) -> str:
+    job = release.squall(f"submit --queue {queue} --require {REAL} -- false")
+    epoch = lease_one(release, "doubted", "real")["epoch"]
+    release.act("HOLD", queue)
+    failure = {"id": job, "epoch": epoch, "exitCode": 1, "output": "broken"}
+    release.report(
+        job,
+        "release",
+        epoch=epoch,
+        outcome="OUTCOME_MACHINE_IN_DOUBT",
+        exitCode=1,
+        provisional=failure,
+    )
+    return job
+
+
+def fail_cases(release: Release, queue: str) -> list[str]:
+    """Leaves suites that wait to run again after a case has failed, in each way that they can."""
+
+    def submit(ending: str, options: str = "") -> str:
+        return release.squall(
+            f"submit --queue {queue} --require {REAL} --report tap:report.tap {options}"
+            " --product later=passes,skips,omits -- sh -c",
+            *(SUITE, "suite", ending, "{later}"),
+        )
+
+    failed, retried = submit("fails"), submit("fails", "--retries 1")
+    saved, handed_back = submit("saves"), submit("hangs")
+    cancelled, stopped = submit("fails", "--retries 1"), submit("hangs")
+    sweeps = [failed, retried, saved, handed_back, cancelled, stopped]
+    with release.worker("before"):
+        for sweep in sweeps:
+            release.await_all(sweep, lambda it: it.get("attempts"))
+        release.act("HOLD", queue)
+        release.await_all(saved, lambda it: it.get("checkpoint"))
+        for sweep in (retried, cancelled):
+            release.await_all(sweep, lambda it: not running(it))
+        release.await_all(failed, ended)
+        for sweep in (cancelled, stopped):
+            release.squall(f"cancel {sweep}")
+        time.sleep(2)
+    reruns = [f"rerun {failed}", f"rerun {cancelled} --state cancelled"]
+    return sweeps + [release.squall(it) for it in reruns]
+
+
+def delete_a_source(release: Release, queue: str) -> str:
+    """Leaves a merge that is free to start, and whose builds have been deleted."""
+    builds = release.squall(
+        f"submit --queue {queue} --require {REAL} --array 1-3 --output out -- sh -c",
+        "echo build{index} > out",
+    )
+    release.act("HOLD", f"{queue}-merge")
+    merge = release.squall(
+        f"submit --queue {queue}-merge --require {REAL} --input runs=job:{builds} -- sh -c",
+        'test "$(cat runs/*/out | xargs)" = "build1 build2 build3"',
+    )
+    with release.worker("before"):
+        release.await_all(builds, ended)
+    release.squall(f"delete {builds}")
+    return merge
+
+
+def hold_a_suite(release: Release, label: str) -> Json:
+    """Leaves a running lease of a job with reports, at a worker with the abilities of 0.5.0."""
+    release.squall(f"submit --queue {label} --require {label}=yes --report tap:- -- true")
+    return lease_one(release, "old", label, abilities=["ABILITY_REPORTS", "ABILITY_FAILED_CASES"])
+
+
+def leave_unfinished(release: Release, stage: str) -> list[str]:
+    """Returns jobs and sweeps, of which those that have not ended wait in held queues."""
+    return [
+        delete_a_source(release, f"{stage}-builds"),
+        *fail_cases(release, f"{stage}-suites"),
+        shut_machines_down(release, f"{stage}-suspects"),
+        fail_provisionally(release, f"{stage}-doubts"),
+    ]
+
+
+def finish_suite(release: Release, lease: Json) -> None:
+    job, epoch = lease["jobId"], lease["epoch"]
+    release.call("/v1/leases/renew", {"leases": [{"jobId": job, "epoch": epoch}]})
+    release.report(job, "checkpoint", epoch=epoch, sequence=1, data="c3RlcCA3")
+    release.report(job, "complete", epoch=epoch, exitCode=0, stored={"report": PASSED_CASES})
+    release.call("/v1/query/count", {"id": job})
+
+
+def judge(release: Release, names: list[str]) -> list[Json]:
+    """Runs the unfinished jobs, and returns the verdict of each."""
+    for queue in {job["spec"]["queue"] for name in names for job in release.jobs(name)}:
+        release.act("RELEASE", queue)
+    with release.worker("after"):
+        for name in names:
+            release.await_all(name, ended)
+    return [
+        {
+            "id": job["id"],
+            "queue": job["spec"]["queue"],
+            "row": job["spec"]["command"][4:],
+            "state": job["state"],
+            "flaky": job.get("flaky", False),
+        }
+        for name in names
+        for job in release.jobs(name)
+    ]
 
 
 def work(release: Release) -> str:
@@ -152,13 +352,26 @@ def steer(release: Release) -> None:
 def main(launcher: str, port: str, archive: str) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         release = Release(launcher, port, Path(scratch, "cluster"))
+        with release.serving("--set=lease=5s"):
+            unfinished = [lose_leases(release)]
         with release.serving():
+            release.squall(f"store set file://{release.home}/store")
+            # The first of each is in the saved image, and the second only in the log after it.
+            unfinished += leave_unfinished(release, "saved")
+            leases = [hold_a_suite(release, "saved")]
             sweep = work(release)
+            unfinished += leave_unfinished(release, "logged")
+            leases.append(hold_a_suite(release, "logged"))
         kept = Path(shutil.copytree(release.home, Path(scratch, "kept")))
         with release.serving():
+            for name in unfinished:
+                release.jobs(name)
+            for lease in leases:
+                finish_suite(release, lease)
             ask(release, sweep)
             steer(release)
-        (kept / "calls.json").write_text(json.dumps(release.calls, indent=1))
+            (kept / "calls.json").write_text(json.dumps(release.calls, indent=1))
+            (kept / "verdicts.json").write_text(json.dumps(judge(release, unfinished), indent=1))
         shutil.make_archive(archive.removesuffix(".zip"), "zip", kept)
 
 

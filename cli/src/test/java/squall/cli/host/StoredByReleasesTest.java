@@ -22,11 +22,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.cli.testing.Launcher;
 import squall.cli.testing.Ports;
 
@@ -56,7 +59,8 @@ class StoredByReleasesTest {
     "b9309d5a, true",
     "f32f5017, true",
     "0.3.0, true",
-    "0.4.0, true"
+    "0.4.0, true",
+    "0.5.0, true"
   })
   void onAReleasesDataThisVersionAnswersAsThatReleaseDid(String release, boolean epochsSkip)
       throws Exception {
@@ -66,11 +70,7 @@ class StoredByReleasesTest {
 
     Process server = start();
     try {
-      await()
-          .atMost(Duration.ofMinutes(2))
-          .failFast("the server has exited", () -> !server.isAlive())
-          .ignoreExceptions()
-          .until(() -> send("/healthz", JSON.nullNode()).statusCode() == 200);
+      awaitHealthy(server);
       for (JsonNode call : calls) {
         String path = call.get("path").asText();
         HttpResponse<String> response =
@@ -100,6 +100,63 @@ class StoredByReleasesTest {
     } finally {
       server.destroyForcibly().waitFor();
     }
+  }
+
+  /**
+   * The release left suites whose cases had failed before a retry, a save, a hand-back, a cancel or
+   * a rerun. Each then passes, skips or omits the failed case. It also left suspects, provisional
+   * failures, and merges whose sources were deleted.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = "0.5.0")
+  void jobsThatAReleaseLeftUnfinishedGetTheVerdictsThatItWouldHaveGiven(String release)
+      throws Exception {
+    unpack(Path.of("src/test/resources/releases", release + ".zip"));
+    JsonNode verdicts = JSON.readTree(dir.resolve("verdicts.json").toFile());
+    assertThat(verdicts).isNotEmpty();
+
+    Process server = start();
+    try {
+      awaitHealthy(server);
+      Launcher.run(access(), "store", "set", "file://" + dir.resolve("store"), "--only").ok();
+      for (String queue : Set.copyOf(verdicts.findValuesAsText("queue"))) {
+        Launcher.run(access(), "release", "--queue", queue).ok();
+      }
+      Process worker = startWorker();
+      try {
+        SoftAssertions softly = new SoftAssertions();
+        for (JsonNode verdict : verdicts) {
+          JsonNode job = awaitEnd(verdict.get("id").asText());
+          softly
+              .assertThat(List.of(job.get("state").asText(), job.path("flaky").asBoolean()))
+              .as("the state and flakiness of %s, which is now %s", verdict, job)
+              .isEqualTo(List.of(verdict.get("state").asText(), verdict.get("flaky").asBoolean()));
+        }
+        softly.assertAll();
+      } finally {
+        worker.destroy();
+        worker.waitFor();
+      }
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  private void awaitHealthy(Process server) {
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .failFast("the server has exited", () -> !server.isAlive())
+        .ignoreExceptions()
+        .until(() -> send("/healthz", JSON.nullNode()).statusCode() == 200);
+  }
+
+  private JsonNode awaitEnd(String id) {
+    return await(id)
+        .atMost(Duration.ofMinutes(2))
+        .pollDelay(Duration.ZERO)
+        .until(
+            () -> JSON.readTree(send("/v1/jobs/" + id, JSON.nullNode()).body()),
+            job -> job.path("state").asText().matches("JOB_STATE_(SUCCEEDED|FAILED|CANCELLED)"));
   }
 
   /**
@@ -173,12 +230,34 @@ class StoredByReleasesTest {
     return Processes.start(command, dir.resolve("a.log"), Launcher.environment(Map.of()));
   }
 
+  private Process startWorker() throws IOException {
+    List<String> command =
+        List.of(
+            Launcher.script().toString(),
+            "worker",
+            "--servers=http://127.0.0.1:" + port,
+            "--token-file=" + dir.resolve("worker.token"),
+            "--name=after",
+            "--slots=64",
+            "--label=real=yes",
+            "--no-confine",
+            "--work-dir=" + dir.resolve("work"));
+    return Processes.start(command, dir.resolve("worker.log"), Launcher.environment(Map.of()));
+  }
+
+  private Map<String, String> access() throws IOException {
+    return Map.of("SQUALL_SERVERS", "http://127.0.0.1:" + port, "SQUALL_TOKEN", token());
+  }
+
+  private String token() throws IOException {
+    return Files.readString(dir.resolve("admin.token")).strip();
+  }
+
   private HttpResponse<String> send(String path, JsonNode body)
       throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
-            .header(
-                "Authorization", "Bearer " + Files.readString(dir.resolve("admin.token")).strip());
+            .header("Authorization", "Bearer " + token());
     if (!body.isNull()) {
       request.POST(BodyPublishers.ofString(body.toString()));
     }
