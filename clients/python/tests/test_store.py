@@ -14,12 +14,15 @@ from squall import _downloads, errors
 from squall._file_sets import StoredFile
 from squall._inputs import LocalFile
 from squall._json import Json
-from squall._store import Store, StoreDownError
+from squall._store import Part, Store, StoreDownError
 from squall._uploads import Upload
 
 
 class Bucket:
-    """Each PUT meets the next of its faults. After a "move", new objects get other names."""
+    """Each PUT meets the next of its faults. After a "move", new objects get other names.
+
+    As Amazon's S3 does, it refuses a checksum that the address does not sign.
+    """
 
     def __init__(self, faults: list[str]) -> None:
         self.objects: dict[str, bytes] = {}
@@ -33,14 +36,16 @@ class Bucket:
                 fault = faults.pop() if faults else ""
                 body = body[::-1] if fault == "damage" else body
                 md5 = base64.b64encode(hashlib.md5(body).digest()).decode()
-                refused = fault in ("move", "empty") or self.headers.get("Content-MD5", md5) != md5
+                name, _, signed = self.path.partition("?")
+                matches = signed == self.headers["Content-MD5"] == md5
+                refused = fault in ("move", "empty") or not matches
                 page = b"<html>Down</html>" if fault == "page" else b""
                 bucket.place = "new" if fault == "move" else bucket.place
                 if fault == "empty":
                     bucket.generation += 1
                     bucket.objects.clear()
                 elif not refused and not page:
-                    bucket.objects[self.path.strip("/?")] = body
+                    bucket.objects[name.strip("/")] = body
                 self.send_response_only(400 if refused else 200)
                 self.send_header("ETag", "1")
                 self.send_header("Content-Length", str(len(page)))
@@ -51,9 +56,13 @@ class Bucket:
         threading.Thread(target=self.server.serve_forever, args=(0.01,), daemon=True).start()
 
     def call(self, _path: str, request: Json) -> Json:
-        names = [f"{self.place}/{it['label']}" for it in request.get("objects", [])]
-        url = f"http://127.0.0.1:{self.server.server_port}"
-        destinations = [{"name": it, "partBytes": 0, "urls": [f"{url}/{it}"]} for it in names]
+        def destination(wanted: Json) -> Json:
+            name, md5 = f"{self.place}/{wanted['label']}", wanted.get("md5", {}).get("0", "")
+            url = f"http://127.0.0.1:{self.server.server_port}/{name}?{md5}"
+            lacks_md5 = request.get("withMd5") and not md5
+            return {"name": name, "partBytes": 0, "urls": ["" if lacks_md5 else url]}
+
+        destinations = [destination(it) for it in request.get("objects", [])]
         return {"upload": "u", "destinations": destinations, "generation": self.generation}
 
 
@@ -126,10 +135,10 @@ class StoreTest(unittest.TestCase):
         store = Store(lambda *_: {}, 0, None)
         self.addCleanup(store.close)
         with self.assertRaises(StoreDownError):
-            store.put(file.as_uri(), str(marker), 0, 1, lambda *_: [b"1"])
+            store.put(file.as_uri(), str(marker), Part(lambda *_: [b"1"], 0, 1))
 
         marker.touch()
-        store.put(file.as_uri(), str(marker), 0, 1, lambda *_: [b"1"])
+        store.put(file.as_uri(), str(marker), Part(lambda *_: [b"1"], 0, 1))
 
         modes = [stat.S_IMODE(it.stat().st_mode) for it in (file.parent, file)]
         self.assertEqual(modes, [0o770, 0o660])

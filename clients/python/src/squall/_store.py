@@ -35,6 +35,28 @@ Content = Callable[[int, int], Iterable[bytes]]
 """Gives so many bytes of an object, from an offset."""
 
 
+class Part:
+    """The stretch of an object that one request stores."""
+
+    def __init__(self, content: Content, offset: int, count: int) -> None:
+        self.offset = offset
+        self.count = count
+        self._content = content
+        self._md5 = ""
+
+    def read(self) -> Iterable[bytes]:
+        return self._content(self.offset, self.count)
+
+    def md5(self) -> str:
+        """In base64. The first call reads the part."""
+        if not self._md5:
+            md5 = hashlib.md5(usedforsecurity=False)
+            for chunk in self.read():
+                md5.update(chunk)
+            self._md5 = b64encode(md5.digest()).decode()
+        return self._md5
+
+
 class StoreDownError(Exception):
     """The same request may succeed later."""
 
@@ -101,17 +123,14 @@ class Store:
         if failures:
             raise failures[-1]
 
-    def put(self, url: str, folder: str, offset: int, count: int, content: Content) -> str:
+    def put(self, url: str, folder: str, part: Part) -> str:
         """Stores one part, and returns its ETag."""
         if url.startswith("file:"):
-            _write(_mounted(url, folder), Path(folder), offset, content(offset, count))
+            _write(_mounted(url, folder), Path(folder), part.offset, part.read())
             _mounted(url, folder)
             return ""
-        md5 = hashlib.md5(usedforsecurity=False)
-        for chunk in content(offset, count):
-            md5.update(chunk)
-        headers = {"Content-Length": str(count), "Content-MD5": b64encode(md5.digest()).decode()}
-        with self._request("PUT", url, headers, content(offset, count)) as answer:
+        headers = {"Content-Length": str(part.count), "Content-MD5": part.md5()}
+        with self._request("PUT", url, headers, part.read()) as answer:
             if answer.status >= HTTPStatus.MULTIPLE_CHOICES:
                 raise _refusal(answer, "NoSuchUpload")
             etag = answer.getheader("ETag", "")

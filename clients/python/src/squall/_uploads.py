@@ -12,7 +12,7 @@ from . import _file_sets, errors
 from ._file_sets import StoredFile
 from ._inputs import LocalFile
 from ._json import Json
-from ._store import AbsentError, Content, Store, StoreDownError
+from ._store import AbsentError, Content, Part, Store, StoreDownError
 
 _LARGEST_PACKED = 1 << 20
 _PACK_BYTES = 8 << 20
@@ -41,6 +41,10 @@ class _Object:
     def request(self) -> Json:
         if self.lost_parts:
             self.destination, self.etags, self.lost_parts = {}, {}, False
+        return self.again()
+
+    def again(self) -> Json:
+        """A request that keeps its parts."""
         multipart = self.destination.get("multipartId", "")
         return {"label": self.label, "bytes": self.size, "multipartId": multipart}
 
@@ -101,8 +105,7 @@ class Upload:
 
     def _round(self, objects: list[_Object]) -> None:
         objects = [it for it in objects if not it.stored]
-        request = {"uploader": self._uploader, "objects": [it.request() for it in objects]}
-        reply = self._store.call("/v1/objects/upload", request)
+        reply = self._ask([it.request() for it in objects])
         before, self._generation = self._generation, reply.get("generation", 0)
         if before not in (None, self._generation):
             raise _StoreReplacedError
@@ -124,12 +127,27 @@ class Upload:
             [functools.partial(self._finish, it) for it in objects if not it.lost_parts]
         )
 
+    def _ask(self, objects: list[Json]) -> Json:
+        request = {"uploader": self._uploader, "objects": objects, "withMd5": True}
+        return self._store.call("/v1/objects/upload", request)
+
+    def _signed_url(self, outgoing: _Object, part: int, md5: str) -> str:
+        """An address in S3 signs its part's checksum, so each part asks for its own."""
+        reply = self._ask([outgoing.again() | {"md5": {str(part): md5}}])
+        (destination,) = reply["destinations"]
+        same_place = destination["name"] == outgoing.destination["name"]
+        if not same_place or reply.get("generation", 0) != self._generation:
+            raise StoreDownError("it has changed")
+        return str(destination["urls"][part])
+
     def _put(self, outgoing: _Object, part: int, folder: str) -> None:
         urls, part_bytes = outgoing.destination["urls"], int(outgoing.destination["partBytes"])
         offset = part * part_bytes
         count = outgoing.size - offset if part == len(urls) - 1 else part_bytes
+        stretch = Part(outgoing.read, offset, count)
+        url = urls[part] or self._signed_url(outgoing, part, stretch.md5())
         try:
-            etag = self._store.put(urls[part], folder, offset, count, outgoing.read)
+            etag = self._store.put(url, folder, stretch)
         except AbsentError:
             outgoing.lost_parts = True
             raise StoreDownError("it has lost the parts of an upload") from None

@@ -60,11 +60,17 @@ public interface Bucket extends Closeable {
   /** It may be repeated. */
   void finish(String name, String multipartId, List<String> etags) throws IOException;
 
-  /** Makes sure that the addresses of the next few seconds are signed with valid keys. */
-  default void renewKeys() throws IOException {}
+  /** Makes sure that the addresses of the next few seconds are signed with valid keys and dates. */
+  default void prepareToSign() throws IOException {}
 
-  /** Parts count from 1. With no ID, the address is for the whole object. */
-  String uploadAddress(String name, String multipartId, int part, long bytes);
+  /** Whether an address to upload to can sign the MD5 of what it takes. */
+  boolean signsMd5();
+
+  /** Writes an object through an address that signs no MD5, and sends one. False if refused. */
+  boolean takesUnsignedMd5(String name, byte[] data) throws IOException;
+
+  /** Parts count from 1. With no ID, the address is for the whole object. The MD5 may be empty. */
+  String uploadAddress(String name, String multipartId, int part, long bytes, byte[] md5);
 
   /** {@code saveAs} may be empty. */
   String downloadAddress(String name, String saveAs);

@@ -35,6 +35,6 @@ interface Address {
   /** Opens a stretch, which is not empty. Reading it throws {@link Absent} if it ends early. */
   InputStream get(long offset, long bytes) throws IOException;
 
-  /** Stores the part that begins at this offset of its object, and returns its ETag. */
-  String put(Content object, long offset, long bytes, Streams.Stream stream) throws IOException;
+  /** Stores a part, and returns its ETag. */
+  String put(Part part, Streams.Stream stream) throws IOException;
 }

@@ -30,16 +30,15 @@ record FolderAddress(Path file, Path root) implements Address {
   }
 
   @Override
-  public String put(Content object, long offset, long bytes, Streams.Stream stream)
-      throws IOException {
+  public String put(Part part, Streams.Stream stream) throws IOException {
     requireMounted();
     Path folder = file.resolveSibling("");
     SharedFolder shared = new SharedFolder(root.resolveSibling(""));
     StoreInput.atStore(() -> shared.makeFolders(folder));
     try (FileChannel channel = StoreInput.atStore(() -> FileChannel.open(file, CREATE, WRITE));
-        InputStream content = object.open(offset, bytes)) {
+        InputStream content = part.open()) {
       StoreInput.atStore(() -> shared.share(file));
-      channel.position(offset);
+      channel.position(part.offset);
       byte[] buffer = stream.buffer();
       for (int count; (count = content.read(buffer)) > 0; stream.onMoved(count)) {
         ByteBuffer chunk = ByteBuffer.wrap(buffer, 0, count);

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Strings;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -50,25 +48,13 @@ record HttpAddress(URI uri) implements Address {
   }
 
   @Override
-  public String put(Content object, long offset, long bytes, Streams.Stream stream)
-      throws IOException {
+  public String put(Part part, Streams.Stream stream) throws IOException {
     HttpURLConnection connection = open();
-    try (InputStream content = object.open(offset, bytes)) {
-      connection.setRequestProperty("Content-MD5", md5(content, stream));
+    connection.setRequestProperty(
+        "Content-MD5", Base64.getEncoder().encodeToString(part.md5(stream).toByteArray()));
+    try (InputStream content = part.open()) {
+      return put(connection, part.bytes, content, stream);
     }
-    try (InputStream content = object.open(offset, bytes)) {
-      return put(connection, bytes, content, stream);
-    }
-  }
-
-  /** The one checksum by which every S3 service refuses bytes that were damaged on their way. */
-  @SuppressWarnings("deprecation")
-  private static String md5(InputStream content, Streams.Stream stream) throws IOException {
-    Hasher hasher = Hashing.md5().newHasher();
-    for (int count; (count = content.read(stream.buffer())) > 0; stream.onMoved(0)) {
-      hasher.putBytes(stream.buffer(), 0, count);
-    }
-    return Base64.getEncoder().encodeToString(hasher.hash().asBytes());
   }
 
   /** A socket's writes have no time limit, so another thread makes them while this one watches. */
@@ -134,16 +120,19 @@ record HttpAddress(URI uri) implements Address {
     }
   }
 
-  /** A refusal will do, but not a gateway's word that it lacks the store itself. */
+  /**
+   * Asks for the object with no signature. The store's own refusal will do, which has an error
+   * code. A gateway's page, which lacks one, will not.
+   */
   @Override
   public boolean isReachable(boolean toWrite) {
     try {
-      HttpURLConnection connection = new HttpAddress(uri.resolve("/")).open();
-      connection.setRequestMethod("HEAD");
-      int status = connection.getResponseCode();
-      return status > 0
-          && (status < HttpURLConnection.HTTP_BAD_GATEWAY
-              || status > HttpURLConnection.HTTP_GATEWAY_TIMEOUT);
+      HttpURLConnection connection = new HttpAddress(uri.resolve(uri.getRawPath())).open();
+      connection.setRequestProperty("Range", "bytes=0-0");
+      boolean isPublic = connection.getResponseCode() == HttpURLConnection.HTTP_PARTIAL;
+      boolean isStore = isPublic || !errorCode(connection).isEmpty();
+      connection.disconnect();
+      return isStore;
     } catch (IOException e) {
       return false;
     }

@@ -1,13 +1,14 @@
 package squall.client.files;
 
 import com.google.common.base.Strings;
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import squall.api.Destination;
 import squall.api.FinishUploadRequest;
 import squall.api.NewObject;
@@ -19,12 +20,26 @@ import squall.client.SquallException;
 final class OutgoingObject {
   private static final String LOST = "(lost)";
 
+  private record Hashed(Part part, ByteString md5) {}
+
+  /** Where a round's parts go. */
+  interface Addresses {
+    Address of(String url);
+
+    /** Asks again for one object, which now has a part's checksum. */
+    Destination ask(NewObject object) throws IOException;
+  }
+
   private final NewObject request;
   private final Content content;
   private final Transfer transfer;
   private final Map<Integer, String> etags = new ConcurrentSkipListMap<>();
   private final UploadRecord record;
   private Destination destination;
+
+  /** All of a small object, once it has been read for this round's request. */
+  private volatile @Nullable Hashed whole;
+
   private volatile int mostParts;
   private volatile boolean lostParts;
   private volatile boolean stored;
@@ -49,6 +64,16 @@ final class OutgoingObject {
     return stored;
   }
 
+  long bytes() {
+    return content.bytes();
+  }
+
+  /** Reads an object of one part, so that the next request gets its address at once. */
+  void hashWhole(Streams.Stream stream) throws IOException {
+    Part part = new Part(content, 0, content.bytes());
+    whole = new Hashed(part, part.md5(stream));
+  }
+
   /** What to ask for, to get addresses for the next round. */
   NewObject request() {
     if (lostParts) {
@@ -57,11 +82,13 @@ final class OutgoingObject {
       etags.clear();
       destination = Destination.getDefaultInstance();
     }
-    return request.toBuilder().setMultipartId(destination.getMultipartId()).build();
+    NewObject.Builder next = request.toBuilder().setMultipartId(destination.getMultipartId());
+    Hashed hashed = whole;
+    return (hashed == null ? next : next.putMd5(0, hashed.md5())).build();
   }
 
   /** A step for each part that is still to go. */
-  List<Streams.Step> parts(Destination fresh, Function<String, Address> addresses) {
+  List<Streams.Step> parts(Destination fresh, Addresses addresses) {
     if (!name().isEmpty() && !name().equals(fresh.getName())) {
       // Its parts and its multipart ID are another store's.
       lostParts = true;
@@ -84,7 +111,7 @@ final class OutgoingObject {
         transfer.advance(bytesOf(part));
       }
       if (!etags.containsKey(part)) {
-        steps.add(stream -> send(part, addresses.apply(fresh.getUrls(part)), stream));
+        steps.add(stream -> send(part, addresses, stream));
       }
     }
     return steps;
@@ -115,10 +142,19 @@ final class OutgoingObject {
     stored = true;
   }
 
-  private void send(int part, Address address, Streams.Stream stream) throws IOException {
-    long offset = part * destination.getPartBytes();
+  private void send(int part, Addresses addresses, Streams.Stream stream) throws IOException {
+    Hashed hashed = whole;
+    whole = null;
+    Part bytes =
+        hashed != null
+            ? hashed.part()
+            : new Part(content, part * destination.getPartBytes(), bytesOf(part));
+    String url = destination.getUrls(part);
+    if (url.isEmpty()) {
+      url = signedUrl(part, bytes.md5(stream), addresses);
+    }
     try {
-      String etag = address.put(content, offset, bytesOf(part), stream);
+      String etag = addresses.of(url).put(bytes, stream);
       etags.put(part, etag);
       record.put(key(part), etag);
     } catch (Address.Absent e) {
@@ -129,6 +165,15 @@ final class OutgoingObject {
       mostParts = etags.size();
       stream.onSuccess();
     }
+  }
+
+  private String signedUrl(int part, ByteString md5, Addresses addresses) throws IOException {
+    NewObject.Builder again = request.toBuilder().setMultipartId(destination.getMultipartId());
+    Destination signed = addresses.ask(again.putMd5(part, md5).build());
+    if (!signed.getName().equals(name())) {
+      throw beginAgain("the store has changed");
+    }
+    return signed.getUrls(part);
   }
 
   private String key(int part) {

@@ -36,10 +36,9 @@ record Route(Address address, boolean writes, Supplier<Reached> check) implement
   }
 
   @Override
-  public String put(Content object, long offset, long bytes, Streams.Stream stream)
-      throws IOException {
+  public String put(Part part, Streams.Stream stream) throws IOException {
     try {
-      return address.put(object, offset, bytes, stream);
+      return address.put(part, stream);
     } catch (StoreUnavailableException e) {
       throw e.on(this);
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import squall.api.Destination;
 import squall.api.FileSet;
 import squall.api.FileTimes;
 import squall.api.Limits;
@@ -30,6 +31,12 @@ import squall.api.Uploader;
 public final class Uploads {
   /** A larger file has an object of its own, which a browser can download. */
   private static final long LARGEST_PACKED = 1 << 20;
+
+  /**
+   * An address in S3 signs its part's checksum. A round this small gets its checksums first, which
+   * saves a call. In a larger one each part asks for its own address, once it has been read.
+   */
+  private static final long HASHED_FIRST_BYTES = 4 << 20;
 
   private static final long PACK_BYTES = 8 << 20;
   private static final int PACK_FILES = 1_000;
@@ -160,21 +167,17 @@ public final class Uploads {
   /** Sends as many of the objects as one call has addresses for, and meanwhile hashes those. */
   private void send(List<OutgoingObject> objects, List<Pack> unhashed, Transfer transfer)
       throws IOException {
-    UploadRequest.Builder request = UploadRequest.newBuilder().setUploader(uploader);
-    objects.forEach(object -> request.addObjects(object.request()));
-    UploadReply reply = calls.call(ObjectsGrpc.getUploadMethod(), request.build());
+    if (objects.stream().mapToLong(OutgoingObject::bytes).sum() <= HASHED_FIRST_BYTES) {
+      Streams.run(objects.stream().<Streams.Step>map(it -> it::hashWhole).toList(), transfer);
+    }
+    UploadReply reply = ask(objects.stream().map(OutgoingObject::request).toList());
     requireSameStore(Integer.toString(reply.getGeneration()), transfer);
     List<OutgoingObject> sent = objects.subList(0, reply.getDestinationsCount());
     List<Streams.Step> steps = new ArrayList<>();
     for (int i = 0; i < sent.size(); i++) {
       OutgoingObject object = sent.get(i);
       unhashed.stream().filter(it -> it.object.equals(object)).forEach(it -> steps.add(it::hash));
-      steps.addAll(
-          object.parts(
-              reply.getDestinations(i),
-              url ->
-                  new Route(Address.of(url, reply.getFolder()), true, this::checkStore)
-                      .watchedBy(transfer)));
+      steps.addAll(object.parts(reply.getDestinations(i), new Addresses(reply, transfer)));
     }
     Streams.run(steps, transfer);
     Streams.run(
@@ -183,6 +186,12 @@ public final class Uploads {
             .<Streams.Step>map(object -> stream -> object.finish(calls, uploader))
             .toList(),
         transfer);
+  }
+
+  private UploadReply ask(List<NewObject> objects) {
+    UploadRequest.Builder request = UploadRequest.newBuilder().setUploader(uploader);
+    return calls.call(
+        ObjectsGrpc.getUploadMethod(), request.setWithMd5(true).addAllObjects(objects).build());
   }
 
   private void requireSameStore(String now, Transfer transfer) throws StoreReplacedException {
@@ -243,6 +252,32 @@ public final class Uploads {
 
   private static ObjectRef ref(String name, long bytes, String sha256) {
     return ObjectRef.newBuilder().setName(name).setBytes(bytes).setSha256(sha256).build();
+  }
+
+  /** Those of one round, which all lead to the store that its first reply named. */
+  private final class Addresses implements OutgoingObject.Addresses {
+    private final UploadReply first;
+    private final Transfer transfer;
+
+    Addresses(UploadReply first, Transfer transfer) {
+      this.first = first;
+      this.transfer = transfer;
+    }
+
+    @Override
+    public Address of(String url) {
+      return new Route(Address.of(url, first.getFolder()), true, Uploads.this::checkStore)
+          .watchedBy(transfer);
+    }
+
+    @Override
+    public Destination ask(NewObject object) throws StoreUnavailableException {
+      UploadReply reply = Uploads.this.ask(List.of(object));
+      if (reply.getGeneration() != first.getGeneration()) {
+        throw new StoreUnavailableException("the store has been replaced");
+      }
+      return reply.getDestinations(0);
+    }
   }
 
   /** The files that share an object. */

@@ -2,8 +2,12 @@ package squall.client.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.grpc.MethodDescriptor;
@@ -13,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -30,7 +35,10 @@ import squall.api.UploadReply;
 import squall.api.UploadRequest;
 import squall.client.SquallException;
 
-/** A store on loopback that fails on request, and the servers' calls for it. */
+/**
+ * A store on loopback that fails on request, and the servers' calls for it. It refuses what Amazon
+ * refuses, by the sources in journal/signed-uploads.md. Its addresses show what they sign.
+ */
 final class FakeS3 implements Calls, AutoCloseable {
   static final int PART_BYTES = 5 << 20;
 
@@ -93,12 +101,17 @@ final class FakeS3 implements Calls, AutoCloseable {
     for (NewObject object : request.getObjectsList().stream().limit(2).toList()) {
       Destination.Builder to =
           Destination.newBuilder().setName(place + object.getLabel()).setPartBytes(PART_BYTES);
-      if (object.getBytes() <= PART_BYTES) {
-        to.addUrls(url(to.getName()));
-      } else {
-        for (long part = 0; part * PART_BYTES < object.getBytes(); part++) {
-          to.setMultipartId("m").addUrls(url(to.getName() + "." + part));
+      boolean inParts = object.getBytes() > PART_BYTES;
+      for (int part = 0; (long) part * PART_BYTES < object.getBytes(); part++) {
+        long bytes = Math.min(PART_BYTES, object.getBytes() - (long) part * PART_BYTES);
+        String url = url(to.getName() + (inParts ? "." + part : "")) + "&content-length=" + bytes;
+        if (object.containsMd5(part)) {
+          byte[] md5 = object.getMd5OrThrow(part).toByteArray();
+          url += "&content-md5=" + Base64.getEncoder().encodeToString(md5);
+        } else if (request.getWithMd5()) {
+          url = "";
         }
+        to.setMultipartId(inParts ? "m" : "").addUrls(url);
       }
       reply.addDestinations(to);
     }
@@ -110,6 +123,9 @@ final class FakeS3 implements Calls, AutoCloseable {
       throw new SquallException(Status.Code.NOT_FOUND, "The parts are gone.");
     }
     byte[][] all = request.getEtagsList().stream().map(parts::get).toArray(byte[][]::new);
+    if (Arrays.stream(all, 0, all.length - 1).anyMatch(part -> part.length < PART_BYTES)) {
+      throw new SquallException(Status.Code.UNAVAILABLE, "It answered EntityTooSmall.");
+    }
     objects.put(request.getName(), Bytes.concat(all));
     return Done.getDefaultInstance();
   }
@@ -122,6 +138,9 @@ final class FakeS3 implements Calls, AutoCloseable {
     try (exchange) {
       String name = exchange.getRequestURI().getPath().substring(1);
       byte[] body = exchange.getRequestBody().readAllBytes();
+      if (refusesHeaders(exchange)) {
+        return;
+      }
       Fault fault = faults.apply(requests.incrementAndGet());
       switch (fault) {
         case THROTTLED -> refuse(exchange, 503, "<Code>SlowDown</Code>");
@@ -145,6 +164,30 @@ final class FakeS3 implements Calls, AutoCloseable {
         }
       }
     }
+  }
+
+  private static boolean refusesHeaders(HttpExchange exchange) throws IOException {
+    String query = Strings.nullToEmpty(exchange.getRequestURI().getRawQuery());
+    Map<String, String> signed = new HashMap<>();
+    for (String pair : Splitter.on('&').omitEmptyStrings().split(query)) {
+      signed.put(pair.substring(0, pair.indexOf('=')), pair.substring(pair.indexOf('=') + 1));
+    }
+    Headers sent = exchange.getRequestHeaders();
+    if (signed.remove("signature") == null
+        || sent.keySet().stream()
+            .map(Ascii::toLowerCase)
+            .filter(name -> name.equals("content-md5") || name.startsWith("x-amz-"))
+            .anyMatch(name -> !signed.containsKey(name))) {
+      refuse(exchange, 403, "<Code>AccessDenied</Code>");
+    } else if (sent.containsKey("Transfer-Encoding")) {
+      refuse(exchange, 501, "<Code>NotImplemented</Code>");
+    } else if (!signed.entrySet().stream()
+        .allMatch(it -> it.getValue().equals(sent.getFirst(it.getKey())))) {
+      refuse(exchange, 403, "<Code>SignatureDoesNotMatch</Code>");
+    } else {
+      return false;
+    }
+    return true;
   }
 
   @SuppressWarnings("deprecation")

@@ -1,7 +1,7 @@
 package squall.client.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpHandler;
@@ -9,39 +9,33 @@ import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class GatewayTest {
   @ParameterizedTest
   @CsvSource({
-    "502, true, true",
-    "503, true, true",
-    "504, true, true",
-    "503, false, false",
-    "403, true, false",
-    "501, true, false"
+    "502, '', true, true",
+    "503, '', true, true",
+    "504, '', true, true",
+    "403, <html>Forbidden</html>, true, true",
+    "200, <html>Log in</html>, true, true",
+    "503, '', false, false",
+    "403, <html>Forbidden</html>, false, false",
+    "403, <Error><Code>AccessDenied</Code></Error>, true, false",
+    "501, <Error><Code>NotImplemented</Code></Error>, true, false",
+    "206, x, true, false"
   })
-  void aMachineIsCutOffIfItsGatewayLacksAStoreThatTheServersReach(
-      int status, boolean serversReach, boolean isCutOff) throws Exception {
-    assertThat(isCutOff(call -> call.sendResponseHeaders(status, -1), serversReach))
-        .isEqualTo(isCutOff);
-  }
-
-  @Test
-  @Tag("known-issue")
-  void soIsOneWhoseGatewayForbidsTheStore() throws Exception {
-    HttpHandler ownPage =
+  void aMachineIsCutOffIfOnlyItsGatewayAnswersForAStoreThatTheServersReach(
+      int status, String body, boolean serversReach, boolean isCutOff) throws Exception {
+    HttpHandler answer =
         call -> {
-          call.getResponseHeaders().set("Content-Type", "text/html");
-          call.sendResponseHeaders(403, -1);
+          call.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+          call.getResponseBody().write(body.getBytes(UTF_8));
+          call.close();
         };
-    boolean isCutOff = isCutOff(ownPage, true);
 
-    assertThatThrownBy(() -> assertThat(isCutOff).as("cut off").isTrue())
-        .hasMessageContaining("cut off");
+    assertThat(isCutOff(answer, serversReach)).isEqualTo(isCutOff);
   }
 
   private static boolean isCutOff(HttpHandler answer, boolean serversReach) throws Exception {

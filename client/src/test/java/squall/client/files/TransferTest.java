@@ -172,7 +172,8 @@ class TransferTest {
     Files.setPosixFilePermissions(own, PosixFilePermissions.fromString("rwxrwx---"));
     Path file = own.resolve("inputs/u/f1");
     Address address = Address.of(file.toUri().toString(), own.resolve("README").toString());
-    List<Streams.Step> put = List.of(stream -> address.put(Content.of(new byte[1]), 0, 1, stream));
+    List<Streams.Step> put =
+        List.of(stream -> address.put(new Part(Content.of(new byte[1]), 0, 1), stream));
     assertThatThrownBy(() -> Streams.run(put, transfer))
         .isInstanceOf(StoreUnavailableException.class);
 

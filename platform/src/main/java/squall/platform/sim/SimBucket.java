@@ -34,6 +34,7 @@ public final class SimBucket implements Bucket {
   private long uploads;
   private long listed;
   private boolean down;
+  private boolean refusesUnsignedMd5;
 
   public SimBucket(World world) {
     this.world = world;
@@ -42,6 +43,11 @@ public final class SimBucket implements Bucket {
 
   public void setDown(boolean down) {
     this.down = down;
+  }
+
+  /** As Amazon's S3 does. MinIO and SeaweedFS take it. */
+  public void refuseUnsignedMd5() {
+    refusesUnsignedMd5 = true;
   }
 
   public void beforeDelete(Consumer<String> listener) {
@@ -196,7 +202,18 @@ public final class SimBucket implements Bucket {
   }
 
   @Override
-  public String uploadAddress(String name, String multipartId, int part, long bytes) {
+  public boolean signsMd5() {
+    return true;
+  }
+
+  @Override
+  public boolean takesUnsignedMd5(String name, byte[] data) throws IOException {
+    check();
+    return !refusesUnsignedMd5;
+  }
+
+  @Override
+  public String uploadAddress(String name, String multipartId, int part, long bytes, byte[] md5) {
     return name + " " + multipartId + " " + (clockMs.getAsLong() + ADDRESS_LIFE.toMillis());
   }
 

@@ -133,6 +133,7 @@ public final class Dispatcher {
   /** Serves a pull until the given time, after which its worker may be dead. */
   public void open(Pull pull, long untilMs) {
     pull.openUntilMs = untilMs;
+    pull.store = store;
     revisit(pull);
   }
 

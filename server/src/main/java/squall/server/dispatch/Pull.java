@@ -19,6 +19,7 @@ import squall.server.board.Line;
 import squall.server.board.Line.Rank;
 import squall.server.board.PlacementKeys;
 import squall.server.board.ShapeGroup;
+import squall.server.objects.StoreHealth;
 
 /** A worker's free room, parked at this server until jobs fill it. The front's loop owns it. */
 public final class Pull {
@@ -75,6 +76,9 @@ public final class Pull {
 
   int grantsInFlight;
   long openUntilMs;
+
+  /** Set once it has been opened. */
+  @Nullable StoreHealth store;
 
   private final Eligibility eligibility;
 
@@ -299,9 +303,17 @@ public final class Pull {
 
   /** Why the machine could not run such a job even if it were empty, or null if it could. */
   public @Nullable Lack lack(Shape shape) {
-    return shape.hasPlacement() && !eligibility.isAmong(shape.getPlacement())
-        ? Lack.PLACEMENT
-        : lack(machine, failedSetups, shape);
+    if (shape.hasPlacement() && !eligibility.isAmong(shape.getPlacement())) {
+      return Lack.PLACEMENT;
+    }
+    Lack lack = lack(machine, failedSetups, shape);
+    return lack == null && Shapes.needsStore(shape) && isRefusedByStore() ? Lack.FILES : lack;
+  }
+
+  private boolean isRefusedByStore() {
+    return store != null
+        && !machine.getAbilitiesList().contains(Ability.ABILITY_SIGNED_MD5)
+        && store.needsSignedMd5();
   }
 
   static @Nullable Lack lack(Hello machine, Set<String> failedSetups, Shape shape) {

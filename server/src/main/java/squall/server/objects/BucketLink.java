@@ -116,7 +116,7 @@ public final class BucketLink {
   <T> CompletableFuture<T> sendToSign(Request<T> work) {
     long sentMs = loop.nowMs();
     return send(bucket -> {
-          bucket.renewKeys();
+          bucket.prepareToSign();
           return work.run(bucket);
         })
         .thenApply(

@@ -58,6 +58,15 @@ final class Presence {
     bucket.write(marker(folder), MARKER);
   }
 
+  /** Tries it by writing the marker again. */
+  static boolean takesUnsignedMd5(Bucket bucket, Place place) throws IOException {
+    if (!bucket.signsMd5()) {
+      return true;
+    }
+    require(bucket, place);
+    return bucket.takesUnsignedMd5(marker(place.getFolder()), MARKER);
+  }
+
   /** What other machines look for. Empty unless the store is a folder. */
   static String localMarker(Bucket bucket, Place place) {
     return bucket.localPath(marker(place.getAnchor()));

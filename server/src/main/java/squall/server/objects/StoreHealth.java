@@ -2,6 +2,8 @@ package squall.server.objects;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import squall.core.model.Shapes;
 import squall.core.proto.Shape;
 import squall.platform.Loop;
 import squall.server.call.Calls;
+import squall.server.proto.Location;
 import squall.server.proto.Place;
 
 /**
@@ -35,6 +38,7 @@ public final class StoreHealth {
 
   private final Loop loop;
   private final ObjectStore store;
+  private final Map<Location, Boolean> takesUnsignedMd5 = new HashMap<>();
   private BooleanSupplier jobsWait = () -> false;
   private Runnable onWorking = () -> {};
 
@@ -82,6 +86,25 @@ public final class StoreHealth {
     return failures >= FAILURES_TO_BE_DOWN && worksElsewhere;
   }
 
+  /** It is tried once for each location, which also shows that the store takes its addresses. */
+  CompletableFuture<Boolean> takesUnsignedMd5(Place place) {
+    Boolean known = takesUnsignedMd5.get(place.getLocation());
+    return known != null
+        ? CompletableFuture.completedFuture(known)
+        : store
+            .link(place)
+            .sendFirst(PATIENCE_MS, bucket -> Presence.takesUnsignedMd5(bucket, place))
+            .thenApply(takes -> takesUnsignedMd5.merge(place.getLocation(), takes, (_, it) -> it));
+  }
+
+  /** Whether the store is known to refuse the uploads of a worker that signs no checksums. */
+  public boolean needsSignedMd5() {
+    return store
+        .last()
+        .map(it -> !takesUnsignedMd5.getOrDefault(it.getLocation(), true))
+        .orElse(false);
+  }
+
   private boolean isInDoubt() {
     return !want().isDone() || sentMs < loop.nowMs() - SLOW_MS;
   }
@@ -115,7 +138,12 @@ public final class StoreHealth {
     sentMs = loop.nowMs();
     boolean writes = successes % PROBES_FOR_EACH_WRITE == 0;
     Calls.whenDone(
-        store.current().thenCompose(place -> probe(store.link(place), place, writes)),
+        store
+            .current()
+            .thenCompose(
+                place ->
+                    probe(store.link(place), place, writes)
+                        .thenCompose(_ -> takesUnsignedMd5(place))),
         _ -> succeeded(),
         this::failed);
   }

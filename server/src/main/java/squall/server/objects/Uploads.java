@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.FORBIDDEN;
 import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
+import static squall.server.call.Refusal.Kind.UNAVAILABLE;
 import static squall.server.jobs.input.Checks.quote;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -43,6 +45,7 @@ final class Uploads {
   private static final int PARTS_IN_CALL = 2_048;
 
   private static final int MULTIPART_ID_CHARACTERS = 1_024;
+  private static final int MD5_BYTES = 16;
 
   /** Each is a request to the store. */
   private static final int BEGUN_IN_CALL = 16;
@@ -77,7 +80,7 @@ final class Uploads {
                     throw Refusal.busy(problem, 2_000, parts.loop().random());
                   }
                   return admit(uploader, token)
-                      .thenCompose(admitted -> addresses(place, admitted, request.getObjectsList()))
+                      .thenCompose(admitted -> addresses(place, admitted, request))
                       .thenCompose(
                           reply ->
                               request.getCheck()
@@ -146,6 +149,10 @@ final class Uploads {
         "Characters in a `multipart_id`",
         object.getMultipartId().length(),
         MULTIPART_ID_CHARACTERS);
+    Checks.atMost("Checksums of an object", object.getMd5Count(), PARTS_IN_CALL);
+    if (object.getMd5Map().values().stream().anyMatch(md5 -> md5.size() != MD5_BYTES)) {
+      throw INVALID.because("An `md5` has 16 bytes. In JSON they are in base64, not in hex.");
+    }
     if (object.getCheckpoint() == 0) {
       Checks.atMost("Bytes in an object", object.getBytes(), Limits.STORED_BYTES);
       if (!ObjectName.LABEL.matcher(object.getLabel()).matches()) {
@@ -187,7 +194,8 @@ final class Uploads {
   }
 
   private CompletableFuture<UploadReply> addresses(
-      Place place, Uploader uploader, List<NewObject> objects) {
+      Place place, Uploader uploader, UploadRequest asked) {
+    List<NewObject> objects = asked.getObjectsList();
     BucketLink link = store.link(place);
     if (objects.isEmpty()) {
       return completedFuture(UploadReply.newBuilder().setUpload(uploader.getUpload()).build());
@@ -195,15 +203,32 @@ final class Uploads {
     int generation =
         uploader.getJobId().isEmpty() ? store.setting().getGeneration() : place.getTurn();
     BucketLink.Request<UploadReply> request =
-        bucket -> reply(bucket, place, uploader, objects).setGeneration(generation).build();
+        bucket -> reply(bucket, place, uploader, asked).setGeneration(generation).build();
     boolean inParts = objects.stream().anyMatch(object -> object.getBytes() > PART_BYTES);
-    return store
-        .announceUploads()
+    return (asked.getWithMd5() ? completedFuture(true) : admitUnsigned(place, uploader))
+        .thenCompose(_ -> store.announceUploads())
         .thenCompose(_ -> inParts ? link.sendToSign(request) : link.sign(objects.size(), request));
   }
 
+  /** A job's upload waits rather than fails, since another worker could store its files. */
+  private CompletableFuture<Boolean> admitUnsigned(Place place, Uploader uploader) {
+    return store
+        .health()
+        .takesUnsignedMd5(place)
+        .thenApply(
+            takes -> {
+              if (!takes) {
+                throw (uploader.getJobId().isEmpty() ? INVALID : UNAVAILABLE)
+                    .because(
+                        "The store takes an upload only if its address signs its checksum. Upgrade"
+                            + " this client or worker. Your own program must set `with_md5`.");
+              }
+              return true;
+            });
+  }
+
   private UploadReply.Builder reply(
-      Bucket bucket, Place place, Uploader uploader, List<NewObject> objects) throws IOException {
+      Bucket bucket, Place place, Uploader uploader, UploadRequest asked) throws IOException {
     UploadReply.Builder reply =
         UploadReply.newBuilder()
             .setUpload(uploader.getUpload())
@@ -211,7 +236,8 @@ final class Uploads {
             .setFolder(Presence.localMarker(bucket, place));
     int addresses = 0;
     int begun = 0;
-    for (NewObject object : objects) {
+    boolean needsMd5 = asked.getWithMd5() && bucket.signsMd5();
+    for (NewObject object : asked.getObjectsList()) {
       long partBytes = Math.max(PART_BYTES, Math.ceilDiv(object.getBytes(), PARTS_IN_CALL));
       int count = (int) Math.max(1, Math.ceilDiv(object.getBytes(), partBytes));
       addresses += count;
@@ -228,7 +254,9 @@ final class Uploads {
           reply.addDestinationsBuilder().setName(name).setPartBytes(partBytes).setMultipartId(id);
       for (int part = 0; part < count; part++) {
         long bytes = Math.min(partBytes, object.getBytes() - part * partBytes);
-        destination.addUrls(bucket.uploadAddress(name, id, part + 1, bytes));
+        byte[] md5 = object.getMd5OrDefault(part, ByteString.EMPTY).toByteArray();
+        boolean lacksMd5 = needsMd5 && md5.length == 0;
+        destination.addUrls(lacksMd5 ? "" : bucket.uploadAddress(name, id, part + 1, bytes, md5));
       }
     }
     return reply;

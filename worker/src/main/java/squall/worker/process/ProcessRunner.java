@@ -88,10 +88,15 @@ public final class ProcessRunner implements Runner {
     return imageObstacle().isEmpty()
         ? List.of(
             Ability.ABILITY_FILES,
+            Ability.ABILITY_SIGNED_MD5,
             Ability.ABILITY_REPORTS,
             Ability.ABILITY_FAILED_CASES,
             Ability.ABILITY_IMAGES)
-        : List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS, Ability.ABILITY_FAILED_CASES);
+        : List.of(
+            Ability.ABILITY_FILES,
+            Ability.ABILITY_SIGNED_MD5,
+            Ability.ABILITY_REPORTS,
+            Ability.ABILITY_FAILED_CASES);
   }
 
   @Override

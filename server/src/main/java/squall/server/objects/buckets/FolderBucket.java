@@ -129,7 +129,17 @@ record FolderBucket(Path root) implements Bucket {
   }
 
   @Override
-  public String uploadAddress(String name, String multipartId, int part, long bytes) {
+  public boolean signsMd5() {
+    return false;
+  }
+
+  @Override
+  public boolean takesUnsignedMd5(String name, byte[] data) {
+    return true;
+  }
+
+  @Override
+  public String uploadAddress(String name, String multipartId, int part, long bytes, byte[] md5) {
     return downloadAddress(name, "");
   }
 

@@ -9,6 +9,8 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -23,6 +25,10 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.HttpExecuteResponse;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
@@ -40,15 +46,24 @@ import squall.platform.Bucket;
 /** The keys under a prefix in any S3 service. */
 final class S3Bucket implements Bucket {
   private static final int PAGE = 1_000;
+  private static final int OK = 200;
+  private static final int BAD_REQUEST = 400;
+  private static final int FORBIDDEN = 403;
   private static final int NOT_FOUND = 404;
   private static final int PAST_THE_END = 416;
   private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
 
+  private final SdkHttpClient http =
+      UrlConnectionHttpClient.builder()
+          .connectionTimeout(Duration.ofSeconds(2))
+          .socketTimeout(Duration.ofSeconds(30))
+          .build();
   private final S3Client s3;
   private final AwsCredentialsProvider provider;
   private final String bucket;
   private final String prefix;
   private final String region;
+  private final StoreClock clock = new StoreClock();
 
   /** Of the prefix. */
   private final SdkHttpRequest address;
@@ -64,11 +79,11 @@ final class S3Bucket implements Bucket {
     s3 =
         client
             .credentialsProvider(provider)
-            .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .connectionTimeout(Duration.ofSeconds(2))
-                    .socketTimeout(Duration.ofSeconds(30)))
-            .overrideConfiguration(it -> it.retryStrategy(retries -> retries.maxAttempts(2)))
+            .httpClient(http)
+            .overrideConfiguration(
+                it ->
+                    it.retryStrategy(retries -> retries.maxAttempts(2))
+                        .addExecutionInterceptor(clock))
             // Other services than Amazon's do not all know its newer checksums.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -254,11 +269,58 @@ final class S3Bucket implements Bucket {
     }
   }
 
-  /** The length is signed, so that an address takes no more than was allowed. */
   @Override
-  public String uploadAddress(String name, String multipartId, int part, long bytes) {
+  public boolean signsMd5() {
+    return true;
+  }
+
+  @Override
+  public boolean takesUnsignedMd5(String name, byte[] data) throws IOException {
+    prepareToSign();
+    int unsigned = put(uploadAddress(name, "", 1, data.length, new byte[0]), data);
+    int status =
+        unsigned == FORBIDDEN || unsigned == BAD_REQUEST
+            ? put(uploadAddress(name, "", 1, data.length, Md5Utils.computeMD5Hash(data)), data)
+            : unsigned;
+    if (status != OK) {
+      throw new IOException("it answered HTTP " + status + " to a signed address");
+    }
+    return unsigned == OK;
+  }
+
+  /** Does what a holder of the address does. */
+  private int put(String address, byte[] data) throws IOException {
+    SdkHttpRequest request =
+        SdkHttpRequest.builder()
+            .method(SdkHttpMethod.PUT)
+            .uri(URI.create(address))
+            .putHeader("Content-Length", Integer.toString(data.length))
+            .putHeader("Content-MD5", Md5Utils.md5AsBase64(data))
+            .build();
+    HttpExecuteResponse answer =
+        http.prepareRequest(
+                HttpExecuteRequest.builder()
+                    .request(request)
+                    .contentStreamProvider(ContentStreamProvider.fromByteArray(data))
+                    .build())
+            .call();
+    if (answer.responseBody().isPresent()) {
+      answer.responseBody().get().close();
+    }
+    return answer.httpResponse().statusCode();
+  }
+
+  /**
+   * The length is signed, so that an address takes no more than was allowed. Amazon refuses a
+   * Content-MD5 that is not signed too.
+   */
+  @Override
+  public String uploadAddress(String name, String multipartId, int part, long bytes, byte[] md5) {
     SdkHttpRequest.Builder request =
         request(name).method(SdkHttpMethod.PUT).putHeader("Content-Length", Long.toString(bytes));
+    if (md5.length > 0) {
+      request.putHeader("Content-MD5", Base64.getEncoder().encodeToString(md5));
+    }
     if (!multipartId.isEmpty()) {
       request
           .putRawQueryParameter("partNumber", Integer.toString(part))
@@ -281,6 +343,7 @@ final class S3Bucket implements Bucket {
   @Override
   public void close() {
     s3.close();
+    http.close();
   }
 
   /** No character of a name needs an escape. */
@@ -297,6 +360,7 @@ final class S3Bucket implements Bucket {
                     .request(request.build())
                     .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                     .putProperty(AwsV4HttpSigner.REGION_NAME, region)
+                    .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, clock.withZone(ZoneOffset.UTC))
                     .putProperty(
                         AwsV4HttpSigner.AUTH_LOCATION,
                         AwsV4FamilyHttpSigner.AuthLocation.QUERY_STRING)
@@ -319,7 +383,19 @@ final class S3Bucket implements Bucket {
   }
 
   @Override
-  public void renewKeys() throws IOException {
+  public void prepareToSign() throws IOException {
+    renewKeys();
+    clock.refreshBy(
+        () -> {
+          try {
+            s3.headBucket(it -> it.bucket(bucket));
+          } catch (SdkException _) {
+            // A refusal has a date too. With no answer, the holder of the address finds that out.
+          }
+        });
+  }
+
+  private void renewKeys() throws IOException {
     keys = translated(provider::resolveCredentials);
   }
 

@@ -16,6 +16,7 @@ import squall.platform.Bucket.Item;
 /** What every real bucket does. */
 abstract class BucketContract {
   static final int PART = 5 << 20;
+  static final byte[] NO_MD5 = {};
 
   abstract Bucket bucket();
 
@@ -39,8 +40,12 @@ abstract class BucketContract {
     new Random(1).nextBytes(data);
     String id = bucket.begin("parts/a", data.length);
     String second =
-        put(bucket.uploadAddress("parts/a", id, 2, 7), PART, copyOfRange(data, PART, data.length));
-    String first = put(bucket.uploadAddress("parts/a", id, 1, PART), 0, copyOfRange(data, 0, PART));
+        put(
+            bucket.uploadAddress("parts/a", id, 2, 7, NO_MD5),
+            PART,
+            copyOfRange(data, PART, data.length));
+    String first =
+        put(bucket.uploadAddress("parts/a", id, 1, PART, NO_MD5), 0, copyOfRange(data, 0, PART));
     bucket.finish("parts/a", id, List.of(first, second));
     bucket.finish("parts/a", id, List.of(first, second));
 
@@ -64,9 +69,9 @@ abstract class BucketContract {
   void aListingGoesOnWhileItsItemsAreDeleted() throws Exception {
     Bucket bucket = bucket();
     for (int i = 0; i < 1_050; i++) {
-      put(bucket.uploadAddress("many/b/" + i + "-1-files", "", 1, 1), 0, new byte[1]);
+      put(bucket.uploadAddress("many/b/" + i + "-1-files", "", 1, 1, NO_MD5), 0, new byte[1]);
     }
-    put(bucket.uploadAddress("many-more/a", "", 1, 0), 0, new byte[0]);
+    put(bucket.uploadAddress("many-more/a", "", 1, 0, NO_MD5), 0, new byte[0]);
     assertThat(all(bucket.list("many/b/10-")))
         .extracting(Item::name)
         .containsExactly("many/b/10-1-files");

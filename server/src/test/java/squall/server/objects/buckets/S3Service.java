@@ -11,28 +11,54 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.awaitility.Awaitility;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 
-/** A real S3 service, SeaweedFS, on loopback and with keys of its own. */
-final class Seaweed implements AutoCloseable {
+/** A real S3 service, on loopback and with keys of its own. */
+final class S3Service implements AutoCloseable {
   static final String BUCKET = "builds";
-  static final AwsCredentialsProvider KEYS = keys("secret");
+  static final AwsCredentialsProvider KEYS = keys("top-secret");
 
   private static final String IDENTITIES =
       """
       {"identities": [{"name": "test", "actions": ["Admin", "Read", "List", "Write"],
-        "credentials": [{"accessKey": "test", "secretKey": "secret"}]}]}
+        "credentials": [{"accessKey": "test", "secretKey": "top-secret"}]}]}
       """;
 
   final String endpoint;
   private final Process process;
 
-  Seaweed(Path dir) throws IOException {
-    assumeTrue(isInstalled() || "true".equals(System.getenv("CI")), "It needs SeaweedFS's weed.");
+  private S3Service(Path dir, int port, List<String> command, Map<String, String> variables)
+      throws IOException {
+    String program = command.getFirst();
+    assumeTrue(isInstalled(program) || "true".equals(System.getenv("CI")), "It needs " + program);
+    endpoint = "http://127.0.0.1:" + port;
+    ProcessBuilder builder = new ProcessBuilder(command).directory(dir.toFile());
+    builder.environment().putAll(variables);
+    process = builder.redirectErrorStream(true).redirectOutput(dir.resolve("log").toFile()).start();
+  }
+
+  static S3Service minio(Path dir) throws IOException {
+    int port;
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = free.getLocalPort();
+    }
+    return new S3Service(
+        dir,
+        port,
+        List.of("minio", "server", "--address=127.0.0.1:" + port, "--certs-dir=certs", "objects"),
+        Map.of(
+            "MINIO_ROOT_USER", "test",
+            "MINIO_ROOT_PASSWORD", "top-secret",
+            "MINIO_UPDATE", "off",
+            "MINIO_BROWSER", "off"));
+  }
+
+  static S3Service seaweed(Path dir) throws IOException {
     List<String> command = new ArrayList<>(List.of("weed", "server", "-s3", "-dir=" + dir));
     command.addAll(List.of("-ip=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0"));
     command.addAll(
@@ -45,16 +71,10 @@ final class Seaweed implements AutoCloseable {
         command.add("-" + service + kind + ports.getLast().getLocalPort());
       }
     }
-    endpoint = "http://127.0.0.1:" + ports.getFirst().getLocalPort();
     for (ServerSocket port : ports) {
       port.close();
     }
-    process =
-        new ProcessBuilder(command)
-            .directory(dir.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(dir.resolve("log").toFile())
-            .start();
+    return new S3Service(dir, ports.getFirst().getLocalPort(), command, Map.of());
   }
 
   void createBucket() {
@@ -73,10 +93,10 @@ final class Seaweed implements AutoCloseable {
     return StaticCredentialsProvider.create(AwsBasicCredentials.create("test", secret));
   }
 
-  private static boolean isInstalled() {
+  private static boolean isInstalled(String program) {
     return Splitter.on(':')
         .splitToStream(System.getenv().getOrDefault("PATH", ""))
-        .anyMatch(folder -> Files.isExecutable(Path.of(folder, "weed")));
+        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
   }
 
   @Override

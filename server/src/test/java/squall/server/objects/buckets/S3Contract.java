@@ -19,37 +19,42 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.utils.Md5Utils;
 import squall.platform.Bucket;
 
-class S3BucketTest extends BucketContract {
+/** What every S3 service does. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class S3Contract extends BucketContract {
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private static @Nullable Seaweed service;
+  private @Nullable S3Service service;
+
+  abstract S3Service start(Path dir) throws IOException;
 
   @BeforeAll
-  static void start(@TempDir Path dir) throws IOException {
-    service = new Seaweed(dir);
+  void startService(@TempDir Path dir) throws IOException {
+    service = start(dir);
     service.createBucket();
   }
 
   @AfterAll
-  static void stop() {
+  void stop() {
     if (service != null) {
       service.close();
     }
   }
 
-  private static Bucket open(AwsCredentialsProvider keys, String bucket, String prefix) {
+  private Bucket open(AwsCredentialsProvider keys, String bucket, String prefix) {
     return new S3Bucket(
         S3Bucket.client(requireNonNull(service).endpoint, "us-east-1"), keys, bucket, prefix);
   }
 
   @Override
   Bucket bucket() {
-    return open(Seaweed.KEYS, Seaweed.BUCKET, "team=a+b@c/squall/");
+    return open(S3Service.KEYS, S3Service.BUCKET, "team=a+b@c/squall/");
   }
 
   @Override
@@ -73,7 +78,7 @@ class S3BucketTest extends BucketContract {
 
   @Test
   void anAddressIsOnlyForItsObjectAndItsLength() throws Exception {
-    String address = bucket().uploadAddress("own/a", "", 1, 3);
+    String address = bucket().uploadAddress("own/a", "", 1, 3, NO_MD5);
     assertThat(address).doesNotContain("secret");
     assertThat(send(address, new byte[4]).statusCode()).isEqualTo(403);
     assertThat(send(address.replace("own/a", "own/b"), new byte[3]).statusCode()).isEqualTo(403);
@@ -84,7 +89,7 @@ class S3BucketTest extends BucketContract {
 
   @Test
   void onlyThisPrefixsUnfinishedUploadsAreListedAndAborted() throws Exception {
-    Bucket other = open(Seaweed.KEYS, Seaweed.BUCKET, "other/");
+    Bucket other = open(S3Service.KEYS, S3Service.BUCKET, "other/");
     other.begin("open/a", 1);
     String id = bucket().begin("open/a", 1);
     List<Bucket.Item> found = all(bucket().listUnfinished("open/"));
@@ -98,8 +103,12 @@ class S3BucketTest extends BucketContract {
 
   @Test
   void theStoreRefusesAnUploadThatDoesNotMatchItsChecksum() throws Exception {
+    String address =
+        bucket().uploadAddress("sum/a", "", 1, 3, Md5Utils.computeMD5Hash(new byte[] {1, 2, 3}));
+    assertThat(address).contains("SignedHeaders=content-length%3Bcontent-md5%3Bhost");
+    assertThat(send(address, new byte[] {1, 2, 4}).statusCode()).isIn(400, 403);
     var request =
-        HttpRequest.newBuilder(URI.create(bucket().uploadAddress("sum/a", "", 1, 3)))
+        HttpRequest.newBuilder(URI.create(address))
             .header("Content-MD5", Md5Utils.md5AsBase64(new byte[] {1, 2, 3}));
 
     request.PUT(BodyPublishers.ofByteArray(new byte[] {1, 2, 4}));
@@ -110,21 +119,33 @@ class S3BucketTest extends BucketContract {
   }
 
   @Test
+  void aServerFindsThatTheseServicesTakeAChecksumWhichIsNotSigned() throws Exception {
+    assertThat(bucket().takesUnsignedMd5("tried/a", new byte[] {7})).isTrue();
+    assertThat(bucket().read("tried/a", 0, 1)).containsExactly(7);
+    assertThatThrownBy(
+            () ->
+                open(S3Service.keys("wrong"), S3Service.BUCKET, "")
+                    .takesUnsignedMd5("tried/a", new byte[1]))
+        .hasMessageContaining("HTTP 403");
+  }
+
+  @Test
   void renewedKeysSignLaterAddresses() throws Exception {
-    AtomicReference<AwsCredentialsProvider> keys = new AtomicReference<>(Seaweed.keys("expired"));
-    Bucket bucket = open(() -> requireNonNull(keys.get()).resolveCredentials(), Seaweed.BUCKET, "");
-    keys.set(Seaweed.KEYS);
+    AtomicReference<AwsCredentialsProvider> keys = new AtomicReference<>(S3Service.keys("expired"));
+    Bucket bucket =
+        open(() -> requireNonNull(keys.get()).resolveCredentials(), S3Service.BUCKET, "");
+    keys.set(S3Service.KEYS);
 
-    bucket.renewKeys();
+    bucket.prepareToSign();
 
-    assertThat(send(bucket.uploadAddress("fresh/a", "", 1, 1), new byte[1]).statusCode())
+    assertThat(send(bucket.uploadAddress("fresh/a", "", 1, 1, NO_MD5), new byte[1]).statusCode())
         .isEqualTo(200);
   }
 
   @Test
   void wrongKeysAreNotTakenForAMissingObject() {
     assertThatThrownBy(
-            () -> open(Seaweed.keys("wrong"), Seaweed.BUCKET, "").write("a", new byte[1]))
+            () -> open(S3Service.keys("wrong"), S3Service.BUCKET, "").write("a", new byte[1]))
         .isNotInstanceOf(NoSuchFileException.class)
         .hasMessageContaining("HTTP 403");
   }

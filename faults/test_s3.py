@@ -1,0 +1,60 @@
+"""Every kind of request that Squall makes, at a store that is as strict as Amazon's."""
+
+import random
+import sys
+
+from driver.processes import PROJECT
+from driver.waiting import until
+
+from faults.case import FaultTest
+from faults.cluster import Cluster
+from faults.s3 import KEYS, S3
+
+FROM_PYTHON = """
+import sys, squall
+inputs = {"large": sys.argv[1], "small": sys.argv[2]}
+job = squall.JobSpec(["sh", "-c", sys.argv[3]], inputs=inputs, outputs=["out"])
+print(squall.Client().submit(job))
+"""
+
+COPY = "cat large small > out"
+
+
+class StrictStoreTest(FaultTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.s3 = S3(self.host)
+        self.one = Cluster(self.host, "a")
+        self.one.start("a", env=KEYS)
+        self.one.await_health()
+        self.s3.give_to(self.one)
+        self.one.worker()
+        self.large, self.small = self.host.new_path("large"), self.host.write("small", "the end")
+        self.large.write_bytes(random.Random(1).randbytes(33 << 20))
+
+    def assert_that_it_copied(self, job: str) -> None:
+        self.one.await_state(job, "succeeded")
+        folder = self.host.new_folder("fetched")
+        self.one.squall("fetch", job, "--out", folder)
+        self.assertTrue((folder / "out").read_bytes() == self.large.read_bytes() + b"the end")
+        self.assertEqual(["PUT AccessDenied"], self.s3.refused(), "only the server's own trial")
+
+    def test_the_command_and_a_worker_store_files_and_the_server_deletes_them(self) -> None:
+        save = 'head -c 2M large > new; mv new "$SQUALL_CHECKPOINT"'
+        inputs = (f"--input=large={self.large}", f"--input=small={self.small}")
+        script = self.host.script(f"{save}; await go; echo copying; {COPY}")
+        job = self.one.submitted(*inputs, "--output=out", "--keep-log=always", "--", *script)
+        until(lambda: "object" in self.one.job(job).get("checkpoint", {}), 60, "it has saved")
+        (self.host.folder / "go").touch()
+        self.assert_that_it_copied(job)
+
+        self.one.squall("delete", job)
+
+        until(lambda: any("delete" in it[1] for it in self.s3.requests), 120, "files are deleted")
+        self.assertEqual(["PUT AccessDenied"], self.s3.refused())
+
+    def test_so_does_the_python_client(self) -> None:
+        env = {**self.one.env(), "PYTHONPATH": str(PROJECT / "clients/python/src")}
+        program = (sys.executable, "-c", FROM_PYTHON, self.large, self.small, COPY)
+
+        self.assert_that_it_copied(self.host.run(*program, env=env).stdout.strip())
