@@ -35,7 +35,7 @@ def fail(pool: squall.Executor, calls: int) -> None:
 
 
 def main() -> None:
-    with squall.Executor(python=sys.executable) as pool:
+    with squall.Executor(python=sys.executable, env={}) as pool:
         for size in (10, 1 << 20, 100 << 20):
             show(f"{size:,} bytes there and back", partial(echo, pool, os.urandom(size)))
         show("1,000 calls", partial(count, pool, 1_000, 1))

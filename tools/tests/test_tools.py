@@ -28,7 +28,7 @@ rule all:
 rule write:
     output: "out/{n}"
     resources: squall_queue="flow", mem_mb=500, runtime=5
-    shell: "echo part > {output}; until [ -e go ]; do sleep 0.1; done; echo done >> {output}"
+    shell: "echo part > {output}; until [ -e go ]; do sleep 0.1; done; echo $LAST_WORD >> {output}"
 """
 
 SBATCH = """#!/bin/bash
@@ -52,7 +52,7 @@ class SbatchTest(unittest.TestCase):
         ):
             Path(name, "job.sbatch").write_text(SBATCH)
             command = [str(SQUALL), "submit", f"--cluster={cluster.folder}", "--wait"]
-            command += [f"--sbatch={name}/job.sbatch", f"--cwd={name}", "quick"]
+            command += ["--export=ALL", f"--sbatch={name}/job.sbatch", f"--cwd={name}", "quick"]
             sweep = subprocess.run(
                 command, stdout=subprocess.PIPE, text=True, check=False
             ).stdout.strip()
@@ -81,7 +81,7 @@ class SbatchTest(unittest.TestCase):
         ):
             Path(name, "job").write_text(script)
             command = [str(SQUALL), "submit", f"--cluster={cluster.folder}"]
-            command += [f"--sbatch={name}/job", "--product=call=" + ",".join(calls)]
+            command += ["--export=ALL", f"--sbatch={name}/job", "--product=call=" + ",".join(calls)]
             sweep = subprocess.check_output(command, text=True).strip()
             client.wait(sweep)
 
@@ -99,6 +99,10 @@ class SbatchTest(unittest.TestCase):
             '[ "$(simulator)" = candidate ]': True,
             'cd build; PATH=/usr/bin:/bin; [ "$(srun simulator)" = candidate ]': True,
             "echo FAIL; ! grep -q FAIL slurm-$SLURM_JOB_ID.out": False,
+            '[ "$(printenv FW)" = "it\'s new" ] && [ "$TMPDIR" != /var/tmp ]': True,
+            "((SLURM_JOB_ID > 0 && SLURM_JOB_ID < 2**31))": True,
+            'set -u; : "$SLURM_SUBMIT_HOST $SLURM_JOB_PARTITION $SLURM_TOPOLOGY_ADDR"': True,
+            "((SLURM_JOB_END_TIME - SLURM_JOB_START_TIME == 600))": True,
         }
         with (
             tempfile.TemporaryDirectory() as name,
@@ -110,10 +114,13 @@ class SbatchTest(unittest.TestCase):
             Path(name, "build/simulator").chmod(0o755)
             cases = "".join(f"{i}) {text} ;;\n" for i, text in enumerate(scripts))
             Path(name, "job").write_text(f"#!/bin/bash\ncase $SLURM_ARRAY_TASK_ID in\n{cases}esac")
-            command = [str(SQUALL), "submit", f"--cluster={cluster.folder}", "--array=0-7"]
-            command += [f"--sbatch={name}/job", f"--cwd={name}"]
+            command = [str(SQUALL), "submit", f"--cluster={cluster.folder}", "--array=0-11"]
+            command += ["--timeout=10m"]
+            command += ["--export=ALL", f"--sbatch={name}/job", f"--cwd={name}"]
             here = {
                 "PATH": f"{name}/build:{os.environ['PATH']}",
+                "FW": "it's new",
+                "TMPDIR": "/var/tmp",
                 "BASH_FUNC_use_build%%": "() { :; }",
             }
             sweep = subprocess.check_output(command, text=True, env=os.environ | here).strip()
@@ -144,7 +151,7 @@ class SbatchTest(unittest.TestCase):
             def run(header: str, text: str, *options: str) -> list[Job]:
                 Path(name, "job").write_text(f"#!/bin/bash\n#SBATCH {header}\n{text}\n")
                 command = [str(SQUALL), "submit", f"--cluster={cluster.folder}", *options]
-                command += [f"--sbatch={name}/job", f"--cwd={name}"]
+                command += ["--export=ALL", f"--sbatch={name}/job", f"--cwd={name}"]
                 submitted = subprocess.check_output(command, text=True).strip()
                 client.wait(submitted)
                 return list(client.results(submitted))
@@ -176,7 +183,7 @@ class SbatchTest(unittest.TestCase):
             running.callback(worker.terminate)
             Path(name, "job").write_text(script)
             command = [str(SQUALL), "submit", f"--cluster={cluster.folder}", "--wait"]
-            command += [f"--sbatch={name}/job", f"--cwd={name}", "--secret=KEY"]
+            command += ["--export=ALL", f"--sbatch={name}/job", f"--cwd={name}", "--secret=KEY"]
             job = subprocess.check_output(command, text=True).strip()
 
             self.assertTrue(client.logs(job).startswith("***\n" * 1999))
@@ -239,6 +246,7 @@ class SnakemakeTest(unittest.TestCase):
             (folder / "Snakefile").write_text(SNAKEFILE)
             command = ["snakemake", "--quiet", f"--profile={Path(SQUALL).parent}/clients/snakemake"]
             env = os.environ | {"SQUALL_CLUSTER": str(cluster.folder), "PYTHONPATH": ""}
+            env |= {"SBATCH_EXPORT": "ALL", "LAST_WORD": "done"}
             flow = subprocess.Popen(command, cwd=folder, env=env)
             self.addCleanup(flow.kill)
             while len(list(folder.glob("out/*"))) < 3:

@@ -16,7 +16,7 @@ from typing import Any
 from unittest import mock
 
 from clusters import Cluster, local_cluster
-from squall import Executor, JobError, Page, Selection, UnavailableError, executor
+from squall import Executor, JobError, Page, Selection, UnavailableError, _call_runner, executor
 
 SCRIPT = """
 import squall
@@ -38,26 +38,20 @@ if GUARD:
 SIZES = "import collections\nWIDEST = 64\nBus = collections.namedtuple('Bus', 'width')"
 
 GATE = """
-import os, sys, squall
-os.environ.setdefault("THREADS", str(1))
-if "CORES" not in os.environ:
-    os.environ["CORES"] = "2"
-os.getenv("MODE", "quick")
+import os, subprocess, sys, squall
+
 BUILD = sys.argv[1:]
 
-def build():
-    return BUILD
-
-def board():
-    return os.environ.get("BOARD", "default")
+def seen():
+    hidden = os.environ.get("SQUALL_CLUSTER"), os.environ["TMPDIR"] == "/of-this-desk"
+    return *BUILD, subprocess.getoutput("printenv FW; printenv BOARD").split(), *hidden
 
 if __name__ == "__main__":
-    os.environ["ONLY_FOR_MAIN"]
-    with squall.Executor() as pool, squall.Executor(env={"BOARD": "named"}) as told:
-        print(pool.submit(build).result(), told.submit(board).result())
-        print(pool.submit(board).result())
-        os.environ["BOARD"] = "b2"
-        print(pool.submit(board).exception())
+    os.environ["TMPDIR"] = "/of-this-desk"
+    with squall.Executor(ENV) as pool:
+        print(*pool.submit(seen).result())
+        os.environ["FW"] = "newer"
+        print(*pool.submit(seen).result())
 """
 
 EDITED = """
@@ -146,29 +140,6 @@ if __name__ == "__main__":
     print(answer.result())
 """
 
-INDIRECT = """
-import os, subprocess, squall, urllib.request
-
-def by_copy():
-    return os.environ.copy().get("FW", "stable")
-
-def by_defaults():
-    return {"FW": "stable", **os.environ}["FW"]
-
-def by_shell():
-    return subprocess.getoutput("echo ${BOARD:-stable}")
-
-def told_shell():
-    urllib.request.getproxies()
-    return subprocess.call("test $BOARD = b2", shell=True, env={"BOARD": "b2"})
-
-if __name__ == "__main__":
-    with squall.Executor() as pool, squall.Executor(env={"FW": "new", "BOARD": "b2"}) as told:
-        for call in by_copy, by_defaults, by_shell:
-            print(type(pool.submit(call).exception()).__name__, told.submit(call).result())
-        print(pool.submit(told_shell).result())
-"""
-
 SUITE = """
 import squall, unittest
 
@@ -218,29 +189,6 @@ if __name__ == "__main__":
         os._exit(0)
 """
 
-SPAWNING = """
-import multiprocessing, os, subprocess, sys, squall
-
-def build():
-    return os.environ.get("FW", "stable")
-
-def in_a_child(method, call):
-    os.environ["BOARD"] = "own"
-    with multiprocessing.get_context(method).Pool(1) as children:
-        return children.apply(call)
-
-def in_another_python():
-    return subprocess.call([sys.executable, "-c", "import os; os.getenv('BOARD')"])
-
-if __name__ == "__main__":
-    with squall.Executor() as pool, squall.Executor(env={"FW": "new"}) as told:
-        for way in "spawn", "forkserver":
-            missed = pool.submit(in_a_child, way, build)
-            named, sound = told.submit(in_a_child, way, build), pool.submit(in_a_child, way, int)
-            print(type(missed.exception()).__name__, named.result(), sound.result())
-        print(type(pool.submit(in_another_python).exception()).__name__)
-"""
-
 LOADED_BY_PATH = """
 import importlib.util, pathlib, sys, squall
 sys.dont_write_bytecode = True
@@ -276,25 +224,6 @@ if __name__ == "__main__":
         raise KeyboardInterrupt
 """
 
-SOUND_COPIES = """
-import os, subprocess, squall
-# Usage: main.py $BUILD
-ADVICE = "export PYTHONPATH=src:$PYTHONPATH"
-
-def call():
-    env = {**os.environ, "MODE": "plain"}
-    return subprocess.call("test $BOARD = b3", shell=True, env=dict(env, BOARD="b3"))
-
-def in_a_child():
-    if os.fork() == 0:
-        os._exit(os.getenv("TOKEN") is None)
-    os.wait()
-
-if __name__ == "__main__":
-    with squall.Executor() as pool:
-        print(pool.submit(call).result(), pool.submit(in_a_child).exception())
-"""
-
 SEARCHES = """
 import os, pathlib, shutil, squall
 
@@ -314,7 +243,7 @@ if __name__ == "__main__":
 """
 
 STARTS_SCRIPTS = """
-import os, pathlib, shutil, subprocess, sys, squall
+import os, pathlib, subprocess, sys, squall
 
 def write(path, text):
     pathlib.Path(path).parent.mkdir(exist_ok=True)
@@ -338,9 +267,6 @@ if __name__ == "__main__":
         show("sync")
         show("./board.sh")
         show("./board.sh", env={})
-        shutil.rmtree("candidate")
-        show("./suite.sh")
-        show("true")
 """
 
 LICENCE = "lic-7f3a9c1e55d2\n"
@@ -354,6 +280,9 @@ class ExecutorTest(unittest.TestCase):
         started = local_cluster("--server-count=1", "--workers=1", "--slots=4")
         cls.cluster = started.__enter__()
         cls.addClassCleanup(started.__exit__, None, None, None)
+        chosen = mock.patch.dict(os.environ, SBATCH_EXPORT="NONE")
+        chosen.start()
+        cls.addClassCleanup(chosen.stop)
 
     def setUp(self) -> None:
         self.client = self.cluster.client()
@@ -415,11 +344,28 @@ class ExecutorTest(unittest.TestCase):
         done = self.run_script(SCRIPT.replace("GUARD", "True"))
         self.assertIn("Each job imports the script", done.stderr)
 
-    def test_a_call_has_the_scripts_arguments_and_misses_no_variable_in_silence(self) -> None:
-        done = self.run_script(GATE, "--fw", "4.2", MODE="quick", ONLY_FOR_MAIN="1")
-        self.assertRegex(
-            done.stdout, r"^\['--fw', '4.2'] named\ndefault\nBOARD is set", done.stderr
-        )
+    def test_no_call_is_made_until_the_user_has_chosen_its_variables(self) -> None:
+        done = self.run_script(GATE.replace("ENV", ""), SBATCH_EXPORT="", FW="new")
+        self.assertEqual("", done.stdout)
+        self.assertRegex(done.stderr, "(?s)export SBATCH_EXPORT=ALL.*env=os.environ.* FW ")
+
+    def test_a_call_has_the_scripts_arguments_and_the_chosen_variables(self) -> None:
+        for env, export, first, second in (
+            ("", "ALL", ["new", "b2"], ["newer", "b2"]),
+            ("", "BOARD", ["b2"], ["b2"]),
+            ("env=os.environ", "NONE", ["new", "b2"], ["newer", "b2"]),
+            ("env={**os.environ, 'BOARD': 'b3'}", "", ["new", "b3"], ["newer", "b3"]),
+            ("env={'BOARD': 'b3'}", "ALL", ["b3"], ["b3"]),
+        ):
+            script = GATE.replace("ENV", env)
+            done = self.run_script(script, "4.2", SBATCH_EXPORT=export, FW="new", BOARD="b2")
+            expected = [f"4.2 {it} None False" for it in (first, second)]
+            self.assertEqual(expected, done.stdout.splitlines(), done.stderr)
+            self.assertEqual("new" in first, "can read them" in done.stderr)
+
+    def test_a_workers_first_folder_stays_before_all_that_followed_it(self) -> None:
+        merged = _call_runner._merged(["/new", "/bin", "/sbin", "/old"], ["/venv", "/sbin", "/bin"])
+        self.assertEqual(["/new", "/venv", "/bin", "/sbin", "/old"], merged)
 
     def test_a_call_runs_the_code_that_the_program_would_run_whatever_is_on_disk(self) -> None:
         done = self.run_script(EDITED)
@@ -447,11 +393,6 @@ class ExecutorTest(unittest.TestCase):
             1, self.client.status(Selection(queue="at-its-end")).cancelled, done.stderr
         )
 
-    def test_no_variable_is_missed_in_silence_by_a_copy_or_a_shell(self) -> None:
-        done = self.run_script(INDIRECT, FW="new", BOARD="b2")
-        expected = ["RuntimeError new", "RuntimeError new", "RuntimeError b2", "0"]
-        self.assertEqual(expected, done.stdout.splitlines(), done.stderr)
-
     def test_a_call_finds_its_scripts_tests_in_main(self) -> None:
         done = self.run_script(SUITE)
         self.assertEqual("1\n", done.stdout, done.stderr)
@@ -460,11 +401,6 @@ class ExecutorTest(unittest.TestCase):
         count = "len(__import__('unittest').main(exit=False).result.failures)"
         done = self.run_script(SUITE.replace("submit(failures)", f"submit(eval, {count!r})"))
         self.assertEqual("1\n", done.stdout, done.stderr)
-
-    def test_no_variable_is_missed_in_silence_by_a_spawned_child(self) -> None:
-        done = self.run_script(SPAWNING, FW="new", BOARD="b2")
-        expected = ["RuntimeError new 0", "RuntimeError new 0", "RuntimeError"]
-        self.assertEqual(expected, done.stdout.splitlines(), done.stderr)
 
     def test_a_module_that_is_loaded_by_its_path_is_shipped_as_it_was_then(self) -> None:
         done = self.run_script(LOADED_BY_PATH)
@@ -476,14 +412,10 @@ class ExecutorTest(unittest.TestCase):
         self.assertEqual(-signal.SIGINT, done.returncode, done.stderr)
         self.assertIn("squall cancel --queue cut-off --where executor=", done.stderr)
 
-    def test_a_variable_fails_only_the_calls_that_may_have_read_it(self) -> None:
-        done = self.run_script(SOUND_COPIES, BUILD="7", MODE="fancy", BOARD="b2", TOKEN="t")
-        self.assertRegex(done.stdout, "^0 TOKEN is set", done.stderr)
-
-    def test_a_calls_processes_test_what_the_programs_would_or_name_what_they_lack(self) -> None:
-        done = self.run_script(STARTS_SCRIPTS, "#!/bin/sh\nexit ${BOARD:-0}", BOARD="5")
-        expected = ["3", "4", "BOARD", "0", "PYTHONPATH", "0"]
-        self.assertEqual(expected, done.stdout.split(), done.stderr)
+    def test_a_calls_processes_test_what_the_programs_would(self) -> None:
+        script = "#!/bin/sh\nexit ${BOARD:-0}"
+        done = self.run_script(STARTS_SCRIPTS, script, BOARD="5", SBATCH_EXPORT="ALL")
+        self.assertEqual(["3", "4", "5", "0"], done.stdout.split(), done.stderr)
 
     def test_a_call_finds_the_modules_and_tools_that_its_program_would(self) -> None:
         done = self.run_script(SEARCHES)
@@ -569,7 +501,7 @@ class ExecutorTest(unittest.TestCase):
             script = Path(folder, "parts/run.py" if as_module else "my-script.py")
             script.write_text(text)
             command = [sys.executable, "-mparts.run" if as_module else str(script), *args]
-            env |= os.environ | {"SQUALL_CLUSTER": str(self.cluster.folder)}
+            env = os.environ | {"SQUALL_CLUSTER": str(self.cluster.folder)} | env
             return subprocess.run(
                 command,
                 cwd=folder if as_module else None,

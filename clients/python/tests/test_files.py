@@ -10,7 +10,7 @@ from unittest.mock import ANY
 
 import squall
 from clusters import Cluster, local_cluster
-from squall import ConflictError, InvalidError, JobSpec, Selection
+from squall import ConflictError, InvalidError, JobSpec, Selection, SweepOptions
 
 
 def shell(script: str) -> list[str]:
@@ -47,84 +47,63 @@ class FilesTest(unittest.TestCase):
         file.write_bytes(data)
         return file
 
-    def test_a_faulty_script_that_a_job_names_in_an_input_is_refused(self) -> None:
-        self.write("src/sound.sh", b"true\n")
-        self.write("src/outer.sh", b"cd src && . ./settings\n")
-        self.write("src/settings", b"FW=1\r\n")
-        inputs = {"src": self.dir / "src"}
-        outer = JobSpec(["sh", "src/outer.sh"], inputs=inputs)
-        by_row = JobSpec(["sh", "src/{test}.sh"], inputs=inputs)
+    def test_a_faulty_text_in_an_input_is_refused_unless_a_glob_excuses_it(self) -> None:
+        self.write("src/a/cases.csv", b"1,2\r\n")
+        self.write("src/image", b"\0\r\n")
+        job = JobSpec(shell("ls src/* | xargs -n1 sh"), inputs={"src": self.dir / "src"})
+        tables = dataclasses.replace(job, inputs_as_is=["src/**/*.{tsv,csv}"])
 
-        with self.assertRaisesRegex(InvalidError, "src/settings has carriage returns"):
-            self.client.submit(outer)
-        with self.assertRaisesRegex(InvalidError, "inputs_as_is"):
-            self.client.sweep(by_row, rows=iter([{"test": "outer"}, {"test": "sound"}]))
-        self.client.sweep(by_row, product={"test": ["sound"]})
-        first = self.client.submit(dataclasses.replace(outer, inputs_as_is=["src"]), key="as-is")
-        self.assertEqual(first, self.client.submit(outer, key="as-is"))
+        with self.assertRaisesRegex(InvalidError, "src/a/cases.csv has carriage.*inputs_as_is"):
+            self.client.submit(job)
+        first = self.client.submit(tables, key="as-is")
+        self.assertEqual(first, self.client.submit(job, key="as-is"))
+        filler = b"# filler\n" * 100_000
+        for text, refusal in (
+            (b"FW=1\r\n", "carriage returns"),
+            (b"\xef\xbb\xbfset -e\n", "byte-order mark"),
+            ("set -e\n".encode("utf-16"), "byte-order mark"),
+            (b"#!/bin/sh\r\n\0", "carriage returns"),
+            (b"#$ -t 1-9\n", "would not obey"),
+            (filler + b"run $PBS_ARRAYID", "PBS_ARRAYID"),
+        ):
+            self.write("src/z", text)
+            with self.subTest(refusal), self.assertRaisesRegex(InvalidError, f"src/z .*{refusal}"):
+                self.client.sweep(tables, rows=iter([{"test": "boot"}]))
 
-    def test_a_fault_is_found_however_long_the_scripts_and_however_it_is_named(self) -> None:
-        filler = b"# filler\n" * 10_000
-        for number in range(8):
-            self.write(f"s/many/{number}.sh", filler + (b". s/lib" if number == 7 else b""))
-        self.write("s/lib", b"FW=1\r\n")
-        self.write("s/late150.sh", filler + b"run $PBS_ARRAYID")
-        inputs = {"s": self.dir / "s"}
+    def test_each_job_must_have_the_index_that_its_input_names(self) -> None:
+        for number in range(3):
+            self.write(f"s/{number}", b"# filler\n" * 100_000 + b"test $PBS_ARRAYID = 4\n")
+        lacks = JobSpec(["sh", "s/0"], inputs={"s": self.dir / "s"})
+        has = dataclasses.replace(lacks, env={"PBS_ARRAYID": "4"})
 
-        with self.subTest("beyond many"), self.assertRaisesRegex(InvalidError, "s/lib has carr"):
-            self.client.submit(JobSpec(shell("for t in s/many/*; do sh $t; done"), inputs=inputs))
-        with self.subTest("far down"), self.assertRaisesRegex(InvalidError, "PBS_ARRAYID"):
-            self.client.submit(JobSpec(["sh", "s/late150.sh"], inputs=inputs))
-        with self.subTest("in a late job"), self.assertRaisesRegex(InvalidError, "PBS_ARRAYID"):
-            self.client.submit_all(
-                JobSpec(shell("sh s/late$N.sh"), env={"N": str(n)}, inputs=inputs)
-                for n in range(151)
-            )
-        for name in "./lib", "/lib", "many/../lib":
-            with self.subTest(name), self.assertRaisesRegex(InvalidError, "s/lib has carriage"):
-                self.client.sweep(JobSpec(["sh", "s/{t}"], inputs=inputs), product={"t": [name]})
+        with self.assertRaisesRegex(InvalidError, "PBS_ARRAYID"):
+            self.client.submit_all([has] * 150 + [lacks])
+        self.assertTrue(self.client.wait(self.client.submit(has)).all_succeeded)
 
-    def test_a_shell_script_from_windows_is_refused_however_it_is_reached(self) -> None:
-        for number in range(8):
-            self.write(f"s/{number}.sh", b"bash s/%d.sh\n" % (number + 1) + b"# filler\n" * 28_000)
-        self.write("s/cube.msh", b"1 2\r\n")
-        job = JobSpec(["bash", "s/0.sh"], inputs={"s": self.dir / "s"})
-        for name, text in ("8.sh", b"true"), ("a", b"#!/bin/bash"), ("b", b"# b\r\nset -e"):
-            script = self.write(f"s/{name}", text + b"\r\n")
-            with self.subTest(name), self.assertRaisesRegex(InvalidError, f"s/{name} has carr"):
-                self.client.submit(job)
-            script.unlink()
-        self.client.submit(job)
-
-    def test_a_script_may_have_its_index_set_by_one_that_it_sources(self) -> None:
-        self.write("s/run.sh", b". s/index.sh\ntest $PBS_ARRAYID = 4\n")
-        self.write("s/index.sh", b"PBS_ARRAYID=$SQUALL_INDEX\n")
-        job = JobSpec(["sh", "s/run.sh"], inputs={"s": self.dir / "s"})
-        self.assertTrue(self.client.wait(self.client.sweep(job, array="4")).all_succeeded)
-
-    def test_of_many_namesakes_the_one_that_runs_is_followed(self) -> None:
-        for number in range(300):
-            self.write(f"s/t{number}/run.sh", b"sh steps.sh" if number == 99 else b"true")
-        self.write("s/t99/steps.sh", b"run $PBS_ARRAYID")
-        self.write("s/a/run.sh", b"run $PBS_ARRAYID")
-        inputs = {"s": self.dir / "s"}
-        with self.assertRaisesRegex(InvalidError, r"steps\.sh uses PBS_ARRAYID"):
-            self.client.submit(JobSpec(shell("cd s/t99 && sh run.sh"), inputs=inputs))
-        self.client.submit(JobSpec(shell("cd s/t98 && sh run.sh"), inputs=inputs))
-
-    def test_many_rows_scripts_may_share_one_that_sets_their_index(self) -> None:
-        for number in range(150):
-            self.write(f"s/{number}.sh", b". s/index.sh\ntest $PBS_ARRAYID\n")
-        self.write("s/index.sh", b"PBS_ARRAYID=$SQUALL_INDEX\n")
-        job = JobSpec(["sh", "s/{index}.sh"], inputs={"s": self.dir / "s"})
-        self.client.cancel(self.client.sweep(job, array=range(150)))
-
-    def test_a_table_from_windows_that_nothing_names_costs_no_check(self) -> None:
+    def test_sound_inputs_cost_no_check(self) -> None:
         self.write("s/run.sh", b"true")
-        self.write("s/vectors.csv", b"1,2\r\n")
         with mock.patch.object(self.client, "_post", wraps=self.client._post) as post:
             self.client.submit(JobSpec(["sh", "s/run.sh"], inputs={"s": self.dir / "s"}))
         self.assertNotIn("/v1/query/scripts", [call.args[0] for call in post.call_args_list])
+
+    def test_a_keyed_repeat_gets_its_id_before_any_check(self) -> None:
+        job = JobSpec(["true"], inputs={"t": self.write("t", b"true\n")})
+        earlier = self.client.sweep(job, array="1-2")
+        self.client.wait(earlier)
+        inputs, passes = {"t": self.write("t2", b"true\r\n")}, {"state": "succeeded"}
+        chosen = Selection(earlier, where=passes)
+        rerun = self.client.rerun(chosen, inputs=inputs, inputs_as_is=["t"], key="again")
+        self.assertEqual(rerun, self.client.rerun(chosen, inputs=inputs, key="again"))
+        with self.assertRaisesRegex(InvalidError, "carriage returns"):
+            self.client.rerun(chosen, inputs=inputs, key="another")
+
+        like = SweepOptions(like=earlier)
+        first = self.client.sweep(job, array="1-2", options=like, key="like")
+        self.client.wait(rerun)
+        self.client.call("/v1/actions", {"verb": "VERB_DELETE", "selector": {"id": earlier}})
+        self.assertEqual(first, self.client.sweep(job, array="1-2", options=like, key="like"))
+        with self.assertRaises(ConflictError):
+            self.client.sweep(job, array="1-3", options=like, key="like")
 
     def test_a_rerun_is_the_same_test_if_its_job_gets_the_same_files_and_modes(self) -> None:
         self.write("v/a/data", b"a")

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from . import _sources
-from ._call_runner import ANSWER_FILE, CALL_FILE, PROTOCOL, Unpickler
+from ._call_runner import ANSWER_FILE, CALL_FILE, PROTOCOL, VARIABLES_FILE, Unpickler
 from .client import Client
 from .errors import JobError, OverloadedError, UnavailableError
 from .replies import Job, State
@@ -42,10 +42,14 @@ class CallJobs:
         self._template = template
         self._has_store = bool(client.call("/v1/store").get("url"))
 
-    def submit(self, calls: Sequence[bytes], program: bytes, key: str) -> list[str]:
+    def submit(self, calls: Sequence[bytes], program: _sources.Packed, key: str) -> list[str]:
         with tempfile.TemporaryDirectory() as folder:
             jobs = [self._job(call, Path(folder, str(place))) for place, call in enumerate(calls)]
-            return self._client.submit_all(jobs, key=key, files=[File(_PROGRAM, program)])
+            files = [
+                File(_PROGRAM, program.archive),
+                File(VARIABLES_FILE, program.variables, inherited=True),
+            ]
+            return self._client.submit_all(jobs, key=key, files=files)
 
     def outcome(self, job: Job) -> Outcome:
         """What an ended job's call returned or raised. It raises only if the answer must wait."""

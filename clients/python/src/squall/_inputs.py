@@ -1,14 +1,12 @@
 """What a job's inputs stand for: files of this machine, or other jobs' outputs."""
 
-import contextlib
 import os
-import pickle
 import re
 import stat
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import IO, TypeVar
+from typing import TypeVar
 
 from ._file_sets import place_of
 from ._json import Json, spelling
@@ -68,20 +66,19 @@ class Inputs:
             if local.by_row:
                 local.add_row(index, row)
 
-    def watch(self, rows: Iterable[_Row], copy: IO[bytes]) -> Iterator[_Row]:
-        """Also pickles them to `copy`, if they may name a script."""
+    def has_local(self) -> bool:
+        return bool(self._local)
+
+    def watch(self, rows: Iterable[_Row]) -> Iterator[_Row]:
         for index, row in enumerate(rows, start=1):
             self.add_row(index, row)
-            if self._local:
-                pickle.dump((index, {name: spelling(it) for name, it in row.items()}), copy)
             yield row
 
-    def in_job_folder(self, but: Container[str]) -> tuple[tuple[str, LocalFile], ...]:
+    def in_job_folder(self) -> tuple[tuple[str, LocalFile], ...]:
         """The local files by their paths there, where each row may find another."""
         return tuple(
             (f"{local.name}/{inside}".rstrip("/"), file)
             for local in self._local
-            if local.name not in but
             for path, file in local.files.items()
             if file.size and (inside := local.inside(path)) is not None
         )
@@ -98,14 +95,6 @@ def filled(template: str, index: int, row: Mapping[str, object]) -> str:
         return spelling(values.get(braces[1], values.get(braces[1].lower(), braces[0])))
 
     return _PLACEHOLDER.sub(value_of, template)
-
-
-def watched(copy: IO[bytes]) -> Iterator[tuple[int, Mapping[str, object]]]:
-    """The rows that `Inputs.watch` has seen."""
-    copy.seek(0)
-    with contextlib.suppress(EOFError):
-        while True:
-            yield pickle.load(copy)
 
 
 class Local:

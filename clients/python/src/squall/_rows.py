@@ -1,10 +1,13 @@
 """Preparing a sweep's rows in constant memory."""
 
+import contextlib
 import csv
 import hashlib
 import itertools
+import os
 import re
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import IO
 
 from . import _header
@@ -14,27 +17,38 @@ from .requests import File, JobSpec
 
 Value = str | int | float
 Row = Mapping[str, Value]
+Guard = Callable[[], contextlib.AbstractContextManager[None]]
 
 _ROWS_IN_PAGE = 64
 _BYTES_IN_CALL = 512 << 10
 
 
-def checked(job: JobSpec, rows: Iterable[Row], files: Collection[File] = ()) -> Iterator[Row]:
-    """A caller's rows, without the lines of separators that a spreadsheet saves for empty ones."""
+def checked(
+    job: JobSpec,
+    rows: Iterable[Row],
+    files: Collection[File] = (),
+    guard: Guard = contextlib.nullcontext,
+) -> Iterator[Row]:
+    """A caller's rows, without the lines of separators that a spreadsheet saves for empty ones.
+
+    Each check runs inside `guard`, which may excuse its refusal.
+    """
     lone_header = None
     if isinstance(rows, csv.DictReader):
         names = rows.fieldnames or []
         lone_header = names[0] if len(names) == 1 and rows.line_num else None
-        rows = _of_csv(rows)
+        rows = _of_csv(rows, guard)
     for count, row in enumerate(rows):
         if count == 0:
-            _header.check(job, files, [str(column) for column in row if column is not None])
+            with guard():
+                _header.check(job, files, [str(column) for column in row if column is not None])
         yield row
     if lone_header is not None:
-        _header.check_list(job, files, lone_header)
+        with guard():
+            _header.check_list(job, files, lone_header)
 
 
-def _of_csv(reader: "csv.DictReader[str]") -> Iterator[Row]:
+def _of_csv(reader: "csv.DictReader[str]", guard: Guard) -> Iterator[Row]:
     names = reader.fieldnames or []
     if len(set(names)) < len(names):
         raise ValueError(f"The header {names} has a name twice. Nothing was submitted.")
@@ -47,11 +61,12 @@ def _of_csv(reader: "csv.DictReader[str]") -> Iterator[Row]:
         """A quote that is left open, or two ditto marks, make one value of the rows between."""
         lines = re.split(r"[\r\n]", delimiter.join(map(str, cells)))
         if sum(line.count(delimiter) >= delimiters for line in lines) > 1:
-            raise ValueError(
-                f"A quote makes one row of the lines from {lines[0][:60]!r} to line"
-                f" {reader.reader.line_num}, though they look like rows. Mend the file, or pass"
-                " list(reader) if that is one row. Nothing was submitted."
-            )
+            with guard():
+                raise ValueError(
+                    f"A quote makes one row of the lines from {lines[0][:60]!r} to line"
+                    f" {reader.reader.line_num}, though they look like rows. Mend the file, or pass"
+                    " list(reader) if that is one row. Nothing was submitted."
+                )
 
     check_quotes(names, len(names) - 1)
     row: Row = {}
@@ -89,6 +104,12 @@ def spool(rows: Iterable[Row], file: IO[bytes], past: PastRuns | None = None) ->
         raise ValueError("There are no rows. Give at least one.")
     file.seek(0)
     return {"columns": list(columns), "count": count, "digest": digest.hexdigest()}
+
+
+def describe(rows: Iterable[Row]) -> Json:
+    """Their RowSet alone, which is all that a repeat needs."""
+    with Path(os.devnull).open("wb") as nowhere:
+        return spool(rows, nowhere)
 
 
 def of_product(axes: list[Json]) -> Iterator[Row]:

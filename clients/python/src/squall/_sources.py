@@ -3,27 +3,23 @@
 import io
 import json
 import os
-import re
 import sys
 import sysconfig
 import threading
 import zipfile
-from collections.abc import Container, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from . import _call_runner, _search_paths
-from ._variables import indirect_reads
+from . import _call_runner
+from ._variables import is_search_path
 
 _SCRIPT = "__squall_main__"
 _AS_LOADED = "_squall_source"
 _STDLIB = sysconfig.get_path("stdlib") + os.sep
 _INSTALLED = {"site-packages", "dist-packages"}
-
-_NAME = re.compile(rb"""(?:["']|\$\{*)(\w+)""")
-_OF_A_PROCESS = re.compile(r"SQUALL_\w+|TERM|COLUMNS|LINES|SHELL|PWD|HOSTNAME|_")
 
 
 def main_name() -> str:
@@ -55,59 +51,43 @@ class _ImportWatcher:
             _FOUND[file] = file.read_bytes()
 
 
-class Program:
-    """What one executor ships: the imported modules, and the rest of their packages."""
+class Packed(NamedTuple):
+    archive: bytes
+    variables: bytes
+    """Apart from the archive, since exports leave them out."""
 
-    def __init__(self, secrets: Sequence[str] = (), own_paths: Container[str] = ()) -> None:
-        """`own_paths` are the search paths that its jobs do not take from this program."""
-        self._own_paths = own_paths
+
+class Program:
+    """What one executor ships: the imported modules, the rest of their packages, and variables."""
+
+    def __init__(
+        self, secrets: Sequence[str] = (), inherited: Callable[[], Mapping[str, str]] = dict
+    ) -> None:
+        """`inherited` gives those of this program's variables that its jobs are to get now."""
+        self._inherited = inherited
         self._secrets = list(secrets)
         self._lock = threading.Lock()
         self._modules_seen = 0
         self._modules: dict[str, _Module] = {}
         self._parts: dict[str, dict[str, bytes]] = {}
         self._files: dict[str, bytes] = {}
-        self._named_in: dict[str, list[bytes]] = {}
-        self._context: object = None
-        self._archive = b""
+        self._state: object = None
+        self._packed = Packed(b"", b"")
 
-    def pack(self) -> bytes:
+    def pack(self) -> Packed:
         """The same sources give the same bytes, which servers and workers then keep once."""
         with self._lock:
-            has_changed = self._read_new()
-            # The values may be secret.
-            withheld = {
-                name: _call_runner.checksum(os.environ.get(name, ""))
-                for name in sorted(self._named_in.keys() & os.environ)
-            }
-            context: dict[str, object] = {
-                "argv": list(sys.argv),
-                "withheld": withheld,
-                "secrets": self._secrets,
-            }
-            context |= {"names": sorted(os.environ), "search_paths": self._paths()}
-            if has_changed or context != self._context:
-                whole = context | self._indirect_reads(list(withheld))
-                whole["search_paths"] = _needed_folders(self._paths())
+            state = (list(sys.argv), dict(os.environ))
+            if self._read_new() or state != self._state:
+                context = {"argv": sys.argv, "secrets": self._secrets}
                 runner = {
                     "__main__.py": self._files[f"{__package__}/_call_runner.py"],
-                    _call_runner.READER_FILE: self._files[f"{__package__}/_workflow_variables.py"],
-                    _call_runner.CONTEXT_FILE: json.dumps(whole).encode(),
+                    _call_runner.CONTEXT_FILE: json.dumps(context).encode(),
                 }
-                self._archive, self._context = _zipped(self._files | runner), context
-            return self._archive
-
-    def _paths(self) -> dict[str, str]:
-        return {
-            name: it for name, it in _search_paths.here().items() if name not in self._own_paths
-        }
-
-    def _indirect_reads(self, names: list[str]) -> dict[str, list[str]]:
-        reads = [(name, indirect_reads(it)) for name in names for it in self._named_in[name]]
-        return {
-            "from_copies": [name for name, it in reads if name in it.from_copies],
-            "in_shells": [name for name, it in reads if name in it.in_shells],
-        }
+                packed = Packed(_zipped(self._files | runner), _for_runner(self._inherited()))
+                self._packed = self._packed if packed == self._packed else packed
+                self._state = state
+            return self._packed
 
     def _read_new(self) -> bool:
         if len(sys.modules) == self._modules_seen and all(
@@ -129,8 +109,14 @@ class Program:
         self._modules, self._modules_seen = modules, len(loaded)
         if files == self._files:
             return False
-        self._files, self._named_in = files, _sources_by_name(files)
+        self._files = files
         return True
+
+
+def _for_runner(variables: Mapping[str, str]) -> bytes:
+    paths = {name: it for name, it in variables.items() if is_search_path(name)}
+    values = {name: it for name, it in variables.items() if name not in paths}
+    return json.dumps({"values": values, "search_paths": _needed_folders(paths)}).encode()
 
 
 def _needed_folders(paths: dict[str, str]) -> dict[str, list[str]]:
@@ -170,17 +156,6 @@ def _parts(package: str, folder: Path) -> dict[str, bytes]:
         f"{place}/{part.relative_to(folder).as_posix()}": part.read_bytes()
         for part in folder.rglob("*.py")
     }
-
-
-def _sources_by_name(files: dict[str, bytes]) -> dict[str, list[bytes]]:
-    """For each word that may name a variable."""
-    sources: dict[str, list[bytes]] = {}
-    for path, source in files.items():
-        if not path.startswith(f"{__package__}/"):
-            for name in set(map(bytes.decode, _NAME.findall(source))):
-                if not _OF_A_PROCESS.fullmatch(name):
-                    sources.setdefault(name, []).append(source)
-    return sources
 
 
 def _spec(module: object) -> object:

@@ -1,50 +1,101 @@
-"""Finds the variables that shipped code may read where the call's runner cannot watch."""
+"""Which of a program's variables its jobs inherit.
 
-import ast
-import functools
+With all of them the jobs store the user's keys, and with none they may test a default build, so the
+user has to choose. The command's SubmittersVariables.java has the same rules.
+"""
+
+import logging
+import os
 import re
-from collections.abc import Iterator
+import shlex
+from collections.abc import Container, Mapping
 from typing import NamedTuple
 
-# Also in the code of another Python.
-_SHELL_NAME = re.compile(r"""(?:\$\{*|(?:getenv\(|environ(?:\.get\(|\[))["'])(\w+)""")
+# These describe a machine, a process or a job, so the worker's own must stand.
+_NEVER_PASSED = re.compile(
+    r"SQUALL_.*|BASH_FUNC_.*|HOME|USER|LOGNAME|HOSTNAME|TMPDIR|TMP|TEMP"
+    r"|XDG_RUNTIME_DIR|\w*VISIBLE_DEVICES|GPU_DEVICE_ORDINAL|ZE_AFFINITY_MASK"
+    r"|(OLD)?PWD|SHLVL|_|IFS|OPTIND|SHELLOPTS|BASHOPTS|BASH_VERSINFO|E?UID|PPID"
+)
+_SEARCH_PATH = re.compile(
+    r"(PYTHON|LD_LIBRARY_|LIBRARY_|C|PKG_CONFIG_|CLASS|NODE_)?PATH|PERL5LIB|R_LIBS"
+)
+_SHELL_NAME = re.compile(r"[A-Za-z_][A-Za-z0-9_]*")
+_NAMES_SHOWN = 200
+
+_LOG = logging.getLogger("squall")
 
 
-class IndirectReads(NamedTuple):
-    from_copies: frozenset[str]
-    in_shells: frozenset[str]
+class Choice(NamedTuple):
+    inherits_all: bool
+    named: dict[str, str]
+    """The jobs' own `env`."""
 
 
-@functools.lru_cache(maxsize=1_000)
-def indirect_reads(source: bytes) -> IndirectReads:
-    try:
-        nodes = list(ast.walk(ast.parse(source)))
-    except (SyntaxError, ValueError):
-        nodes = []  # No call can import it either.
-    unused = {node.value for node in nodes if isinstance(node, ast.Expr)}
-    texts = {
-        node: node.value
-        for node in nodes
-        if isinstance(node, ast.Constant) and isinstance(node.value, str) and node not in unused
+def from_mapping(env: Mapping[str, str]) -> Choice:
+    """One that has all of this program's variables, as {**os.environ, "A": "1"} does, means all."""
+    if not all(name in env for name in _passable()):
+        return Choice(False, dict(env))
+    return Choice(True, {name: it for name, it in env.items() if os.environ.get(name) != it})
+
+
+def from_sbatch_export(other_ways: str) -> Choice:
+    """Raises ValueError if the user has not chosen, with `other_ways` to do so in its message."""
+    items = [item for item in os.environ.get("SBATCH_EXPORT", "").split(",") if item]
+    if not items:
+        raise ValueError(
+            "Choose which of your variables the jobs get. Type one of these lines, and run again:\n"
+            "  export SBATCH_EXPORT=ALL     # all. They are stored with the jobs, keys too\n"
+            "  export SBATCH_EXPORT=NONE    # only those that you name, and search paths\n"
+            f"{other_ways}\nALL would pass on: {' '.join(_passable()[:_NAMES_SHOWN])}"
+        )
+    named = {}
+    for item in items:
+        name, has_value, value = item.partition("=")
+        if has_value or name in os.environ:
+            named[name] = value if has_value else os.environ[name]
+        elif name.upper() not in ("ALL", "NONE", "NIL"):
+            raise ValueError(f"SBATCH_EXPORT names {name}, which is not set here.")
+    return Choice("ALL" in map(str.upper, items), named)
+
+
+def inherited(choice: Choice, own: Container[str]) -> dict[str, str]:
+    """What the jobs get of this program's, but for `own` ones. Search paths always go.
+
+    Those hold no keys, and without them a job would find other modules and tools.
+    """
+    return {
+        name: value
+        for name, value in sorted(os.environ.items())
+        if (is_search_path(name) or (choice.inherits_all and not _NEVER_PASSED.fullmatch(name)))
+        and name not in own
+        and name not in choice.named
     }
-    direct = {name for node in nodes for name in _set_or_read_directly(node)}
-    return IndirectReads(
-        frozenset(text for node, text in texts.items() if node not in direct),
-        frozenset(name for text in texts.values() for name in _SHELL_NAME.findall(text)),
-    )
 
 
-def _set_or_read_directly(node: ast.AST) -> Iterator[ast.expr | None]:
-    match node:
-        case ast.Dict(keys) if None in keys:
-            yield from keys[len(keys) - keys[::-1].index(None) :]
-        case ast.Subscript(_, name, ast.Store() | ast.Del()):
-            yield name
-        case (
-            ast.Subscript(ast.Attribute(_, "environ"), name)
-            | ast.Compare(name, _, [ast.Attribute(_, "environ")])
-            | ast.Call(
-                ast.Attribute(ast.Attribute(_, "environ")) | ast.Attribute(_, "getenv"), [name, *_]
-            )
-        ):
-            yield name
+def is_search_path(name: str) -> bool:
+    return bool(_SEARCH_PATH.fullmatch(name))
+
+
+def for_shell(variables: Mapping[str, str]) -> bytes:
+    """Lines that set them. The worker's own folders follow those of a search path."""
+    lines = [
+        f"export {name}={shlex.quote(value)}"
+        + (f'"${{{name}:+:${name}}}"' if is_search_path(name) else "")
+        for name, value in variables.items()
+        if _SHELL_NAME.fullmatch(name)
+    ]
+    return os.fsencode("".join(f"{line}\n" for line in lines))
+
+
+def warn_of(choice: Choice, queue: str) -> None:
+    if choice.inherits_all:
+        _LOG.warning(
+            "Your variables are stored with the jobs. Whoever may submit to the queue %r can read"
+            " them.",
+            queue,
+        )
+
+
+def _passable() -> list[str]:
+    return sorted(name for name in os.environ if not _NEVER_PASSED.fullmatch(name))

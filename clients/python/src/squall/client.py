@@ -30,11 +30,11 @@ from . import (
 from ._batcher import Batcher
 from ._calls import Cluster
 from ._file_sets import StoredFile
-from ._input_checks import InputChecks
-from ._inputs import Inputs, Sources, watched
+from ._inputs import Inputs, Sources
 from ._json import Json, encode, encode_with, present, spelling
 from ._server import Request
 from ._store import Progress, Store
+from ._submission_checks import SubmissionChecks
 from .errors import ConflictError, NotFoundError
 from .replies import Counts, Job, Page
 from .requests import File, Indexes, JobSpec, Selection, SweepOptions, indexes_text, values_text
@@ -110,7 +110,7 @@ class Client:
     ) -> list[str]:
         """Saves up to 10,000 jobs, all or none. The same key and jobs return the same IDs."""
         request = _submission(key, files)
-        checks = self._input_checks(request)
+        checks = self._checks(request, key)
         drafts = (_checked(job, checks) for job in jobs)
         with self._uploader() as uploader:
             encoded = [encode(job | uploader.fields(inputs)) for job, inputs in drafts]
@@ -123,7 +123,7 @@ class Client:
         """
         if not job.inputs:
             return self._batcher.submit(encode(job.to_json()), job.queue)
-        draft, inputs = _checked(job, self._input_checks(_submission(None, ())))
+        draft, inputs = _checked(job, self._checks({}, None))
         with contextlib.ExitStack() as open_upload:
             encoded = encode(draft | open_upload.enter_context(self._uploader()).fields(inputs))
             answer = self._batcher.submit(encoded, job.queue)
@@ -149,11 +149,13 @@ class Client:
         request = _submission(key, files)
         options = options or SweepOptions()
         request |= {"job": job.to_json(), "options": options.to_json()}
+        checks = self._checks(request, key)
         if rows is not None:
-            rows = _rows.checked(job, rows, files)
+            rows = _rows.checked(job, rows, files, checks.unless_repeated)
         if product is not None:
             request["product"] = [_axis(name, values) for name, values in product.items()]
-            _header.check_axes(job, files, [str(name) for name in product])
+            with checks.unless_repeated():
+                _header.check_axes(job, files, [str(name) for name in product])
             if options.needs_rows():
                 rows = _rows.of_product(request.pop("product"))
         if array is not None:
@@ -161,15 +163,16 @@ class Client:
             if options.like:
                 rows = _rows.of_indexes(request.pop("indexes"))
         inputs = Inputs(job.inputs, in_sweep=True)
-        checks = self._input_checks(request)
         if rows is not None:
-            with tempfile.TemporaryFile() as copy:
-                request["rows"] = self._stage(inputs.watch(rows, copy), request, options)
-                checks.check(request["job"], inputs, job.inputs_as_is, lambda: watched(copy))
+            # Estimates are no part of a key's digest, and what gave them may have been deleted.
+            if options.like and checks.is_repeat:
+                request["rows"] = _rows.describe(inputs.watch(rows))
+            else:
+                request["rows"] = self._stage(inputs.watch(rows), request, options)
         else:
             for index, row in _jobs_of(request) if inputs.vary() else ():
                 inputs.add_row(index, row)
-            checks.check(request["job"], inputs, job.inputs_as_is, lambda: _jobs_of(request))
+        checks.check_inputs(request["job"], inputs, job.inputs_as_is)
         with self._uploader() as uploader:
             request["job"] |= uploader.fields(inputs)
             return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
@@ -223,7 +226,7 @@ class Client:
         for index, row in rows() if new_inputs.vary() else ():
             new_inputs.add_row(index, row)
         original = self.call(f"/v1/sweeps/{_in_path(request['selector'].get('id', ''))}")
-        self._input_checks(request).check(original["job"], new_inputs, inputs_as_is, rows)
+        self._checks(request, key).check_inputs(original["job"], new_inputs, inputs_as_is)
         with self._uploader() as uploader:
             request |= uploader.fields(new_inputs, original["job"].get("inputs", []))
             return str(self._post("/v1/reruns", request, _SCAN_S)["id"])
@@ -491,8 +494,9 @@ class Client:
         call = functools.partial(self._post, patience_s=_SCAN_S)
         return Store(call, self._give_up_after_s, self._progress)
 
-    def _input_checks(self, request: Json) -> InputChecks:
-        return InputChecks(functools.partial(self._post, patience_s=_SCAN_S), request)
+    def _checks(self, request: Json, key: str | None) -> SubmissionChecks:
+        call = functools.partial(self._post, patience_s=_SCAN_S)
+        return SubmissionChecks(call, request, has_own_key=bool(key))
 
     def _uploader(self) -> "contextlib.closing[_job_files.Uploader]":
         return contextlib.closing(_job_files.Uploader(self._store))
@@ -548,9 +552,9 @@ def _request(path: str, body: bytes | None, patience_s: float) -> Request:
     return Request(path, body, patience_s, _ATTEMPT_LIMIT_S * patience_s, hurried)
 
 
-def _checked(job: JobSpec, checks: InputChecks) -> tuple[Json, Inputs]:
+def _checked(job: JobSpec, checks: SubmissionChecks) -> tuple[Json, Inputs]:
     draft, inputs = job.to_json(), Inputs(job.inputs)
-    checks.check(draft, inputs, job.inputs_as_is)
+    checks.check_inputs(draft, inputs, job.inputs_as_is)
     return draft, inputs
 
 

@@ -11,13 +11,13 @@ import sys
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Any, ParamSpec, TypeVar
 
-from . import _forks, _keys, _outages, _search_paths, _sources
+from . import _forks, _keys, _outages, _sources, _variables
 from ._batcher import outlast_callbacks
 from ._call_jobs import CallJobs, Outcome, is_large, pickled
 from ._call_runner import IMPORTING
@@ -32,6 +32,7 @@ _UNSENT_BYTES = 256 << 20
 _RECOUNT_S = 10
 _LAST_CANCEL_S = 2
 _SIGNAL_CHECK_S = 0.5
+_OTHER_WAYS = "Or give the Executor env=os.environ for all, or env={...} for only those."
 _UNFINISHED = (State.QUEUED, State.RUNNING)
 
 _LOG = logging.getLogger("squall")
@@ -43,7 +44,7 @@ _Value = TypeVar("_Value")
 @dataclass(eq=False)
 class _Call:
     data: bytes
-    program: bytes
+    program: _sources.Packed
     future: Future[Any]
     job_id: str = ""
 
@@ -62,21 +63,33 @@ class Executor(concurrent.futures.Executor):
     Args:
         client: By default a new `Client()`.
         python: The interpreter on the workers.
+        env: The calls' variables: `os.environ` for all of this program's, or else only these and
+            its search paths. By default SBATCH_EXPORT must say which: ALL, NONE or some names.
         settings: Those of `JobSpec`, such as `queue` and `memory_mib`.
     """
 
     def __init__(
-        self, *, client: Client | None = None, python: str = "python3", **settings: Any
+        self,
+        *,
+        client: Client | None = None,
+        python: str = "python3",
+        env: Mapping[str, str] | None = None,
+        **settings: Any,
     ) -> None:
         if IMPORTING in os.environ:
             raise RuntimeError('Each job imports the script. Use `if __name__ == "__main__":`.')
         own = {"executor": _keys.draw()}
-        template = JobSpec([python], **settings | {"tags": {**(settings.get("tags") or {}), **own}})
-        own_paths = {
-            *template.secrets,
-            *(_search_paths.here() if template.image else template.env or {}),
-        }
-        self._program = _sources.Program(template.secrets, own_paths)
+        choice = (
+            _variables.from_sbatch_export(_OTHER_WAYS)
+            if env is None
+            else _variables.from_mapping(env)
+        )
+        settings["tags"] = {**(settings.get("tags") or {}), **own}
+        template = JobSpec([python], env=choice.named, **settings)
+        _variables.warn_of(choice, template.queue)
+        self._program = _sources.Program(
+            template.secrets, functools.partial(_inherited, choice, template)
+        )
         self._program.pack()  # Before the files can change.
         self._owns_client = client is None
         self._client = client or Client()
@@ -376,6 +389,12 @@ class Executor(concurrent.futures.Executor):
         with self._changed:
             self._settling -= 1
             self._changed.notify_all()
+
+
+def _inherited(choice: _variables.Choice, job: JobSpec) -> dict[str, str]:
+    """An image has its own search paths."""
+    variables = _variables.inherited(choice, job.secrets)
+    return {k: v for k, v in variables.items() if not (job.image and _variables.is_search_path(k))}
 
 
 def _unless_cancelled(future: Future[Any], outcome: Outcome) -> None:

@@ -52,7 +52,8 @@ class JobSpec:
         finally_script: For `sh -c`, run after every attempt.
         inputs: By name, what it finds read-only in its folder: a local file or folder,
             "job:ID/OUTPUT", or "job:SWEEP". A path that is a str may hold "{index}" and "{column}".
-        inputs_as_is: Names of inputs whose scripts are not checked, as with `File.as_is`.
+        inputs_as_is: Names of inputs, or globs of their files such as "NAME/**.csv", that are not
+            checked, as with `File.as_is`.
         outputs: Globs of files in its folder to store with its result. A pass must match each.
         outputs_on_failure: More to store if it fails.
         keep_log: When to store its whole output.
@@ -173,7 +174,9 @@ class File:
 
     Attributes:
         folder: It is an empty folder.
-        as_is: It may be a script with Windows line ends, or one for another scheduler.
+        as_is: It may be text with Windows line ends, or text for another scheduler.
+        inherited: It holds the submitter's variables, so a repeat may differ in its data, and
+            exports leave that out.
     """
 
     path: str
@@ -182,17 +185,19 @@ class File:
     folder: bool = False
     as_is: bool = False
     written_ns: int = field(default=0, compare=False)
+    inherited: bool = False
 
     def __post_init__(self) -> None:
         if self.folder and self.data:
             raise ValueError(f"{self.path} is a folder, so it can have no data.")
 
     @staticmethod
-    def read(source: str | os.PathLike[str]) -> "File":
+    def read(source: str | os.PathLike[str], *, as_is: bool = False) -> "File":
         """A local file, under its own name."""
         path = Path(source)
         written_ns = max(1, path.stat().st_mtime_ns)
-        return File(path.name, path.read_bytes(), os.access(path, os.X_OK), written_ns=written_ns)
+        executable = os.access(path, os.X_OK)
+        return File(path.name, path.read_bytes(), executable, as_is=as_is, written_ns=written_ns)
 
     def to_json(self) -> Json:
         data = base64.b64encode(self.data).decode()
@@ -201,6 +206,7 @@ class File:
             data=data,
             executable=self.executable,
             asIs=self.as_is,
+            inherited=self.inherited,
             writtenNs=str(self.written_ns) if self.written_ns else None,
         )
 

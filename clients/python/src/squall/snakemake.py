@@ -10,7 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import _outages, _search_paths, _workflow_variables
+from . import _outages, _variables
 from .client import Client
 from .errors import NotFoundError, OverloadedError, UnavailableError
 from .replies import State
@@ -19,36 +19,39 @@ from .requests import File, JobSpec
 # Snakemake kills a command that cancels after 2 s.
 _CANCEL_WAIT_S = 1
 _CANCELS_AT_ONCE = 16
-
-
-def _check_variables(script: str) -> None:
-    """A rule that took the default of a variable which is set here would build something else."""
-    for file, name in _workflow_variables.missed_by(script, _search_paths.here()):
-        sys.exit(
-            f"{file} reads {name}, which is set here but would not reach its jobs."
-            f" Run snakemake with --envvars {name}, or unset it."
-        )
+_VARIABLES_FILE = "variables.sh"
+_START = f'. "$SQUALL_JOB_DIR/{_VARIABLES_FILE}" && exec "$SQUALL_JOB_DIR/job.sh"'
+_OTHER_WAYS = "Name them with --envvars NAME, or with SBATCH_EXPORT=NAME,NAME."
 
 
 def _submit(client: Client, script: Path) -> str:
     text = script.read_bytes()
-    _check_variables(text.decode(errors="replace"))
+    try:
+        choice = _variables.from_sbatch_export(_OTHER_WAYS)
+    except ValueError as refusal:
+        sys.exit(f"squall: {refusal}")
     properties = json.loads(re.findall(rb"(?m)^# properties = (.*)", text)[0])
     resources = properties.get("resources", {})
     job = JobSpec(
-        ["sh", "-c", 'exec "$SQUALL_JOB_DIR/job.sh"'],
+        ["sh", "-c", _START],
         # A second attempt would take the first one's half-written outputs for finished.
         at_most_once=True,
         name=properties.get("rule", "group"),
         cwd=str(Path.cwd()),
-        env=_search_paths.here(),
+        env=choice.named,
         slots=properties.get("threads", 1),
         queue=resources.get("squall_queue", "default"),
         memory_mib=int(resources.get("mem_mb", 0)),
         timeout_s=60 * float(resources.get("runtime", 0)),
         use={"gpu": resources["gpu"]} if resources.get("gpu") else None,
     )
-    files = [File("job.sh", text, executable=True, as_is=True)]
+    variables = _variables.for_shell(_variables.inherited(choice, ()))
+    files = [
+        File("job.sh", text, executable=True, as_is=True),
+        File(_VARIABLES_FILE, variables, inherited=True),
+    ]
+    if _is_first_step(script):
+        _variables.warn_of(choice, job.queue)
 
     def send(key: str) -> str:
         try:
@@ -60,6 +63,15 @@ def _submit(client: Client, script: Path) -> str:
 
     # Snakemake would answer a failure with a second job, beside one that may have been saved.
     return _outages.outlast(send)
+
+
+def _is_first_step(script: Path) -> bool:
+    """Each run of Snakemake keeps its steps' scripts in a folder of its own."""
+    try:
+        script.with_name("squall-has-warned").touch(exist_ok=False)
+    except OSError:
+        return False
+    return True
 
 
 def _cancel(client: Client, job_ids: list[str]) -> None:

@@ -21,10 +21,15 @@ public final class FileTimes {
     }
   }
 
-  /** What says whether two jobs were given the same files. */
+  /** What says whether two jobs were given the same files: not their times, nor inherited data. */
   public static Files without(Files files) {
     Files.Builder plain = files.toBuilder();
-    plain.getFilesBuilderList().forEach(File.Builder::clearWrittenNs);
+    for (File.Builder file : plain.getFilesBuilderList()) {
+      file.clearWrittenNs();
+      if (file.getInherited()) {
+        file.clearData();
+      }
+    }
     return plain.build();
   }
 

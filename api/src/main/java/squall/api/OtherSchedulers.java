@@ -1,10 +1,9 @@
 package squall.api;
 
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -53,14 +52,16 @@ public final class OtherSchedulers {
       Pattern.compile(
           "#(?:SBATCH\\s+(?:--array[=\\s]|-a)|PBS\\s+-[Jt]|\\$\\s+-t)\\s*+(\\S++)\\s*+");
 
-  private static final String OWN = "SQUALL_INDEX|SQUALL_PARAM_\\w{1,64}+";
-  private static final String OWN_OR_ARGUMENT = OWN + "|(?<=\\$\\{?)[1-9]|argv";
-  private static final String OWN_OR_PLACEHOLDER = OWN + "|(?<!\\$)\\{\\w++}";
+  private static final Pattern VARIABLE =
+      Pattern.compile(
+          "(?<!\\w)(?:%s|%s)(?!\\w)"
+              .formatted(String.join("|", INDEX_VARIABLES), String.join("|", RANGE_VARIABLES)));
 
-  /** As in VAR=$((OWN + 1)) and environ["VAR"] = ..., but not in "echo VAR=$VAR". */
+  private static final String OWN = "SQUALL_INDEX|SQUALL_PARAM_\\w{1,64}+";
+
+  /** As in VAR={index} and VAR=$((SQUALL_INDEX + 1)), but not in "echo VAR=$VAR". */
   private static final String SETTING =
-      "(?:VAR(?::?=|[\"']] ?= ?)|setenv VAR |setdefault\\([\"']VAR)"
-          + "(?![=\"']?\\$\\{?VAR(?!:?-)|=)[^;&|]{0,60}?(?:OWN)";
+      "(?<!\\w)VAR:?=(?![=\"']?\\$\\{?VAR(?!:?-)|=)[^;&|\\n]{0,60}?(?:OWN|(?<!\\$)\\{\\w++})";
 
   /** What joins two choices, as in ${A:-${B:-$C}} and get("A") or get("B"). */
   private static final String OR =
@@ -69,6 +70,7 @@ public final class OtherSchedulers {
   private static final String FALLBACK = "VAR" + OR + "(?:OWN)|(?:OWN)" + OR + "VAR|unset VAR";
 
   private static final int QUOTED_CHARS = 80;
+  private static final int MOST_DIRECTIVES = 100;
 
   private OtherSchedulers() {}
 
@@ -83,88 +85,81 @@ public final class OtherSchedulers {
             || text.contains("PROCID"));
   }
 
-  /** Refuses every directive but one that asks for just these indexes. */
-  public static void checkDirectives(Script script, String indexes) {
-    String text = script.text();
+  /** Throws IllegalArgumentException for the first directive in a text. */
+  public static void refuseDirectives(String where, String text) {
+    List<TextFault> faults = directives(where, text);
+    if (!faults.isEmpty()) {
+      throw new IllegalArgumentException(where + " " + faults.get(0).problem());
+    }
+  }
+
+  static List<TextFault> directives(String where, String text) {
+    List<TextFault> faults = new ArrayList<>();
     Matcher directive = DIRECTIVE.matcher(text);
-    for (int at = text.indexOf('#'); at >= 0; at = text.indexOf('#', at + 1)) {
+    for (int at = text.indexOf('#');
+        at >= 0 && faults.size() < MOST_DIRECTIVES;
+        at = text.indexOf('#', at + 1)) {
       if ((at == 0 || text.charAt(at - 1) == '\n')
           && directive.region(at, text.length()).lookingAt()) {
-        String line = directive.group();
-        Matcher array = ARRAY.matcher(line);
-        if (!array.matches() || !array.group(1).equals(indexes)) {
-          throw new IllegalArgumentException(
-              "%s has the line '%s', which a plain submission would not obey. %s (docs/from-slurm.md)."
-                  .formatted(
-                      script.name(),
-                      line.substring(0, Math.min(line.length(), QUOTED_CHARS)),
-                      line.startsWith("#SBATCH")
-                          ? "Use 'squall submit --sbatch FILE'"
-                          : "Give what such lines ask for as options, and remove them"));
-        }
+        faults.add(faultOf(where, directive.group()));
       }
     }
+    return faults;
   }
 
-  /**
-   * A script reads a variable which none of the job's scripts sets.
-   *
-   * @param orArgument an argument of the script would do instead
-   */
-  record Need(String script, String variable, boolean orArgument) {
-    IllegalArgumentException refusal() {
-      if (RANGE_VARIABLES.contains(variable)) {
-        return new IllegalArgumentException(
-            ("%s uses %s, which only another scheduler sets, so the jobs could leave work out."
-                    + " Set it: --env %2$s=NUMBER.")
-                .formatted(script, variable));
-      }
-      return new IllegalArgumentException(
-          ("%s uses %s, which only another scheduler sets, so every job would do the same work."
-                  + " Use SQUALL_INDEX, or set it: --env '%2$s={index}'.")
-              .formatted(script, variable));
-    }
+  private static TextFault faultOf(String where, String line) {
+    String problem =
+        "has the line '%s', which a plain submission would not obey. %s (docs/from-slurm.md)."
+            .formatted(
+                line.substring(0, Math.min(line.length(), QUOTED_CHARS)),
+                line.startsWith("#SBATCH")
+                    ? "Use 'squall submit --sbatch FILE'"
+                    : "Give what such lines ask for as options, and remove them");
+    Matcher array = ARRAY.matcher(line);
+    return array.matches()
+        ? new TextFault.UnlessArray(where, problem, array.group(1))
+        : new TextFault.Certain(where, problem);
   }
 
-  static List<Need> needs(Collection<Script> scripts) {
-    if (scripts.isEmpty() || scripts.stream().noneMatch(script -> mayUseIndex(script.text()))) {
+  /** Each that the text names, for whatever purpose. */
+  static List<TextFault.UnlessSet> variables(String where, String text) {
+    if (!mayUseIndex(text)) {
       return List.of();
     }
-    List<Need> needs = new ArrayList<>();
-    for (String variable : Iterables.concat(INDEX_VARIABLES, RANGE_VARIABLES)) {
-      List<Script> users = scripts.stream().filter(script -> script.mentions(variable)).toList();
-      if (users.isEmpty() || users.stream().anyMatch(script -> sets(script, variable, OWN))) {
-        continue;
-      }
-      List<Script> setters =
-          users.stream().filter(script -> sets(script, variable, OWN_OR_ARGUMENT)).toList();
-      setters.forEach(script -> needs.add(new Need(script.name(), variable, true)));
-      for (Script script : users) {
-        if (setters.isEmpty() && reads(script, variable, OWN)) {
-          needs.add(new Need(script.name(), variable, !reads(script, variable, OWN_OR_ARGUMENT)));
-        }
-      }
-    }
-    return needs;
+    return VARIABLE
+        .matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .distinct()
+        .map(name -> new TextFault.UnlessSet(where, lackOf(name), name))
+        .toList();
   }
 
-  /** Placeholders are filled only in a job's own command. */
-  static boolean isSetByCommand(Script command, String variable) {
-    return sets(command, variable, OWN_OR_PLACEHOLDER);
+  private static String lackOf(String variable) {
+    return (RANGE_VARIABLES.contains(variable)
+            ? "uses %s, which only another scheduler sets, so the jobs could leave work out."
+                + " Set it: --env %1$s=NUMBER."
+            : "uses %s, which only another scheduler sets, so every job would do the same work."
+                + " Use SQUALL_INDEX, or set it: --env '%1$s={index}'.")
+        .formatted(variable);
   }
 
-  /** A constant does not count, since every job would get that. */
-  private static boolean sets(Script script, String variable, String own) {
-    return script.linesWith(variable).anyMatch(finder(SETTING, variable, own));
+  /** Whether a job has such a variable: among its own, or from its command. */
+  static Predicate<String> givenTo(JobSpec job, List<String> command, Predicate<String> isSet) {
+    return variable ->
+        isSet.test(variable)
+            || job.getSecretsList().contains(variable)
+            || command.stream().anyMatch(word -> word.matches(variable + "=\\w+"))
+            || command.stream().anyMatch(finder(SETTING, variable));
   }
 
-  /** A fallback serves only its own line. */
-  private static boolean reads(Script script, String variable, String own) {
-    return !script.linesWith(variable).allMatch(finder(FALLBACK, variable, own))
-        && !ScriptBranches.avoid(script, variable, own);
+  /** Whether it sets the variable, or takes one of Squall's in its place on every line. */
+  static boolean doesWithout(Script script, String variable) {
+    return script.linesWith(variable).anyMatch(finder(SETTING, variable))
+        || script.linesWith(variable).allMatch(finder(FALLBACK, variable));
   }
 
-  private static Predicate<String> finder(String pattern, String variable, String own) {
-    return Pattern.compile(pattern.replace("OWN", own).replace("VAR", variable)).asPredicate();
+  private static Predicate<String> finder(String pattern, String variable) {
+    return Pattern.compile(pattern.replace("OWN", OWN).replace("VAR", variable)).asPredicate();
   }
 }

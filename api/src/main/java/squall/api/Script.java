@@ -18,7 +18,6 @@ import squall.api.shell.ShellCode;
  */
 public record Script(String name, String text, boolean isShell) {
   private static final String BYTE_ORDER_MARK = "(?:\\xEF\\xBB\\xBF|\\xFF\\xFE|\\xFE\\xFF)";
-  private static final Pattern MARKED = Pattern.compile(BYTE_ORDER_MARK + "|\\uFEFF");
   private static final Pattern SHEBANG = Pattern.compile(BYTE_ORDER_MARK + "?#! */");
   static final Pattern SHELL_SHEBANG = Pattern.compile(SHEBANG + ".*\\b" + SHELL + "\\b(?!/)");
   private static final Pattern SHELL_NAME =
@@ -27,14 +26,8 @@ public record Script(String name, String text, boolean isShell) {
       Pattern.compile("(\\.(py|pl|rb|[Rr]|jl|m|m?js|java|php|lua|tcl|mk)|[Mm]akefile)$");
   private static final Pattern COMMENT = Pattern.compile("^\\s*+(#|//).*|\\s#[^#\"']*+$");
 
-  /** The shell's "set -e" as Windows saves it, at which bash only complains. */
-  private static final Pattern SPOILT_SET =
-      Pattern.compile("\\A\\xEF\\xBB\\xBFset -\\w|(?m)^set -\\w.*\\r\\n");
-
-  private static final Pattern PROSE_NAME = Pattern.compile("README|\\.(md|rst|adoc|html)$");
-
   /** So much of a file shows whether it is a script. */
-  static final int HEAD_BYTES = 4_096;
+  private static final int HEAD_BYTES = 4_096;
 
   /** Empty unless the file's name or start shows that it is a script. */
   public static Optional<Script> of(File file) {
@@ -44,21 +37,18 @@ public record Script(String name, String text, boolean isShell) {
       return Optional.of(read(file, SHELL_SHEBANG.matcher(head).lookingAt()));
     }
     boolean isShell = SHELL_NAME.matcher(file.getPath()).find();
-    if (isShell || OTHER_NAME.matcher(file.getPath()).find()) {
-      return Optional.of(read(file, isShell));
-    }
-    return head.contains("set -")
-            && SPOILT_SET.matcher(head).find()
-            && head.indexOf('\0') < 0
-            && !PROSE_NAME.matcher(file.getPath()).find()
-        ? Optional.of(read(file, true))
+    return isShell || OTHER_NAME.matcher(file.getPath()).find()
+        ? Optional.of(read(file, isShell))
         : Optional.empty();
   }
 
   /** For a file that Linux is to run. Throws IllegalArgumentException if it could not. */
   public static Script ofProgram(File file) {
     Script script = of(file).orElseGet(() -> read(file, true));
-    script.checkEncoding(true);
+    Optional<String> problem = TextFiles.text(file.getData()).flatMap(TextFiles::savedOnWindows);
+    if (problem.isPresent()) {
+      throw new IllegalArgumentException(file.getPath() + " " + problem.get());
+    }
     if (!script.text.startsWith("#!")) {
       throw new IllegalArgumentException(
           file.getPath() + " must begin with a line such as #!/bin/bash.");
@@ -66,7 +56,7 @@ public record Script(String name, String text, boolean isShell) {
     return script;
   }
 
-  public static Script read(File file, boolean isShell) {
+  private static Script read(File file, boolean isShell) {
     return new Script(file.getPath(), file.getData().toString(ISO_8859_1), isShell);
   }
 
@@ -93,32 +83,5 @@ public record Script(String name, String text, boolean isShell) {
   /** Roughly: it takes no account of quotes. */
   public Stream<String> statements() {
     return code().flatMap(Splitter.on(';').trimResults()::splitToStream);
-  }
-
-  /**
-   * A shell takes a carriage return for part of a word, so that "set -e" fails and the script goes
-   * on to pass. Other languages do not mind, unless Linux has to read their first line.
-   */
-  void checkEncoding(boolean isProgram) {
-    if (!isShell && !isProgram) {
-      return;
-    }
-    if (MARKED.matcher(text).lookingAt()) {
-      throw new IllegalArgumentException(
-          name
-              + " begins with a byte-order mark, so it would not run as written. Save it as plain"
-              + " UTF-8, as dos2unix does.");
-    }
-    int firstReturn = text.indexOf('\r');
-    boolean inFirstLine = firstReturn >= 0 && text.lastIndexOf('\n', firstReturn) < 0;
-    // A script that unpacks itself ends in binary data.
-    int lineEnd = isShell ? text.indexOf("\r\n") : -1;
-    boolean inShell = lineEnd >= 0 && text.lastIndexOf('\0', lineEnd) < 0;
-    if ((inFirstLine && text.startsWith("#")) || inShell) {
-      throw new IllegalArgumentException(
-          name
-              + " has carriage returns at its line ends (Windows, CRLF), so it would not run as"
-              + " written. Convert it, as dos2unix does.");
-    }
   }
 }

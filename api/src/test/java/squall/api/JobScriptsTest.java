@@ -2,13 +2,13 @@ package squall.api;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JobScriptsTest {
@@ -32,7 +32,7 @@ class JobScriptsTest {
     assertThat(refusal(job("./job"), file("job", script))).contains("job has", line);
     assertThat(refusal(job("bash", "-ec", script))).contains(line);
     assertThat(refusal(job("./job"), file("job", script).setAsIs(true))).isEmpty();
-    assertThat(refusal(job("cat", "notes.md"), file("notes.md", line))).isEmpty();
+    assertThat(refusal(job("sh", "-c", "cat notes | sh"), file("notes", line))).contains(line);
   }
 
   @ParameterizedTest
@@ -69,27 +69,16 @@ class JobScriptsTest {
   @ValueSource(
       strings = {
         "run ${SGE_TASK_ID:-1}",
-        "if [ -n \"$SGE_TASK_ID\" ]; then run; fi; echo $SQUALL_INDEX",
-        "if [ -n \"$SGE_TASK_ID\" ]; then i=$SGE_TASK_ID; else i=1; log=$SQUALL_INDEX; fi",
-        "if [ -n \"$SGE_TASK_ID\" ]; then i=$SGE_TASK_ID; else i=$1; fi",
-        "if [ -n \"$SGE_TASK_ID\" ]; then i=$SGE_TASK_ID; else i=$SQUALL_INDEX; fi\n"
-            + "run $SGE_TASK_ID",
-        "if [ \"$SGE_TASK_ID\" != 1 ]; then i=$SGE_TASK_ID; else i=$SQUALL_INDEX; fi",
         "i=$SQUALL_INDEX\ni=$SGE_TASK_ID",
         ": ${SGE_TASK_ID:=1}",
-        "run ${1:-$SGE_TASK_ID}",
-        "SGE_TASK_ID=$1\nrun $SGE_TASK_ID",
         "log=${SGE_TASK_ID:-$SQUALL_INDEX}\nrun $SGE_TASK_ID",
-        "i = getenv('SGE_TASK_ID', 0)\nprint(f'SGE_TASK_ID={i}')",
         "echo SGE_TASK_ID=$SGE_TASK_ID in $SQUALL_INDEX",
-        "echo SGE_TASK_ID=$SGE_TASK_ID",
         "[ -n \"$SGE_TASK_ID\" ] || SGE_TASK_ID=1",
-        "run $SGE_TASK_ID >out.$SQUALL_INDEX",
-        "# SGE_TASK_ID=$SQUALL_INDEX\nrun $SGE_TASK_ID",
-        "run ${#all[@]} \"case #$SGE_TASK_ID\""
+        "run $SGE_TASK_ID >out.$SQUALL_INDEX"
       })
   void aDefaultOrALookAlikeSetsNoIndex(String script) {
-    assertThat(refusal(job("./a.sh"), file("a.sh", script))).contains("SGE_TASK_ID");
+    assertThat(refusal(job("./a"), file("a", script))).contains("a uses SGE_TASK_ID");
+    assertThat(refusal(job("sh", "-c", script))).contains("The command uses SGE_TASK_ID");
   }
 
   @ParameterizedTest
@@ -97,42 +86,22 @@ class JobScriptsTest {
       strings = {
         "export SGE_TASK_ID=\"$SQUALL_INDEX\"\nrun $SGE_TASK_ID",
         "SGE_TASK_ID=$((SQUALL_INDEX + 1))\nrun $SGE_TASK_ID",
-        "SGE_TASK_ID=$1\nrun $SGE_TASK_ID",
-        "run ${1:-$SGE_TASK_ID}",
-        "SGE_TASK_ID=$(expr ${SQUALL_INDEX} - 1)\nrun $SGE_TASK_ID",
-        "SGE_TASK_ID=${SGE_TASK_ID:-$SQUALL_INDEX}\nrun $SGE_TASK_ID",
         "run ${SGE_TASK_ID:-${PBS_ARRAYID:-$SQUALL_INDEX}}",
-        "i = os.getenv('SQUALL_INDEX') or os.getenv('SGE_TASK_ID')",
-        "i = os.environ.get('SGE_TASK_ID', sys.argv[1])",
         "unset SGE_TASK_ID",
-        "if [ -n \"$SGE_TASK_ID\" ]; then i=$SGE_TASK_ID; else i=$1; fi",
-        "if [[ -v SQUALL_INDEX ]]; then run $SQUALL_INDEX; else run \"${SGE_TASK_ID}\"; fi",
-        """
-        if [ -n "${SGE_TASK_ID:-}" ]; then
-          i=$((SGE_TASK_ID - 1))
-        elif [ "$PBS_ARRAYID" ]; then
-          i=$PBS_ARRAYID
-        else
-          i=$SQUALL_INDEX
-        fi
-        """,
-        """
-        if "SGE_TASK_ID" in os.environ:
-            i = int(os.environ["SGE_TASK_ID"]) - 1
-        elif os.getenv("PBS_ARRAYID") is not None:
-            i = int(os.getenv("PBS_ARRAYID"))
-        else:
-            i = int(os.environ["SQUALL_INDEX"])
-        """,
-        "run ${SGE_TASK_ID:-$SQUALL_INDEX}",
-        "run ${SQUALL_INDEX:-${SGE_TASK_ID}}",
-        "os.environ['SGE_TASK_ID'] = os.environ['SQUALL_INDEX']",
-        "run $SQUALL_INDEX # was SGE_TASK_ID",
-        "run $SQUALL_INDEX # it's not SGE_TASK_ID",
-        "run $MY_SGE_TASK_ID"
+        "run $SQUALL_INDEX # was SGE_TASK_ID"
       })
-  void aScriptMaySetTheIndexItself(String script) {
-    assertThat(refusal(job("./a.sh", "{index}"), file("a.sh", script))).isEmpty();
+  void textForSeveralSchedulersMayBeACommandOrAFileThatIsSentAsItIs(String script) {
+    assertThat(refusal(job("sh", "-c", script))).isEmpty();
+    assertThat(refusal(job("true").setFinallyScript(script))).isEmpty();
+    assertThat(refusal(job("./a"), file("a", script))).contains("SGE_TASK_ID", "--file-as-is");
+    assertThat(refusal(job("./a"), file("a", script).setAsIs(true))).isEmpty();
+  }
+
+  @Test
+  void aCommandMaySetTheIndexForItsFilesAndALongerNameIsAnother() {
+    File.Builder reader = file("a", "run $SGE_TASK_ID");
+    assertThat(refusal(job("sh", "-c", "SGE_TASK_ID={index} ./a"), reader)).isEmpty();
+    assertThat(refusal(job("./a"), file("a", "run $MY_SGE_TASK_ID $SGE_TASK_IDS"))).isEmpty();
   }
 
   @ParameterizedTest
@@ -151,51 +120,27 @@ class JobScriptsTest {
   }
 
   @Test
-  void windowsLineEndsAreRefusedWhereverAShellOrLinuxWouldReadThem() {
+  void windowsLineEndsAreRefusedInAnyTextWhateverMayRunIt() {
     assertThat(
             List.of(
                 refusal(job("make"), file("lib/a.sh", CRLF)),
-                refusal(job("make"), file("a", "#!/usr/bin/env bash\n" + CRLF)),
                 refusal(job("make"), file("a", "#!/bin/sh\rfalse\r")),
-                refusal(job("./a"), file("a", CRLF)),
-                refusal(job("timeout", "-k", "1", "9m", "./a"), file("a", CRLF)),
-                refusal(job("sh", "-c", "bash +x < a"), file("a", CRLF)),
-                refusal(job("sh", "-c", ". \"$(dirname \"$0\")/fw.env\""), file("fw.env", CRLF)),
-                refusal(job("sh", "-c", ". $HERE/fw.env"), file("fw.env", CRLF)),
-                refusal(job("timeout", "9", "bash", "-eo", "pipefail", "a"), file("a", CRLF)),
-                refusal(job("sh", "-c", "cd . && A=b ./a"), file("a", CRLF)),
-                refusal(job("./a.sh"), file("a.sh", ". ./fw.conf"), file("fw.conf", CRLF)),
-                refusal(job("sh", "-c", "until ! ./a; do :; done"), file("a", CRLF)),
-                refusal(job("./a.py"), file("a.py", "#!/usr/bin/python3\r\n")),
+                refusal(job("make"), file("a", "#!/bin/sh\r\nunpack $0\r\n\0\1")),
+                refusal(job("make"), file("fw.env", "# licence\n".repeat(50_000) + "FW=1\r\n")),
+                refusal(job("python3", "a.py"), file("a.py", "print()\r\n")),
                 refusal(job("sh", "-c", CRLF)),
                 refusal(job("true").setSetupScript(CRLF))))
         .allSatisfy(refusal -> assertThat(refusal).contains("CRLF"));
   }
 
   @Test
-  void aSpoiltSetShowsAScriptHoweverItIsRun() {
-    String spoilt = "set -e\r\n" + CRLF;
-    JobSpec.Builder loop = job("sh", "-c", "for t in *; do bash $t || exit; done");
-    assertThat(refusal(loop, file("boot", "# licence\r\n".repeat(99) + spoilt))).contains("CRLF");
-    assertThat(refusal(loop, file("boot", "\ufeffset -e\n"))).contains("byte-order mark");
-    assertThat(
-            List.of(
-                refusal(loop, file("boot", "set -e\nfalse\n")),
-                refusal(loop, file("use.md", spoilt)),
-                refusal(loop, file("make.py", spoilt)),
-                refusal(loop, file("all.tar", "boot\0\n" + spoilt)),
-                refusal(loop, file("ci.yml", "run: |\r\n  set -e\r\n")),
-                refusal(loop, file("run.bat", "set A=1\r\n"))))
-        .containsOnly("");
-  }
-
-  @Test
-  @Tag("known-issue")
   void aScriptFromWindowsThatLooksLikeDataIsRefusedToo() {
-    String refusal = refusal(job("sh", "-c", "cat a | bash"), file("a", "! grep FAIL log\r\n"));
+    JobSpec.Builder job = job("sh", "-c", "cat a | bash");
+    File.Builder script = file("a", "! grep FAIL log\r\n");
 
-    assertThatThrownBy(() -> assertThat(refusal).as("the refusal").contains("CRLF"))
-        .hasMessageContaining("the refusal");
+    assertThat(refusal(job, script, file("b.csv", "1\r\n")))
+        .contains("a has", "CRLF", "--file-as-is", "include b.csv");
+    assertThat(refusal(job, script.setAsIs(true))).isEmpty();
   }
 
   @Test
@@ -206,23 +151,49 @@ class JobScriptsTest {
   }
 
   @Test
-  void dataAndOtherLanguagesKeepTheirLineEnds() {
-    File.Builder data = file("cases.csv", "\ufeffa,b\r\n");
+  void binaryDataAndStringsInACommandKeepTheirLineEnds() {
     assertThat(
             List.of(
-                refusal(job("./a.sh", "cases.csv"), file("a.sh", "grep . ./cases.csv"), data),
-                refusal(job("sh", "-c", "wc $0", "cases.csv"), data),
-                refusal(
-                    job("./a.sh"), file("a.sh", "wc \\\n  ./cases.csv\nall=(./cases.csv)"), data),
-                refusal(job("python3", "a.py"), file("a.py", "\ufeff#!/usr/bin/python3\r\n")),
                 refusal(job("./a"), file("a", "\177ELF\0\r\n")),
-                refusal(job("sh", "-c", "printf 'a\r\nb'")),
-                refusal(
-                    job("sh", "-c", "all=(\n./cases.csv\n)"), data.clone().setExecutable(false)),
+                refusal(job("./a"), file("a.png", "\u0089PNG\r\n\032\n\0")),
+                refusal(job("./a"), file("log", "10%\r20%\r30%\n")),
                 refusal(job("./a"), file("a", "#!/bin/sh\nunpack $0\nexit\n\0\r\n")),
-                refusal(job("sh", "-c", "echo 'see (./cases.csv)'"), data),
+                refusal(job("sh", "-c", "printf 'a\r\nb'")),
                 refusal(job("printf", "GET /\r\n"))))
         .containsOnly("");
+  }
+
+  @Test
+  void randomVectorsAreNotTakenForText() {
+    Random random = new Random(1);
+    TextFiles texts = new TextFiles();
+    for (int i = 0; i < 20_000; i++) {
+      byte[] vector = new byte[64 << random.nextInt(5)];
+      random.nextBytes(vector);
+      texts.add("v" + i, ByteString.copyFrom(vector));
+    }
+    assertThat(texts.haveFaults()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          src | src/a/b.csv | true
+          ./src/ | src/a/b.csv | true
+          src | src2/b.csv | false
+          src/*.csv | src/a/b.csv | false
+          src/**.csv | src/a/b.csv | true
+          src/**/*.csv | src/b.csv | true
+          **/b.{tsv,csv} | src/a/b.csv | true
+          src/? | src/a/b.csv | true
+          src/**.csv | src/b.csv.sh | false
+          a{1}+ | a{1}+ | true
+          """)
+  void aGlobExcusesOnlyWhatItMatches(String glob, String path, boolean isExcused) {
+    assertThat(new AsIsGlobs(List.of(glob)).test(path)).isEqualTo(isExcused);
+    assertThat(new AsIsGlobs(List.of()).test(path)).isFalse();
   }
 
   /** Empty if the job is accepted, as an array of 1-3. */

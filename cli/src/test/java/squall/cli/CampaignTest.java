@@ -239,15 +239,48 @@ class CampaignTest {
   }
 
   @Test
-  void aKeyedSbatchWithAnotherBuildOnItsPathIsRefused(@TempDir Path desk) throws IOException {
-    Path script = Files.writeString(desk.resolve("job"), "#!/bin/sh\ntrue $FW\n");
+  void inheritedVariablesAreInNoKeysDigestAndNoExport(@TempDir Path desk) throws IOException {
+    Path script = Files.writeString(desk.resolve("job"), "#!/bin/sh\necho $FW\n");
     String[] words = {"submit", "--cluster=" + cluster.dir(), "--key=path", "--sbatch=" + script};
-    String first = new Desk(Map.of("PATH", "/stable")).run(words).out();
+    String first =
+        new Desk(Map.of("SBATCH_EXPORT", "ALL", "FW", "new", "KEY", "k3y"))
+            .run(words)
+            .out()
+            .strip();
 
-    assertThat(new Desk(Map.of("PATH", "/stable", "FW", "1")).run(words).out())
-        .isNotEmpty()
+    assertThat(new Desk(Map.of("SBATCH_EXPORT", "ALL", "PATH", "/a")).run(words).out().strip())
         .isEqualTo(first);
-    assertThat(new Desk(Map.of("PATH", "/candidate")).run(words).err()).contains("used before");
+    assertThat(new Desk(Map.of()).run(words).out().strip()).isEqualTo(first);
+    assertThat(new Desk(Map.of("SBATCH_EXPORT", "FW=old")).run(words).err())
+        .contains("used before");
+    cluster.squall("wait", first).ok();
+    assertThat(cluster.squall("logs", first).ok()).isEqualTo("new");
+    cluster.squall("export", first, "--out=" + desk.resolve("all.jsonl")).ok();
+    assertThat(desk.resolve("all.jsonl"))
+        .content()
+        .containsPattern("\\{\"path\":\".slurm/submitter.sh\"(?![^}]*\"data\":\"\\w)")
+        .doesNotContain("k3y");
+  }
+
+  @Test
+  void aRepeatOfATableOrARerunGetsItsFirstIdThoughItWouldNowBeRefused(@TempDir Path desk)
+      throws IOException {
+    Path list = Files.writeString(desk.resolve("list"), "test\nboot\n");
+    String submit = "submit --queue=repeats --each=" + list;
+    String sweep = cluster.squall((submit + " --key=list --header true").split(" ")).ok();
+
+    assertThat(cluster.squall((submit + " --key=list true").split(" ")).ok()).isEqualTo(sweep);
+    assertThat(cluster.squall((submit + " --key=other true").split(" ")).err())
+        .contains("--header");
+
+    Path text = Files.writeString(desk.resolve("t.sh"), "true\n");
+    sweep = cluster.squall("submit", "--array=1", "--input=t=" + text, "--wait", "true").ok();
+    Files.writeString(text, "true\r\n");
+    String rerun = "rerun %s --state=succeeded --input=t=%s".formatted(sweep, text);
+    String first = cluster.squall((rerun + " --key=r --input-as-is=t").split(" ")).ok();
+
+    assertThat(cluster.squall((rerun + " --key=r").split(" ")).ok()).isEqualTo(first);
+    assertThat(cluster.squall((rerun + " --key=other").split(" ")).err()).contains("CRLF");
   }
 
   @Test
@@ -341,7 +374,8 @@ class CampaignTest {
   @Test
   void aKeyedSbatchOfAnotherReleaseGetsItsFirstId(@TempDir Path desk) throws IOException {
     Path script =
-        Files.writeString(desk.resolve("s.sbatch"), "#!/bin/sh\n#SBATCH --array=1-2\ntrue\n");
+        Files.writeString(
+            desk.resolve("s.sbatch"), "#!/bin/sh\n#SBATCH --array=1-2 --export=NONE\ntrue\n");
     String sbatch = "--sbatch=" + script;
     String model = cluster.squall("submit", sbatch).ok();
     String first;

@@ -1,7 +1,6 @@
 package squall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
@@ -10,20 +9,21 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.File;
 import squall.api.JobSpec;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 
 class SbatchTest {
   @AutoClose private final FakeCluster cluster = new FakeCluster();
-  private final Map<String, String> here = new HashMap<>();
+  private final Map<String, String> here = new HashMap<>(Map.of("SBATCH_EXPORT", "NONE"));
   private final Path script;
 
   SbatchTest(@TempDir Path folder) throws IOException {
@@ -130,14 +130,6 @@ class SbatchTest {
     assertThat(submit("run ${SLURM_ARRAY_TASK_ID:-1}").exitCode()).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"v=FW_$1; run ${!v}", "eval run \\$${1}_B2"})
-  void aVariableWhoseNameIsPutTogetherIsNotDropped(String lines) throws IOException {
-    assertThat(submit(lines).exitCode()).isZero();
-    here.put("FW_B2", "candidate");
-    assertThat(submit(lines).err()).contains("--env FW_B2");
-  }
-
   @Test
   void eachDirectiveSetsItsVariable() throws IOException {
     submit("#SBATCH --ntasks-per-node=2 -G a100:3 --mem-per-cpu=1G -p long -D /x --export=D=a\\#b");
@@ -160,74 +152,87 @@ class SbatchTest {
     String loop = "#SBATCH --ntasks-per-core=2\nfor ((i = 0; i < SLURM_NTASKS_PER_CORE; i++))";
     String ignore = "--sbatch-ignore=ntasks-per-core,gres";
 
-    assertThat(submit(loop, ignore).err()).contains("--env SLURM_NTASKS_PER_CORE=");
-    assertThat(submit(loop, ignore, "--env=SLURM_NTASKS_PER_CORE=2").exitCode()).isZero();
+    assertThat(submit(loop, ignore).exitCode()).isZero();
+    assertThat(cluster.received(SubmitRequest.class).getLast().getJobs(0).getEnvMap())
+        .containsEntry("SLURM_NTASKS_PER_CORE", "2");
+    assertThat(submit("ssh $SLURM_STEP_NODELIST").err()).contains("--env SLURM_STEP_NODELIST=");
+    assertThat(submit("ssh $SLURM_STEP_NODELIST", "--env=SLURM_STEP_NODELIST=a").exitCode())
+        .isZero();
+    assertThat(submit("export SLURM_CPU_BIND=cores # no SLURM_HINT").exitCode()).isZero();
     assertThat(submit("#SBATCH --gres=gpu\nseq $SLURM_GPUS_ON_NODE", ignore).exitCode())
         .isNotZero();
     assertThat(submit("echo $SLURM_JOB_ID $SLURM_JOB_PARTITION $SLURM_GPUS").exitCode()).isZero();
   }
 
+  @Test
+  void aVariableThatOnlyACompiledProgramReadsIsNotDropped() throws IOException {
+    here.remove("SBATCH_EXPORT");
+    here.put("GTEST_FILTER", "Candidate.*");
+
+    Desk.Run run = submit("/opt/tests/unit");
+    assertThat(run.exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(run.err()).contains("export SBATCH_EXPORT=ALL", "GTEST_FILTER");
+    assertThat(cluster.received(SubmitRequest.class)).isEmpty();
+
+    here.put("SBATCH_EXPORT", "ALL");
+    assertThat(submit("/opt/tests/unit").err()).contains("can read them");
+    assertThat(inherited()).contains("export GTEST_FILTER='Candidate.*'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+               |      | ALL     | true  | ''
+               |      | NONE    | false | ''
+               |      | FW      | false | new
+               |      | ALL,FW=x| true  | x
+               | ALL  | NONE    | true  | ''
+               | NONE | ALL     | false | ''
+               | ALL  | FW=x    | true  | x
+               | FW=y | FW=x    | false | y
+          NONE | ALL  | FW=x    | false | ''
+          ALL  | NONE |         | true  | ''
+          FW   |      |         | false | new
+          """)
+  void theCommandOutweighsTheVariableAndThatTheDirective(
+      @Nullable String typed,
+      @Nullable String variable,
+      @Nullable String directive,
+      boolean passesAll,
+      String named)
+      throws IOException {
+    here.putAll(Map.of("FW", "new", "BOARD", "b2"));
+    here.compute("SBATCH_EXPORT", (_, _) -> variable);
+    String lines = directive == null ? "" : "#SBATCH --export=" + directive;
+
+    assertThat(submit(lines, typed == null ? "--name=n" : "--export=" + typed).exitCode()).isZero();
+    assertThat(inherited().contains("export BOARD=b2")).isEqualTo(passesAll);
+    assertThat(inherited().contains("export FW=")).isEqualTo(passesAll && named.isEmpty());
+    assertThat(cluster.received(SubmitRequest.class).getLast().getJobs(0).getEnvOrDefault("FW", ""))
+        .isEqualTo(named);
+  }
+
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "run ${FW:-stable}",
-        "export FW=$FW:more",
-        "if x; then\n  FW=a\nfi\nrun \"$FW\"",
-        "((FW > 4)) || exit 0",
-        "python3 -c 'import os; run(os.environ.get(\"FW\"))'",
-        ". \"$SLURM_SUBMIT_DIR\"/common",
-        "FW=old ./compare\nrun $FW",
-        "for FW in ${FW:-stable}; do run; done",
-        "f() { local FW=${FW:-stable}; }",
-        "cd tests && ./run.sh",
-        "make -C tests",
-        "python3 -m tests.gate",
-        "for t in tests/*.sh; do $t; done",
-        "PATH=$PWD/tests:$PATH\nrun.sh",
-        "tests/run.sh\nexport FW=golden\ntests/run.sh",
-        "FW=unexported\ntests/run.sh",
-        "if [ -n \"$1\" ]; then\nFW=$1\nfi\nrun $FW",
-        "(FW=a); x && FW=b; case $1 in a) FW=c;; esac; run $FW",
-        "f() { local FW=a; }; g() { x && return; FW=a; }; f; g; run $FW",
-        "FW=unexported; sh -c 'run $FW'",
-        "set -a; set +a; FW=unexported; tests/run.sh",
-        "f() { run $FW; }; trap f EXIT",
-        "cp tests/run.sh mine; ./mine",
-        "T=(boot run); bash tests/${T[$1]}.sh",
-        "T=\"boot run\"; for t in $T; do bash tests/$t.sh; done",
-        "all() { for t in $T; do bash $t; done; }; T=tests/run.sh; all",
-        "t() { ./run.sh; }; cd tests; t",
-        "for d in ./t*/; do (cd $d && ./run.sh); done",
-        "old() { FW=a; }; old | tee log; { FW=b; } >log & run $FW",
-        "[[ FW -eq 0 ]] || run",
-        "v=FW; run ${!v}",
-        "for v in BOARD FW; do printenv $v; done",
-        "env | grep ^FW= > settings",
-        "run ${builds[FW]}",
-        "envsubst < tests/run.in | sh",
-        "make test"
-      })
-  void aVariableThatIsSetHereAndReadThereIsNotDropped(String lines) throws IOException {
-    Files.writeString(script.resolveSibling("common"), "./inner.py");
-    Files.writeString(
-        script.resolveSibling("inner.py"), "FW = None\nFW = os.getenv('FW', 'stable')");
-    Path tests = Files.createDirectory(script.resolveSibling("tests"));
-    Files.writeString(tests.resolve("run.sh"), "run $FW");
-    Files.writeString(tests.resolve("run.in"), "run '${FW}'");
-    Files.writeString(tests.resolve("gate.py"), "import settings");
-    Files.writeString(tests.resolve("settings.py"), "os.environ.get('FW')");
-    Path makefile = script.resolveSibling(lines.contains("-C") ? "tests/Makefile" : "Makefile");
-    Files.writeString(makefile, "FW ?= stable");
-    String cwd = "--cwd=" + script.getParent();
+      strings = {"SQUALL_X", "HOME", "TMPDIR", "CUDA_VISIBLE_DEVICES", "SLURM_JOB_ID", "LICENCE"})
+  void allPassesOnNeitherSquallsOwnNorTheMachinesNorASecret(String name) throws IOException {
+    here.putAll(Map.of("SBATCH_EXPORT", "ALL", name, "/of-this-desk"));
 
-    assertThat(submit(lines, cwd).exitCode()).isZero();
-    here.put("FW", "candidate");
-    assertThat(submit(lines, cwd).err()).contains("--env FW");
-    assertThat(submit("#SBATCH --export=ALL,A=1\n" + lines, cwd).err()).contains("--env FW");
-    assertThat(submit(lines, cwd, "--env=FW").exitCode()).isZero();
-    assertThat(submit("#SBATCH --export=NONE\n" + lines, cwd).exitCode()).isZero();
-    assertThat(submit("FW=\"a b\"; run $FW", cwd).exitCode()).isZero();
-    assertThat(submit("export FW=own # not $FW\n" + lines, cwd).exitCode()).isZero();
+    assertThat(submit("true", "--secret=LICENCE").exitCode()).isZero();
+    assertThat(inherited())
+        .contains("SBATCH_EXPORT")
+        .doesNotContain("of-this-desk", "SQUALL_TOKEN");
+  }
+
+  private String inherited() {
+    return cluster.received(SubmitRequest.class).getLast().getFiles().getFilesList().stream()
+        .filter(File::getInherited)
+        .findAny()
+        .orElseThrow()
+        .getData()
+        .toStringUtf8();
   }
 
   @ParameterizedTest
@@ -240,76 +245,16 @@ class SbatchTest {
     assertThat(submit(lines, "--report=tap:-", "--sbatch-ignore=output,error").exitCode()).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"suite/run.sh", "cd suite; ./run.sh", "for t in suite/*; do $t; done"})
-  void theScriptsOfAnInputAreFollowedToo(String lines) throws IOException {
-    Path suite = Files.createDirectory(script.resolveSibling("tests"));
-    Files.writeString(suite.resolve("run.sh"), "run ${FW:-stable}");
-    here.put("FW", "candidate");
-    String input = "--input=suite=" + suite;
-
-    assertThat(submit(lines, input, "--dry-run").err()).contains("--env FW");
-    assertThat(submit(lines, input, "--dry-run", "--env=FW").exitCode()).isZero();
-    assertThat(submit("true", input, "--dry-run").exitCode()).isZero();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"'', src/1.sh", "/{index}.sh, src"})
-  void aPlainSubmissionChecksTheScriptsThatItRunsFromAnInput(String part, String word)
-      throws IOException {
-    Path suite = Files.createDirectory(script.resolveSibling("tests"));
-    Files.writeString(suite.resolve("unused.sh"), "#SBATCH --array=1-4\n");
-    String[] words = {
-      "submit", "--dry-run", "--array=1-1", "--input=src=" + suite + part, "--name=n", "bash", word
-    };
-
-    Files.writeString(suite.resolve("1.sh"), "true\n");
-    assertThat(cluster.desk().run(words).exitCode()).isZero();
-    Files.writeString(suite.resolve("1.sh"), "#SBATCH --array=1-4\n");
-    assertThat(cluster.desk().run(words).err()).contains("--sbatch FILE");
-    Files.writeString(suite.resolve("1.sh"), "set -e\r\n");
-    assertThat(cluster.desk().run(words).err()).contains("carriage returns");
-    words[4] = "--input-as-is=src";
-    assertThat(cluster.desk().run(words).exitCode()).isZero();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"boot.sh, true", "boot, #!/bin/bash", "boot, set -e"})
-  void anInputsShellScriptFromWindowsIsRefusedHoweverItIsRun(String name, String line)
-      throws IOException {
-    assertThat(submitToRunAll(name, line + "\n").exitCode()).isZero();
-    assertThat(submitToRunAll(name, line + "\r\n").err())
-        .contains("t/" + name + " has carriage returns", "--input-as-is");
-  }
-
   @Test
-  @Tag("known-issue")
-  void soIsOneThatReadsAnotherSchedulersIndex() throws IOException {
-    Desk.Run run = submitToRunAll("boot.sh", "run ${SGE_TASK_ID:-1}\n");
+  void theScriptMayAlsoLieInAnInputButAnotherOneThereIsRefused() throws IOException {
+    String input = "--input=src=" + script.getParent();
+    String lines = "#SBATCH -a 1-2\nrun $SLURM_ARRAY_TASK_ID";
+    Files.writeString(script.resolveSibling("helper"), "run $SLURM_ARRAY_TASK_ID");
+    assertThat(submit(lines, input, "--dry-run").exitCode()).isZero();
 
-    assertThatThrownBy(() -> assertThat(run.err()).as("the refusal").contains("SGE_TASK_ID"))
-        .hasMessageContaining("the refusal");
-  }
-
-  private Desk.Run submitToRunAll(String name, String text) throws IOException {
-    Path suite = Files.createDirectories(script.resolveSibling("tests"));
-    Files.writeString(suite.resolve("cases.csv"), "a,b\r\n");
-    Files.writeString(suite.resolve("tool.py"), "#!/usr/bin/python3\r\n");
-    Files.writeString(suite.resolve(name), text);
-    String all = "cd t; ls | grep -v -e csv -e py | xargs -n1 bash";
-    return cluster.desk().run("submit", "--dry-run", "--input=t=" + suite, "--", "sh", "-c", all);
-  }
-
-  @Test
-  @Tag("known-issue")
-  void aVariableThatOnlyACompiledProgramReadsIsNotDropped() throws IOException {
-    here.put("GTEST_FILTER", "Candidate.*");
-    Desk.Run run = submit("/opt/tests/unit", "--dry-run", "--json");
-
-    assertThatThrownBy(
-            () -> assertThat(run.out() + run.err()).as("job or refusal").contains("GTEST_FILTER"))
-        .hasMessageContaining("job or refusal");
-    assertThat(run.exitCode()).isZero();
+    Files.writeString(script.resolveSibling("other.job"), "#SBATCH -c 2");
+    assertThat(submit(lines, input, "--dry-run").err()).contains("src/other.job has");
+    assertThat(submit(lines, input, "--dry-run", "--input-as-is=**.job").exitCode()).isZero();
   }
 
   @Test
@@ -348,74 +293,17 @@ class SbatchTest {
         "cat <<END\nUsage:\n  sbatch job.sbatch, or src/all.sh\nEND",
         "echo \"usage:\n  sbatch job.sbatch\" >&2",
         "[ -n \"$SLURM_JOB_ID\" ] || exec sbatch \"$0\"",
-        "cd src && ./build.sh",
-        "cp -r src work; cd work; ./build.sh",
-        "awk '{ n++; if (n) print }' list\nFW=own\nrun $FW",
-        ". src/settings\nrun $FW",
-        "set -a\n. src/settings\nset +a\nsrc/test.sh",
-        "if x; then FW=a; elif y; then FW=b; else FW=c; fi; run $FW",
-        "case $1 in a) FW=a;; *) FW=b;; esac; run $FW",
-        "go() { run $FW; }; choose() { FW=a; }; choose; go",
-        "{ FW=own; run $FW; } 2>&1 | tee log",
-        "echo FW | tee log; env -u FW run FW/a FW.bin 'no FW here'; mkdir FW",
-        "case $1 in FW) run;; esac; [ $1 = FW ]; export FW",
-        "FW=own; v=FW; run ${!v}",
-        "FW=own src/test.sh"
+        "cd src && ./build.sh"
       })
   void aSoundScriptIsAccepted(String lines) throws IOException {
     Path source = Files.createDirectory(script.resolveSibling("src"));
     Files.writeString(source.resolve("all.sh"), "sbatch job.sbatch");
     Files.writeString(source.resolve("build.sh"), "true");
-    Files.writeString(source.resolve("test.sh"), "run $FW");
-    Files.writeString(source.resolve("settings"), "FW=own");
-    Path elsewhere = Files.createDirectory(source.resolve("win"));
-    Files.writeString(elsewhere.resolve("build.sh"), "run $PBS_ARRAYID $FW");
-    here.put("FW", "candidate");
 
-    for (String option : List.of("--input=src=" + source, "--cwd=" + script.getParent())) {
+    for (String option : List.of("--input=src=" + source, "--file=" + source)) {
       Desk.Run run = submit(lines, option, "--dry-run");
       assertThat(run.exitCode()).as(run.err()).isZero();
     }
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '%',
-      textBlock =
-          """
-          bash,{test}                          % src/NAME.sh
-          bash,src/{test}.sh                   % NAME
-          sh,-c,cd src && ./$SQUALL_PARAM_TEST % NAME.sh
-          sh,-c,{test}                         % bash src/NAME.sh 1
-          """)
-  void aScriptThatOnlyARowNamesIsChecked(String command, String value) throws IOException {
-    Path source = Files.createDirectory(script.resolveSibling("src"));
-    Files.writeString(source.resolve("sound.sh"), "true\n");
-    Files.writeString(source.resolve("faulty.sh"), "#SBATCH --array=1-4\n");
-    String[] start = {"submit", "--dry-run", "--input=src=" + source, "--each=" + script};
-    String[] words = ObjectArrays.concat(start, command.split(",", -1), String.class);
-    String rows = "test\n" + (value.replace("NAME", "sound") + "\n").repeat(2_000);
-
-    Files.writeString(script, rows);
-    assertThat(cluster.desk().run(words).exitCode()).isZero();
-    Files.writeString(script, rows + value.replace("NAME", "faulty"));
-    assertThat(cluster.desk().run(words).err()).contains("src/faulty.sh has", "#SBATCH");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"simulator", "python3 -m settings", "pytest tools", "make -C tools"})
-  void whatAProgramFindsByItselfIsFollowedToo(String line) throws IOException {
-    Path tools = Files.createDirectory(script.resolveSibling("tools"));
-    Files.writeString(tools.resolve("simulator"), "#!/bin/sh\nrun $FW");
-    Files.writeString(tools.resolve("settings.py"), "os.environ.get(\n'FW')");
-    Files.writeString(tools.resolve("test_boot.py"), "NAME = 'FW'\nos.getenv(NAME)");
-    Files.writeString(tools.resolve("Makefile"), "ifdef FW\nendif");
-    here.putAll(Map.of("PATH", tools.toString(), "PYTHONPATH", tools.toString()));
-    String cwd = "--cwd=" + script.getParent();
-
-    assertThat(submit(line + " $PYTHONPATH", cwd).exitCode()).isZero();
-    here.put("FW", "candidate");
-    assertThat(submit(line, cwd).err()).contains("--env FW");
   }
 
   @Test
@@ -426,19 +314,6 @@ class SbatchTest {
       String start = cluster.received(SubmitRequest.class).getLast().getJobs(0).getCommand(2);
       assertThat(start.contains("run-")).isEqualTo(use.startsWith("grep"));
     }
-  }
-
-  @Test
-  void eachScriptThatRowsGiveUnderOneNameIsChecked() throws IOException {
-    String input = "--input=s=" + script.resolveSibling("{t}.sh");
-    String[] words = {"submit", "--dry-run", "--product=t=1..3", input, "bash", "s"};
-    for (String name : List.of("1.sh", "2.sh", "3.sh")) {
-      Files.writeString(script.resolveSibling(name), "true\n");
-    }
-
-    assertThat(cluster.desk().run(words).exitCode()).isZero();
-    Files.writeString(script.resolveSibling("2.sh"), "set -e\r\n");
-    assertThat(cluster.desk().run(words).err()).contains("carriage returns");
   }
 
   @Test

@@ -40,8 +40,22 @@ public final class Keys {
 
   /** Whether a submission has it. One with no jobs is always refused, and first for its key. */
   public static boolean isUsed(SquallClient client, String key) {
+    SubmitRequest empty = SubmitRequest.newBuilder().setKey(key).build();
+    return isRefusedForItsKey(() -> client.call(JobsGrpc.getSubmitMethod(), empty));
+  }
+
+  /**
+   * Whether a rerun of that sweep has it. One that sets a column with no name is refused so too.
+   */
+  public static boolean isUsedForRerun(SquallClient client, String key, String sweep) {
+    RerunRequest.Builder rerun = RerunRequest.newBuilder().setKey(key).putSet("", "");
+    rerun.getSelectorBuilder().setId(sweep);
+    return isRefusedForItsKey(() -> client.call(JobsGrpc.getRerunMethod(), rerun.build()));
+  }
+
+  private static boolean isRefusedForItsKey(Runnable call) {
     try {
-      client.call(JobsGrpc.getSubmitMethod(), SubmitRequest.newBuilder().setKey(key).build());
+      call.run();
       return false;
     } catch (SquallException refusal) {
       return UsedKeys.firstId(String.valueOf(refusal.getMessage())).isPresent();

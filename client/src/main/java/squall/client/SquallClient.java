@@ -23,7 +23,6 @@ import squall.api.Case;
 import squall.api.ClusterStatusRequest;
 import squall.api.CompareReply;
 import squall.api.CompareRequest;
-import squall.api.Files;
 import squall.api.FleetsGrpc;
 import squall.api.GetSweepRequest;
 import squall.api.Job;
@@ -135,7 +134,7 @@ public final class SquallClient implements AutoCloseable {
 
   /** Saves one job and gives its ID. Jobs submitted at about the same time share a call. */
   public CompletableFuture<String> submitAsync(JobSpec job) {
-    inputs.check("", job, Files.getDefaultInstance());
+    inputs.check("", job);
     return batcher.submit(job);
   }
 
@@ -145,7 +144,7 @@ public final class SquallClient implements AutoCloseable {
 
   /** Saves jobs, all or none. The same key with the same jobs gives the same IDs. */
   public CompletableFuture<List<String>> submitAsync(String key, List<JobSpec> jobs) {
-    jobs.forEach(job -> inputs.check(key, job, Files.getDefaultInstance()));
+    jobs.forEach(job -> inputs.check(key, job));
     SubmitRequest request = SubmitRequest.newBuilder().setKey(key).addAllJobs(jobs).build();
     return callAsync(JobsGrpc.getSubmitMethod(), request).thenApply(SubmitReply::getIdsList);
   }
@@ -156,13 +155,13 @@ public final class SquallClient implements AutoCloseable {
 
   /** The same with shipped files. */
   public List<String> submit(SubmitRequest request) {
-    request.getJobsList().forEach(job -> inputs.check(request.getKey(), job, request.getFiles()));
+    request.getJobsList().forEach(job -> inputs.check(request.getKey(), job));
     return call(JobsGrpc.getSubmitMethod(), request).getIdsList();
   }
 
   /** Saves a sweep over indexes or a product, and gives its ID. */
   public String submitSweep(SubmitSweepRequest request) {
-    inputs.check(request, null);
+    inputs.check(request);
     return sendSweep(request);
   }
 
@@ -179,7 +178,7 @@ public final class SquallClient implements AutoCloseable {
       draft.getOptionsBuilder().setRowEstimates(true);
     }
     SubmitSweepRequest sweep = Keys.ensure(draft.build());
-    inputs.check(request, rows);
+    inputs.check(request);
     RowUpload.stage(this, sweep, rows, progress);
     return sendSweep(sweep);
   }

@@ -19,7 +19,6 @@ public record Arguments(List<String> words) {
   private static final Pattern FOR_WRAPPER = Pattern.compile("(?s)-.*|[\\d.]++[smhd]?|\\w++=.*");
   private static final Pattern SHELLS_OPTION = Pattern.compile("[-+][-\\w]*+");
   private static final Pattern TAKES_VALUE = Pattern.compile("[-+]\\w*[oO]|--rcfile|--init-file");
-  private static final Pattern NO_FILE = Pattern.compile("-[abd-rt-zA-Z]*+[cs][a-zA-Z]*+");
 
   /** The place of the program, as in "env A=b timeout -k 1 9m ./a". With none, past the end. */
   public int program() {
@@ -44,31 +43,6 @@ public record Arguments(List<String> words) {
   /** That word, without its folder. */
   public String name(int i) {
     return get(i).substring(get(i).lastIndexOf('/') + 1);
-  }
-
-  public boolean copies() {
-    return Set.of("cp", "mv", "ln", "install", "rsync", "scp").contains(name(program()));
-  }
-
-  public boolean sources() {
-    String program = get(program());
-    return program.equals(".") || program.equals("source");
-  }
-
-  /** The place of the file that is sourced or given to a shell, or -1. */
-  public int shellsScript() {
-    if (sources()) {
-      return program() + 1 < words.size() ? program() + 1 : -1;
-    }
-    int shell = firstShell();
-    if (shell < 0) {
-      return -1;
-    }
-    int file = pastShellsOptions(shell + 1);
-    return file < words.size()
-            && words.subList(shell, file).stream().noneMatch(NO_FILE.asMatchPredicate())
-        ? file
-        : -1;
   }
 
   /** Its place, or -1. Any program may start it, as in "docker run IMAGE sh". */

@@ -2,40 +2,20 @@ package squall.api.shell;
 
 import org.jspecify.annotations.Nullable;
 
-/**
- * A branch, a loop's body, a function or a subshell. What a command sets surely holds only for the
- * later commands of its own block, and of the blocks inside that.
- */
+/** A branch, a loop's body, a function or a subshell. */
 public final class Block {
   private final @Nullable Block outer;
-  private final @Nullable Block alternative;
   private final String function;
   boolean isShared;
 
-  Block(@Nullable Block outer, @Nullable Block alternative, String function) {
+  Block(@Nullable Block outer, String function) {
     this.outer = outer;
-    this.alternative = alternative;
     this.function = function;
-  }
-
-  /** Null for a whole script, and for a whole function. */
-  public @Nullable Block outer() {
-    return outer;
-  }
-
-  /** For an "else", the earlier block that runs whenever this one does not. */
-  public @Nullable Block alternative() {
-    return alternative;
   }
 
   /** The function that it is part of, or empty. */
   public String function() {
     return function;
-  }
-
-  /** Whether what it sets holds in the outer one too, as for a command that is in no pipe. */
-  public boolean isShared() {
-    return isShared;
   }
 
   /** Whether its script or function may end without it. */
@@ -55,10 +35,10 @@ public final class Block {
   }
 
   Block inner() {
-    return new Block(this, null, function);
+    return new Block(this, function);
   }
 
   Block otherwise() {
-    return new Block(outer, this, function);
+    return new Block(outer, function);
   }
 }

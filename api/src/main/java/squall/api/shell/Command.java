@@ -4,7 +4,6 @@ import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +17,6 @@ public final class Command {
 
   private static final Set<String> DECLARES =
       Set.of("export", "local", "readonly", "declare", "typeset");
-  private static final Pattern RUNS_NOTHING =
-      Pattern.compile(
-          "|for|case|\\[\\[?|\\(\\(|test|local|tar|zip|gzip|bzip2|xz|zstd|7z|chmod|chown|chgrp|rm"
-              + "|touch|mkdir|wc|du|stat|cmp|diff|md5sum|sha\\d++sum|shellcheck");
-  private static final Set<String> PRINTS =
-      Set.of("echo", "printf", "cat", "ls", "head", "tail", "grep", "file");
 
   final List<Word> assignments = new ArrayList<>();
   final List<Word> words = new ArrayList<>();
@@ -35,15 +28,6 @@ public final class Command {
 
   Command(Block block) {
     this.block = block;
-  }
-
-  /** One that no shell reads, such as a job's own. */
-  public static Command of(List<String> arguments) {
-    Command command = new Command(new Block(null, null, ""));
-    for (String argument : arguments) {
-      command.words.add(new Word(List.of(new Word.Text(argument, Word.Quoting.SINGLE))));
-    }
-    return command;
   }
 
   /** Those before its words. */
@@ -84,19 +68,6 @@ public final class Command {
   /** The one before it in a pipe. */
   public @Nullable Command feeder() {
     return feeder;
-  }
-
-  public boolean writesTo(Word word) {
-    return redirections.stream()
-        .anyMatch(it -> it.operator().contains(">") && it.target().equals(word));
-  }
-
-  /** Whether it is known to run none of its arguments, nor to pass them on to what might. */
-  public boolean runsNothingElse() {
-    Arguments arguments = arguments();
-    String program = arguments.name(arguments.program());
-    return (RUNS_NOTHING.matcher(program).matches() && (!words.isEmpty() || redirections.isEmpty()))
-        || (PRINTS.contains(program) && !isCaptured());
   }
 
   /** Whether its output goes on to another command or to a file. */

@@ -64,7 +64,7 @@ final class Nesting {
   }
 
   void open(String closer, int firstCommand) {
-    Block own = nextFunction.isEmpty() ? block.shared() : new Block(null, null, nextFunction);
+    Block own = nextFunction.isEmpty() ? block.shared() : new Block(null, nextFunction);
     open.push(new Open(closer, list, block, own, firstCommand));
     subshells += closer.equals(")") ? 1 : 0;
     block = own;

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Shell code as sh and bash read it. Every check of scripts goes by this one reading. Any text can
- * be read, in linear time: what is not closed runs to the end, and what closes nothing is skipped.
+ * Shell code as sh and bash read it. Any text can be read, in linear time: what is not closed runs
+ * to the end, and what closes nothing is skipped.
  *
  * @param commands all of them, as written, but that a substitution's come before its own command
  * @param comments where each starts and ends
@@ -18,7 +18,7 @@ public record ShellCode(String text, List<Command> commands, List<Comment> comme
 
   public static ShellCode read(String text) {
     ShellCode code = new ShellCode(text, new ArrayList<>(), new ArrayList<>());
-    new CommandReader(code, new Block(null, null, ""), 0).readAll();
+    new CommandReader(code, new Block(null, ""), 0).readAll();
     return code;
   }
 

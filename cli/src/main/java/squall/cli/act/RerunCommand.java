@@ -17,7 +17,6 @@ import picocli.CommandLine.Parameters;
 import squall.api.Files;
 import squall.api.Ids;
 import squall.api.JobsGrpc;
-import squall.api.NamedScripts.Row;
 import squall.api.RerunRequest;
 import squall.api.Selector;
 import squall.api.Sizes;
@@ -31,6 +30,7 @@ import squall.cli.select.Filter;
 import squall.cli.select.Pairs;
 import squall.cli.select.Selectors;
 import squall.cli.submit.InputOptions;
+import squall.cli.submit.InputOptions.Row;
 import squall.cli.submit.ShippedFiles;
 import squall.cli.submit.Submission;
 import squall.client.SquallClient;
@@ -137,9 +137,9 @@ final class RerunCommand extends ClientCommand {
     if (inputs.areGiven()) {
       Iterable<Row> rows = () -> rows(client, request.build());
       inputs.read(original.getColumnsList(), rows);
-      inputs
-          .scripts(request.getFiles())
-          .check(original.getJob(), "", original.getColumnsList(), rows);
+      submission
+          .rerunChecks(client, selector.getId(), terminal)
+          .run(() -> inputs.check(original.getJob(), "", _ -> false));
       request.addAllInputs(inputs.upload(client, terminal, original.getJob().getInputsList()));
     }
     String rerun = submission.send(terminal, key -> rerun(client, request.setKey(key).build()));

@@ -22,6 +22,7 @@ import squall.api.Action;
 import squall.api.AdminGrpc;
 import squall.api.ClusterStatusRequest;
 import squall.api.Counts;
+import squall.api.File;
 import squall.api.GetSweepRequest;
 import squall.api.Ids;
 import squall.api.JobsGrpc;
@@ -218,12 +219,16 @@ final class Export {
     }
     String digest = job.filesDigest();
     if (!digest.isEmpty() && digestsWritten.add(digest)) {
-      Message files = client.call(JobsGrpc.getGetFilesMethod(), Selectors.job(job.id()));
+      var files = client.call(JobsGrpc.getGetFilesMethod(), Selectors.job(job.id())).toBuilder();
+      // An export goes to people who may not read the keys among a submitter's variables.
+      files.getFilesBuilderList().stream()
+          .filter(File.Builder::getInherited)
+          .forEach(File.Builder::clearData);
       line(
           "files",
           json -> {
             json.writeStringField("digest", digest);
-            ProtoJson.writeFields(json, files);
+            ProtoJson.writeFields(json, files.build());
           });
     }
   }

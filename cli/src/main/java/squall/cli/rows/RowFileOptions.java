@@ -95,6 +95,11 @@ public final class RowFileOptions {
     return header;
   }
 
+  /** As if --as-is had been given. */
+  public void takeAsIs() {
+    asIs = true;
+  }
+
   boolean asIs() {
     return asIs;
   }

@@ -41,7 +41,6 @@ public record FirstWrapper(SlurmScript script, Set<String> ownVariables) {
       Set<File> wrapper = wrapperIn(first.files);
       if (wrapper.isEmpty()
           || wrapper.equals(wrapperIn(files))
-          || wrapper.stream().anyMatch(it -> choosesBuild(it) && !files.getFilesList().contains(it))
           || first.job.getCommandCount() <= START
           || !first.job.getCommand(START).endsWith(script.streamsAndArguments())) {
         throw refusal;
@@ -84,10 +83,6 @@ public record FirstWrapper(SlurmScript script, Set<String> ownVariables) {
     return files.getFilesList().stream()
         .filter(FirstWrapper::isWrapper)
         .collect(Collectors.toSet());
-  }
-
-  private static boolean choosesBuild(File file) {
-    return file.getPath().equals(SubmittersShell.FILE);
   }
 
   private static boolean isWrapper(File file) {

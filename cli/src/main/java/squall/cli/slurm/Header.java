@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,8 +36,8 @@ final class Header {
 
   final List<String> warnings = new ArrayList<>();
 
-  /** The directives that it has, but that are to be ignored. */
-  final List<String> passedOver = new ArrayList<>();
+  /** The directives that it has, but that are to be ignored, with their values. */
+  final Map<String, String> passedOver = new HashMap<>();
 
   private final Collection<String> ignored;
 
@@ -57,9 +58,12 @@ final class Header {
     }
   }
 
-  /** Whether Slurm would pass on all of the submitter's variables. */
-  boolean exportsAll() {
-    return values.getOrDefault(Directive.EXPORT, "ALL").matches("(?i)(.*,)?ALL(,.*)?");
+  /** The value of a directive, by its long name, whether it is obeyed or passed over. */
+  Optional<String> written(String name) {
+    return Directive.named(name)
+        .filter(it -> it.word().equals(name))
+        .map(values::get)
+        .or(() -> Optional.ofNullable(passedOver.get(name)));
   }
 
   private static String longName(String typed) {
@@ -91,7 +95,7 @@ final class Header {
 
   private void add(String name, String value) {
     if (ignored.contains(name)) {
-      passedOver.add(name);
+      passedOver.put(name, value);
       return;
     }
     Optional<Directive> known = Directive.named(name).filter(it -> it.word().equals(name));

@@ -1,30 +1,29 @@
 package squall.cli.slurm;
 
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.File;
 import squall.api.Files;
-import squall.api.GivenFiles;
 import squall.api.JobSpec;
 import squall.api.Limits;
-import squall.api.NamedScripts;
 import squall.api.OtherSchedulers;
 import squall.api.ReportSource;
 import squall.api.Script;
+import squall.api.TextFiles;
 import squall.cli.CliException;
 import squall.cli.output.Text;
+import squall.cli.slurm.SubmittersVariables.Choice;
 
 /** A script for sbatch, and the job that runs it unchanged. */
 public final class SlurmScript {
@@ -32,17 +31,21 @@ public final class SlurmScript {
   private static final String OWN_FOLDER = ".slurm/";
 
   private final List<String> ignored;
+  private final Path file;
   private final String name;
   private final ByteString data;
   private final Script script;
   private final Header header;
   private final Translation translation;
+  private final Choice choice;
 
   /** Its --chdir counts. A typed --cwd stands for the folder of the submission too. */
   private final boolean changesFolder;
 
-  SlurmScript(Path file, List<String> ignored, boolean hasCwd, String typedSlots)
+  /** {@code export} outweighs its directive of that name, unless it is empty. */
+  SlurmScript(Path file, List<String> ignored, String export, boolean hasCwd, String typedSlots)
       throws IOException {
+    this.file = file;
     name = String.valueOf(file.getFileName());
     try (InputStream in = java.nio.file.Files.newInputStream(file)) {
       data = ByteString.copyFrom(in.readNBytes(Limits.FILES_BYTES + 1));
@@ -53,9 +56,11 @@ public final class SlurmScript {
     script = Script.ofProgram(shipped(name, data));
     this.ignored = ignored;
     if (!script.text().contains("#SBATCH")) {
-      OtherSchedulers.checkDirectives(script, "");
+      OtherSchedulers.refuseDirectives(name, script.text());
     }
     header = new Header(data.toStringUtf8(), ignored);
+    choice =
+        Choice.of(export.isEmpty() ? header.values.getOrDefault(Directive.EXPORT, "") : export);
     translation = new Translation(header, hasCwd, typedSlots);
     changesFolder = !hasCwd && header.values.containsKey(Directive.CHDIR);
     if (translation.tasks() > 1 && !SlurmCommands.runsOneTaskAtATime(script)) {
@@ -69,21 +74,29 @@ public final class SlurmScript {
     }
   }
 
+  public Path file() {
+    return file;
+  }
+
   ListMultimap<String, String> options() {
     return translation.options;
   }
 
-  public List<String> warnings() {
-    return header.warnings;
+  /** {@code here} are the submitter's variables. */
+  public List<String> warnings(JobSpec job, Map<String, String> here) {
+    List<String> all = new ArrayList<>(header.warnings);
+    all.addAll(new SubmittersVariables(choice, job, here).warnings());
+    return all;
   }
 
   /** Adds the script, and what stands in for Slurm on the worker. */
   public Files addTo(Files others, JobSpec job, Map<String, String> here) throws IOException {
     Files.Builder all = others.toBuilder().clearFiles();
-    for (File file : others.getFilesList()) {
-      if (!file.getPath().equals(name)) {
-        all.addFiles(file.getData().equals(data) ? file.toBuilder().setAsIs(true).build() : file);
-      } else if (!file.getData().equals(data)) {
+    for (File other : others.getFilesList()) {
+      if (!other.getPath().equals(name)) {
+        all.addFiles(
+            other.getData().equals(data) ? other.toBuilder().setAsIs(true).build() : other);
+      } else if (!other.getData().equals(data)) {
         throw CliException.usage("The script and another file are both %s. Rename one.", name);
       }
     }
@@ -92,9 +105,10 @@ public final class SlurmScript {
         all.addFiles(shipped(OWN_FOLDER + "bin/" + command, resource("lacked.sh")));
       }
     }
-    String submitter = SubmittersShell.lines(job, header.exportsAll() ? here : Map.of(), ignored);
+    String lines = new SubmittersVariables(choice, job, here).lines(ignored);
+    File submitter = shipped(SubmittersVariables.FILE, ByteString.copyFromUtf8(lines));
     return all.addFiles(shipped(name, data))
-        .addFiles(shipped(SubmittersShell.FILE, ByteString.copyFromUtf8(submitter)))
+        .addFiles(submitter.toBuilder().setInherited(true))
         .addFiles(shipped(OWN_FOLDER + "unknown", resource("lacked.sh")))
         .addFiles(shipped(OWN_FOLDER + "job.sh", resource("job.sh")))
         .addFiles(shipped(OWN_FOLDER + "bin/srun", resource("srun.sh")))
@@ -107,28 +121,28 @@ public final class SlurmScript {
    * @param others the files that are shipped beside it
    * @param indexes of its array, if it is one
    */
-  public JobSpec wrap(JobSpec given, Files others, boolean isSweep, @Nullable String indexes)
-      throws IOException {
+  public JobSpec wrap(JobSpec given, Files others, boolean isSweep, @Nullable String indexes) {
     JobSpec job = given.getName().isEmpty() ? given.toBuilder().setName(name).build() : given;
-    NamedScripts named = new NamedScripts(job, null, new GivenFiles(others, List.of()));
-    named.follow(script);
-    SlurmVariables variables = variables(job, named, others, Set.of());
+    SlurmVariables variables = new SlurmVariables(header, job, translation.tasks());
+    String code =
+        withScriptsAmong(others)
+            .flatMap(Script::statements)
+            .filter(ONLY_ECHOES.asMatchPredicate().negate())
+            .collect(Collectors.joining("\n"));
     if (!ignored.contains("output")) {
-      translation.writeFilesNamedIn(
-          Stream.concat(Stream.of(script), named.all().stream())
-              .flatMap(Script::statements)
-              .filter(ONLY_ECHOES.asMatchPredicate().negate())
-              .collect(Collectors.joining("\n")));
+      translation.writeFilesNamedIn(code);
     }
     if (isSweep) {
       variables.setSweep(indexes);
     }
-    String start = ". \"$SQUALL_JOB_DIR/.slurm/job.sh\"; ";
+    String start = "_limit_s=%d; ".formatted(job.getTimeoutMs() / 1_000);
+    start += ". \"$SQUALL_JOB_DIR/.slurm/job.sh\"; ";
     if (changesFolder) {
       variables.setSubmitDir();
-      start += variables.isRead("SLURM_SUBMIT_DIR") ? "need_submit_dir; " : "";
+      start += code.contains("SLURM_SUBMIT_DIR") ? "need_submit_dir; " : "";
     }
-    start += "run " + shown(job) + streamsAndArguments();
+    boolean showsAll = job.getSecretsCount() > 0 || job.getKeepLogValue() != 0;
+    start += "run " + (showsAll ? "all" : "end") + streamsAndArguments();
     return job.toBuilder()
         .clearEnv()
         .putAllEnv(variables.with(job))
@@ -143,43 +157,43 @@ public final class SlurmScript {
   }
 
   /**
-   * For the wrapped job, once its inputs have been found.
+   * Refuses the wrapped job if it would not run as under Slurm. Only the script's own text is
+   * searched for Slurm's commands: a helper's call meets a stand-in, which ends the job.
    *
    * @param others the files that are shipped beside it
    * @param here the submitter's variables
    */
-  public void checkHelpers(
-      JobSpec job,
-      Files others,
-      NamedScripts named,
-      Iterable<NamedScripts.Row> rows,
-      Map<String, String> here)
-      throws IOException {
-    Map<String, String> searched =
-        SubmittersShell.searchPaths(job, header.exportsAll() ? here : Map.of());
-    named.search(searched);
-    named.follow(script);
-    named.followRows(rows);
-    variables(job, named, others, here.keySet())
-        .check(job, standIns(), Maps.filterKeys(here, name -> !searched.containsKey(name)));
+  public void check(JobSpec job, Files others, Map<String, String> here) throws IOException {
+    checkOutputFiles(job);
     SlurmCommands.refuseLacked(script, ignored);
-    named.all().forEach(helper -> SlurmCommands.refuseLacked(helper, ignored));
+    for (Script text : withScriptsAmong(others).filter(it -> !isAsIs(it, others)).toList()) {
+      SlurmVariables.check(text, header, job, standIns());
+    }
+    new SubmittersVariables(choice, job, here).check();
   }
 
-  private SlurmVariables variables(
-      JobSpec job, NamedScripts named, Files others, Set<String> setHere) throws IOException {
-    List<Script> shipped =
-        others.getFilesList().stream().flatMap(file -> Script.of(file).stream()).toList();
-    return new SlurmVariables(
-        header, ReadVariables.in(script, named, shipped, setHere), job, translation.tasks());
+  /** The script, and each text file that is shipped beside it. */
+  private Stream<Script> withScriptsAmong(Files others) {
+    Stream<Script> texts =
+        others.getFilesList().stream()
+            .flatMap(
+                other ->
+                    TextFiles.text(other.getData()).stream()
+                        .map(text -> new Script(other.getPath(), text, false)));
+    return Stream.concat(Stream.of(script), texts);
+  }
+
+  private boolean isAsIs(Script text, Files others) {
+    return !text.equals(script)
+        && others.getFilesList().stream()
+            .anyMatch(it -> it.getAsIs() && it.getPath().equals(text.name()));
   }
 
   private static String standIns() throws IOException {
-    return resource("job.sh").concat(resource("srun.sh")).toStringUtf8();
+    return "SLURM_SUBMIT_HOST " + resource("job.sh").concat(resource("srun.sh")).toStringUtf8();
   }
 
-  /** How much of the files becomes the job's output. */
-  private String shown(JobSpec job) {
+  private void checkOutputFiles(JobSpec job) {
     if (translation.writesFiles && job.getReportsList().contains(ReportSource.OUTPUT)) {
       throw CliException.usage(
           "%s has its output go to a file, and other jobs or the script itself may overwrite such a"
@@ -194,7 +208,6 @@ public final class SlurmScript {
               + " output,error --keep-log always.",
           name);
     }
-    return job.getSecretsCount() > 0 || job.getKeepLogValue() != 0 ? "all" : "end";
   }
 
   private static File shipped(String path, ByteString data) {

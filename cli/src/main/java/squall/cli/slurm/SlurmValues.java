@@ -52,6 +52,15 @@ final class SlurmValues {
     return Math.ceilDiv(Long.parseLong(parts.group(1)) << (10 * "KMGT".indexOf(unit)), 1_024);
   }
 
+  /** Each NAME or NAME=VALUE in a value of --export. */
+  static List<String> namedVariables(String export) {
+    return Splitter.on(',')
+        .omitEmptyStrings()
+        .splitToStream(export)
+        .filter(item -> !item.matches("(?i)ALL|NONE|NIL"))
+        .toList();
+  }
+
   /** The shell's word for a pattern such as "logs/%x-%A_%a.out". */
   static String fileWord(String pattern) {
     return FILE_PART.matcher(pattern).replaceAll(part -> Matcher.quoteReplacement(filePart(part)));

@@ -1,8 +1,6 @@
 package squall.cli.slurm;
 
 import com.google.common.base.Splitter;
-import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +12,13 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpec;
+import squall.api.Script;
 import squall.cli.CliException;
-import squall.cli.slurm.ReadVariables.Read;
 import squall.core.model.IndexRanges;
 
 /**
- * A script's environment. Each variable that it reads is as under Slurm, or the script is refused:
- * with one missing it would run no test, or its default build, and pass.
+ * The variables that Slurm would set from a submission. job.sh sets the rest on the worker. With
+ * one of them missing, a script could run no test, and pass.
  */
 final class SlurmVariables {
   /** Slurm sets these only with their directive, and to its value. */
@@ -33,35 +31,34 @@ final class SlurmVariables {
                   + " SLURM_MEM_PER_CPU=mem-per-cpu SLURM_JOB_PARTITION=partition"
                   + " SLURM_JOB_ACCOUNT=account SLURM_JOB_DEPENDENCY=dependency"
                   + " SLURM_JOB_LICENSES=licenses SLURM_JOB_CONSTRAINTS=constraint"
-                  + " SLURM_EXPORT_ENV=export");
+                  + " SLURM_EXPORT_ENV=export SLURM_JOB_QOS=qos SLURM_JOB_RESERVATION=reservation"
+                  + " SLURM_NTASKS_PER_CORE=ntasks-per-core SLURM_NTASKS_PER_GPU=ntasks-per-gpu"
+                  + " SLURM_NTASKS_PER_SOCKET=ntasks-per-socket SLURM_CPUS_PER_GPU=cpus-per-gpu"
+                  + " SLURM_THREADS_PER_CORE=threads-per-core SLURM_MEM_PER_GPU=mem-per-gpu"
+                  + " SLURM_GPUS_PER_SOCKET=gpus-per-socket SLURM_DISTRIBUTION=distribution"
+                  + " SLURM_GPU_BIND=gpu-bind SLURM_GPU_FREQ=gpu-freq SLURM_PROFILE=profile");
 
   /** Unset under Slurm too unless the job has such a thing, or no more than a label. */
-  private static final Pattern MAY_BE_UNSET =
-      Pattern.compile("SLURM_(MEM_PER_NODE|JOB_(QOS|RESERVATION)|CONF|TOPOLOGY_\\w+|STEP_?ID)");
+  private static final Pattern MAY_BE_UNSET = Pattern.compile("SLURM_(MEM_PER_NODE|CONF|STEP_?ID)");
 
-  /** The worker or the shell sets these, or they tell only of a terminal. */
-  private static final Pattern OF_EVERY_JOB =
-      Pattern.compile(
-          "PATH|HOME|USER|LOGNAME|LANG|LC_\\w+|TZ|TMPDIR|(OLD)?PWD|SHELL|SHLVL|HOSTNAME|E?UID|IFS|_"
-              + "|BASH\\w*|PS\\d|TERM|COLUMNS|LINES|CUDA_VISIBLE_DEVICES|SQUALL_\\w+");
+  private static final Pattern SLURMS =
+      Pattern.compile("(?<!\\w)SLURMD?_[A-Z\\d_]*[A-Z\\d](?!\\w)");
 
-  private static final Pattern SLURMS = Pattern.compile("SLURMD?_\\w+");
+  /** The text sets V, gives it a default, or tests whether it is set. */
+  private static final String DOES_WITHOUT =
+      "(?<!\\w)V=(?![\"']?\\$\\{?V)|\\{V:?[-=+]|-[znv] \"?\\$?\\{?V\\b|unset [\\w ]*V\\b"
+          + "|(?:get|getenv)\\([\"']V[\"']|V[\"'] (not )?in ";
 
-  private final Header header;
-  private final List<Read> reads;
   private final Map<String, String> env = new TreeMap<>();
 
-  SlurmVariables(Header header, List<Read> reads, JobSpec job, long tasks) throws IOException {
-    this.header = header;
-    this.reads = reads;
+  SlurmVariables(Header header, JobSpec job, long tasks) {
     env.put("SLURM_JOB_NAME", job.getName());
     env.put("SLURM_PROCID", "0");
     List.of("SLURM_NTASKS", "SLURM_NPROCS", "SLURM_TASKS_PER_NODE")
         .forEach(name -> env.put(name, Long.toString(tasks)));
-    OF_DIRECTIVES.forEach(
-        (name, word) ->
-            Directive.named(word).map(header.values::get).ifPresent(value -> env.put(name, value)));
-    env.computeIfPresent("SLURM_MEM_PER_CPU", (_, size) -> "" + SlurmValues.mebibytes(size));
+    OF_DIRECTIVES.forEach((name, word) -> header.written(word).ifPresent(it -> env.put(name, it)));
+    List.of("SLURM_MEM_PER_CPU", "SLURM_MEM_PER_GPU")
+        .forEach(name -> env.computeIfPresent(name, (_, size) -> inMebibytes(size)));
     if (job.getMemoryMib() > 0) {
       env.put("SLURM_MEM_PER_NODE", Integer.toString(job.getMemoryMib()));
     }
@@ -71,14 +68,15 @@ final class SlurmVariables {
       List.of("SLURM_GPUS", "SLURM_GPUS_PER_NODE")
           .forEach(name -> env.computeIfPresent(name, (_, it) -> it.replaceFirst("\\d+$", gpus)));
     }
-    // Only on demand, as a repeat from another host would otherwise differ.
-    if (isRead("SLURM_SUBMIT_HOST") && !job.containsEnv("SLURM_SUBMIT_HOST")) {
-      env.put("SLURM_SUBMIT_HOST", InetAddress.getLocalHost().getHostName());
-    }
   }
 
-  boolean isRead(String name) {
-    return reads.stream().anyMatch(read -> read.name().equals(name));
+  /** A directive that is passed over may have a value that Squall cannot read. */
+  private static String inMebibytes(String size) {
+    try {
+      return Long.toString(SlurmValues.mebibytes(size));
+    } catch (IllegalArgumentException _) {
+      return size;
+    }
   }
 
   /** Otherwise that is the folder in which the job starts. */
@@ -106,56 +104,38 @@ final class SlurmVariables {
   }
 
   /**
-   * Refuses the job if it reads a variable that it would not get.
+   * Refuses a script that names one of Slurm's variables which the job will lack.
    *
-   * @param standIns the scripts that set more of Slurm's variables on the worker
-   * @param here the submitter's variables
+   * @param job with these variables
+   * @param standIns the scripts that set more of them on the worker
    */
-  void check(JobSpec job, String standIns, Map<String, String> here) {
-    env.putAll(job.getEnvMap());
-    Set<String> setOnWorker =
-        SLURMS.matcher(standIns).results().map(MatchResult::group).collect(Collectors.toSet());
-    for (Read read : reads) {
-      String name = read.name();
-      if (env.containsKey(name) || job.getSecretsList().contains(name)) {
+  static void check(Script script, Header header, JobSpec job, String standIns) {
+    Set<String> setOnWorker = Set.copyOf(namedIn(standIns));
+    String code = script.code().collect(Collectors.joining("\n"));
+    for (String name : namedIn(code)) {
+      if (job.containsEnv(name)
+          || job.getSecretsList().contains(name)
+          || Pattern.compile(DOES_WITHOUT.replace("V", name)).matcher(code).find()) {
         continue;
       }
-      if (!SLURMS.matcher(name).matches()) {
-        checkIsNotDropped(read, here);
-      } else if (!read.hasDefault()) {
-        checkMayBeUnset(read, setOnWorker);
+      if (name.startsWith("SLURM_ARRAY_TASK_")) {
+        throw CliException.usage("%s uses %s, so it needs --array.", script.name(), name);
+      }
+      if (!setOnWorker.contains(name) && !isUnsetUnderSlurm(name, header)) {
+        throw CliException.usage(
+            "%s uses %s, which Squall does not set. Give it a value with --env %2$s=VALUE.",
+            script.name(), name);
       }
     }
   }
 
-  private void checkIsNotDropped(Read read, Map<String, String> here) {
-    if (header.exportsAll()
-        && here.containsKey(read.name())
-        && !OF_EVERY_JOB.matcher(read.name()).matches()) {
-      throw CliException.usage(
-          "%s reads %s, which is set here. Slurm would pass it on, but Squall stores a job's"
-              + " variables, and so passes only those that are named. Add --env %2$s or --secret"
-              + " %2$s, or leave it out with 'env -u %2$s squall ...'.",
-          read.script(), read.name());
-    }
+  private static List<String> namedIn(String text) {
+    return SLURMS.matcher(text).results().map(MatchResult::group).distinct().toList();
   }
 
-  private void checkMayBeUnset(Read read, Set<String> setOnWorker) {
-    String name = read.name();
-    if (name.startsWith("SLURM_ARRAY_TASK_")) {
-      throw CliException.usage("%s uses %s, so it needs --array.", read.script(), name);
-    }
-    String directive = OF_DIRECTIVES.get(name);
-    boolean mayBeUnset =
-        name.equals("SLURM_GPUS_ON_NODE")
-            ? header.passedOver.stream().noneMatch(word -> word.matches("gres|gpus.*"))
-            : directive != null
-                ? !header.passedOver.contains(directive)
-                : setOnWorker.contains(name) || MAY_BE_UNSET.matcher(name).matches();
-    if (!mayBeUnset) {
-      throw CliException.usage(
-          "%s uses %s, which Squall does not set. Give it a value with --env %2$s=VALUE.",
-          read.script(), name);
-    }
+  private static boolean isUnsetUnderSlurm(String name, Header header) {
+    return name.equals("SLURM_GPUS_ON_NODE")
+        ? header.passedOver.keySet().stream().noneMatch(word -> word.matches("gres|gpus.*"))
+        : OF_DIRECTIVES.containsKey(name) || MAY_BE_UNSET.matcher(name).matches();
   }
 }

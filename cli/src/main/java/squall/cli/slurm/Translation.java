@@ -117,7 +117,7 @@ final class Translation {
       case CHDIR -> options.put("--cwd", value);
       case CONSTRAINT -> Splitter.onPattern("[&,]").split(value).forEach(this::addFeature);
       case DEPENDENCY -> COMMAS.split(value).forEach(this::addDependency);
-      case EXPORT -> COMMAS.split(value).forEach(this::addVariable);
+      case EXPORT -> SlurmValues.namedVariables(value).forEach(this::addVariable);
       case GRES -> COMMAS.split(value).forEach(resource -> addResource(resource, 1));
       case GPUS, GPUS_PER_NODE -> addResource("gpu:" + value, 1);
       case GPUS_PER_TASK -> addResource("gpu:" + value, tasks);
@@ -175,15 +175,11 @@ final class Translation {
   }
 
   private void addVariable(String variable) {
-    if (variable.equalsIgnoreCase("ALL")) {
-      header.warnings.add("in spite of --export=ALL, only variables that are named are passed on.");
-    } else if (!variable.matches("(?i)NONE|NIL")) {
-      int value = variable.indexOf('=') + 1;
-      if (value == 0) {
-        options.put("--env", variable);
-      } else {
-        need("--env", variable.substring(0, value), variable.substring(value));
-      }
+    int value = variable.indexOf('=') + 1;
+    if (value == 0) {
+      options.put("--env", variable);
+    } else {
+      need("--env", variable.substring(0, value), variable.substring(value));
     }
   }
 

@@ -7,14 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import squall.api.AsIsGlobs;
 import squall.api.Columns;
-import squall.api.Files;
-import squall.api.GivenFiles.Candidate;
 import squall.api.Input;
-import squall.api.InputScripts;
-import squall.api.NamedScripts.Row;
+import squall.api.JobSpec;
 import squall.cli.CliException;
 import squall.cli.Terminal;
 import squall.cli.output.TransferLine;
@@ -26,7 +25,11 @@ import squall.client.files.LocalInput;
 
 /** Gathers what --input names, uploads it, and keeps it in the store until it is closed. */
 public final class InputOptions {
+  /** One job of a sweep, with its values by column. */
+  public record Row(int index, Map<String, String> params) {}
+
   private static final String OF_JOB = "job:";
+  private static final String REMEDY = "add --input-as-is with its path or a glob";
 
   @Option(
       names = "--input",
@@ -40,9 +43,10 @@ public final class InputOptions {
 
   @Option(
       names = "--input-as-is",
-      paramLabel = "NAME",
+      paramLabel = "GLOB",
       order = 122,
-      description = "Do not check the scripts of this input, as with --file-as-is.")
+      description =
+          "As --file-as-is, for an input's NAME, or a glob of its files such as 'NAME/**.csv'.")
   private List<String> asIs = new ArrayList<>();
 
   private final Map<String, LocalInput> local = new TreeMap<>();
@@ -95,16 +99,17 @@ public final class InputOptions {
     }
   }
 
-  /** The files that were read and are to be checked. */
-  List<Candidate> toCheck() {
-    return Maps.filterKeys(local, name -> !asIs.contains(name)).values().stream()
-        .flatMap(input -> input.inJobFolder().stream())
-        .toList();
-  }
-
-  /** The check of the scripts among what was read. */
-  public InputScripts scripts(Files shipped) {
-    return new InputScripts(shipped, toCheck(), "add --input-as-is NAME");
+  /**
+   * Refuses a text file among those that were read if it could mislead the job.
+   *
+   * @param indexes an array's, and otherwise empty
+   * @param understood files of this machine that the command has itself read as something else
+   */
+  public void check(JobSpec job, String indexes, Predicate<Path> understood) throws IOException {
+    AsIsGlobs globs = new AsIsGlobs(asIs);
+    for (LocalInput input : local.values()) {
+      input.texts(globs, understood).check(job, indexes, REMEDY);
+    }
   }
 
   /**

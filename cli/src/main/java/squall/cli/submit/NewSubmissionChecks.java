@@ -14,8 +14,9 @@ import squall.client.SquallException;
  * Runs the checks that may have been laxer when a key was first used. Such a key can make no jobs,
  * so its repeat goes on to the servers, which answer with the first ID or refuse it.
  */
-final class NewSubmissionChecks {
-  interface Check<E extends Exception> {
+public final class NewSubmissionChecks {
+  /** Throws IllegalArgumentException or CliException to refuse. */
+  public interface Check<E extends Exception> {
     void run() throws E;
   }
 
@@ -24,23 +25,32 @@ final class NewSubmissionChecks {
   private boolean hasWarned;
 
   NewSubmissionChecks(@Nullable String key, ConnectionOptions connection, Terminal terminal) {
-    this.terminal = terminal;
-    isRepeat = Suppliers.memoize(() -> key != null && isUsed(key, connection));
+    this(() -> key != null && isUsed(key, connection), terminal);
   }
 
-  <E extends Exception> void run(Check<E> check) throws E {
+  NewSubmissionChecks(Supplier<Boolean> isRepeat, Terminal terminal) {
+    this.terminal = terminal;
+    this.isRepeat = Suppliers.memoize(isRepeat::get);
+  }
+
+  public <E extends Exception> void run(Check<E> check) throws E {
     try {
       check.run();
     } catch (IllegalArgumentException | CliException refusal) {
-      if (!isRepeat.get()) {
+      if (!excuse(refusal)) {
         throw refusal;
       }
-      if (!hasWarned) {
-        terminal.warn(
-            "this key is used, and a new submission would be refused: " + refusal.getMessage());
-      }
-      hasWarned = true;
     }
+  }
+
+  /** Returns true, and warns, if the key is used. */
+  boolean excuse(RuntimeException refusal) {
+    if (isRepeat.get() && !hasWarned) {
+      hasWarned = true;
+      terminal.warn(
+          "this key is used, and a new submission would be refused: " + refusal.getMessage());
+    }
+    return isRepeat.get();
   }
 
   private static boolean isUsed(String key, ConnectionOptions connection) {

@@ -1,22 +1,29 @@
 package squall.cli.submit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
+import squall.api.AsIsGlobs;
 import squall.api.File;
 import squall.api.FileTimes;
 import squall.api.Limits;
+import squall.api.TextFiles;
 import squall.cli.CliException;
 import squall.cli.output.Text;
 
@@ -34,29 +41,55 @@ public final class ShippedFiles {
 
   @Option(
       names = "--file-as-is",
-      paramLabel = "PATH",
+      paramLabel = "GLOB",
       order = 122,
       description =
-          "The same, for scripts that are meant to have Windows line ends, or another scheduler's"
-              + " directives or variables.")
-  private List<Path> asIs = new ArrayList<>();
+          "Text files that are meant to have Windows line ends, or another scheduler's directives"
+              + " or variables. A PATH is shipped too, and a glob such as 'data/**.csv' chooses"
+              + " among those of --file.")
+  private List<String> asIs = new ArrayList<>();
 
   private final NavigableMap<String, File> byPath = new TreeMap<>();
+  private final Map<String, Path> sources = new HashMap<>();
   private final NavigableSet<String> folders = new TreeSet<>();
   private long bytes;
 
-  /** A folder is listed only if nothing is in it. */
   public squall.api.Files read() throws IOException {
-    for (Path path : asIs) {
-      addTree(path);
+    return read(_ -> false);
+  }
+
+  /**
+   * A folder is listed only if nothing is in it.
+   *
+   * @param understood the files of this machine that need no option to go as they are
+   */
+  squall.api.Files read(Predicate<Path> understood) throws IOException {
+    List<String> globs = new ArrayList<>();
+    for (String word : asIs) {
+      if (Files.exists(Path.of(word)) || !word.matches("(?s).*[*?{].*")) {
+        addTree(Path.of(word));
+      } else {
+        globs.add(word);
+      }
     }
-    Set<String> unchecked = Set.copyOf(byPath.keySet());
+    Set<String> named = Set.copyOf(byPath.keySet());
     for (Path path : checked) {
       addTree(path);
     }
+    for (String glob : globs) {
+      if (byPath.keySet().stream().noneMatch(new AsIsGlobs(List.of(glob)))) {
+        throw CliException.usage(
+            "--file-as-is '%s' matches none of the files that --file ships.", glob);
+      }
+    }
+    Predicate<String> isChosen = new AsIsGlobs(globs).or(named::contains);
     var all = squall.api.Files.newBuilder();
     for (File file : byPath.values()) {
-      all.addFiles(file.toBuilder().setAsIs(unchecked.contains(file.getPath())));
+      // The mark is part of a key's digest, so a sound table does not get it.
+      boolean isTable =
+          understood.test(requireNonNull(sources.get(file.getPath())))
+              && TextFiles.of(List.of(file)).haveFaults();
+      all.addFiles(file.toBuilder().setAsIs(isTable || isChosen.test(file.getPath())));
     }
     for (String folder : folders) {
       if (byPath.containsKey(folder)) {
@@ -111,6 +144,7 @@ public final class ShippedFiles {
           "With %s, the files pass the limit of %s. Give large ones with --input.",
           source, Text.bytes(Limits.FILES_BYTES));
     }
+    sources.put(path, source);
     put(
         File.newBuilder()
             .setPath(path)

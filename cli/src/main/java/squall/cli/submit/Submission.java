@@ -44,6 +44,12 @@ public final class Submission {
     return key;
   }
 
+  /** Checks of a rerun of that sweep, which do not stop a repeat under its key. */
+  public NewSubmissionChecks rerunChecks(SquallClient client, String sweep, Terminal terminal) {
+    return new NewSubmissionChecks(
+        () -> key != null && Keys.isUsedForRerun(client, key, sweep), terminal);
+  }
+
   boolean wantsJson() {
     return json.wanted();
   }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
@@ -16,11 +17,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import squall.api.Files;
 import squall.api.FleetsGrpc;
-import squall.api.GivenFiles;
 import squall.api.JobScripts;
 import squall.api.JobSpec;
-import squall.api.NamedScripts;
-import squall.api.NamedScripts.Row;
 import squall.api.Placeholders;
 import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
@@ -29,6 +27,7 @@ import squall.cli.Terminal;
 import squall.cli.slurm.FirstWrapper;
 import squall.cli.slurm.SbatchOption;
 import squall.cli.slurm.SlurmScript;
+import squall.cli.submit.InputOptions.Row;
 import squall.client.SquallClient;
 
 @Command(
@@ -87,11 +86,14 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Optional<SlurmScript> script = sbatch.read();
+    Optional<SlurmScript> script = sbatch.read(terminal.environment());
     if (command.isEmpty() && script.isEmpty()) {
       throw CliException.usage("No command is given. Try: squall submit -- echo hello");
     }
-    Files own = files.read();
+    UnderstoodFiles understood =
+        new UnderstoodFiles(
+            Stream.concat(sweep.files(), script.map(SlurmScript::file).stream()).toList());
+    Files own = files.read(understood);
     Files shipped = own;
     JobSpec spec =
         job.toSpec(command, terminal).toBuilder()
@@ -103,13 +105,18 @@ final class SubmitCommand implements Callable<Integer> {
     if (script.isPresent()) {
       spec = script.get().wrap(spec, shipped, sweep.isChosen(), sweep.array());
       shipped = script.get().addTo(own, spec, terminal.environment());
-      script.get().warnings().forEach(terminal::warn);
+      script.get().warnings(spec, terminal.environment()).forEach(terminal::warn);
     }
-    return checkAndSubmit(spec, own, shipped, wrapper);
+    return checkAndSubmit(spec, own, shipped, wrapper, understood);
   }
 
   /** {@code own} are the shipped files without a Slurm script and its wrapper. */
-  private int checkAndSubmit(JobSpec spec, Files own, Files shipped, Optional<FirstWrapper> wrapper)
+  private int checkAndSubmit(
+      JobSpec spec,
+      Files own,
+      Files shipped,
+      Optional<FirstWrapper> wrapper,
+      UnderstoodFiles understood)
       throws IOException, InterruptedException {
     var checks = new NewSubmissionChecks(dryRun ? null : submission.key(), connection, terminal);
     try (Plan plan = sweep.plan(terminal, spec, job.columns(), shipped, checks)) {
@@ -122,12 +129,11 @@ final class SubmitCommand implements Callable<Integer> {
           () -> plan.all().map(it -> new Row(it.index(), plan.params(it))).iterator();
       inputs.read(columns, rows);
       if (wrapper.isPresent()) {
-        NamedScripts named = new NamedScripts(spec, columns, new GivenFiles(own, inputs.toCheck()));
         SlurmScript script = wrapper.get().script();
-        checks.run(() -> script.checkHelpers(spec, own, named, rows, terminal.environment()));
+        checks.run(() -> script.check(spec, own, terminal.environment()));
       }
       checks.run(() -> new JobScripts(shipped, indexes).check(spec));
-      checks.run(() -> inputs.scripts(shipped).check(spec, indexes, columns, rows));
+      checks.run(() -> inputs.check(spec, indexes, understood));
       Advice.local(plan, shipped.getFilesList()).forEach(terminal::warn);
       if (dryRun) {
         plan.checkWithoutCluster();

@@ -85,8 +85,31 @@ final class SweepChoice {
     return array;
   }
 
+  /** The table and the lists that it reads. */
+  Stream<Path> files() {
+    Stream<Path> lists =
+        product.stream()
+            .filter(axis -> axis.matches("(?s)[^=]*=@.+"))
+            .map(axis -> Path.of(axis.substring(axis.indexOf('@', axis.indexOf('=')) + 1)));
+    return Stream.concat(Stream.ofNullable(each), lists);
+  }
+
   /** Reads whatever the options name, and checks all that can be checked here. */
   Plan plan(
+      Terminal terminal, JobSpec job, SweepOptions byRow, Files files, NewSubmissionChecks checks)
+      throws IOException {
+    try {
+      return read(terminal, job, byRow, files, checks);
+    } catch (CliException refusal) {
+      if (!files().allMatch(java.nio.file.Files::isRegularFile) || !checks.excuse(refusal)) {
+        throw refusal;
+      }
+      rowFile.takeAsIs();
+      return read(terminal, job, byRow, files, checks);
+    }
+  }
+
+  private Plan read(
       Terminal terminal, JobSpec job, SweepOptions byRow, Files files, NewSubmissionChecks checks)
       throws IOException {
     long kinds = Stream.of(array != null, each != null, !product.isEmpty()).filter(b -> b).count();

@@ -1,8 +1,8 @@
 #!/bin/sh
 # Sourced by a job of `squall submit --sbatch`, to give its script what Slurm would.
-# Scripts take seeds and shares from it, so it is a number, and one that a double holds.
+# Scripts take seeds and shares from it, so it is a number, and one that a signed 32-bit integer holds.
 SLURM_JOB_ID=$(printf %s "${SQUALL_JOB_ID%%:*}" | sha256sum)
-export SLURM_JOB_ID=$((0x$(printf %.13s "$SLURM_JOB_ID") + ${SQUALL_INDEX:-0}))
+export SLURM_JOB_ID=$(((0x$(printf %.13s "$SLURM_JOB_ID") + ${SQUALL_INDEX:-0}) % 2147483647 + 1))
 export SLURM_JOBID="$SLURM_JOB_ID"
 export SLURM_CPUS_ON_NODE="$SQUALL_SLOTS" SLURM_JOB_CPUS_PER_NODE="$SQUALL_SLOTS"
 export SLURM_CPUS_PER_TASK=$(((SQUALL_SLOTS + SLURM_NTASKS - 1) / SLURM_NTASKS))
@@ -12,6 +12,12 @@ SLURMD_NODENAME=$(uname -n) SLURM_JOB_UID=$(id -u) SLURM_JOB_GID=$(id -g)
 SLURM_JOB_USER=$(id -un 2>/dev/null) SLURM_JOB_START_TIME=$(date +%s)
 export SLURMD_NODENAME SLURM_JOB_UID SLURM_JOB_GID SLURM_JOB_USER SLURM_JOB_START_TIME
 export SLURM_JOB_NODELIST="$SLURMD_NODENAME" SLURM_NODELIST="$SLURMD_NODENAME"
+export SLURM_TOPOLOGY_ADDR="$SLURMD_NODENAME" SLURM_TOPOLOGY_ADDR_PATTERN=node SLURM_PRIO_PROCESS=0
+export SLURM_JOB_PARTITION="${SLURM_JOB_PARTITION:-squall}" SLURM_JOB_QOS="${SLURM_JOB_QOS:-normal}"
+export SLURM_JOB_ACCOUNT="${SLURM_JOB_ACCOUNT:-default}" HOSTNAME="$SLURMD_NODENAME"
+# Slurm gives a job with no limit a year.
+export SLURM_JOB_END_TIME=$((SLURM_JOB_START_TIME + (${_limit_s:-0} > 0 ? _limit_s : 31536000)))
+export ENVIRONMENT="${ENVIRONMENT:-BATCH}"
 # shellcheck source=/dev/null
 . "$SQUALL_JOB_DIR/.slurm/submitter.sh"
 export PATH="$SQUALL_JOB_DIR/.slurm/bin:$PATH"
@@ -49,6 +55,7 @@ start() {
 # Prints how many bytes a file has before the script starts.
 prepare() {
   [ -n "$1" ] || return 0
+  case $1 in ?*/*) mkdir -p -- "${1%/*}" || return ;; esac
   if [ "$_mode" = append ]; then true >>"$1"; else true >"$1"; fi || return
   [ ! -f "$1" ] || wc -c <"$1"
 }

@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
+import squall.api.AsIsGlobs;
 import squall.api.Input;
 import squall.api.ObjectsGrpc;
+import squall.api.TextFiles;
 import squall.api.UploadRequest;
 import squall.api.Uploader;
 import squall.client.SquallException;
@@ -58,19 +60,27 @@ public final class InputUpload implements AutoCloseable {
   }
 
   /** Uploads a file or a folder, which a job is to find under this name. */
-  public Input add(String name, Path source) throws IOException {
-    return add(LocalInput.of(name, source));
+  public Input add(String name, Path source, String... asIs) throws IOException {
+    return add(LocalInput.of(name, source), asIs);
   }
 
-  /** The client's submissions refuse the faulty scripts that they find in it. */
-  public Input add(LocalInput local) throws IOException {
+  /**
+   * The client's submissions refuse a text file in it that has Windows line ends, or is for another
+   * scheduler.
+   *
+   * @param asIs globs of the files that are meant to be so, by their paths in the job's folder
+   */
+  public Input add(LocalInput local, String... asIs) throws IOException {
+    TextFiles texts = local.texts(new AsIsGlobs(List.of(asIs)), path -> false);
     Input input = addAsIs(local);
-    open.local.put(input, local);
-    toCheck.add(input);
+    if (texts.haveFaults()) {
+      open.texts.put(input, texts);
+      toCheck.add(input);
+    }
     return input;
   }
 
-  /** For scripts that are meant to have Windows line ends, or are another scheduler's. */
+  /** The same, but none of its files is checked. */
   public Input addAsIs(LocalInput local) throws IOException {
     try {
       return local.input().toBuilder().setFiles(uploads.files(local.files(), transfer)).build();
@@ -82,7 +92,7 @@ public final class InputUpload implements AutoCloseable {
 
   @Override
   public void close() {
-    toCheck.forEach(open.local::remove);
+    toCheck.forEach(open.texts::remove);
     record.remove();
     closed.countDown();
   }

@@ -1,8 +1,12 @@
 package squall.client.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.file.FileSystemLoopException;
@@ -10,17 +14,19 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import squall.api.Columns;
-import squall.api.GivenFiles.Candidate;
 import squall.api.Input;
 import squall.api.Limits;
+import squall.api.TextFiles;
 
 /**
  * The files of this machine that one input stands for. Links are followed. Whatever keeps them from
@@ -30,10 +36,10 @@ public final class LocalInput {
   private final Input input;
   private final String template;
   private final NavigableMap<String, LocalFile> byPath = new TreeMap<>();
+  private final Map<String, Path> sources = new HashMap<>();
   private final Set<String> places = new HashSet<>();
   private String history = "";
   private long bytes;
-  private volatile List<Candidate> inJobFolder = List.of();
 
   private LocalInput(String name, String place, String template) {
     input = Input.newBuilder().setName(name).setPath(place).build();
@@ -63,28 +69,36 @@ public final class LocalInput {
           "Job %d has no path for the input %s.".formatted(index, input.getName()));
     }
     if (places.add(place)) {
-      inJobFolder = List.of();
       addTree(place, Path.of(Columns.fill(template, index, row)));
     }
   }
 
   /**
-   * By their paths in a job's folder, where each row may find another. They are made once, as
-   * checks remember them.
+   * Reads its text files.
+   *
+   * @param asIs which to pass over, by their paths in a job's folder
+   * @param understood more to pass over, by their paths on this machine
    */
-  public List<Candidate> inJobFolder() {
-    if (inJobFolder.isEmpty()) {
-      inJobFolder = List.copyOf(candidates());
+  public TextFiles texts(Predicate<String> asIs, Predicate<Path> understood) throws IOException {
+    TextFiles texts = new TextFiles();
+    for (Map.Entry<String, LocalFile> placed : inJobFolder()) {
+      LocalFile file = placed.getValue();
+      if (file.bytes() > 0
+          && !asIs.test(placed.getKey())
+          && !understood.test(requireNonNull(sources.get(file.path())))) {
+        texts.add(placed.getKey(), startOf(file));
+      }
     }
-    return inJobFolder;
+    return texts;
   }
 
-  private List<Candidate> candidates() {
-    List<Candidate> files = new ArrayList<>();
+  /** By their paths there. Several have the same one if each row finds another file there. */
+  private List<Map.Entry<String, LocalFile>> inJobFolder() {
+    List<Map.Entry<String, LocalFile>> files = new ArrayList<>();
     for (String place : places.isEmpty() ? Set.of(input.getPath()) : places) {
       String folder = place.isEmpty() ? "" : place + "/";
       if (byPath.containsKey(place)) {
-        files.add(candidate(input.getName(), byPath.get(place)));
+        files.add(Map.entry(input.getName(), byPath.get(place)));
       }
       byPath
           .subMap(folder, folder + Character.MAX_VALUE)
@@ -92,7 +106,7 @@ public final class LocalInput {
               (path, file) -> {
                 if (!path.endsWith("/")) {
                   files.add(
-                      candidate(input.getName() + "/" + path.substring(folder.length()), file));
+                      Map.entry(input.getName() + "/" + path.substring(folder.length()), file));
                 }
               });
     }
@@ -109,9 +123,12 @@ public final class LocalInput {
     return places.isEmpty();
   }
 
-  private static Candidate candidate(String path, LocalFile file) {
-    return new Candidate(
-        path, file.executable(), true, () -> Channels.newInputStream(file.source().open()));
+  private static ByteString startOf(LocalFile file) throws IOException {
+    try (InputStream in = Channels.newInputStream(file.source().open())) {
+      ByteString head = UnsafeByteOperations.unsafeWrap(in.readNBytes(TextFiles.HEAD_BYTES));
+      int rest = TextFiles.isText(head) ? TextFiles.BYTES_READ - head.size() : 0;
+      return head.concat(UnsafeByteOperations.unsafeWrap(in.readNBytes(rest)));
+    }
   }
 
   /** Differs if any of their files is another, or has been touched. */
@@ -137,6 +154,7 @@ public final class LocalInput {
             FileSets.placeOf((place + "/" + root.relativize(file)).replaceFirst("^/", ""));
         if (!path.isEmpty()) {
           add(LocalFile.of(path, file));
+          sources.put(path, file);
           note(path, file);
         }
       }

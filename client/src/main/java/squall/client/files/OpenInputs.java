@@ -1,38 +1,32 @@
 package squall.client.files;
 
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import squall.api.Files;
 import squall.api.Input;
-import squall.api.InputScripts;
+import squall.api.JobSpec;
+import squall.api.TextFiles;
 
-/** The inputs of one client's open uploads whose scripts are to be checked. */
+/**
+ * What the text files of one client's open uploads hold. Only a submitter can tell that, since the
+ * servers do not read inputs.
+ */
 public final class OpenInputs {
-  private record Latest(List<Input> inputs, Files shipped, InputScripts scripts) {}
+  private static final String REMEDY = "give InputUpload.add a glob that matches it";
 
-  final Map<Input, LocalInput> local = new ConcurrentHashMap<>();
+  /** Only those in which something was found. */
+  final Map<Input, TextFiles> texts = new ConcurrentHashMap<>();
 
-  /** Most jobs have the same as the one before. */
-  private volatile @Nullable Latest latest;
-
-  public boolean includeAny(List<Input> inputs) {
-    return !local.isEmpty() && inputs.stream().anyMatch(local::containsKey);
-  }
-
-  public InputScripts scripts(List<Input> inputs, Files shipped) {
-    Latest known = latest;
-    if (known == null || !known.inputs.equals(inputs) || !known.shipped.equals(shipped)) {
-      var files =
-          inputs.stream()
-              .flatMap(input -> Stream.ofNullable(local.get(input)))
-              .flatMap(input -> input.inJobFolder().stream())
-              .toList();
-      known = new Latest(inputs, shipped, new InputScripts(shipped, files, "use addAsIs"));
-      latest = known;
+  /**
+   * Throws IllegalArgumentException if a file could mislead the job.
+   *
+   * @param indexes an array's, and otherwise empty
+   */
+  public void check(JobSpec job, String indexes) {
+    for (int i = 0; i < job.getInputsCount() && !texts.isEmpty(); i++) {
+      TextFiles found = texts.get(job.getInputs(i));
+      if (found != null) {
+        found.check(job, indexes, REMEDY);
+      }
     }
-    return known.scripts;
   }
 }

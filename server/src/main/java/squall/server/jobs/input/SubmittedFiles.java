@@ -23,7 +23,7 @@ import squall.core.proto.Submit;
  * The files of a submission, checked and sorted by path.
  *
  * @param bytes a serialized {@link Files}
- * @param digest its SHA-256 in hex, without their times; empty with no files
+ * @param digest its SHA-256 in hex, without their times and inherited data; empty with no files
  */
 public record SubmittedFiles(ByteString bytes, String digest) {
   private static final SubmittedFiles NONE = new SubmittedFiles(ByteString.EMPTY, "");

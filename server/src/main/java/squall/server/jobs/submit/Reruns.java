@@ -146,7 +146,7 @@ record Reruns(Finder finder, Intake intake) {
                     .check(byExactName(request.getSetMap(), rerun.getSweep()));
               }
               if (request.hasSetupScript() || request.hasFiles()) {
-                checkScripts(rerun, files);
+                checkScripts(rerun, request.getFiles());
               }
             });
   }
