@@ -24,6 +24,7 @@ import squall.core.proto.Finish;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
 import squall.core.proto.MemoryUse;
+import squall.core.proto.OldFinish;
 import squall.core.proto.Order;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -120,7 +121,7 @@ public final class Partition {
     entry.shipments().forEach(_ -> replies.add(Replies.newBuilder()));
     forEach(entry, replies, (from, to) -> renew(from.renewals(), answering, to));
     forEach(entry, replies, (from, to) -> save(from, answering, to));
-    forEach(entry, replies, (from, to) -> finish(from.commands().getFinishesList(), answering, to));
+    forEach(entry, replies, (from, to) -> finish(from.commands(), answering, to));
     forEach(entry, replies, (from, to) -> obey(from.commands(), to));
     orders.followUp(commands.hasTickMs());
     grants.beginEntry();
@@ -207,7 +208,11 @@ public final class Partition {
     }
   }
 
-  private void finish(List<Finish> ends, boolean answering, Replies.Builder replies) {
+  private void finish(Commands commands, boolean answering, Replies.Builder replies) {
+    for (OldFinish old : commands.getOldFinishesList()) {
+      replies.addFinishes(leases.replay(old));
+    }
+    List<Finish> ends = commands.getFinishesList();
     IntConsumer prefetch =
         state
             .batches

@@ -36,9 +36,9 @@ class AtMostOnceTest {
             _ -> shard.letLeasesLapse(),
             shard::release,
             shard::endSlice,
-            lease -> send(ending(lease, OUTCOME_RELEASED).setShutDown(true)),
+            lease -> send(shard.report(lease).setShutDown(verdict(OUTCOME_RELEASED))),
             lease -> send(ending(lease, OUTCOME_MACHINE_IN_DOUBT)),
-            lease -> send(ending(lease, OUTCOME_MACHINE_IN_DOUBT).setErased(true)));
+            lease -> send(shard.report(lease).setErased(verdict(OUTCOME_MACHINE_IN_DOUBT))));
     for (Consumer<Lease> cutShort : ways) {
       shard.submitSingle(once);
       cutShort.accept(shard.lease());
@@ -92,7 +92,7 @@ class AtMostOnceTest {
   @Test
   void aPassOutlivesAMachineThatIsLostInItsFinallyScript() {
     shard.submitOne(once);
-    send(ending(shard.lease(), OUTCOME_SUCCEEDED).setProvisional(true));
+    send(shard.report(shard.lease()).setProvisional(verdict(OUTCOME_SUCCEEDED)));
     shard.letLeasesLapse();
 
     Lease next = shard.lease();
@@ -105,7 +105,7 @@ class AtMostOnceTest {
   void anOlderWorkerThatAsksForASecondRunHasItsFailureRecorded() {
     shard.submitOne(once);
     Verdict.Builder failure = verdict(OUTCOME_FAILED).setExitCode(3);
-    send(ending(shard.lease(), OUTCOME_MACHINE_IN_DOUBT).setForReview(failure));
+    send(shard.forReview(shard.lease(), failure));
 
     Lease next = shard.lease();
     assertThat(next.getSecondRun()).isFalse();

@@ -35,6 +35,7 @@ import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Query;
 import squall.core.proto.Ruling;
+import squall.core.proto.Troubled;
 import squall.core.proto.Verdict;
 
 class LeasesTest {
@@ -108,10 +109,11 @@ class LeasesTest {
     Verdict.Builder handBack = Verdict.newBuilder().setOutcome(first).setExitCode(doubted ? 1 : 0);
     shard.apply(
         Commands.newBuilder()
-            .addFinishes(shard.finish(shard.lease(), handBack).setExited(doubted)));
+            .addFinishes(
+                doubted ? troubled(handBack, true) : shard.finish(shard.lease(), handBack)));
     Verdict.Builder pass = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED);
     shard.apply(
-        Commands.newBuilder().addFinishes(shard.finish(shard.lease(), pass).setProvisional(true)));
+        Commands.newBuilder().addFinishes(shard.report(shard.lease()).setProvisional(pass)));
     shard.letLeasesLapse();
     Lease next = shard.lease();
     assertThat(next.hasProvisional()).isTrue();
@@ -139,8 +141,7 @@ class LeasesTest {
             .setOutcome(first)
             .setExitCode(code)
             .setOutput(ByteString.copyFromUtf8("bad CRC"));
-    shard.apply(
-        Commands.newBuilder().addFinishes(shard.finish(shard.lease(), failure).setExited(true)));
+    shard.apply(Commands.newBuilder().addFinishes(troubled(failure, true)));
     while (!shard.job(job).hasResult()) {
       shard.advance(5_000);
       shard.complete(shard.lease(), 77, "no board");
@@ -158,7 +159,7 @@ class LeasesTest {
             .setOutcome(Outcome.OUTCOME_FAILED)
             .setExitCode(3)
             .setOutput(ByteString.copyFromUtf8("broken"));
-    var finish = shard.finish(lease, failure).setProvisional(true);
+    var finish = shard.report(lease).setProvisional(failure);
     return shard.apply(Commands.newBuilder().addFinishes(finish)).getFinishes(0);
   }
 
@@ -318,6 +319,7 @@ class LeasesTest {
       shard.letLeasesLapse();
     }
     assertThat(shard.hints().getLanes(0).getKey().getShape().getSuspect()).isTrue();
+    shard.worker = "another";
     Lease confirmed = shard.lease();
     assertThat(confirmed.getLosses()).isEqualTo(Limits.LOSSES_TO_SUSPECT);
 
@@ -377,8 +379,7 @@ class LeasesTest {
     JobId job = shard.submitOne(spec().addRetryOn(75).addSkipOn(77));
     Verdict.Builder doubt =
         Verdict.newBuilder().setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT).setExitCode(exitCode);
-    shard.apply(
-        Commands.newBuilder().addFinishes(shard.finish(shard.lease(), doubt).setExited(exited)));
+    shard.apply(Commands.newBuilder().addFinishes(troubled(doubt, exited)));
     for (int i = 0; i < 25; i++) {
       shard.release(shard.lease());
     }
@@ -464,8 +465,7 @@ class LeasesTest {
   }
 
   private Ruling owe(Lease lease) {
-    Finish.Builder report =
-        shard.finish(lease, Verdict.newBuilder()).setOwed(OwedCases.getDefaultInstance());
+    Finish.Builder report = shard.report(lease).setOwed(OwedCases.getDefaultInstance());
     return shard.apply(Commands.newBuilder().addFinishes(report)).getFinishes(0);
   }
 
@@ -475,13 +475,19 @@ class LeasesTest {
             .setOutcome(Outcome.OUTCOME_RELEASED)
             .setOutput(ByteString.copyFromUtf8(output));
     return shard
-        .apply(Commands.newBuilder().addFinishes(shard.finish(lease, release).setCancelled(true)))
+        .apply(Commands.newBuilder().addFinishes(shard.report(lease).setLastWords(release)))
         .getFinishes(0);
+  }
+
+  private Finish.Builder troubled(Verdict.Builder report, boolean exited) {
+    return shard
+        .report(shard.lease())
+        .setTroubled(Troubled.newBuilder().setReport(report).setExited(exited));
   }
 
   private void shutDown(Lease lease) {
     Verdict.Builder release = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED);
-    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, release).setShutDown(true)));
+    shard.apply(Commands.newBuilder().addFinishes(shard.report(lease).setShutDown(release)));
   }
 
   @Test

@@ -101,7 +101,7 @@ class ReviewsTest {
     shard.submitOne(spec());
     run("a", 1);
     shard.worker = "b";
-    send(shard.finish(shard.lease(), verdict(0)).setProvisional(true));
+    send(shard.report(shard.lease()).setProvisional(verdict(0)));
     shard.letLeasesLapse();
 
     assertThat(shard.lease().getSecondRun()).isTrue();
@@ -443,7 +443,7 @@ class ReviewsTest {
     shard.submitOne(spec().setRetries(1));
     shard.worker = "a";
     Lease lost = shard.lease();
-    send(shard.finish(lost, verdict(1).setWithheldSave(save(lost))).setProvisional(true));
+    send(shard.report(lost).setProvisional(verdict(1).setWithheldSave(save(lost))));
     shard.letLeasesLapse();
     assertThat(record().getState()).isEqualTo(JOB_STATE_QUEUED);
 
@@ -531,7 +531,7 @@ class ReviewsTest {
           } else if (fate == 0) {
             shard.complete(lease, 0, "");
           } else if (fate == 1) {
-            send(shard.finish(lease, verdict(1).setWithheldSave(save(lease))).setProvisional(true));
+            send(shard.report(lease).setProvisional(verdict(1).setWithheldSave(save(lease))));
             shard.letLeasesLapse();
           } else if (fate == 2 || inquire(lease, Step.STEP_UNSPECIFIED) == Stage.STAGE_CLOSED) {
             shard.checkpoint(lease, lease.getCheckpoint().getSequence() + 1, shard.worker);
@@ -583,7 +583,7 @@ class ReviewsTest {
 
   private void postFailure(String worker) {
     shard.worker = worker;
-    send(shard.finish(shard.lease(), verdict(2)).setProvisional(true));
+    send(shard.report(shard.lease()).setProvisional(verdict(2)));
   }
 
   private void end(Lease lease, int exitCode) {
@@ -591,10 +591,7 @@ class ReviewsTest {
   }
 
   private void end(Lease lease, Verdict.Builder verdict) {
-    int exitCode = verdict.getExitCode();
-    boolean passed = exitCode == 0 || lease.getSpec().getSkipOnList().contains(exitCode);
-    Outcome outcome = passed ? Outcome.OUTCOME_RELEASED : Outcome.OUTCOME_MACHINE_IN_DOUBT;
-    send(shard.finish(lease, Verdict.newBuilder().setOutcome(outcome)).setForReview(verdict));
+    send(shard.forReview(lease, verdict));
   }
 
   private Verdict.Builder verdict(int exitCode) {

@@ -190,11 +190,11 @@ class RunsInAnyOrderTest {
     Finish.Builder finish = shard.finish(lease, verdict);
     switch (before == null ? random.nextInt(6) : -1) {
       case 0, 1 -> {
-        finish.setProvisional(true);
+        finish.setProvisional(verdict);
         announced.put(run.id, exitCode);
         leases.add(lease);
       }
-      case 2 -> finish.getVerdictBuilder().setOutcome(Outcome.OUTCOME_RELEASED).clearExitCode();
+      case 2 -> finish.setReleased(verdict.setOutcome(Outcome.OUTCOME_RELEASED).clearExitCode());
       default -> {}
     }
     shard.apply(Commands.newBuilder().addFinishes(finish));

@@ -36,6 +36,7 @@ import squall.core.proto.Commands;
 import squall.core.proto.Delivered;
 import squall.core.proto.Filter;
 import squall.core.proto.Finish;
+import squall.core.proto.ForReview;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
 import squall.core.proto.Hints;
@@ -60,6 +61,7 @@ import squall.core.proto.ScanQuery;
 import squall.core.proto.Scope;
 import squall.core.proto.Submit;
 import squall.core.proto.SweepDefinition;
+import squall.core.proto.Troubled;
 import squall.core.proto.Verdict;
 import squall.core.query.Read;
 import squall.core.state.StateHashes;
@@ -156,6 +158,9 @@ public final class TestPartition {
 
   /** Who takes the next leases. */
   public String worker = "w";
+
+  /** The secret of that worker's stream, or 0 if it uses single calls. */
+  public int secret;
 
   public TestPartition() {
     this(0, 1);
@@ -339,7 +344,8 @@ public final class TestPartition {
           Grant.newBuilder()
               .setLane(lane.getId())
               .setCount(count - leases.size())
-              .setWorker(worker);
+              .setWorker(worker)
+              .setHolder(secret);
       Granted granted = apply(Commands.newBuilder().addGrants(grant)).getGrants(0);
       leases.addAll(EncodedLeases.decode(granted.getLeasesList()));
     }
@@ -397,17 +403,41 @@ public final class TestPartition {
   }
 
   public Ruling endSlice(Lease lease) {
-    Verdict.Builder verdict =
-        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED).setSliced(true);
-    return apply(Commands.newBuilder().addFinishes(finish(lease, verdict))).getFinishes(0);
+    return send(report(lease).setSliced(Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED)));
   }
 
+  public Ruling send(Finish.Builder report) {
+    return apply(Commands.newBuilder().addFinishes(report)).getFinishes(0);
+  }
+
+  /** The plainest ending that has this verdict's outcome. */
   public Finish.Builder finish(Lease lease, Verdict.Builder verdict) {
+    return switch (verdict.getOutcome()) {
+      case OUTCOME_RELEASED -> report(lease).setReleased(verdict);
+      case OUTCOME_SETUP_FAILED -> report(lease).setSetupFailed(verdict);
+      case OUTCOME_MACHINE_IN_DOUBT ->
+          report(lease).setTroubled(Troubled.newBuilder().setReport(verdict));
+      default -> report(lease).setCompleted(verdict);
+    };
+  }
+
+  /** Hands a job back with a failure for another machine to try, or with a second run's pass. */
+  public Finish.Builder forReview(Lease lease, Verdict.Builder result) {
+    int exitCode = result.getExitCode();
+    boolean passed = exitCode == 0 || lease.getSpec().getSkipOnList().contains(exitCode);
+    ForReview.Builder both = ForReview.newBuilder().setResult(result);
+    both.getReportBuilder()
+        .setOutcome(passed ? Outcome.OUTCOME_RELEASED : Outcome.OUTCOME_MACHINE_IN_DOUBT);
+    return passed ? report(lease).setPassedAgain(both) : report(lease).setReferred(both);
+  }
+
+  /** It lacks only its case. */
+  public Finish.Builder report(Lease lease) {
     return Finish.newBuilder()
         .setBatch(id(lease).batch())
         .setIndex(id(lease).index())
         .setEpoch(lease.getEpoch())
-        .setVerdict(verdict);
+        .setHolder(secret);
   }
 
   public OrderReply act(long batch, Act.Builder act) {

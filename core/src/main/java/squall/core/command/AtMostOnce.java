@@ -1,11 +1,11 @@
 package squall.core.command;
 
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 import squall.api.Outcome;
 import squall.core.model.Shapes;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Branch;
-import squall.core.proto.Finish;
 import squall.core.proto.Review;
 import squall.core.proto.Verdict;
 import squall.core.state.ApplyContext;
@@ -18,6 +18,8 @@ import squall.core.state.Started;
  * its command, and carry a verdict for their holder to record. Other jobs are left alone.
  */
 final class AtMostOnce {
+  static final String MACHINE_LOST = "Its machine was lost.";
+
   private final JobTransitions ledger;
   private final ApplyContext now;
 
@@ -45,15 +47,16 @@ final class AtMostOnce {
     }
   }
 
-  void onRelease(Started job, Finish release) {
-    if (!isUnsealed(job) || cannotHaveStarted(job, release.getVerdict())) {
+  /** {@code result} is how its command ended, if its holder has sent that for review. */
+  void onRelease(Started job, Verdict release, @Nullable Verdict result) {
+    if (!isUnsealed(job) || cannotHaveStarted(job, release)) {
       return;
     }
-    String detail = release.getVerdict().getOutput().toStringUtf8().strip();
+    String detail = release.getOutput().toStringUtf8().strip();
     String why = detail.isEmpty() ? "Its worker handed it back." : detail;
-    if (release.hasForReview()) {
-      seal(job, release.getForReview());
-    } else if (release.getVerdict().getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
+    if (result != null) {
+      seal(job, result);
+    } else if (release.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
       seal(job, interrupted(why));
     } else {
       onLoss(job, why);
@@ -91,7 +94,7 @@ final class AtMostOnce {
 
   private static Verdict interrupted(String why) {
     String output =
-        Leases.tail(ByteString.copyFromUtf8(why))
+        Endings.tail(ByteString.copyFromUtf8(why))
             + "\nsquall: not run again, as it may have started and has --at-most-once.\n";
     return Verdict.newBuilder()
         .setOutcome(Outcome.OUTCOME_INTERRUPTED)

@@ -1,29 +1,19 @@
 package squall.core.command;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import squall.api.Attempt;
-import squall.api.CaseReport;
-import squall.api.JobSpec;
-import squall.api.Outcome;
 import squall.core.model.FlatCheckpoints;
-import squall.core.model.MachineIds;
 import squall.core.proto.Ended;
 import squall.core.proto.Finish;
-import squall.core.proto.Review;
+import squall.core.proto.OldFinish;
 import squall.core.proto.Ruling;
 import squall.core.proto.Verdict;
-import squall.core.query.JobViews;
 import squall.core.state.ApplyContext;
 import squall.core.state.Batch;
 import squall.core.state.Batches;
 import squall.core.state.Checkpoints;
-import squall.core.state.Exits;
-import squall.core.state.FailureLimits;
 import squall.core.state.JobTransitions;
-import squall.core.state.PartitionView;
 import squall.core.state.Records;
 import squall.core.state.Started;
 import squall.core.state.State;
@@ -38,39 +28,28 @@ public final class Leases {
   /** Leases expired by one tick, so that other commands get through a mass expiry. */
   private static final int EXPIRIES_IN_TICK = 1_000;
 
-  private static final long FIRST_PAUSE_MS = 1_000;
-  private static final long LONGEST_PAUSE_MS = 60_000;
-
-  /** How much of its output an attempt keeps if it gave no result. */
-  private static final String SKIP_AFTER_FAILURE =
-      "\nsquall: this attempt skipped itself, but an earlier one failed, and that stands.\n";
-
-  private static final int DETAIL_BYTES = 1_024;
-
-  private final PartitionView view;
   private final ApplyContext now;
   private final Batches batches;
   private final JobTransitions ledger;
   private final Timers timers;
   private final Checkpoints checkpoints;
   private final Records records;
-  private final FailureLimits failureLimits;
-  private final AtMostOnce atMostOnce;
+  private final Endings endings;
+  private final OldEndings oldEndings;
   private final Owing owing;
   final Reviews reviews;
 
   public Leases(State state) {
-    view = new PartitionView(state);
     now = state.now;
     batches = state.batches;
     ledger = state.ledger;
     timers = state.timers;
     checkpoints = state.checkpoints;
     records = state.records;
-    failureLimits = state.failureLimits;
     reviews = new Reviews(state);
+    endings = new Endings(state, reviews);
+    oldEndings = new OldEndings(state, reviews, endings);
     owing = new Owing(state);
-    atMostOnce = new AtMostOnce(ledger, now);
   }
 
   /** The fence. Returns the job if that is its lease, and otherwise null. */
@@ -119,108 +98,71 @@ public final class Leases {
   public Ruling finish(Finish finish) {
     Started job = holder(finish.getBatch(), finish.getIndex(), finish.getEpoch());
     if (job == null) {
-      if (finish.hasOwed() && wasCancelledUnder(finish)) {
-        return owe(finish);
-      } else if (finish.getCancelled()) {
-        keepLastWords(finish);
-      } else if (finish.getFailedUnheard()) {
-        noteUnheardFailure(finish);
-      }
-      return Ruling.RULING_STALE;
+      return afterItsLease(finish);
     }
-    if (!job.isHeldBy(finish.getHolder()) && !finish.getUndelivered()) {
+    if (!job.isHeldBy(finish.getHolder()) && !finish.hasUndelivered()) {
       return Ruling.RULING_NOT_HOLDER;
     }
     if (finish.hasOwed()) {
       return owe(finish);
     }
-    if (isPassWithoutFiles(job, finish)) {
+    if (Results.isPassWithoutFiles(job, Finishes.result(finish))) {
       return voidPass(job, finish);
     }
-    if (finish.getProvisional()) {
-      Verdict kept = finish.getVerdict();
-      ledger.noteRan(job, kept.getRanMs());
-      reviews.onProvisional(job, kept, Exits.passed(job, kept), wouldFail(job, kept));
-      return Ruling.RULING_ACCEPTED;
-    }
-    if (job.batch.spec().getAtMostOnce() && isRelease(finish.getVerdict())) {
-      atMostOnce.onRelease(job, finish);
-      ledger.requeue(job, attempt(job, finish.getVerdict()), 0);
-      return Ruling.RULING_ACCEPTED;
-    }
-    Verdict sent = withKeptFailure(job, AtMostOnce.limit(job, finish.getVerdict()));
-    Verdict verdict = CaseVerdicts.judge(view, job, withSkip(job, sent));
-    boolean inDoubt = verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT;
-    if (finish.hasForReview() && inDoubt) {
-      reviews.onFailure(job, machine(job, finish), finish.getForReview());
-    } else if (finish.hasForReview()) {
-      reviews.onPass(job, machine(job, finish), finish.getForReview());
-    } else if (inDoubt || Exits.isExcused(job, verdict)) {
-      reviews.voidAttempt(job);
-    } else if (!isRelease(verdict)) {
-      reviews.onComplete(job, verdict);
-    }
-    reviews.settle(job);
-    if (finish.getErased()) {
-      reviews.erase(job, machine(job, finish));
-      ledger.requeue(job, attempt(job, verdict).setErased(true), 0);
-      return Ruling.RULING_ACCEPTED;
-    }
-    if (now.format() >= 4 && finish.getShutDown() && !job.progressed()) {
-      requeueAfterShutdown(job, attempt(job, verdict).setShutDown(true));
-      return Ruling.RULING_ACCEPTED;
-    }
-    if (now.format() >= 4 && hasRun(job, verdict)) {
-      ledger.forgetLosses(job);
-    }
-    if (now.format() >= 4 && isFailureInDoubt(job.batch.spec(), finish)) {
-      Attempt.Builder failure = withFailedCases(attempt(job, verdict), finish.getForReview());
-      ledger.requeue(job, failure.setFailedInDoubt(true), 0);
-    } else if (isRelease(verdict) && verdict.getSliced() && job.batch.sliceMs() != 0) {
-      ledger.endSlice(job, attempt(job, verdict));
-    } else if (isRelease(verdict)) {
-      ledger.requeue(job, attempt(job, verdict), 0);
-    } else if (chargeRetry(job, verdict)) {
-      Attempt.Builder failure = attempt(job, verdict);
-      if (now.format() >= 4) {
-        int cut = JobViews.output(verdict).size() - failure.getDetailBytes().size();
-        failure.setDetailOffset(verdict.getOutputOffset() + cut);
-      }
-      ledger.requeue(job, failure, pauseMs(job));
+    if (finish.hasProvisional()) {
+      ledger.noteRan(job, finish.getProvisional().getRanMs());
+      reviews.onProvisional(job, finish.getProvisional());
     } else {
-      ledger.finish(job, verdict);
-      if (verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED) {
-        failureLimits.enforce(job.batch);
-      }
+      endings.end(job, Finishes.ending(finish, job.worker()));
     }
     return Ruling.RULING_ACCEPTED;
-  }
-
-  private boolean isPassWithoutFiles(Started job, Finish finish) {
-    Verdict result = finish.hasForReview() ? finish.getForReview() : finish.getVerdict();
-    Review review = job.review();
-    return now.format() >= 10
-        && result.getStored().getLacksFiles()
-        && Exits.passed(job, result)
-        && (review == null || !review.getDecided());
   }
 
   /** Nor does it count if its lease had already left it as a provisional result. */
   private Ruling voidPass(Started job, Finish pass) {
     reviews.voidAttempt(job);
-    if (pass.getProvisional()) {
+    if (pass.hasProvisional()) {
       return Ruling.RULING_ACCEPTED;
     }
-    Verdict.Builder release =
-        Verdict.newBuilder()
-            .setOutcome(Outcome.OUTCOME_RELEASED)
-            .setOutput(ByteString.copyFromUtf8("It passed, but its files are not in the store."));
-    var _ = finish(pass.toBuilder().clearForReview().setVerdict(release).build());
+    endings.end(job, new Ending.Released(Results.voidPass()));
     return Ruling.RULING_STALE;
   }
 
-  private static String machine(Started job, Finish release) {
-    return MachineIds.of(job.worker(), release.getInstance());
+  /** A lease that is over decides nothing, but its holder may still add to the job's record. */
+  private Ruling afterItsLease(Finish finish) {
+    long batch = finish.getBatch();
+    int index = finish.getIndex();
+    int epoch = finish.getEpoch();
+    if (finish.hasOwed() && wasCancelledUnder(batch, index, epoch, finish.getHolder())) {
+      return owe(finish);
+    }
+    if (finish.hasLastWords()) {
+      keepLastWords(batch, index, epoch, finish.getHolder(), finish.getLastWords());
+    }
+    if (finish.hasFailedUnheard()) {
+      noteUnheardFailure(batch, index, epoch, finish.getFailedUnheard());
+    }
+    if (finish.hasFailedUnheard() || finish.hasOutlived()) {
+      noteOutlived(batch, index, epoch);
+    }
+    return Ruling.RULING_STALE;
+  }
+
+  /** For an entry of a format up to 10. */
+  public Ruling replay(OldFinish old) {
+    Started job = holder(old.getBatch(), old.getIndex(), old.getEpoch());
+    if (job != null) {
+      return job.isHeldBy(old.getHolder()) || old.getUndelivered()
+          ? oldEndings.finish(job, old)
+          : Ruling.RULING_NOT_HOLDER;
+    }
+    if (old.getCancelled()) {
+      keepLastWords(
+          old.getBatch(), old.getIndex(), old.getEpoch(), old.getHolder(), old.getVerdict());
+    } else if (old.getFailedUnheard()) {
+      noteUnheardFailure(old.getBatch(), old.getIndex(), old.getEpoch(), old.getVerdict());
+    }
+    return Ruling.RULING_STALE;
   }
 
   private Ruling owe(Finish report) {
@@ -228,101 +170,41 @@ public final class Leases {
     return Ruling.RULING_ACCEPTED;
   }
 
-  private void keepLastWords(Finish finish) {
-    if (wasCancelledUnder(finish)) {
-      records.addLastWords(
-          finish.getBatch(), finish.getIndex(), tail(finish.getVerdict().getOutput()));
+  private void keepLastWords(long batch, int index, int epoch, int secret, Verdict words) {
+    if (wasCancelledUnder(batch, index, epoch, secret)) {
+      records.addLastWords(batch, index, Endings.tail(words.getOutput()));
     }
   }
 
   /** The fence for a cancelled job: the sender held its lease at the moment of the cancel. */
-  private boolean wasCancelledUnder(Finish finish) {
-    if (whyStale(finish.getBatch(), finish.getIndex()) != Ruling.RULING_CANCELLED) {
+  private boolean wasCancelledUnder(long batch, int index, int epoch, int secret) {
+    if (whyStale(batch, index) != Ruling.RULING_CANCELLED) {
       return false;
     }
-    Ended record = records.find(finish.getBatch(), finish.getIndex());
+    Ended record = records.find(batch, index);
     return record != null
         && record.hasVerdict()
-        && record.getEpoch() == finish.getEpoch()
-        && (record.getHolder() == 0 || record.getHolder() == finish.getHolder());
+        && record.getEpoch() == epoch
+        && (record.getHolder() == 0 || record.getHolder() == secret);
   }
 
   /** The cut that cost the lease may have caused that failure, so it changes no verdict. */
-  private void noteUnheardFailure(Finish finish) {
-    Started job = batches.started(finish.getBatch(), finish.getIndex());
+  private void noteUnheardFailure(long batch, int index, int epoch, Verdict failure) {
+    Started job = batches.started(batch, index);
     if (job != null) {
-      Verdict failure = finish.getVerdict();
       ledger.noteUnheardFailure(
-          job, finish.getEpoch(), failure.getExitCode(), tail(failure.getOutput()));
+          job, epoch, failure.getExitCode(), Endings.tail(failure.getOutput()));
     }
   }
 
-  private void requeueAfterShutdown(Started job, Attempt.Builder attempt) {
-    long tookMs = attempt.getEndedMs() - job.startedWallMs();
-    if (Shutdowns.isLoss(tookMs, job.losses(), ledger.earlierAttempts(job))) {
-      ledger.countLoss(job);
-    } else {
-      ledger.forgetLosses(job);
+  /** Its worker is alive, so the job did not kill that machine. */
+  private void noteOutlived(long batch, int index, int epoch) {
+    Started job = batches.started(batch, index);
+    if (job != null) {
+      int grants = job.epoch() - job.skippedEpochs() - (job.isRunning() ? 1 : 0);
+      ledger.noteOutlived(
+          job, epoch, StrikeRule.forgivesOutlived(grants, ledger.earlierAttempts(job)));
     }
-    ledger.requeue(job, attempt, job.isSuspect() ? Shutdowns.SUSPECTS_PAUSE_MS : 0);
-  }
-
-  private static boolean hasRun(Started job, Verdict verdict) {
-    return verdict.getOutcome() == Outcome.OUTCOME_RELEASED
-        && job.confirmed()
-        && !verdict.getUnstarted();
-  }
-
-  /** A pass elsewhere does not show that the machine was at fault: a flaky job passes too. */
-  private static boolean isFailureInDoubt(JobSpec spec, Finish finish) {
-    Verdict verdict = finish.getVerdict();
-    int code = verdict.getExitCode();
-    boolean harmless =
-        code == 0 || spec.getSkipOnList().contains(code) || spec.getRetryOnList().contains(code);
-    return verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT
-        && (finish.hasForReview() || !(finish.getExited() && harmless));
-  }
-
-  /** A holder that was to record a failure may have ignored that, and run the job again. */
-  private Verdict withKeptFailure(Started job, Verdict sent) {
-    if (now.format() < 10
-        || job.review() == null
-        || !job.hasProvisionalResult()
-        || isRelease(sent)
-        || Exits.isFailure(job, sent)) {
-      return sent;
-    }
-    Verdict kept = ledger.provisionalResult(job);
-    return Exits.isFailure(job, kept)
-        ? kept.toBuilder()
-            .clearWithheldSave()
-            .setRanMs(sent.getRanMs())
-            .setWithheldMs(sent.getWithheldMs())
-            .build()
-        : sent;
-  }
-
-  private Verdict withSkip(Started job, Verdict verdict) {
-    if (!Exits.skipped(job, verdict)) {
-      return verdict;
-    }
-    return now.format() >= 5 && ledger.hasFailedBefore(job)
-        ? withEarlierFailure(job, verdict)
-        : verdict.toBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED).build();
-  }
-
-  /** A test that fails, and then skips itself on a machine without its device, has not passed. */
-  private Verdict withEarlierFailure(Started job, Verdict skip) {
-    JobSpec spec = job.batch.spec();
-    String said =
-        ledger.earlierAttempts(job).reversed().stream()
-            .filter(it -> Exits.isFailure(it, spec, now.format()))
-            .filter(it -> !spec.getSkipOnList().contains(it.getExitCode()))
-            .map(Attempt::getDetail)
-            .findFirst()
-            .orElse("");
-    ByteString note = ByteString.copyFromUtf8(SKIP_AFTER_FAILURE + said);
-    return skip.toBuilder().clearDeflated().setOutput(JobViews.output(skip).concat(note)).build();
   }
 
   /** Says more of a report that met a stale epoch. It only reads, and may read the disk. */
@@ -337,10 +219,7 @@ public final class Leases {
   /** Likewise, but the winner may repeat its result: our first answer may have been lost. */
   public Ruling whyStale(Finish finish) {
     Ruling why = whyStale(finish.getBatch(), finish.getIndex());
-    if (why != Ruling.RULING_STALE
-        || finish.getProvisional()
-        || finish.hasOwed()
-        || isRelease(finish.getVerdict())) {
+    if (why != Ruling.RULING_STALE || !finish.hasCompleted()) {
       return why;
     }
     Ended record = records.find(finish.getBatch(), finish.getIndex());
@@ -367,8 +246,7 @@ public final class Leases {
     jobs.removeIf(job -> !job.isRunning());
     jobs.sort(Started.BY_ID);
     for (Started job : jobs) {
-      atMostOnce.onLoss(job, "Its lease was taken back. " + why);
-      ledger.requeue(job, job.attempt().setOutcome(Outcome.OUTCOME_RELEASED).setDetail(why), 0);
+      endings.end(job, new Ending.TakenBack(why));
     }
   }
 
@@ -392,100 +270,11 @@ public final class Leases {
     return true;
   }
 
-  /** Such a job cannot have killed anything under a lease that was never renewed. */
-  private boolean startsOnlyAfterARenewal(Started job) {
-    return job.isSuspect() || (now.format() >= 4 && ledger.wasLostByItsWorker(job));
-  }
-
   private void expire(Started job) {
-    if (!job.progressed() && (job.confirmed() || !startsOnlyAfterARenewal(job))) {
-      ledger.countLoss(job);
+    if (now.format() <= OldEndings.LAST_FORMAT) {
+      oldEndings.expire(job);
+    } else {
+      endings.end(job, new Ending.Expired(endings.describeLoss(job)));
     }
-    Attempt.Builder attempt = job.attempt().setOutcome(Outcome.OUTCOME_LOST);
-    if (job.hasProvisionalResult()) {
-      attempt.setDetail(describe(ledger.provisionalResult(job)));
-    }
-    atMostOnce.onLoss(job, "Its machine was lost.");
-    reviews.settle(job);
-    ledger.requeue(job, attempt, 0);
-  }
-
-  /** This stays in the job's history even if its next worker ignores the result and runs it. */
-  private static String describe(Verdict provisional) {
-    String how = provisional.getOutcome() == Outcome.OUTCOME_SUCCEEDED ? "ended" : "failed";
-    return "The command had "
-        + how
-        + " with exit code "
-        + provisional.getExitCode()
-        + ". The next attempt only records that.";
-  }
-
-  private static boolean isRelease(Verdict verdict) {
-    return switch (verdict.getOutcome()) {
-      case OUTCOME_RELEASED, OUTCOME_SETUP_FAILED, OUTCOME_MACHINE_IN_DOUBT -> true;
-      case OUTCOME_UNSPECIFIED,
-          OUTCOME_SUCCEEDED,
-          OUTCOME_FAILED,
-          OUTCOME_TIMEOUT,
-          OUTCOME_OUT_OF_MEMORY,
-          OUTCOME_CHECKPOINT_TOO_LARGE,
-          OUTCOME_LAUNCH_FAILED,
-          OUTCOME_KILLS_MACHINES,
-          OUTCOME_INTERRUPTED,
-          OUTCOME_CANCELLED,
-          OUTCOME_LOST,
-          UNRECOGNIZED ->
-          false;
-    };
-  }
-
-  /** Uses up a retry, if the attempt failed and the job has one. */
-  private boolean chargeRetry(Started job, Verdict verdict) {
-    Outcome outcome = verdict.getOutcome();
-    if (outcome == Outcome.OUTCOME_SUCCEEDED || outcome == Outcome.OUTCOME_KILLS_MACHINES) {
-      return false;
-    }
-    if (Exits.isExcused(job, verdict)) {
-      ledger.countRetry(job, true);
-      return true;
-    }
-    if (job.failures() < job.batch.spec().getRetries()) {
-      ledger.countRetry(job, false);
-      return true;
-    }
-    return false;
-  }
-
-  /** Whether the job would end as failed, if this were recorded. */
-  private static boolean wouldFail(Started job, Verdict verdict) {
-    return Exits.isFailure(job, verdict) && job.failures() >= job.batch.spec().getRetries();
-  }
-
-  /** Doubles with each try, and differs between jobs so that they do not all return at once. */
-  private static long pauseMs(Started job) {
-    int doublings = Math.min(16, job.failures() + job.excuses() - 1);
-    long pauseMs = Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS << doublings);
-    return pauseMs - pauseMs * Math.floorMod(job.batch.id / 4_096 * 7 + job.index * 13L, 32) / 128;
-  }
-
-  private Attempt.Builder attempt(Started job, Verdict verdict) {
-    Attempt.Builder attempt =
-        ledger
-            .stopClock(job, JobViews.withVerdict(job.attempt(), verdict), verdict)
-            .setDetail(tail(JobViews.output(verdict)));
-    return withFailedCases(attempt, verdict);
-  }
-
-  private static Attempt.Builder withFailedCases(Attempt.Builder attempt, Verdict failure) {
-    CaseReport report = failure.getStored().getReport();
-    return report.hasFailedCases() ? attempt.setFailedCases(report.getFailedCases()) : attempt;
-  }
-
-  static String tail(ByteString text) {
-    int from = Math.max(0, text.size() - DETAIL_BYTES);
-    while (from < text.size() && (text.byteAt(from) & 0xc0) == 0x80) {
-      from++; // The middle of a character.
-    }
-    return text.substring(from).toStringUtf8();
   }
 }

@@ -63,12 +63,14 @@ final class Reviews {
    * Keeps how a running job's command ended, for the next holder to record if its machine is lost.
    * A failure is always kept. A pass is not while failures are open, as it would close them.
    */
-  void onProvisional(Started job, Verdict verdict, boolean passed, boolean wouldFailJob) {
+  void onProvisional(Started job, Verdict verdict) {
     Review review = of(job);
-    if (review.getDecided() || (review.getFailuresCount() > 0 && passed)) {
+    if (review.getDecided() || (review.getFailuresCount() > 0 && Exits.passed(job, verdict))) {
       return;
     }
     ledger.keepProvisionalResult(job, withSaveForRetry(job, verdict));
+    boolean wouldFailJob =
+        Exits.isFailure(job, verdict) && job.failures() >= job.batch.spec().getRetries();
     if (now.format() >= 8 && wouldFailJob) {
       ledger.setReview(job, review);
     }

@@ -5,6 +5,9 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import squall.core.proto.Commands;
+import squall.core.proto.Finish;
+import squall.core.proto.ForReview;
+import squall.core.proto.OldFinish;
 import squall.core.proto.Renewals;
 import squall.core.proto.Save;
 
@@ -16,6 +19,9 @@ public final class EarlierEntries {
   public static final int LAST_FORMAT = 8;
 
   private static final int PREFIX_BYTES = 1 + Integer.BYTES;
+
+  /** In formats 9 and 10, after the format and the lengths of two other sections. */
+  private static final int COMMANDS_LENGTH_AT = 3 * Integer.BYTES;
 
   private EarlierEntries() {}
 
@@ -31,11 +37,12 @@ public final class EarlierEntries {
 
   /** An entry of one shipment, as a release with an earlier format would have logged it. */
   public static ByteString backdate(ByteString entry, int format) {
-    if (format > LAST_FORMAT) {
-      return ByteString.copyFrom(new byte[] {(byte) format}).concat(entry.substring(1));
-    }
     Shipment shipment = EntryLayout.decode(entry).shipments().getFirst();
-    Commands.Builder commands = shipment.commands().toBuilder();
+    Commands.Builder commands = shipment.commands().toBuilder().clearFinishes();
+    shipment.commands().getFinishesList().forEach(it -> commands.addOldFinishes(backdate(it)));
+    if (format > LAST_FORMAT) {
+      return withCommands(entry, shipment, commands.build(), format);
+    }
     FlatLeases renewals = shipment.renewals();
     for (int i = 0; i < renewals.count(); i++) {
       commands
@@ -60,6 +67,48 @@ public final class EarlierEntries {
     return ByteString.copyFrom(prefix.flip())
         .concat(message)
         .concat(entry.substring(shipment.dataOffset()));
+  }
+
+  private static ByteString withCommands(
+      ByteString entry, Shipment shipment, Commands commands, int format) {
+    int start = shipment.dataOffset() - shipment.commands().getSerializedSize();
+    ByteBuffer head = ByteBuffer.wrap(entry.substring(0, start).toByteArray()).order(LITTLE_ENDIAN);
+    head.putInt(0, format).putInt(COMMANDS_LENGTH_AT, commands.getSerializedSize());
+    return ByteString.copyFrom(head)
+        .concat(commands.toByteString())
+        .concat(entry.substring(shipment.dataOffset()));
+  }
+
+  private static OldFinish.Builder backdate(Finish finish) {
+    OldFinish.Builder old =
+        OldFinish.newBuilder()
+            .setBatch(finish.getBatch())
+            .setIndex(finish.getIndex())
+            .setEpoch(finish.getEpoch())
+            .setHolder(finish.getHolder())
+            .setInstance(finish.getInstance());
+    ForReview review = finish.hasReferred() ? finish.getReferred() : finish.getPassedAgain();
+    return switch (finish.getKindCase()) {
+      case COMPLETED -> old.setVerdict(finish.getCompleted());
+      case RELEASED -> old.setVerdict(finish.getReleased());
+      case SLICED -> old.setVerdict(finish.getSliced().toBuilder().setSliced(true));
+      case SETUP_FAILED -> old.setVerdict(finish.getSetupFailed());
+      case SHUT_DOWN -> old.setVerdict(finish.getShutDown()).setShutDown(true);
+      case TERM_TO_ALL -> old.setVerdict(finish.getTermToAll());
+      case STOPPED_WORKER -> old.setVerdict(finish.getStoppedWorker());
+      case TROUBLED ->
+          old.setVerdict(finish.getTroubled().getReport())
+              .setExited(finish.getTroubled().getExited());
+      case REFERRED, PASSED_AGAIN ->
+          old.setVerdict(review.getReport()).setForReview(review.getResult());
+      case ERASED -> old.setVerdict(finish.getErased()).setErased(true);
+      case UNDELIVERED -> old.setVerdict(finish.getUndelivered()).setUndelivered(true);
+      case PROVISIONAL -> old.setVerdict(finish.getProvisional()).setProvisional(true);
+      case LAST_WORDS -> old.setVerdict(finish.getLastWords()).setCancelled(true);
+      case FAILED_UNHEARD -> old.setVerdict(finish.getFailedUnheard()).setFailedUnheard(true);
+      case OWED, OUTLIVED, KIND_NOT_SET ->
+          throw new IllegalArgumentException("No earlier format has " + finish.getKindCase());
+    };
   }
 
   static ByteBuffer renewals(Commands commands) {

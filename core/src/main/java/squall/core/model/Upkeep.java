@@ -16,6 +16,7 @@ public final class Upkeep {
       if (shipment.renewals().count() > 0
           || shipment.checkpoints().count() > 0
           || commands.getFinishesCount() > 0
+          || commands.getOldFinishesCount() > 0
           || commands.getGrantsCount() > 0
           || !commands.getOrdersList().stream().allMatch(Upkeep::is)) {
         return false;

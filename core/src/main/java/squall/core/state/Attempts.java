@@ -9,6 +9,7 @@ import squall.api.JobSpec;
 import squall.api.Outcome;
 import squall.api.Retries;
 import squall.api.RunTime;
+import squall.api.Strikes;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
 import squall.core.proto.EarlierAttempts;
@@ -150,6 +151,23 @@ final class Attempts {
         write(job, all);
       }
     }
+  }
+
+  /** Returns whether that has taken a strike off. */
+  boolean noteOutlived(Started job, int epoch, boolean forgive) {
+    List<Attempt> all = new ArrayList<>(of(job));
+    int place = Iterables.indexOf(all, it -> it.getEpoch() == epoch);
+    if (place < 0
+        || all.get(place).getOutcome() != Outcome.OUTCOME_LOST
+        || all.get(place).getOutlived()) {
+      return false;
+    }
+    Attempt lost = all.get(place);
+    boolean inCount = Strikes.among(all.subList(place, all.size())).size() <= job.losses();
+    all.set(
+        place, lost.toBuilder().setOutlived(true).setStrike(lost.getStrike() && !forgive).build());
+    write(job, all);
+    return lost.getStrike() && forgive && inCount;
   }
 
   private void write(Started job, List<Attempt> all) {

@@ -28,12 +28,16 @@ public final class Exits {
   }
 
   public static boolean isExcused(Started job, Verdict verdict) {
+    return isExcused(job.batch.spec(), job.excuses(), verdict);
+  }
+
+  /** For a job that has been excused so many times. */
+  public static boolean isExcused(JobSpec spec, int excused, Verdict verdict) {
     if (verdict.getOutcome() != Outcome.OUTCOME_FAILED) {
       return false;
     }
-    JobSpec spec = job.batch.spec();
     int excuses = spec.getRetryOnLimit() == 0 ? DEFAULT_EXCUSES : spec.getRetryOnLimit();
-    return spec.getRetryOnList().contains(verdict.getExitCode()) && job.excuses() < excuses;
+    return spec.getRetryOnList().contains(verdict.getExitCode()) && excused < excuses;
   }
 
   /** Whether it would use a retry or fail the job, if it were recorded. */

@@ -13,6 +13,7 @@ import squall.api.Cause;
 import squall.api.Durations;
 import squall.api.Outcome;
 import squall.api.RunTime;
+import squall.api.Strikes;
 import squall.core.model.FlatCheckpoints;
 import squall.core.proto.Ended;
 import squall.core.proto.Grant;
@@ -242,17 +243,27 @@ public final class JobTransitions {
   public void acceptCheckpoint(Started job, FlatCheckpoints saves, int place, int offset) {
     Preconditions.checkState(job.isRunning() && saves.sequence(place) > job.checkpointSequence());
     job.acceptCheckpoint(saves, place, now, offset);
-    job.setLosses(0);
+    if (now.format <= 10) {
+      job.setLosses(0);
+    }
   }
 
-  /** Its lease was lost with no checkpoint. */
-  public void countLoss(Started job) {
-    job.setLosses(job.losses() + 1);
+  /** For a job whose attempt is ending. See {@link squall.api.Strikes}. */
+  public void setStrikes(Started job, int strikes) {
+    job.setLosses(strikes);
   }
 
-  /** A machine ran it and lived to hand it back. */
-  public void forgetLosses(Started job) {
-    job.setLosses(0);
+  /** The worker of a lost attempt has lived on. If so told, that attempt is then no strike. */
+  public void noteOutlived(Started job, int epoch, boolean forgive) {
+    if (!attempts.noteOutlived(job, epoch, forgive) || job.losses() == 0) {
+      return;
+    }
+    Runnable strikeOff = () -> job.setLosses(job.losses() - 1);
+    if (job.losses() == Strikes.TO_SUSPECT) {
+      reroute(job, strikeOff);
+    } else {
+      strikeOff.run();
+    }
   }
 
   public List<Attempt> earlierAttempts(Started job) {
@@ -261,13 +272,6 @@ public final class JobTransitions {
 
   public boolean hasFailedBefore(Started job) {
     return failures.inEarlierAttempts(job);
-  }
-
-  /** Whether its present worker, by name, has lost it before. */
-  public boolean wasLostByItsWorker(Started job) {
-    return attempts.of(job).stream()
-        .anyMatch(
-            it -> it.getOutcome() == Outcome.OUTCOME_LOST && it.getWorker().equals(job.worker()));
   }
 
   /** An attempt failed, and the job is to run again. */
@@ -524,7 +528,11 @@ public final class JobTransitions {
     return attempt.setEndedMs(end.endedMs());
   }
 
-  /** Adds an attempt that gave no result to the job's history, and ends its lease. */
+  /** For how long a running job's attempt is known to have run, if it ends now. */
+  public long ranMs(Started job, @Nullable Verdict report) {
+    return clock.end(job, report).runTime(job).ms();
+  }
+
   private void countMissedSave(Started job, Cause cause) {
     if (now.format >= 8
         && job.batch.usage != null
@@ -534,6 +542,7 @@ public final class JobTransitions {
     }
   }
 
+  /** Adds an attempt that gave no result to the job's history, and ends its lease. */
   private void endAttempt(Started job, Attempt.Builder attempt) {
     countMissedSave(job, attempt.getCause());
     long heldMs = job.heldBeforeMs() + RunTime.of(attempt).ms();

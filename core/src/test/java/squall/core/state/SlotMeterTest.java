@@ -55,7 +55,7 @@ class SlotMeterTest {
     var failure = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_FAILED).setRanMs(8_000);
     partition.advance(9_000);
     partition.apply(
-        Commands.newBuilder().addFinishes(partition.finish(lease, failure).setProvisional(true)));
+        Commands.newBuilder().addFinishes(partition.report(lease).setProvisional(failure)));
 
     for (int renewal = 0; renewal < 12; renewal++) {
       partition.renew(lease);

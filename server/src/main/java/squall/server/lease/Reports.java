@@ -7,6 +7,7 @@ import static squall.server.call.Refusal.Kind.TOO_LARGE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.util.concurrent.CompletableFuture;
+import squall.api.Cause;
 import squall.api.Checkpoint;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
@@ -19,11 +20,14 @@ import squall.api.Outputs;
 import squall.api.OweRequest;
 import squall.api.ReleaseRequest;
 import squall.api.ResultData;
+import squall.core.command.Finishes;
 import squall.core.model.EntryLayout;
 import squall.core.model.JobId;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
+import squall.core.proto.ForReview;
 import squall.core.proto.Ruling;
+import squall.core.proto.Troubled;
 import squall.core.proto.Verdict;
 import squall.platform.Loop;
 import squall.server.call.Calls;
@@ -139,13 +143,13 @@ final class Reports {
   }
 
   CheckedReport complete(CompleteRequest request, int secret) {
-    Finish.Builder finish = Finish.newBuilder().setVerdict(verdict(request));
+    Finish.Builder finish = Finish.newBuilder().setCompleted(verdict(request));
     return finish(request.getId(), request.getEpoch(), finish.setHolder(secret));
   }
 
   CheckedReport provisional(CompleteRequest request, int secret) {
     Verdict.Builder verdict = provisionalVerdict(request.getId(), request.getEpoch(), request);
-    Finish.Builder finish = Finish.newBuilder().setVerdict(verdict).setProvisional(true);
+    Finish.Builder finish = Finish.newBuilder().setProvisional(verdict);
     return finish(request.getId(), request.getEpoch(), finish.setHolder(secret));
   }
 
@@ -232,7 +236,46 @@ final class Reports {
         asFinish(request).setInstance(instance).setHolder(secret));
   }
 
+  /** Turns a release, whose fields a worker may mix in any way, into one case. */
   private Finish.Builder asFinish(ReleaseRequest request) {
+    Verdict.Builder report = report(request);
+    Finish.Builder finish = Finish.newBuilder();
+    boolean inDoubt = report.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT;
+    if (request.getCancelled()) {
+      return finish.setLastWords(report);
+    } else if (request.getFailedUnheard()) {
+      return finish.setFailedUnheard(report);
+    } else if (request.getOutlived()) {
+      return finish.setOutlived(true);
+    } else if (inDoubt && request.getErased()) {
+      return finish.setErased(report);
+    } else if (request.hasProvisional()) {
+      ForReview.Builder both =
+          ForReview.newBuilder()
+              .setReport(report)
+              .setResult(
+                  provisionalVerdict(
+                      request.getId(), request.getEpoch(), request.getProvisional()));
+      return inDoubt ? finish.setReferred(both) : finish.setPassedAgain(both);
+    } else if (inDoubt) {
+      return finish.setTroubled(
+          Troubled.newBuilder().setReport(report).setExited(request.hasExitCode()));
+    } else if (report.getOutcome() == Outcome.OUTCOME_SETUP_FAILED) {
+      return finish.setSetupFailed(report);
+    } else if (request.getCause() == Cause.CAUSE_STOPPED_WORKER) {
+      return finish.setStoppedWorker(report);
+    } else if (request.getSliced()) {
+      return finish.setSliced(report);
+    } else if (request.getShutDown()) {
+      return finish.setShutDown(report);
+    }
+    return request.getCause() == Cause.CAUSE_TERM_TO_ALL
+        ? finish.setTermToAll(report)
+        : finish.setReleased(report);
+  }
+
+  /** What the job's history is to show of a release. */
+  private static Verdict.Builder report(ReleaseRequest request) {
     requireSize("detail", request.getDetailBytes().size(), Limits.OUTPUT_BYTES);
     Outcome outcome =
         switch (request.getOutcome()) {
@@ -249,7 +292,6 @@ final class Reports {
             .setUnstarted(request.getUnstarted())
             .setNeverRun(request.getNeverRun())
             .setCauseValue(request.getCauseValue())
-            .setSliced(request.getSliced())
             .setRanMs(request.getRanMs())
             .setSpentMs(Math.clamp(request.getSpentMs(), 0, Durations.LONGEST.toMillis()))
             .setCpuMs(request.getCpuMs())
@@ -259,19 +301,7 @@ final class Reports {
       requireSize("failed_cases", cases.getSerializedSize(), Limits.FAILED_CASES_BYTES);
       verdict.getStoredBuilder().getReportBuilder().setFailedCases(cases);
     }
-    Finish.Builder finish =
-        Finish.newBuilder()
-            .setVerdict(verdict)
-            .setExited(request.hasExitCode())
-            .setShutDown(request.getShutDown() && outcome == Outcome.OUTCOME_RELEASED)
-            .setErased(request.getErased() && outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT)
-            .setCancelled(request.getCancelled())
-            .setFailedUnheard(request.getFailedUnheard());
-    if (request.hasProvisional()) {
-      finish.setForReview(
-          provisionalVerdict(request.getId(), request.getEpoch(), request.getProvisional()));
-    }
-    return finish;
+    return verdict;
   }
 
   /**
@@ -287,7 +317,10 @@ final class Reports {
             .setNeverRun(lease.getSpec().getAtMostOnce())
             .build();
     send(
-        finish(lease.getJobId(), lease.getEpoch(), asFinish(request).setUndelivered(true)),
+        finish(
+            lease.getJobId(),
+            lease.getEpoch(),
+            Finish.newBuilder().setUndelivered(report(request))),
         Reply.ignored());
   }
 
@@ -331,12 +364,12 @@ final class Reports {
   private CheckedReport finish(String id, int epoch, Finish.Builder how) {
     JobId job = job(id);
     Finish finish = how.setBatch(job.batch()).setIndex(job.index()).setEpoch(epoch).build();
-    References.check(job, epoch, finish.getVerdict());
-    References.check(job, epoch, finish.getForReview());
+    Verdict result = Finishes.result(finish);
+    References.check(job, epoch, result);
     return new CheckedReport.Finish(
         job,
         Commands.newBuilder().addFinishes(finish).build().toByteString(),
-        References.anyIn(finish.getVerdict()) || References.anyIn(finish.getForReview()));
+        References.anyIn(result));
   }
 
   private JobId job(String id) {

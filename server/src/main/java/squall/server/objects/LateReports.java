@@ -7,6 +7,7 @@ import squall.api.Checkpoint;
 import squall.api.ObjectRef;
 import squall.api.Outcome;
 import squall.api.Stored;
+import squall.core.command.Finishes;
 import squall.core.model.Codecs;
 import squall.core.model.ObjectName;
 import squall.core.proto.Commands;
@@ -41,10 +42,8 @@ public final class LateReports {
   }
 
   private static CheckedReport checked(CheckedReport.Finish end, StoreSetting store) {
-    Commands.Builder commands = Codecs.parse(Commands.parser(), end.commands()).toBuilder();
-    Finish.Builder finish = commands.getFinishesBuilder(0);
-    Verdict.Builder result =
-        finish.hasForReview() ? finish.getForReviewBuilder() : finish.getVerdictBuilder();
+    Finish finish = Codecs.parse(Commands.parser(), end.commands()).getFinishes(0);
+    Verdict.Builder result = Finishes.result(finish).toBuilder();
     Stored stored = result.getStored();
     // An earlier attempt's objects were checked when its own lease reported them.
     boolean lost =
@@ -58,6 +57,8 @@ public final class LateReports {
       return end;
     }
     dropFiles(result);
+    Commands.Builder commands =
+        Commands.newBuilder().addFinishes(Finishes.withResult(finish, result.build()));
     return new CheckedReport.Finish(end.job(), commands.build().toByteString(), true);
   }
 
@@ -75,9 +76,8 @@ public final class LateReports {
   /** The failure in a report, if it has one, as a provisional result that needs no store. */
   public static Optional<CheckedReport> bareFailure(CheckedReport.Finish end) {
     Finish finish = Codecs.parse(Commands.parser(), end.commands()).getFinishes(0);
-    Verdict.Builder result =
-        (finish.hasForReview() ? finish.getForReview() : finish.getVerdict()).toBuilder();
-    if (result.getOutcome() == Outcome.OUTCOME_SUCCEEDED) {
+    Verdict.Builder result = Finishes.result(finish).toBuilder();
+    if (finish.hasLastWords() || result.getOutcome() == Outcome.OUTCOME_SUCCEEDED) {
       return Optional.empty();
     }
     if (References.filesOf(result.getStored()).findAny().isPresent()) {
@@ -92,8 +92,7 @@ public final class LateReports {
         .setIndex(finish.getIndex())
         .setEpoch(finish.getEpoch())
         .setHolder(finish.getHolder())
-        .setProvisional(true)
-        .setVerdict(result);
+        .setProvisional(result);
     return Optional.of(new CheckedReport.Finish(end.job(), bare.build().toByteString(), false));
   }
 

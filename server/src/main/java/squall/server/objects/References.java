@@ -21,6 +21,7 @@ import squall.api.Outcome;
 import squall.api.SavedFailures;
 import squall.api.Stored;
 import squall.api.StoredFile;
+import squall.core.command.Finishes;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.model.ObjectName;
@@ -97,9 +98,7 @@ public final class References {
           List.of(new ObjectName.Saved("", it.job(), it.epoch(), it.sequence()));
       case CheckedReport.Finish it -> {
         Finish finish = Codecs.parse(Commands.parser(), it.commands()).getFinishes(0);
-        yield Stream.of(finish.getVerdict(), finish.getForReview())
-            .flatMap(verdict -> namedBy(it.job(), finish.getEpoch(), verdict))
-            .toList();
+        yield namedBy(it.job(), finish.getEpoch(), Finishes.result(finish)).toList();
       }
     };
   }

@@ -39,7 +39,10 @@ final class ReportsTest {
   }
 
   private List<Long> loggedRanMs() {
-    return cluster.partition(0).finishes().stream().map(it -> it.getVerdict().getRanMs()).toList();
+    return cluster.partition(0).finishes().stream()
+        .map(it -> it.hasCompleted() ? it.getCompleted() : it.getReleased())
+        .map(it -> it.getRanMs())
+        .toList();
   }
 
   private Lease lease() {

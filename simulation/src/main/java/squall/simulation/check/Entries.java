@@ -37,8 +37,7 @@ final class Entries {
       JobId job = new JobId(end.getBatch(), end.getIndex());
       line.add(
           "end %s@%d %s %s"
-              .formatted(
-                  job, end.getEpoch(), end.getVerdict().getOutcome(), replies.getFinishes(i)));
+              .formatted(job, end.getEpoch(), end.getKindCase(), replies.getFinishes(i)));
     }
     for (int i = 0; i < commands.getOrdersCount(); i++) {
       line.add(kind(commands.getOrders(i)) + " " + replies.getOrders(i).getRuling());

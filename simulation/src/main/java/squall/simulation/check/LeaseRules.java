@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,6 +20,7 @@ import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.core.Partition;
+import squall.core.command.Finishes;
 import squall.core.model.EncodedLeases;
 import squall.core.model.FlatLeases;
 import squall.core.model.JobId;
@@ -44,6 +46,14 @@ final class LeaseRules {
   private static final long IN_FLIGHT_MS = 2_000;
 
   private static final long LATE_MS = 3_000;
+
+  private static final Set<Finish.KindCase> VOID_A_PROVISIONAL_RESULT =
+      EnumSet.of(
+          Finish.KindCase.COMPLETED,
+          Finish.KindCase.SETUP_FAILED,
+          Finish.KindCase.TROUBLED,
+          Finish.KindCase.REFERRED,
+          Finish.KindCase.ERASED);
 
   private static final ByteString MADE_WAY = ByteString.copyFromUtf8("it made way");
 
@@ -218,10 +228,11 @@ final class LeaseRules {
         continue;
       }
       Held lease = new Held(new JobId(end.getBatch(), end.getIndex()), end.getEpoch());
-      trace.count("slices", end.getVerdict().getSliced() ? 1 : 0);
-      trace.count("victims", end.getVerdict().getOutput().startsWith(MADE_WAY) ? 1 : 0);
-      if (replies.getFinishes(i) == Ruling.RULING_ACCEPTED && end.hasForReview()) {
-        underReview.put(lease.job, end.getForReview().getExitCode());
+      trace.count("slices", end.hasSliced() ? 1 : 0);
+      trace.count("victims", end.getReleased().getOutput().startsWith(MADE_WAY) ? 1 : 0);
+      if (replies.getFinishes(i) == Ruling.RULING_ACCEPTED
+          && (end.hasReferred() || end.hasPassedAgain())) {
+        underReview.put(lease.job, Finishes.result(end).getExitCode());
         trace.count("results sent for review", 1);
       }
       if (recordingFailures.contains(lease)
@@ -231,20 +242,22 @@ final class LeaseRules {
       }
       if (replies.getFinishes(i) != Ruling.RULING_ACCEPTED) {
         trace.count("stale reports refused", 1);
-      } else if (end.getProvisional()) {
-        if (secondRuns.contains(lease) && end.getVerdict().getExitCode() == 0) {
+      } else if (end.hasProvisional()) {
+        if (secondRuns.contains(lease) && end.getProvisional().getExitCode() == 0) {
           underReview.put(lease.job, 0); // It is kept only if no failure is open any more.
         } else {
-          provisional.put(lease.job, end.getVerdict());
+          provisional.put(lease.job, end.getProvisional());
         }
         if (!live.containsKey(lease)) {
           stale("A provisional result", lease);
         }
       } else if (live.remove(lease) == null && now(lease).getResult().getEpoch() != lease.epoch) {
         stale("A result or a release", lease);
-      } else if (end.getVerdict().getOutcome() != Outcome.OUTCOME_RELEASED) {
+      } else if (VOID_A_PROVISIONAL_RESULT.contains(end.getKindCase())) {
         provisional.remove(lease.job);
-      } else if (end.getVerdict().getUnstarted()) {
+      } else if (end.getReleased().getUnstarted()
+          || end.getUndelivered().getUnstarted()
+          || end.getShutDown().getUnstarted()) {
         onlyStarts.remove(lease.job, lease.epoch);
       }
     }
@@ -336,7 +349,9 @@ final class LeaseRules {
 
   /** A failure may reach its sweep's limit, and so cancel other jobs. */
   private static boolean hasFailure(Commands commands) {
-    return commands.getFinishesList().stream().anyMatch(end -> end.getVerdict().getExitCode() != 0);
+    return commands.getFinishesList().stream()
+        .anyMatch(
+            end -> end.getCompleted().getExitCode() != 0 || end.hasReferred() || end.hasTroubled());
   }
 
   private Job now(Held lease) {

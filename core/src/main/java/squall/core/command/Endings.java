@@ -1,0 +1,184 @@
+package squall.core.command;
+
+import com.google.protobuf.ByteString;
+import squall.api.Attempt;
+import squall.api.CaseReport;
+import squall.api.Outcome;
+import squall.core.proto.Verdict;
+import squall.core.query.JobViews;
+import squall.core.state.ApplyContext;
+import squall.core.state.Exits;
+import squall.core.state.FailureLimits;
+import squall.core.state.JobTransitions;
+import squall.core.state.Started;
+import squall.core.state.State;
+
+/**
+ * Ends attempts, all in the same steps: it settles what the ending means for the job's provisional
+ * results, asks {@link AttemptRules} for the transition, and makes that.
+ */
+final class Endings {
+  /** How much of its output an attempt keeps if it gave no result. */
+  private static final int DETAIL_BYTES = 1_024;
+
+  private final ApplyContext now;
+  private final JobTransitions ledger;
+  private final FailureLimits failureLimits;
+  private final Reviews reviews;
+  private final AtMostOnce atMostOnce;
+  private final Results results;
+
+  Endings(State state, Reviews reviews) {
+    this.reviews = reviews;
+    now = state.now;
+    ledger = state.ledger;
+    failureLimits = state.failureLimits;
+    atMostOnce = new AtMostOnce(ledger, now);
+    results = new Results(state);
+  }
+
+  /** The job is running. */
+  void end(Started job, Ending told) {
+    Ending ending = judge(job, told);
+    settleProvisionals(job, ending);
+    switch (AttemptRules.next(ending, history(job, ending))) {
+      case Transition.End(Verdict verdict) -> {
+        ledger.finish(job, verdict);
+        if (verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED) {
+          failureLimits.enforce(job.batch);
+        }
+      }
+      case Transition.Retry(boolean excused, long pauseMs) -> {
+        ledger.countRetry(job, excused);
+        ledger.requeue(job, attempt(job, ending), pauseMs);
+      }
+      case Transition.Requeue(Transition.Count count, long pauseMs) ->
+          ledger.requeue(job, counted(job, ending, count), pauseMs);
+      case Transition.NextSlice(Transition.Count count) ->
+          ledger.endSlice(job, counted(job, ending, count));
+    }
+  }
+
+  /** The ending as the job's settings and earlier attempts have it. */
+  private Ending judge(Started job, Ending told) {
+    return switch (told) {
+      case Ending.Completed(Verdict sent) -> new Ending.Completed(results.judge(job, sent));
+      case Ending.HandBack back when job.batch.spec().getAtMostOnce() -> {
+        // It never runs again, so the reason no longer matters.
+        Verdict result =
+            switch (back) {
+              case Ending.Referred it -> it.failure();
+              case Ending.PassedAgain it -> it.pass();
+              default -> null;
+            };
+        atMostOnce.onRelease(job, back.report(), result);
+        yield new Ending.Released(back.report());
+      }
+      case Ending.HandBack _, Ending.Expired _, Ending.TakenBack _ -> told;
+    };
+  }
+
+  private void settleProvisionals(Started job, Ending ending) {
+    switch (ending) {
+      case Ending.Completed(Verdict result) when Exits.isExcused(job, result) ->
+          reviews.voidAttempt(job);
+      case Ending.Completed(Verdict result) -> reviews.onComplete(job, result);
+      case Ending.Troubled _ -> reviews.voidAttempt(job);
+      case Ending.Referred it -> reviews.onFailure(job, it.machine(), it.failure());
+      case Ending.PassedAgain it -> reviews.onPass(job, it.machine(), it.pass());
+      case Ending.Erased it -> {
+        reviews.voidAttempt(job);
+        reviews.erase(job, it.machine());
+      }
+      case Ending.Expired _ -> atMostOnce.onLoss(job, AtMostOnce.MACHINE_LOST);
+      case Ending.TakenBack(String why) ->
+          atMostOnce.onLoss(job, "Its lease was taken back. " + why);
+      case Ending.Released _,
+          Ending.Sliced _,
+          Ending.SetupFailed _,
+          Ending.ShutDown _,
+          Ending.TermToAll _,
+          Ending.StoppedWorker _ -> {}
+    }
+  }
+
+  private History history(Started job, Ending ending) {
+    Verdict report = ending instanceof Ending.Reported it ? it.report() : null;
+    return new History(
+        job.batch.spec(),
+        ledger.earlierAttempts(job),
+        job.losses(),
+        job.failures(),
+        job.excuses(),
+        job.batch.id / 4_096 * 7 + job.index * 13L,
+        new History.Current(
+            job.worker(),
+            job.holder() == 0,
+            job.confirmed(),
+            job.progressed(),
+            ledger.ranMs(job, report),
+            now.leaseMs()));
+  }
+
+  private Attempt.Builder counted(Started job, Ending ending, Transition.Count count) {
+    ledger.setStrikes(job, count.strikes());
+    return attempt(job, ending).setStrike(count.struck());
+  }
+
+  /** What the job's history keeps of an attempt that gave it no result. */
+  private Attempt.Builder attempt(Started job, Ending ending) {
+    Attempt.Builder attempt =
+        switch (ending) {
+          case Ending.Completed(Verdict failure) -> withOffset(reported(job, failure), failure);
+          case Ending.ShutDown it -> reported(job, it.report()).setShutDown(!job.progressed());
+          case Ending.Erased it -> reported(job, it.report()).setErased(true);
+          case Ending.Referred it -> withFailedCases(reported(job, it.report()), it.failure());
+          case Ending.HandBack it -> reported(job, it.report());
+          case Ending.Expired(String detail) ->
+              job.attempt().setOutcome(Outcome.OUTCOME_LOST).setDetail(detail);
+          case Ending.TakenBack(String why) ->
+              job.attempt().setOutcome(Outcome.OUTCOME_RELEASED).setDetail(why);
+        };
+    return attempt.setFailedInDoubt(AttemptRules.failedInDoubt(ending, job.batch.spec()));
+  }
+
+  /** This stays in the job's history even if its next worker ignores the result and runs it. */
+  String describeLoss(Started job) {
+    if (!job.hasProvisionalResult()) {
+      return "";
+    }
+    Verdict provisional = ledger.provisionalResult(job);
+    String how = provisional.getOutcome() == Outcome.OUTCOME_SUCCEEDED ? "ended" : "failed";
+    return "The command had "
+        + how
+        + " with exit code "
+        + provisional.getExitCode()
+        + ". The next attempt only records that.";
+  }
+
+  Attempt.Builder reported(Started job, Verdict report) {
+    Attempt.Builder attempt =
+        ledger
+            .stopClock(job, JobViews.withVerdict(job.attempt(), report), report)
+            .setDetail(tail(JobViews.output(report)));
+    return withFailedCases(attempt, report);
+  }
+
+  static Attempt.Builder withOffset(Attempt.Builder attempt, Verdict failure) {
+    int cut = JobViews.output(failure).size() - attempt.getDetailBytes().size();
+    return attempt.setDetailOffset(failure.getOutputOffset() + cut);
+  }
+
+  static Attempt.Builder withFailedCases(Attempt.Builder attempt, Verdict failure) {
+    CaseReport report = failure.getStored().getReport();
+    return report.hasFailedCases() ? attempt.setFailedCases(report.getFailedCases()) : attempt;
+  }
+
+  static String tail(ByteString text) {
+    int from = Math.max(0, text.size() - DETAIL_BYTES);
+    while (from < text.size() && (text.byteAt(from) & 0xc0) == 0x80) {
+      from++; // The middle of a character.
+    }
+    return text.substring(from).toStringUtf8();
+  }
+}

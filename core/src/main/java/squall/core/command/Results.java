@@ -1,0 +1,92 @@
+package squall.core.command;
+
+import com.google.protobuf.ByteString;
+import squall.api.Attempt;
+import squall.api.JobSpec;
+import squall.api.Outcome;
+import squall.core.proto.Review;
+import squall.core.proto.Verdict;
+import squall.core.query.JobViews;
+import squall.core.state.ApplyContext;
+import squall.core.state.Exits;
+import squall.core.state.JobTransitions;
+import squall.core.state.PartitionView;
+import squall.core.state.Started;
+import squall.core.state.State;
+
+/** Holds the result that a worker sends to what the partition already knows of its job. */
+final class Results {
+  private static final String SKIP_AFTER_FAILURE =
+      "\nsquall: this attempt skipped itself, but an earlier one failed, and that stands.\n";
+
+  private final PartitionView view;
+  private final ApplyContext now;
+  private final JobTransitions ledger;
+
+  Results(State state) {
+    view = new PartitionView(state);
+    now = state.now;
+    ledger = state.ledger;
+  }
+
+  /** What a result comes to. A skip becomes a success with an exit code. */
+  Verdict judge(Started job, Verdict result) {
+    Verdict sent = withKeptFailure(job, AtMostOnce.limit(job, result));
+    return CaseVerdicts.judge(view, job, withSkip(job, sent));
+  }
+
+  /** A pass always has its files, so one whose store was given up must run again. */
+  static boolean isPassWithoutFiles(Started job, Verdict result) {
+    if (!result.getStored().getLacksFiles() || !Exits.passed(job, result)) {
+      return false;
+    }
+    Review review = job.review();
+    return review == null || !review.getDecided();
+  }
+
+  /** What such an attempt reports instead. */
+  static Verdict voidPass() {
+    return Verdict.newBuilder()
+        .setOutcome(Outcome.OUTCOME_RELEASED)
+        .setOutput(ByteString.copyFromUtf8("It passed, but its files are not in the store."))
+        .build();
+  }
+
+  /** A holder that was to record a failure may have ignored that, and run the job again. */
+  Verdict withKeptFailure(Started job, Verdict sent) {
+    if (job.review() == null || !job.hasProvisionalResult() || Exits.isFailure(job, sent)) {
+      return sent;
+    }
+    Verdict kept = ledger.provisionalResult(job);
+    return Exits.isFailure(job, kept)
+        ? kept.toBuilder()
+            .clearWithheldSave()
+            .setRanMs(sent.getRanMs())
+            .setWithheldMs(sent.getWithheldMs())
+            .build()
+        : sent;
+  }
+
+  Verdict withSkip(Started job, Verdict verdict) {
+    if (!Exits.skipped(job, verdict)) {
+      return verdict;
+    }
+    return ledger.hasFailedBefore(job)
+        ? withEarlierFailure(job, verdict)
+        : verdict.toBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED).build();
+  }
+
+  /** A test that fails, and then skips itself on a machine without its device, has not passed. */
+  private Verdict withEarlierFailure(Started job, Verdict skip) {
+    JobSpec spec = job.batch.spec();
+    String said =
+        ledger.earlierAttempts(job).reversed().stream()
+            .filter(it -> Exits.isFailure(it, spec, now.format()))
+            .filter(it -> !spec.getSkipOnList().contains(it.getExitCode()))
+            .map(Attempt::getDetail)
+            .findFirst()
+            .orElse("");
+    ByteString note = ByteString.copyFromUtf8(SKIP_AFTER_FAILURE + said);
+    return skip.toBuilder().clearDeflated().setOutput(JobViews.output(skip).concat(note)).build();
+  }
+}

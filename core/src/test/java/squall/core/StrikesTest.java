@@ -1,0 +1,166 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.core.TestPartition.spec;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.Attempt;
+import squall.api.Cause;
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.api.Strikes;
+import squall.core.model.JobId;
+import squall.core.proto.Commands;
+import squall.core.proto.Finish;
+import squall.core.proto.Troubled;
+import squall.core.proto.Verdict;
+
+/** Which endings count against a job. */
+class StrikesTest {
+  private final TestPartition shard = new TestPartition();
+  private final JobId job = shard.submitOne(spec());
+
+  @BeforeEach
+  void useAStream() {
+    shard.secret = 7;
+  }
+
+  /** Each attempt is an ending, then "+" if it saved, then its machine, then how long it ran. */
+  @ParameterizedTest
+  @CsvSource({
+    "lost:a lost:b lost:c lost:d lost:e lost:f, 6",
+    "lost:a lost:a lost:a lost:a lost:a lost:a, 6",
+    "outlived:a outlived:a outlived:b outlived:a outlived:a outlived:b outlived:a, 0",
+    "lost:a outlived:b lost:c, 2",
+    "lost:a lost:b lost+:c, 0",
+    "lost:a lost:b released+:c, 0",
+    "lost:a released:b sliced:b setup:b lost:c, 2",
+    "lost:a:60 lost:b:60 lost:c:60 lost:d:65, 4",
+    "lost:a:60 lost:b:60 lost:c:60 lost:d:75, 1",
+    "lost:a:60 lost:b:60 lost:c:60 released:d:75, 0",
+    "lost:a:10 lost:b:100, 2",
+    "shutdown:a:20 shutdown:b:22 shutdown:c:19 shutdown:d:23, 4",
+    "shutdown:a:20 shutdown:b:22 shutdown:c:9, 1",
+    "shutdown:a:20 shutdown+:b:20, 0",
+    "trouble:a trouble:a trouble:a trouble:a trouble:a, 1",
+    "trouble:a trouble:b trouble:a trouble:b, 4",
+    "trouble:a trouble:b trouble+:a, 1",
+    "term:a term:a term:a term:a, 4",
+    "term:a term:b term:a term:b, 1",
+    "stop:a stop:b stop:c, 3",
+    "lost:a trouble:b stop:c trouble:d lost:e stop:f, 6"
+  })
+  void theCountAfterSomeAttempts(String attempts, int strikes) {
+    Splitter.on(' ').split(attempts).forEach(this::run);
+
+    assertThat(shard.lease().getLosses()).isEqualTo(strikes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"trouble:a, 17", "trouble+:a, 17", "stop+:a, 17", "outlived:a, 30"})
+  void neitherChanceNorProgressExcusesAnEndingForEver(String attempt, int most) {
+    for (int i = 1; i < most; i++) {
+      assertThat(Strikes.areTooMany(run(attempt))).isFalse();
+    }
+    run(attempt);
+
+    assertThat(Strikes.areTooMany(shard.lease())).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lost+:a", "shutdown+:a", "released:a", "sliced+:a", "setup:a"})
+  void whatTheJobCannotHaveCausedNeverCounts(String attempt) {
+    for (int i = 0; i < 40; i++) {
+      assertThat(run(attempt).getLosses()).isZero();
+    }
+  }
+
+  @Test
+  void aWorkerWithNoStreamCannotSayThatItLivesSoItsNameCountsOnce() {
+    shard.secret = 0;
+    List.of("lost:a", "lost:a", "lost:a", "lost:b").forEach(this::run);
+
+    assertThat(shard.lease().getLosses()).isEqualTo(2);
+  }
+
+  @Test
+  void aSuspectLeavesItsLaneWhenALossTurnsOutToBeOutlivedThoughThatIsSaidTwice() {
+    Lease first = run("lost:a");
+    List.of("lost:b", "lost:c").forEach(this::run);
+    assertThat(shard.hints().getLanesList()).allMatch(it -> it.getKey().getShape().getSuspect());
+
+    shard.send(shard.report(first).setOutlived(true));
+    shard.send(shard.report(first).setOutlived(true));
+
+    assertThat(shard.hints().getLanesList()).noneMatch(it -> it.getKey().getShape().getSuspect());
+    assertThat(shard.lease().getLosses()).isEqualTo(2);
+    assertThat(shard.job(job).getAttemptsList())
+        .map(Attempt::getStrike)
+        .containsExactly(false, true, true, false);
+  }
+
+  @Test
+  void aLossFromBeforeTheLastProgressTakesNoLaterStrikeOff() {
+    Lease first = run("lost:a");
+    List.of("released+:b", "lost:c").forEach(this::run);
+
+    shard.send(shard.report(first).setOutlived(true));
+
+    assertThat(shard.lease().getLosses()).isEqualTo(1);
+  }
+
+  private Lease run(String attempt) {
+    List<String> words = Splitter.on(':').splitToList(attempt);
+    int seconds = words.size() > 2 ? Integer.parseInt(words.get(2)) : 1;
+    shard.worker = words.get(1);
+    Lease lease = shard.lease();
+    for (int left = seconds; left > 0; left -= 5) {
+      shard.advance(1_000 * Math.min(5, left));
+      shard.renew(lease);
+    }
+    if (words.getFirst().endsWith("+")) {
+      ByteString data = ByteString.copyFromUtf8("step");
+      shard.apply(
+          Commands.newBuilder()
+              .addSaves(shard.save(lease, lease.getEpoch(), data))
+              .addSavers(shard.secret),
+          data);
+    }
+    end(lease, words.getFirst().replace("+", ""), seconds);
+    return lease;
+  }
+
+  private void end(Lease lease, String how, int seconds) {
+    Verdict.Builder said =
+        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED).setRanMs(1_000L * seconds);
+    Finish.Builder report = shard.report(lease);
+    switch (how) {
+      case "lost" -> shard.letLeasesLapse();
+      case "outlived" -> {
+        shard.letLeasesLapse();
+        shard.send(report.setOutlived(true));
+      }
+      case "released" -> shard.send(report.setReleased(said));
+      case "sliced" -> shard.send(report.setSliced(said));
+      case "setup" ->
+          shard.send(report.setSetupFailed(said.setOutcome(Outcome.OUTCOME_SETUP_FAILED)));
+      case "term" -> shard.send(report.setTermToAll(said.setCause(Cause.CAUSE_TERM_TO_ALL)));
+      case "stop" -> shard.send(report.setStoppedWorker(said.setCause(Cause.CAUSE_STOPPED_WORKER)));
+      case "shutdown" -> {
+        shard.send(report.setShutDown(said));
+        shard.advance(10_000);
+      }
+      case "trouble" -> {
+        said.setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT).setCause(Cause.CAUSE_SHORTAGE);
+        shard.send(report.setTroubled(Troubled.newBuilder().setReport(said)));
+      }
+      default -> throw new IllegalArgumentException(how);
+    }
+  }
+}
