@@ -10,7 +10,8 @@ import squall.simulation.cluster.Stage;
 
 /**
  * Gives each job the same patience, from now or from its acceptance. All of them together have no
- * more, but for the time in which a full backlog rightly keeps a submission out.
+ * more, but for the time in which a full backlog rightly keeps a submission out. The clock stops
+ * while a second run is under way, since under a limit the others must wait for it.
  */
 final class JobDeadlines {
   private record Deadline(long atMs, List<String> jobs) {}
@@ -27,13 +28,13 @@ final class JobDeadlines {
     this.stage = stage;
     this.submitter = submitter;
     this.patienceMs = patienceMs;
-    lookedMs = stage.nowMs();
+    lookedMs = clockMs();
     ofAllMs = lookedMs + patienceMs;
   }
 
   /** It is to be asked often. */
   boolean anyMissed() {
-    long nowMs = stage.nowMs();
+    long nowMs = clockMs();
     long limit = stage.setup().backlogLimit();
     if (limit == 0) {
       return nowMs > ofAllMs;
@@ -52,6 +53,10 @@ final class JobDeadlines {
       }
     }
     return nowMs > ofAllMs;
+  }
+
+  private long clockMs() {
+    return stage.nowMs() - stage.audit().secondRuns().takenMs();
   }
 
   private boolean isUnfinished(String job) {

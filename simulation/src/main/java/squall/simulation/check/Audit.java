@@ -23,6 +23,7 @@ public final class Audit {
   private final Truth truth;
   private final StartRules starts;
   private final CutRules cuts;
+  private final SecondRunRules secondRuns;
   private final WebhookRules webhooks;
   private final VerdictRules verdicts;
   private final List<LeaseRules> leases;
@@ -38,6 +39,7 @@ public final class Audit {
     verdicts = new VerdictRules(trace);
     webhooks = new WebhookRules(trace, truth);
     cuts = new CutRules(world, trace, partitions);
+    secondRuns = new SecondRunRules(world, trace);
     leases =
         IntStream.range(0, partitions)
             .mapToObj(_ -> new LeaseRules(world, trace, truth, leaseMs))
@@ -63,6 +65,10 @@ public final class Audit {
 
   public WebhookRules webhooks() {
     return webhooks;
+  }
+
+  public SecondRunRules secondRuns() {
+    return secondRuns;
   }
 
   public CutRules cuts() {

@@ -14,6 +14,7 @@ import squall.api.Outcome;
 import squall.rig.check.Evidence;
 import squall.simulation.check.Check;
 import squall.simulation.check.CutRules;
+import squall.simulation.check.SecondRunRules;
 import squall.simulation.check.Trace;
 import squall.simulation.cluster.Stage;
 import squall.worker.AttemptResult;
@@ -30,6 +31,7 @@ public final class ScriptRunner implements Runner {
   private final Scheduler scheduler;
   private final Trace trace;
   private final CutRules cuts;
+  private final SecondRunRules secondRuns;
   private final Set<String> devicesInUse = new HashSet<>();
   private final List<Lease> started = new ArrayList<>();
   private int running;
@@ -40,6 +42,7 @@ public final class ScriptRunner implements Runner {
     freeSlots = slots;
     trace = stage.trace();
     cuts = stage.audit().cuts();
+    secondRuns = stage.audit().secondRuns();
     this.scheduler = scheduler;
   }
 
@@ -61,6 +64,8 @@ public final class ScriptRunner implements Runner {
         ownsThem, Check.MAY_START, "%s began with the devices %s.", lease.getJobId(), devices);
     Copy copy = new Copy(new Progress(lease), devices, events);
     Fate fate = fates.apply(lease);
+    int runMs = fate == null ? Script.of(lease).runMs() : fate.afterMs();
+    secondRuns.started(lease, (long) runMs + Script.finallyMs(lease));
     if (fate == null) {
       copy.work();
     } else {
@@ -166,6 +171,9 @@ public final class ScriptRunner implements Runner {
       if (!ended) {
         if (asked && ending.exitCode() != KILLED) {
           events.decided(ending);
+        }
+        if (ending.exitCode() != KILLED) {
+          secondRuns.exited(progress.lease, ScriptRunner.this, ending.exitCode());
         }
         ended = true;
         running--;
