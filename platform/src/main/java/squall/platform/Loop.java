@@ -19,8 +19,16 @@ public interface Loop extends Executor {
   /** Monotonic time, comparable between the loops of one process. It runs on during a pause. */
   long nowMs();
 
-  /** Unix time, which may jump. It is for display and never decides a promise. */
+  /**
+   * Unix time, which may jump, and never decides a promise. For a server's front and partitions it
+   * is the cluster's time, which one machine's wrong clock does not change.
+   */
   long wallMs();
+
+  /** This machine's own Unix time, however wrong. */
+  default long machineMs() {
+    return wallMs();
+  }
 
   /** Only the loop's own tasks may use it. */
   RandomGenerator random();

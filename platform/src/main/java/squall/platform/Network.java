@@ -2,6 +2,7 @@ package squall.platform;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import java.util.Optional;
 
 /**
  * Messages between the servers of one cluster, by peer address (HOST:PORT). A message may be lost,
@@ -28,6 +29,11 @@ public interface Network {
 
   /** Lets a guard refuse peers, if they prove keys. Called once, before anything is sent. */
   default void guard(PeerGuard guard) {}
+
+  /** Why the last call to this address ended in its handshake, if it did. */
+  default Optional<PeerRefusal> refusal(String address) {
+    return Optional.empty();
+  }
 
   /** Starts to accept messages. Called once. */
   void listen(Receiver receiver);

@@ -56,6 +56,11 @@ public interface Cluster {
     return false;
   }
 
+  /** Of the time that a front's loop shows. */
+  default TimeStanding timeStanding() {
+    return TimeStanding.AGREED;
+  }
+
   /** Whether this server was shown to lack acknowledged work, and waits for an operator. */
   boolean hasGoneBack();
 

@@ -101,6 +101,7 @@ public final class Node implements Cluster {
         new NodeContext(
             config.tuning(),
             roster,
+            gossip.clock(),
             storage,
             platform.disk(),
             marks,
@@ -167,6 +168,21 @@ public final class Node implements Cluster {
     control.execute(gossip::tick);
     control.execute(steward::tick);
     upkeep.execute(retention::tick);
+  }
+
+  /** The same loop, but its {@link Loop#wallMs} is the time that most servers agree on. */
+  public Loop onClusterTime(Loop loop) {
+    return gossip.clock().on(loop);
+  }
+
+  /** That time, in Unix milliseconds. */
+  public long timeMs() {
+    return gossip.clock().timeMs();
+  }
+
+  @Override
+  public TimeStanding timeStanding() {
+    return gossip.clock().standing();
   }
 
   /** Whether this server's replicas have caught up and it can serve. */
@@ -504,7 +520,7 @@ public final class Node implements Cluster {
   private ReplicatedStateMachine.Factory withDirectory(ReplicatedStateMachine.Factory machines) {
     return (group, loop, state, log) ->
         group < partitions()
-            ? machines.open(group, loop, state, log)
+            ? machines.open(group, onClusterTime(loop), state, log)
             : new DirectoryMachine(state, newer -> control.execute(() -> gossip.learn(newer)));
   }
 

@@ -22,6 +22,8 @@ import squall.platform.real.RealPlatform;
 
 /** Servers in this process, on real threads, sockets, files and RocksDB. */
 final class RealCluster implements Closeable {
+  static final int PROTOCOL = 9;
+
   private record Running(RealPlatform platform, Node node) {}
 
   private final Path folder;
@@ -67,10 +69,14 @@ final class RealCluster implements Closeable {
   }
 
   void start(int server) throws IOException {
+    start(server, PROTOCOL);
+  }
+
+  void start(int server, int protocol) throws IOException {
     String address = servers.get(server).peerAddress();
     var platform =
         new RealPlatform(
-            data(server), new PeerSettings("test", "secret", 1, address, address, null));
+            data(server), new PeerSettings("test", "secret", protocol, address, address, null));
     running.put(server, new Running(platform, Node.start(platform, config(server), machines)));
   }
 
@@ -111,10 +117,14 @@ final class RealCluster implements Closeable {
     }
   }
 
-  private static boolean settled(Node node) {
+  static ClusterView view(Node node) {
     CompletableFuture<ClusterView> view = new CompletableFuture<>();
     node.status(Runnable::run, view::complete);
-    return node.caughtUp() && view.join().balanced();
+    return view.join();
+  }
+
+  private static boolean settled(Node node) {
+    return node.caughtUp() && view(node).balanced();
   }
 
   private NodeConfig config(int server) {

@@ -4,17 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Enums;
 import com.google.common.base.Splitter;
+import com.google.common.base.Throwables;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.DecoderException;
 import java.security.MessageDigest;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import squall.platform.PeerGuard;
 import squall.platform.PeerGuard.Credential;
 import squall.platform.PeerGuard.Standing;
+import squall.platform.PeerRefusal;
 
 /**
  * Each end sends a greeting, then a keyed hash of both greetings that proves it knows the cluster's
@@ -25,6 +31,18 @@ import squall.platform.PeerGuard.Standing;
 final class Handshake {
   static final int MAX_FRAME_BYTES = 1024;
   private static final String FORMAT = "squall-peer/1";
+
+  private static final class OtherProtocolException extends DecoderException {
+    private static final long serialVersionUID = 1;
+
+    final int theirs;
+    final int ours;
+
+    OtherProtocolException(int theirs, int ours) {
+      this.theirs = theirs;
+      this.ours = ours;
+    }
+  }
 
   private final PeerSettings self;
   private final @Nullable String dialled;
@@ -65,8 +83,11 @@ final class Handshake {
     List<String> fields = Splitter.on(' ').splitToList(text);
     require("handshake format", fields.getFirst(), FORMAT);
     require("greeting's length", Integer.toString(fields.size()), "6");
-    require("protocol version", fields.get(1), Integer.toString(self.protocol()));
     require("cluster ID", fields.get(2), self.clusterId());
+    int protocol = Objects.requireNonNullElse(Ints.tryParse(fields.get(1)), 0);
+    if (protocol != self.protocol()) {
+      throw new OtherProtocolException(protocol, self.protocol());
+    }
     require("side", fields.get(4), side(dialled == null));
     theirAddress = fields.get(3);
     if (dialled != null) {
@@ -98,6 +119,18 @@ final class Handshake {
       throw new DecoderException("it takes this server's certificate for " + whose(own));
     }
     return theirAddress;
+  }
+
+  /** Why a handshake, or the TLS beneath it, has failed. */
+  static PeerRefusal refusal(Throwable failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    String reason = String.valueOf(cause.getMessage());
+    return switch (cause) {
+      case OtherProtocolException other -> new PeerRefusal.OtherProtocol(other.theirs, other.ours);
+      case CertificateExpiredException _, CertificateNotYetValidException _ ->
+          new PeerRefusal.CertificateDates(reason);
+      default -> new PeerRefusal.Stranger(reason);
+    };
   }
 
   /** As it is now. */

@@ -9,12 +9,14 @@ import io.netty.channel.EventLoop;
 import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
+import squall.platform.PeerRefusal;
 
 /**
  * The way to one peer for one kind of traffic: a bounded queue, and a connection made when there is
@@ -37,6 +39,7 @@ final class Link implements PeerConnection.Owner {
   private final List<Outgoing> batch = new ArrayList<>();
   private State state = State.IDLE;
   private @Nullable Channel channel;
+  private volatile @Nullable PeerRefusal refusal;
 
   private enum State {
     IDLE,
@@ -66,11 +69,17 @@ final class Link implements PeerConnection.Owner {
     return true;
   }
 
+  /** Until a call succeeds, or finds nobody there. */
+  Optional<PeerRefusal> refusal() {
+    return Optional.ofNullable(refusal);
+  }
+
   void opened(Channel opened) {
     channel = opened;
   }
 
   void failedToConnect(Throwable failure) {
+    refusal = null;
     // Netty's timeout is a subclass, and silence proves nothing.
     closed(failure instanceof ConnectException && !(failure instanceof ConnectTimeoutException));
   }
@@ -78,6 +87,7 @@ final class Link implements PeerConnection.Owner {
   @Override
   public void ready() {
     state = State.READY;
+    refusal = null;
     drain();
   }
 
@@ -87,9 +97,10 @@ final class Link implements PeerConnection.Owner {
   }
 
   @Override
-  public void refused(String reason) {
+  public void refused(PeerRefusal why) {
     state = State.REFUSED;
-    network.logRefusal(address, reason);
+    refusal = why;
+    network.logRefusal(address, why.reason());
   }
 
   @Override

@@ -2,7 +2,6 @@ package squall.platform.real;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Network;
 import squall.platform.PeerGuard;
+import squall.platform.PeerRefusal;
 
 /**
  * Either end of one connection: the handshake, then messages from the caller to the called.
@@ -38,7 +38,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     default void received(String from, ByteString message) {}
 
     /** The other end is not one of ours. The connection is about to close. */
-    void refused(String reason);
+    void refused(PeerRefusal refusal);
 
     /** {@code byPeer} is false if this end gave up. */
     default void closed(boolean byPeer) {}
@@ -101,7 +101,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     if (failure instanceof DecoderException) {
       if (!gaveUp) {
-        owner.refused(String.valueOf(Throwables.getRootCause(failure).getMessage()));
+        owner.refused(Handshake.refusal(failure));
       }
       gaveUp = true;
     } else if (!(failure instanceof IOException)) {

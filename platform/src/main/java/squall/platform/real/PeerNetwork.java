@@ -30,6 +30,7 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.LongAdder;
@@ -39,6 +40,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.platform.Network;
 import squall.platform.PeerGuard;
+import squall.platform.PeerRefusal;
 
 /** Messages over TCP. Each server calls each of its peers once for each kind of traffic. */
 public final class PeerNetwork implements Network, AutoCloseable {
@@ -86,6 +88,14 @@ public final class PeerNetwork implements Network, AutoCloseable {
   @Override
   public void guard(PeerGuard guard) {
     this.guard = guard;
+  }
+
+  /** Pulses keep that link trying. */
+  @Override
+  public Optional<PeerRefusal> refusal(String address) {
+    return Optional.ofNullable(links.get(address))
+        .map(byTraffic -> byTraffic.get(Traffic.CONTROL))
+        .flatMap(Link::refusal);
   }
 
   @Override
@@ -159,7 +169,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   void logRefusal(String peer, String reason) {
     if (refusalsLogged.asMap().putIfAbsent(peer + reason, true) == null) {
-      LOG.warn("Cannot talk with the peer at {}: {}. Compare the servers' configs.", peer, reason);
+      LOG.warn(
+          "Cannot talk with the peer at {}: {}. Compare the servers' releases and configs.",
+          peer,
+          reason);
     }
   }
 
@@ -277,8 +290,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
 
     @Override
-    public void refused(String reason) {
-      logRefusal(host, reason);
+    public void refused(PeerRefusal refusal) {
+      logRefusal(host, refusal.reason());
     }
   }
 }

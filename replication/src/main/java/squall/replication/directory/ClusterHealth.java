@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import squall.platform.PeerRefusal;
 import squall.replication.ClusterView;
 import squall.replication.ClusterView.PartitionView;
 import squall.replication.ClusterView.ServerView;
@@ -211,9 +212,7 @@ public final class ClusterHealth {
             "Server %s is slow, so the others take its partitions, workers and clients. Check its CPU, and its links for loss, delay and a lack of bandwidth. It is taken back once it is well."
                 .formatted(name));
       } else if (!roster.reachable(name) && !roster.lost(name)) {
-        problems.add(
-            "Server %s cannot be reached. %s"
-                .formatted(name, advice.ifUnreachable(requireNonNull(roster.listing(name)))));
+        problems.add(describeAbsence(name, advice));
       } else if (!roster.pulse(name).getDiskFault().isEmpty()) {
         problems.add(
             "Work at server %s is held up: %s. Check its disk and its load. It carries on once they work."
@@ -233,6 +232,7 @@ public final class ClusterHealth {
                     server.getName(), roster.staying().size(), roster.directory().getReplicas()));
       }
     }
+    problems.addAll(ClockAdvice.problems(roster));
     BitSet crowdedOut = crowdedOut();
     if (!crowdedOut.isEmpty()) {
       problems.add(
@@ -245,6 +245,17 @@ public final class ClusterHealth {
       problems.add("There is no leader for %s.".formatted(describe(leaderless)));
     }
     return problems;
+  }
+
+  private String describeAbsence(String name, RecoveryAdvice advice) {
+    PeerRefusal refusal = roster.refusal(name);
+    String what =
+        refusal == null
+            ? "Server " + name + " cannot be reached."
+            : RefusalAdvice.describe(name, refusal);
+    return roster.isEstranged(name)
+        ? what
+        : what + " " + advice.ifUnreachable(requireNonNull(roster.listing(name)));
   }
 
   private String describeLack(String name) {

@@ -1,5 +1,7 @@
 package squall.replication.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -24,6 +26,8 @@ final class LossGuard {
         && roster.retired(name) == null
         && states.stream().noneMatch(state -> state.awaited().contains(name))) {
       return Optional.of("The cluster has no server named " + name + ".");
+    } else if (roster.isEstranged(name)) {
+      return Optional.of(RefusalAdvice.describe(name, requireNonNull(roster.refusal(name))));
     } else if (roster.running(name)
         && states.stream()
             .noneMatch(

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -163,8 +164,13 @@ final class RecoveryAdvice {
   }
 
   private String describeWait(String absent, BitSet groups) {
+    if (roster.isEstranged(absent)) {
+      return "Restarted replicas of %s wait until they can talk with server %s."
+          .formatted(describe(roster, groups), absent);
+    }
     String trust =
         trustableWithout.getOrDefault(absent, Set.of()).stream()
+            .filter(_ -> roster.anyEstranged().isEmpty())
             .map(name -> trust(name, ""))
             .collect(joining(", "));
     return "Restarted replicas of %s wait for server %s, which may hold what they have forgotten. Start it.%s %s"
@@ -200,6 +206,10 @@ final class RecoveryAdvice {
   }
 
   private String trust(String name, String options) {
+    Optional<String> estranged = roster.anyEstranged();
+    if (estranged.isPresent()) {
+      return "first see to server " + estranged.get() + ", which may have what is missing.";
+    }
     return (roster.pulse(name).getMoved()
             ? "`squall cluster trust %s%s --moved%s` (its disk has moved: first destroy the copy"
                 + " that it left, or reboot that machine)"

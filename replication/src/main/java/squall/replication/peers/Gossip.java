@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 import squall.platform.Loop;
 import squall.platform.Network;
 import squall.platform.Network.Traffic;
+import squall.platform.PeerRefusal;
 import squall.replication.NodeConfig;
 import squall.replication.wire.Directory;
 import squall.replication.wire.Frame;
@@ -58,6 +59,7 @@ public final class Gossip {
   private final Owner owner;
   private final Probes probes = new Probes();
   private final SlowServers slowServers;
+  private final ClusterClock clock;
   private final AtomicBoolean pulseDue = new AtomicBoolean();
   private final Map<String, Long> informedAtMs = new HashMap<>();
   private final List<Spread> spreads = new ArrayList<>();
@@ -70,10 +72,17 @@ public final class Gossip {
     this.roster = roster;
     this.owner = owner;
     this.slowServers = new SlowServers(roster);
+    this.clock = new ClusterClock(loop, roster);
+  }
+
+  public ClusterClock clock() {
+    return clock;
   }
 
   public void tick() {
     roster.tick(loop.nowMs());
+    roster.setRefusals(refusals());
+    clock.review();
     warmUp.advance(PULSE_MS, starting);
     SortedSet<String> timed = timed();
     probes.forgetIf(name -> !roster.admitted(name) || roster.pulse(name).getStarting());
@@ -149,6 +158,7 @@ public final class Gossip {
     if (roster.admitted(from) && !from.equals(roster.self())) {
       boolean returned = !roster.reachable(from);
       roster.heard(from, pulse);
+      clock.heard(from, pulse);
       owner.heardPulse(from);
       checkSpreads();
       if (returned && roster.reachable(from)) {
@@ -241,6 +251,14 @@ public final class Gossip {
     checkSpreads();
   }
 
+  private Map<String, PeerRefusal> refusals() {
+    Map<String, PeerRefusal> byName = new HashMap<>();
+    for (Listing server : roster.directory().getServersList()) {
+      network.refusal(server.getPeerAddress()).ifPresent(it -> byName.put(server.getName(), it));
+    }
+    return byName;
+  }
+
   private SortedSet<String> timed() {
     SortedSet<String> timed = new TreeSet<>(roster.reached());
     timed.removeIf(name -> starting || roster.pulse(name).getStarting());
@@ -275,6 +293,7 @@ public final class Gossip {
             .addAllSlowServers(slowServers.vote())
             .addAllUnheard(roster.unheard())
             .addAllReached(roster.reached());
+    clock.describe(pulse);
     starting &= !pulse.getCaughtUp();
     pulse.setStarting(starting).setColdPercent(warmUp.coldPercent());
     return roster.sign(Frame.newBuilder()).setPulse(pulse);

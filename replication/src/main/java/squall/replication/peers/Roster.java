@@ -6,12 +6,14 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.platform.PeerGuard;
+import squall.platform.PeerRefusal;
 import squall.replication.wire.Directory;
 import squall.replication.wire.FormerServer;
 import squall.replication.wire.Frame;
@@ -56,6 +58,7 @@ public final class Roster {
   /** Retired servers that have shown that they have the current directory. */
   private final Set<String> returned = ConcurrentHashMap.newKeySet();
 
+  private volatile Map<String, PeerRefusal> refusals = Map.of();
   private volatile Set<String> slow = Set.of();
   private volatile Tick lastTick = new Tick(Long.MAX_VALUE / 2, 0);
   private volatile ImmutableSortedMap<String, Integer> losses;
@@ -236,7 +239,30 @@ public final class Roster {
 
   /** Heard lately by this server, if only one way, or reached by one that this server hears. */
   public boolean running(String name) {
-    return heardLately(name) || reachedByAny(name);
+    return heardLately(name) || reachedByAny(name) || isEstranged(name);
+  }
+
+  /** Why this server will not talk with what has lately answered at that one's address. */
+  public @Nullable PeerRefusal refusal(String name) {
+    return refusals.get(name);
+  }
+
+  /** Whether it answers, with its data, though the two cannot talk until an operator steps in. */
+  public boolean isEstranged(String name) {
+    return switch (refusal(name)) {
+      case PeerRefusal.OtherProtocol _, PeerRefusal.CertificateDates _ -> true;
+      case PeerRefusal.Stranger _ -> false;
+      case null -> false;
+    };
+  }
+
+  /** The first such server that is a member. No disk need be trusted while there is one. */
+  public Optional<String> anyEstranged() {
+    return names().stream().filter(name -> admitted(name) && isEstranged(name)).findFirst();
+  }
+
+  void setRefusals(Map<String, PeerRefusal> byName) {
+    refusals = byName;
   }
 
   /** Reached by this server, or by one that this server hears. */
@@ -413,7 +439,7 @@ public final class Roster {
     age(name, Math.max(0, REACHABLE_MS - apartMs(name)));
   }
 
-  private boolean heardLately(String name) {
+  boolean heardLately(String name) {
     return silentMs(name) < REACHABLE_MS;
   }
 

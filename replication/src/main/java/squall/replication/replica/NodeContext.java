@@ -13,6 +13,7 @@ import squall.platform.Loop;
 import squall.replication.ReplicatedStateMachine;
 import squall.replication.Tuning;
 import squall.replication.log.SharedLog;
+import squall.replication.peers.ClusterClock;
 import squall.replication.peers.Roster;
 import squall.replication.recovery.SyncWatermarks;
 import squall.replication.store.SharedStore;
@@ -56,6 +57,7 @@ public final class NodeContext {
   final Tuning tuning;
   final SnapshotThrottle snapshotTraffic;
   final Roster roster;
+  final ClusterClock clock;
   final Storage storage;
   final SharedLog log;
   final SharedStore store;
@@ -71,6 +73,7 @@ public final class NodeContext {
   public NodeContext(
       Tuning tuning,
       Roster roster,
+      ClusterClock clock,
       Storage storage,
       Disk disk,
       SyncWatermarks marks,
@@ -80,6 +83,7 @@ public final class NodeContext {
     this.tuning = tuning;
     this.snapshotTraffic = new SnapshotThrottle(tuning.snapshotBytesPerSecond());
     this.roster = roster;
+    this.clock = clock;
     this.storage = storage;
     this.log = storage.log();
     this.store = storage.store();

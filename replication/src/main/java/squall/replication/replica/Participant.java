@@ -270,7 +270,9 @@ final class Participant implements Consensus.Owner {
         // A snapshot of the machine's memory holds the generator's state too.
         .setId(seat.loop.random().nextInt() ^ (int) wallMs)
         .setOverruledMs(
-            overruled ? Math.max(wallMs, last.getOverruledMs() + 1) : last.getOverruledMs())
+            overruled
+                ? Math.max(seat.site.clock.timeMs(), last.getOverruledMs() + 1)
+                : last.getOverruledMs())
         .build();
   }
 

@@ -3,6 +3,7 @@ package squall.replication.routing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -85,7 +86,12 @@ public final class Trust {
     String refusal = "The disk of server " + roster.self();
     List<String> absent = absent(reports);
     boolean wentBack = reports.stream().anyMatch(Report::hasMissing);
-    if (empty(reports)) {
+    Optional<String> estranged = roster.anyEstranged();
+    if (estranged.isPresent()) {
+      return ("Server %s is running, and may have later data, though this one cannot talk with it."
+              + " See `squall cluster status`.")
+          .formatted(estranged.get());
+    } else if (empty(reports)) {
       return refusal + " is empty, so it cannot be trusted. See `squall cluster status`.";
     } else if (old(reports) && !absent.isEmpty()) {
       // Its history would part from the new one, and could pass for the later.

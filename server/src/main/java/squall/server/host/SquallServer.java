@@ -91,16 +91,16 @@ public final class SquallServer {
                 divergences));
     node.setDiskReserve(config.diskReserveBytes());
     platform.setDiskReserve(config.diskReserveBytes());
-    loop = platform.newLoop("host");
+    loop = node.onClusterTime(platform.newLoop("host"));
     front =
         Front.start(
-                platform.newLoop("front"),
+                node.onClusterTime(platform.newLoop("front")),
                 node,
                 frontConfig,
                 StoreAccess.real(
                     config.cluster().id(),
                     positions(config, Integer.MAX_VALUE, node::answeredPositions)),
-                new HttpPoster())
+                new HttpPoster(node::timeMs))
             .join();
     tokens = new Tokens(node, loop);
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

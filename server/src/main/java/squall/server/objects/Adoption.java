@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import squall.platform.Bucket;
 import squall.server.FrontParts;
+import squall.server.call.Ages;
 import squall.server.call.Calls;
 import squall.server.proto.Place;
 import squall.server.proto.StoreSetting;
@@ -46,6 +47,7 @@ record Adoption(FrontParts parts, ObjectStore store) {
   }
 
   private CompletableFuture<List<String>> markedPins(Place place) {
+    Ages.requireKnown(parts.cluster());
     long quietSinceMs = parts.loop().wallMs() - QUIET_MS;
     return send(
         place,

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import squall.core.model.ObjectName;
 import squall.core.proto.ObjectsQuery;
 import squall.platform.Bucket.Item;
+import squall.replication.TimeStanding;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.proto.Place;
@@ -43,10 +44,12 @@ final class BranchMarkers {
 
   /**
    * A trace of another history holds nothing if it is this old. For a copy of the cluster none ever
-   * is, since the real one may lie idle for any time.
+   * is, since the real one may lie idle for any time. Nor is any while the time is in doubt.
    */
   static long expiredMs(FrontParts parts) {
-    return parts.cluster().mayBeCopy() ? Long.MIN_VALUE : parts.loop().wallMs() - HOLD.toMillis();
+    return parts.cluster().mayBeCopy() || parts.cluster().timeStanding() != TimeStanding.AGREED
+        ? Long.MIN_VALUE
+        : parts.loop().wallMs() - HOLD.toMillis();
   }
 
   /** The later that a marker comes, the more it holds that it need not. */

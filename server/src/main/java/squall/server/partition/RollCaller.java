@@ -51,7 +51,7 @@ final class RollCaller {
     if (first) {
       // A snapshot of the machine's memory holds the generator's state too.
       call.setSeed(
-          loop.random().nextLong() ^ Hashing.murmur3_128().hashLong(loop.wallMs()).asLong());
+          loop.random().nextLong() ^ Hashing.murmur3_128().hashLong(loop.machineMs()).asLong());
       call.setTerm(leadership.term()).setMembersTerm(leadership.membersTerm());
       call.setOnTrust(leadership.trustedSince(calledInTerm)).setLossTerm(leadership.lossTerm());
     }

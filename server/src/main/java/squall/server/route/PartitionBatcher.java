@@ -14,6 +14,7 @@ import squall.core.proto.Replies;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
+import squall.replication.TimeStanding;
 import squall.server.FrontConfig;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
@@ -247,6 +248,11 @@ final class PartitionBatcher {
     }
     lastSentMs = shipment.sentMs;
     inFlight.add(shipment);
+    if (cluster.timeStanding() == TimeStanding.UNCHECKED && !cluster.leadsHere(partition)) {
+      // It would wait for a leader, and arrive dated by a clock that may be wrong.
+      arrived(shipment, new Answer.Refused("this server has yet to hear from another"));
+      return;
+    }
     Commands.Builder commands =
         Commands.newBuilder().setWallMs(loop.wallMs()).setLeaseMs(config.leaseMs());
     if (shipment.needsHints() || beat.hintsAreDue(hintsAskedMs, shipment.sentMs)) {

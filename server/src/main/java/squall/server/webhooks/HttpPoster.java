@@ -8,10 +8,10 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.time.Instant;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import squall.api.Webhook;
 import squall.server.call.Calls;
@@ -22,6 +22,13 @@ public final class HttpPoster implements Poster {
 
   private final Supplier<HttpClient> client =
       Suppliers.memoize(() -> HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
+
+  private final LongSupplier wallMs;
+
+  /** Receivers refuse an event whose date is far off. Any thread reads the clock. */
+  public HttpPoster(LongSupplier wallMs) {
+    this.wallMs = wallMs;
+  }
 
   /** The first one loads the client and the system's certificates, which takes a while. */
   @Override
@@ -41,8 +48,8 @@ public final class HttpPoster implements Poster {
         .whenComplete((_, _) -> exchange.cancel(true));
   }
 
-  private static HttpRequest request(Webhook webhook, String eventId, String body) {
-    String now = Long.toString(Instant.now().getEpochSecond());
+  private HttpRequest request(Webhook webhook, String eventId, String body) {
+    String now = Long.toString(wallMs.getAsLong() / 1000);
     String signed = String.join(".", eventId, now, body);
     byte[] signature =
         Hashing.hmacSha256(WebhookTable.key(webhook)).hashString(signed, UTF_8).asBytes();

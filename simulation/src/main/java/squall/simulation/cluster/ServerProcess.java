@@ -47,7 +47,7 @@ public final class ServerProcess {
             stage.audit().comparisons(config.self()));
     node = Node.start(platform, config, stage.audit().watch(config.self(), machines));
     node.setDiskReserve(RESERVE_BYTES);
-    Loop loop = platform.newLoop("front");
+    Loop loop = node.onClusterTime(platform.newLoop("front"));
     transport = platform.newLoop("transport");
     StoreAccess stores =
         new StoreAccess(config.clusterId(), _ -> stage.bucket(), transport, Positions.NONE);
@@ -88,7 +88,7 @@ public final class ServerProcess {
     return equals(server.process());
   }
 
-  boolean isListening() {
+  public boolean isListening() {
     return front.isDone();
   }
 

@@ -10,7 +10,6 @@ import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
@@ -41,10 +40,13 @@ import squall.platform.real.Credentials;
  *     have the same name and key.
  */
 public record Authority(List<X509Certificate> certificates, PrivateKey key) {
-  /** Long, as nothing renews them, and an expiry would stop a cluster that was left alone. */
-  private static final Duration LIFE = Duration.ofDays(20 * 365);
+  /**
+   * No clock may stop a server, whether it made a certificate or checks one. Nothing renews them,
+   * and a server that has left is barred by its key. The end is RFC 5280's "no expiry".
+   */
+  private static final Instant VALID_FROM = Instant.parse("1970-01-01T00:00:00Z");
 
-  private static final Duration CLOCK_SLACK = Duration.ofDays(2);
+  private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");
 
   /** A server's key, and its certificate followed by the authority's. */
   public record Issued(List<X509Certificate> chain, PrivateKey key) {}
@@ -155,13 +157,12 @@ public record Authority(List<X509Certificate> certificates, PrivateKey key) {
   private static X509v3CertificateBuilder draft(
       X500Principal issuer, X500Principal subject, KeyPair keys)
       throws GeneralSecurityException, IOException {
-    Instant now = Instant.now();
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(127, new SecureRandom()).add(BigInteger.ONE),
-            Date.from(now.minus(CLOCK_SLACK)),
-            Date.from(now.plus(LIFE)),
+            Date.from(VALID_FROM),
+            Date.from(VALID_UNTIL),
             subject,
             keys.getPublic())
         .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))

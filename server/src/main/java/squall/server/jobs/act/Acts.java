@@ -24,6 +24,7 @@ import squall.core.proto.ExportedPart;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.server.FrontParts;
+import squall.server.call.Ages;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.chores.OutboxRelay;
@@ -72,6 +73,9 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
   private CompletableFuture<Long> onQueue(ValidatedAction deed) {
     String queue = deed.target().scope().getQueue();
     Rights.checkQueue(deed.token(), queue);
+    if (deed.act().getOlderThanMs() > 0) {
+      Ages.requireKnown(parts.cluster());
+    }
     if (deed.act().getVerb() == Verb.VERB_HOLD && deed.target().isWhole()) {
       parts.memory().checkRoomForSettings(parts.board().queue(queue));
     }

@@ -40,7 +40,7 @@ public final class IdempotencyKeys {
       return key;
     }
     ByteBuffer drawn = ByteBuffer.allocate(BYTES);
-    drawn.putLong(loop.random().nextLong()).putLong(loop.random().nextLong() ^ loop.wallMs());
+    drawn.putLong(loop.random().nextLong()).putLong(loop.random().nextLong() ^ loop.machineMs());
     return ByteString.copyFrom(drawn.flip());
   }
 
