@@ -9,7 +9,8 @@ from queue import Empty, SimpleQueue
 
 from . import _keys, errors
 from ._json import Json
-from ._server import Attempt, NoAnswer, Outcome, Position, Refusal, Request, Server, is_untrusted
+from ._position import Position
+from ._server import Attempt, NoAnswer, Outcome, Refusal, Request, Server, is_untrusted
 from ._settings import Settings
 from ._spares import Spares
 

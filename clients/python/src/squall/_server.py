@@ -17,6 +17,7 @@ from urllib.parse import urlsplit
 
 from . import _forks, _tls
 from ._json import Json
+from ._position import Position
 from ._settings import Settings
 
 _CONNECT_S = 5
@@ -77,13 +78,6 @@ class NoAnswer:
 
 
 Outcome = Json | Refusal | NoAnswer
-
-
-@dataclass
-class Position:
-    """How far the cluster had come at its last answer. A server that lacks that will not answer."""
-
-    text: str = "none"
 
 
 class Server:
@@ -254,6 +248,15 @@ class Attempt:
         connection.sock.settimeout(request.limit_s)
         method = "GET" if request.body is None else "POST"
         position = self._server.position
+        for older in position.to_show(connection):
+            # A server hears the position, and then refuses the call at no cost.
+            shown = {**self._server.headers, "Squall-Position": older}
+            connection.request("GET", "/v1/jobs/none", None, shown)
+            answer = connection.getresponse()
+            page = answer.read()
+            if answer.status not in (http.HTTPStatus.BAD_REQUEST, http.HTTPStatus.NOT_FOUND):
+                connection.close()
+                return _refusal(answer, page)
         headers = {**self._server.headers, "Squall-Position": position.text}
         connection.request(method, request.path, request.body, headers)
         response = connection.getresponse()
@@ -261,7 +264,7 @@ class Attempt:
         self._server.listed = response.headers.get("Squall-Servers", self._server.listed)
         self._server.avoid = "Squall-Avoid" in response.headers
         self._server.answered_at = time.monotonic()
-        position.text = response.headers.get("Squall-Position", position.text)
+        position.hear(response.headers.get("Squall-Position", position.text))
         if response.status != http.HTTPStatus.OK:
             return _refusal(response, body)
         reply: Json = json.loads(body)

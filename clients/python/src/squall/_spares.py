@@ -8,7 +8,8 @@ from collections.abc import Callable
 from queue import SimpleQueue
 from urllib.parse import urlsplit
 
-from ._server import Attempt, Outcome, Position, Request, Server
+from ._position import Position
+from ._server import Attempt, Outcome, Request, Server
 from ._settings import Settings
 
 _BETWEEN_SEARCHES_S = 1

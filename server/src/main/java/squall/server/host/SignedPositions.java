@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import squall.api.Frames;
 import squall.replication.wire.CommitPosition;
 import squall.replication.wire.CommitPositions;
@@ -39,6 +40,11 @@ public final class SignedPositions implements Positions {
 
   private static final long BURST_MS = 1_000;
 
+  /** So many groups' positions fit in one part, however large their numbers. */
+  private static final int RANGE = 16;
+
+  private static final String AFTER_RANGE = ":";
+
   private final HashFunction signer;
   private final long signerId;
   private final int maxBodyBytes;
@@ -46,6 +52,8 @@ public final class SignedPositions implements Positions {
   private final Supplier<List<CommitPosition>> seen;
   private final Consumer<CommitPosition> required;
   private final AtomicLong nextMs = new AtomicLong(Long.MIN_VALUE);
+
+  private final AtomicLong turns = new AtomicLong();
 
   SignedPositions(
       String secret,
@@ -67,13 +75,30 @@ public final class SignedPositions implements Positions {
     if (!isDue()) {
       return Optional.empty();
     }
-    PeekingIterator<CommitPosition> rest = Iterators.peekingIterator(seen.get().iterator());
+    List<CommitPosition> all = seen.get();
+    PeekingIterator<CommitPosition> rest = Iterators.peekingIterator(all.iterator());
     List<String> parts = new ArrayList<>(List.of(take(rest)));
     while (rest.hasNext() && parts.size() < mostParts) {
       parts.add(take(rest));
       nextMs.addAndGet(GAP_MS);
     }
+    if (rest.hasNext() && mostParts > 1) {
+      parts.set(mostParts - 1, takeRange(all));
+    }
     return Optional.of(String.join(Frames.BETWEEN_POSITIONS, parts));
+  }
+
+  /**
+   * A part for some consecutive groups, after the number of their range. A caller that keeps the
+   * last of each number comes to have every group's.
+   */
+  private String takeRange(List<CommitPosition> all) {
+    int ranges = all.stream().mapToInt(CommitPosition::getGroup).max().orElse(0) / RANGE + 1;
+    // In no fixed round, or callers that take turns would each get the same few.
+    int range =
+        Hashing.consistentHash(Hashing.murmur3_128().hashLong(turns.getAndIncrement()), ranges);
+    Stream<CommitPosition> some = all.stream().filter(it -> it.getGroup() / RANGE == range);
+    return range + AFTER_RANGE + take(Iterators.peekingIterator(some.iterator()));
   }
 
   private boolean isDue() {
@@ -99,7 +124,7 @@ public final class SignedPositions implements Positions {
   public void require(String position) {
     Splitter.on(Frames.BETWEEN_POSITIONS)
         .split(position)
-        .forEach(part -> read(part).forEach(required));
+        .forEach(part -> read(part.substring(part.indexOf(AFTER_RANGE) + 1)).forEach(required));
   }
 
   /** What a position says, for a caller that cannot check it. Empty if it is none. */

@@ -1,12 +1,13 @@
 package squall.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.replication.wire.CommitPosition;
 
@@ -54,17 +55,29 @@ class SignedPositionsTest {
     assertThat(required).isEqualTo(positions(1025));
   }
 
-  /** An HTTP reply has no room for more. */
+  /** An HTTP reply has room for only three. */
   @Test
-  @Tag("known-issue")
-  void threePositionsStillMissSomeOfManyPartitions() {
+  void soIsOneThatKeepsTheLastOfEachNumberedPart() {
+    SignedPositions server = server("secret", 257);
+    Map<String, String> kept = new TreeMap<>();
+
+    for (nowMs = 0; nowMs < 2_000; nowMs += 10) {
+      List<String> parts = Splitter.on(',').splitToList(server.issue(3).orElseThrow());
+      assertThat(parts).hasSize(3).allMatch(part -> part.length() < 1024);
+      kept.put(parts.getLast().substring(0, parts.getLast().indexOf(':')), parts.getLast());
+    }
+    server.require(String.join(",", kept.values()));
+
+    assertThat(required).containsExactlyInAnyOrderElementsOf(positions(257));
+  }
+
+  @Test
+  void oneReplyTellsOfTheSixtyPartitionsWithTheLatestWork() {
     SignedPositions server = server("secret", 257);
 
     server.require(server.issue(3).orElseThrow());
 
-    assertThat(required).hasSizeGreaterThan(65);
-    assertThatThrownBy(() -> assertThat(required).as("those it shows").hasSize(257))
-        .hasMessageContaining("those it shows");
+    assertThat(required).containsAll(positions(60));
   }
 
   @Test
