@@ -100,12 +100,6 @@ public final class Limits {
   /** IDs in one read, leases in one renewal, and jobs in one page. */
   public static final int ITEMS_IN_CALL = 100_000;
 
-  /** Leases lost in a row with no progress, from which a job runs apart from other suspects. */
-  public static final int LOSSES_TO_SUSPECT = 3;
-
-  /** Leases lost in a row with no progress, from which a job's next holder fails it. */
-  public static final int LOSSES_TO_FAIL = 6;
-
   /** As the key of a failed setup: the machine takes no job that has a setup. */
   public static final String ANY_SETUP = "*";
 
@@ -126,13 +120,6 @@ public final class Limits {
   public static final int BARRED_SWEEPS = 4;
 
   private Limits() {}
-
-  /**
-   * A shutdown meets a job at the same point as one after {@code ranMs}, if within so much of it.
-   */
-  public static long samePointMs(long ranMs) {
-    return Math.max(5_000, ranMs / 10);
-  }
 
   /** How long a job has to save, once it is asked to. */
   public static int saveTimeMs(JobSpec spec) {

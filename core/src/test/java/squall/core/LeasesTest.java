@@ -24,9 +24,9 @@ import squall.api.CompleteRequest;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Lease;
-import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.OwedCases;
+import squall.api.Strikes;
 import squall.api.Verb;
 import squall.core.model.EntryLayout;
 import squall.core.model.JobId;
@@ -321,11 +321,11 @@ class LeasesTest {
     assertThat(shard.hints().getLanes(0).getKey().getShape().getSuspect()).isTrue();
     shard.worker = "another";
     Lease confirmed = shard.lease();
-    assertThat(confirmed.getLosses()).isEqualTo(Limits.LOSSES_TO_SUSPECT);
+    assertThat(confirmed.getLosses()).isEqualTo(Strikes.TO_SUSPECT);
 
     shard.renew(confirmed);
     shard.letLeasesLapse();
-    assertThat(shard.lease().getLosses()).isEqualTo(Limits.LOSSES_TO_SUSPECT + 1);
+    assertThat(shard.lease().getLosses()).isEqualTo(Strikes.TO_SUSPECT + 1);
   }
 
   @ParameterizedTest

@@ -225,12 +225,13 @@ final class Blame {
    * that it is to fail again.
    */
   boolean withholdsSaves(HeldLease lease) {
-    if (lease.verdict != null) {
-      return ProvisionalFailure.mayComeOfMachine(lease, lease.verdict);
+    AttemptResult verdict = lease.verdict();
+    if (verdict != null) {
+      return ProvisionalFailure.mayComeOfMachine(lease, verdict);
     }
     return lease.isSecondRun
         && lease.isInterruptible()
-        && !lease.askedToSave
+        && !lease.isDisturbed()
         && !hasRun(lease, SecondRuns.LONGEST_MS);
   }
 
@@ -285,7 +286,7 @@ final class Blame {
     }
     boolean mayGetCompany =
         hasOthersLike(failure)
-            || leases.stream().anyMatch(it -> it.run != null && it.kind.equals(lease.kind));
+            || leases.stream().anyMatch(it -> it.isRunning() && it.kind.equals(lease.kind));
     boolean isInARow = Math.max(row.firstRuns, sweeps.of(lease.kind).firstRuns) >= SEVERAL;
     if (failure.getsNoSecondRun() && isInARow) {
       failsUntilMs = scheduler.nowMs() + asGoodAsAPassMs(failure, true);
@@ -493,7 +494,7 @@ final class Blame {
 
   private void review() {
     long nowMs = scheduler.nowMs();
-    byJob.values().removeIf(it -> !it.referred && (it.lease.closed || it.lease.last != null));
+    byJob.values().removeIf(it -> !it.referred && !it.lease.isHeld());
     if (runs(it -> quarantine.isTrial(it) && hasRun(it, trialMs))) {
       endQuarantine(TRIAL_PASSED);
       row.interrupt();

@@ -2,6 +2,7 @@ package squall.worker;
 
 import java.util.stream.Stream;
 import squall.api.Limits;
+import squall.worker.LeaseState.Copy;
 
 /**
  * The timetable of leaving. Each job runs on until only its own save time, the time for the
@@ -107,17 +108,17 @@ final class Departure {
   }
 
   private Stream<Runner.Run> runs() {
-    return claims.all().stream().flatMap(claim -> Stream.ofNullable(claim.run));
+    return claims.all().stream().flatMap(claim -> Stream.ofNullable(claim.run()));
   }
 
   private void handBackDueJobs() {
     long uploadsMs = UPLOAD_SLACK * runs().mapToLong(Runner.Run::uploadMs).sum();
     for (HeldLease claim : claims.all()) {
       long needsMs = claim.saveTimeMs + MARGIN_MS + (claim.hasFinally ? FINALLY_MS : 0);
-      boolean uploads = claim.run != null && claim.run.uploadMs() > 0;
+      boolean uploads = claim.copy() instanceof Copy.Running(Runner.Run run) && run.uploadMs() > 0;
       long dueMs = deadlineMs - headStartMs - needsMs - (uploads ? uploadsMs : 0);
       if (atOnce || dueMs <= scheduler.nowMs()) {
-        claims.handBacks.require(claim, HeldLease.LEAVING);
+        claims.handBacks.require(claim, new HandBackReason.Leaving());
       } else {
         // The time for uploads changes as saves grow and links are measured.
         nextHandBack.setBy(Math.min(dueMs, scheduler.nowMs() + LOOK_AGAIN_MS));

@@ -72,11 +72,11 @@ final class Evictions {
 
   /** Call it after a job's end, and after a renewal, which brings priorities up to date. */
   void review() {
-    victims.keySet().removeIf(claim -> claim.run == null || claim.vacated);
+    victims.keySet().removeIf(claim -> !occupies(claim));
     if (waiting.isEmpty()) {
       return;
     }
-    waiting.removeIf(claim -> claim.unstarted == null);
+    waiting.removeIf(claim -> !claim.isWaiting());
     unplanned.retainAll(waiting);
     ResourceSum idle = room.spare();
     waiting.forEach(claim -> idle.add(claim, 1));
@@ -88,7 +88,9 @@ final class Evictions {
         onRoom.accept(claim);
       }
     }
-    List.copyOf(unplanned).stream().filter(claim -> claim.awaitedRenewal == 0).forEach(this::plan);
+    List.copyOf(unplanned).stream()
+        .filter(claim -> claim.awaitedRenewal() == 0)
+        .forEach(this::plan);
   }
 
   /** Whether the jobs that were planned before it keep the idle room that they count on. */
@@ -140,8 +142,7 @@ final class Evictions {
         lacking += claim.slots;
       } else {
         victims.put(claim, claim);
-        handBacks.requirePromptly(
-            claim, it -> it.setDetail("it made way for an urgent job of its team"));
+        handBacks.requirePromptly(claim, new HandBackReason.MadeWay("an urgent job of its team"));
       }
     }
   }
@@ -149,10 +150,7 @@ final class Evictions {
   List<Preemptible> preemptible() {
     TreeMap<Integer, Preemptible.Builder> byPriority = null;
     for (HeldLease claim : claims) {
-      if (claim.signalled
-          && claim.run != null
-          && !claim.vacated
-          && (claim.isStaying() || victims.containsKey(claim))) {
+      if (claim.signalled && occupies(claim) && (claim.isStaying() || victims.containsKey(claim))) {
         byPriority = byPriority == null ? new TreeMap<>() : byPriority;
         int priority = claim.isStaying() ? claim.priority : Integer.MIN_VALUE;
         add(
@@ -168,6 +166,11 @@ final class Evictions {
             .toList();
   }
 
+  /** One that only waits for the store has given up its room. */
+  private static boolean occupies(HeldLease claim) {
+    return claim.isRunning() && claim.seat == WorkerCapacity.Seat.TAKEN;
+  }
+
   private static void add(HeldLease claim, Preemptible.Builder level) {
     level
         .setSlots(level.getSlots() + claim.slots)
@@ -179,7 +182,7 @@ final class Evictions {
 
   private Stream<HeldLease> candidates(int belowPriority) {
     return claims.stream()
-        .filter(it -> it.signalled && it.isStaying() && !it.vacated && it.priority < belowPriority)
+        .filter(it -> it.signalled && it.isStaying() && occupies(it) && it.priority < belowPriority)
         .sorted(FIRST_TO_GO);
   }
 
@@ -204,7 +207,7 @@ final class Evictions {
       if (!spare.covers(urgent)) {
         spare.add(claim, 1);
         victims.put(claim, urgent);
-        handBacks.requirePromptly(claim, it -> it.setDetail("it made way for " + urgent.jobId()));
+        handBacks.requirePromptly(claim, new HandBackReason.MadeWay(urgent.jobId()));
       }
     }
   }

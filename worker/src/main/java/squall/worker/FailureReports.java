@@ -15,7 +15,7 @@ final class FailureReports {
   }
 
   void complete(HeldLease lease, AttemptResult ending) {
-    reports.report(lease, lease.completion(ending));
+    reports.report(lease, LeaseReports.completion(lease, ending));
   }
 
   /** Leaves it with the servers, once, and keeps the lease. */
@@ -30,7 +30,7 @@ final class FailureReports {
   void refer(ProvisionalFailure failure) {
     HeldLease lease = failure.lease;
     AttemptResult ending = failure.ending;
-    CompleteRequest result = lease.provisionalResult(ending);
+    CompleteRequest result = LeaseReports.provisional(lease, ending);
     Report.Builder report = inDoubt(lease, ending);
     report.getReleaseBuilder().setProvisional(result);
     failure.referred = true;
@@ -47,15 +47,13 @@ final class FailureReports {
 
   /** Stops a second run that can no longer change anything. */
   void cutShort(HeldLease lease) {
-    if (lease.isInterruptible()) {
-      lease.releaseMark = release -> release.setDetail("an earlier failure stands");
-      lease.stopForRelease();
-    }
+    lease.interrupt(new HandBackReason.FailureStands());
   }
 
   /** A run that resumed from its last save would only repeat what a broken machine had found. */
   private static Report.Builder inDoubt(HeldLease lease, AttemptResult ending) {
-    lease.withheldSave = null;
-    return lease.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, ending.output(), ending).toBuilder();
+    lease.saves.dropWithheld();
+    return LeaseReports.release(lease, Outcome.OUTCOME_MACHINE_IN_DOUBT, ending.output(), ending)
+        .toBuilder();
   }
 }

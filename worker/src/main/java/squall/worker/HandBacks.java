@@ -2,14 +2,12 @@ package squall.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Consumer;
-import squall.api.ReleaseRequest;
+import squall.worker.LeaseState.Copy;
+import squall.worker.LeaseState.Course;
 
 /**
  * Asks running jobs to save and make way. A job that was asked is stopped at its next save, however
  * late that comes, and its lease is released after that checkpoint.
- *
- * <p>Each method takes a {@code mark}, which fills in the release.
  */
 final class HandBacks {
   /** A job that needs just its save time must not lose the save to the time that it took to ask. */
@@ -22,32 +20,31 @@ final class HandBacks {
   }
 
   /** Stops a job once it has saved, or else when its save time is over. */
-  void require(HeldLease claim, Consumer<ReleaseRequest.Builder> mark) {
-    if (!claim.isInterruptible() || claim.mustGo) {
+  void require(HeldLease claim, HandBackReason why) {
+    if (!claim.isStaying()) {
       return;
     }
-    claim.mustGo = true;
-    claim.releaseMark = mark;
-    Runner.Run run = requireNonNull(claim.run);
-    boolean saving = scheduler.nowMs() < claim.saveDueAtMs && run.wasToldToSave();
-    if (!saving && run.askToSave()) {
-      noteAsked(claim);
+    Runner.Run run = requireNonNull(claim.run());
+    long leftMs = saveTimeLeftMs(claim);
+    if (!(leftMs > 0 && run.wasToldToSave()) && run.askToSave()) {
+      leftMs = claim.saveTimeMs + LATE_MS;
     }
-    if (scheduler.nowMs() < claim.saveDueAtMs) {
-      scheduler.schedule(claim.saveDueAtMs - scheduler.nowMs(), claim::stopForRelease);
+    if (leftMs > 0) {
+      claim.onMustGo(why);
+      scheduler.schedule(leftMs, claim::interrupt);
     } else {
-      claim.stopForRelease();
+      claim.interrupt(why);
     }
   }
 
   /** The same, but what is left of the job at the end of its save time gets no grace period. */
-  void requirePromptly(HeldLease claim, Consumer<ReleaseRequest.Builder> mark) {
-    require(claim, mark);
+  void requirePromptly(HeldLease claim, HandBackReason why) {
+    require(claim, why);
     scheduler.schedule(
         claim.saveTimeMs + LATE_MS,
         () -> {
-          if (claim.run != null && claim.stopping) {
-            claim.run.kill();
+          if (claim.isStopped() && claim.copy() instanceof Copy.Running(Runner.Run run)) {
+            run.kill();
           }
         });
   }
@@ -57,28 +54,27 @@ final class HandBacks {
    *
    * @param onKeptRunning told if it still runs when its save time is over
    */
-  boolean request(HeldLease claim, Consumer<ReleaseRequest.Builder> mark, Runnable onKeptRunning) {
+  boolean request(HeldLease claim, HandBackReason why, Runnable onKeptRunning) {
     long waitMs = claim.saveTimeMs + LATE_MS;
-    if (!claim.isInterruptible() || claim.mustGo || scheduler.nowMs() < claim.saveDueAtMs) {
+    if (!claim.isStaying()
+        || saveTimeLeftMs(claim) > 0
+        || !requireNonNull(claim.run()).askToSaveOrRunOn(waitMs)) {
       return false;
     }
-    if (claim.run == null || !claim.run.askToSaveOrRunOn(waitMs)) {
-      return false;
-    }
-    claim.releaseMark = mark;
-    noteAsked(claim);
+    claim.onAskedToSave(why, scheduler.nowMs() + waitMs);
     scheduler.schedule(
         waitMs,
         () -> {
-          if (claim.isInterruptible() && !claim.mustGo) {
+          if (claim.isStaying()) {
             onKeptRunning.run();
           }
         });
     return true;
   }
 
-  private void noteAsked(HeldLease claim) {
-    claim.askedToSave = true;
-    claim.saveDueAtMs = scheduler.nowMs() + claim.saveTimeMs + LATE_MS;
+  private long saveTimeLeftMs(HeldLease claim) {
+    return claim.course() instanceof Course.AskedToSave asked
+        ? asked.dueAtMs() - scheduler.nowMs()
+        : 0;
   }
 }

@@ -2,34 +2,25 @@ package squall.worker;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import squall.api.Checkpoint;
-import squall.api.CheckpointRequest;
-import squall.api.CompleteRequest;
 import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.Limits;
 import squall.api.Outcome;
-import squall.api.Outputs;
-import squall.api.ReleaseRequest;
 import squall.api.Report;
 import squall.api.Retries;
-import squall.api.Stored;
+import squall.api.Strikes;
+import squall.worker.LeaseState.Copy;
+import squall.worker.LeaseState.Course;
+import squall.worker.LeaseState.OwnEnd;
+import squall.worker.LeaseState.Standing;
 
-/** One lease, from its grant until the servers have its last report and its job is gone. */
+/**
+ * One lease, from its grant until the servers have its last report and its job is gone. Its fields
+ * are the terms of the grant, and only its methods move its {@link LeaseState}.
+ */
 final class HeldLease {
-  /** A save is light if it has at most this many bytes for each second since the last. */
-  private static final int LIGHT_BYTES_PER_S = 256;
-
-  private static final int LARGEST_LIGHT_BYTES = 16 << 10;
-
-  static final Consumer<ReleaseRequest.Builder> LEAVING =
-      release -> release.setDetail("its machine was leaving");
-
-  /** A provisional result, and what waits for the servers' answer to it. */
-  record Provisional(Report report, Runnable onAnswer) {}
+  private static final long UNKNOWN = Long.MIN_VALUE;
 
   final LeaseRef ref;
   final String queue;
@@ -40,9 +31,11 @@ final class HeldLease {
   final int saveTimeMs;
   final boolean hasFinally;
   final List<Integer> skipOn;
-  final TermLimits signals;
   final List<Integer> retryOn;
   final boolean hasRetryLeft;
+
+  /** See {@link Strikes}. */
+  final int strikes;
 
   /** Its job has a provisional failure, so a pass is no verdict. */
   final boolean isSecondRun;
@@ -58,121 +51,35 @@ final class HeldLease {
 
   final boolean atMostOnce;
 
-  /** It takes the machine's one place for a job that may kill machines. */
-  boolean suspect;
+  final Signals signals;
+  final Saves saves;
+  final CommandClock command = new CommandClock();
+  final Sending sending = new Sending();
 
+  /** A user may change it while the job runs. */
   int priority;
-
-  final SpentTime spent;
-
-  /** Kept only until the job starts, since its command and checkpoint may be large. */
-  @Nullable Lease unstarted;
-
-  /** It is one of the {@link WaitingLeases}. */
-  boolean lacksRoom;
-
-  Runner.@Nullable Run run;
-
-  /** The ID of a renewal that must be confirmed before the job starts, or 0. */
-  long awaitedRenewal;
-
-  /** An earlier lease on the same job, whose copy must be gone before this one starts. */
-  @Nullable HeldLease predecessor;
-
-  /** How its job ended by itself, which may be known long before the attempt is tidied up. */
-  @Nullable AttemptResult verdict;
-
-  /** When its command began, which is after its setup. */
-  long commandAtMs = Long.MAX_VALUE;
-
-  /** The same, without the wait for its process to start. */
-  long runsFromMs = Long.MAX_VALUE;
-
-  /** Its runner has given it up before its command. */
-  boolean neverRan;
-
-  /** Its job's exit was put down to the machine's leaving. */
-  boolean voided;
-
-  /** Its machine is being shut down with no notice, and its job may have asked for that. */
-  boolean metShutdown;
-
-  /** When its job's processes came to that end, if it has any. */
-  long decidedAtMs = Long.MIN_VALUE;
 
   /** When its lease arrived, or if it waited for room, when it got that. */
   long admittedAtMs;
 
-  /** When its slots were freed, if its job ran. */
-  long endedAtMs = Long.MAX_VALUE;
+  /** An earlier lease on the same job, whose copy must be gone before this one starts. */
+  @Nullable HeldLease predecessor;
 
-  /** It only waits for the store, and has given up its slots and its memory. */
-  boolean vacated;
+  /** Only {@link WorkerCapacity} changes it. */
+  WorkerCapacity.Seat seat = WorkerCapacity.Seat.NONE;
 
-  /** This attempt has made a save. */
-  boolean madeProgress;
-
-  boolean askedToSave;
-
-  /** When the time for the save that it was last asked for is over. */
-  long saveDueAtMs = Long.MIN_VALUE;
-
-  /** It is to be handed back whether or not it saves. */
-  boolean mustGo;
-
-  /** Says why, in the release of a job that was interrupted. */
-  Consumer<ReleaseRequest.Builder> releaseMark = LEAVING;
-
-  boolean stopping;
-
-  /** The lease is over as far as the servers go: lost, or ended by an answered report. */
-  boolean closed;
-
-  boolean cancelled;
-
-  /** The end of its job's output, once that has ended. */
-  String lastWords = "";
-
-  /** The newest save that the servers have not accepted. */
-  @Nullable CheckpointRequest checkpoint;
-
-  /** A newer one, which only a retry may have if this attempt is handed back in doubt. */
-  @Nullable Checkpoint withheldSave;
-
-  /** When it made the oldest save that has not been sent, if there is one. */
-  long unsentSinceMs = Long.MAX_VALUE;
-
-  /** It goes after the checkpoint, unless the last report is ready by then. */
-  @Nullable Provisional provisional;
-
-  /** The report that ends the lease. It goes after the checkpoint. */
-  @Nullable Report last;
-
-  /** How many additions to its job's owed cases are unanswered. Its other reports wait for them. */
-  int unansweredOwes;
-
-  /** Where it waits in the outbox, if it does. */
-  @Nullable ReportQueue waitsIn;
-
-  /** It has a report that is unanswered, or that waits to be tried again. */
-  boolean reporting;
-
-  /** That one may still be on its way, though a newer save has taken its place. */
-  private boolean hasStoredASave;
-
-  private long sequence;
-
-  /** When it sent the last save that was taken. One that must be sent again is no more frequent. */
-  long savedMs = Long.MIN_VALUE / 2;
+  private Copy copy;
+  private Course course = new Course.Undisturbed();
+  private OwnEnd ownEnd = new OwnEnd.NotYet();
+  private Standing standing = new Standing.Held();
 
   HeldLease(Lease lease) {
     ref = LeaseRef.newBuilder().setJobId(lease.getJobId()).setEpoch(lease.getEpoch()).build();
     slots = Math.max(1, lease.getSpec().getSlots());
     memoryMib = lease.getSpec().getMemoryMib();
     use = Map.copyOf(lease.getSpec().getUseMap());
-    suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
-    sequence = lease.getCheckpoint().getSequence();
-    resumed = sequence > 0;
+    strikes = lease.getLosses();
+    resumed = lease.getCheckpoint().getSequence() > 0;
     queue = lease.getSpec().getQueue();
     kind = WorkKind.of(lease);
     retryOn = List.copyOf(lease.getSpec().getRetryOnList());
@@ -185,227 +92,244 @@ final class HeldLease {
     atMostOnce = lease.getSpec().getAtMostOnce();
     signalled = !atMostOnce && !lease.getSpec().getCheckpointSignal().isEmpty();
     priority = lease.getSpec().getPriority();
-    spent = new SpentTime(lease);
-    signals = new TermLimits(lease);
-    unstarted = lease;
+    saves = new Saves(ref, lease);
+    signals = new Signals(lease);
+    copy = new Copy.Waiting(lease, 0);
+  }
+
+  /** A stand-in for this lease that has no job, and only sends a report once the lease is over. */
+  HeldLease epilogue(Report report) {
+    HeldLease epilogue =
+        new HeldLease(Lease.newBuilder().setJobId(jobId()).setEpoch(ref.getEpoch()).build());
+    epilogue.withdraw();
+    epilogue.endWith(report);
+    return epilogue;
   }
 
   String jobId() {
     return ref.getJobId();
   }
 
-  /** Whether its job runs, and has come to no end by itself. */
-  boolean isInterruptible() {
-    return run != null && !stopping && verdict == null;
+  boolean isSuspect() {
+    return strikes >= Strikes.TO_SUSPECT;
   }
 
-  /** Whether its command runs, or has passed and is being tidied up. */
-  boolean isUnfailed() {
-    return run != null
-        && !stopping
-        && commandAtMs != Long.MAX_VALUE
-        && (verdict == null || verdict.succeeded());
+  // Its copy.
+
+  Copy copy() {
+    return copy;
+  }
+
+  boolean isWaiting() {
+    return copy instanceof Copy.Waiting;
+  }
+
+  /** 0 unless a renewal must be confirmed before its job starts. */
+  long awaitedRenewal() {
+    return copy instanceof Copy.Waiting waiting ? waiting.awaitedRenewal() : 0;
+  }
+
+  void awaitRenewal(long id) {
+    if (copy instanceof Copy.Waiting waiting) {
+      copy = new Copy.Waiting(waiting.lease(), id);
+    }
+  }
+
+  /** Sees to it that a job which waits never starts. */
+  void withdraw() {
+    if (isWaiting()) {
+      copy = new Copy.Withdrawn();
+    }
+  }
+
+  void onStart(Runner.Run run) {
+    copy = new Copy.Running(run);
+  }
+
+  void onGone(long nowMs, AttemptResult ending) {
+    copy = new Copy.Gone(nowMs, ending);
+  }
+
+  boolean isRunning() {
+    return copy instanceof Copy.Running;
+  }
+
+  Runner.@Nullable Run run() {
+    return copy instanceof Copy.Running(Runner.Run run) ? run : null;
+  }
+
+  /** When its slots were freed if its job has gone, and otherwise the time given. */
+  long endedAtMs(long nowMs) {
+    return copy instanceof Copy.Gone gone ? gone.atMs() : nowMs;
+  }
+
+  boolean mayNotRunAgain() {
+    return atMostOnce && !command.wasGivenUp();
+  }
+
+  boolean madeProgress() {
+    return saves.made() > 0;
+  }
+
+  // Its course.
+
+  Course course() {
+    return course;
+  }
+
+  /** It has been asked to save, or stopped. */
+  boolean isDisturbed() {
+    return !(course instanceof Course.Undisturbed);
+  }
+
+  boolean isStopped() {
+    return course instanceof Course.Stopped;
+  }
+
+  /** Whether its job runs, and has come to no end by itself. */
+  boolean isInterruptible() {
+    return isRunning() && !isStopped() && verdict() == null;
   }
 
   /** Whether its job runs, and is not on its way out. */
   boolean isStaying() {
-    return isInterruptible() && !mustGo;
+    return isInterruptible() && !(course instanceof Course.MustGo);
   }
 
-  /** The failure that it is to report, if a checkpoint that needs the store must go first. */
-  @Nullable CompleteRequest failureBehindStoredSave() {
-    Report next = last != null || provisional == null ? last : provisional.report();
-    if (closed || unansweredOwes > 0 || next == null || checkpoint == null || !hasStoredASave) {
-      return null;
-    }
-    CompleteRequest result =
-        switch (next.getKindCase()) {
-          case COMPLETE -> next.getComplete();
-          case PROVISIONAL -> next.getProvisional();
-          default -> next.getRelease().getProvisional();
-        };
-    return AttemptResult.of(result.getOutcome(), result.getExitCode(), "").passed(skipOn)
-        ? null
-        : result;
+  /** Whether its command runs, or has passed and is being tidied up. */
+  boolean isUnfailed() {
+    return isRunning() && !isStopped() && command.hasBegun() && (verdict() == null || hasPassed());
   }
 
-  boolean mayNotRunAgain() {
-    return atMostOnce && !neverRan;
+  /** Its job must be staying. */
+  void onAskedToSave(HandBackReason why, long dueAtMs) {
+    course = new Course.AskedToSave(why, dueAtMs);
   }
 
-  void stop(Outcome reason) {
-    if (run != null && !stopping) {
-      stopping = true;
-      run.stop(reason);
-    }
+  /** Its job must be staying. */
+  void onMustGo(HandBackReason why) {
+    course = new Course.MustGo(why);
   }
 
-  void stopForRelease() {
+  /** Stops its job, unless that has come to its own end. */
+  void interrupt(HandBackReason why) {
     if (isInterruptible()) {
-      stop(Outcome.OUTCOME_RELEASED);
+      stop(Outcome.OUTCOME_RELEASED, why);
     }
+  }
+
+  /** The same, for the reason that it was asked to save. */
+  void interrupt() {
+    interrupt(reason());
+  }
+
+  /** Stops its job even if that has come to its own end. The runner hears of it once. */
+  void stop(Outcome how, HandBackReason why) {
+    boolean first = !isStopped();
+    course = new Course.Stopped(why);
+    if (first && copy instanceof Copy.Running(Runner.Run run)) {
+      run.stop(how);
+    }
+  }
+
+  /**
+   * What a release is to say. A job that this worker did not disturb was cut short by a shutdown.
+   */
+  HandBackReason reason() {
+    return switch (course) {
+      case Course.Undisturbed _ -> new HandBackReason.Leaving();
+      case Course.AskedToSave asked -> asked.why();
+      case Course.MustGo(HandBackReason why) -> why;
+      case Course.Stopped(HandBackReason why) -> why;
+    };
+  }
+
+  // Its own end.
+
+  @Nullable AttemptResult verdict() {
+    return ownEnd instanceof OwnEnd.Decided decided ? decided.verdict() : null;
+  }
+
+  boolean hasPassed() {
+    return ownEnd instanceof OwnEnd.Decided decided && decided.verdict().succeeded();
+  }
+
+  boolean isVoided() {
+    return ownEnd instanceof OwnEnd.Voided;
+  }
+
+  /** Its job's processes have come to an end, or more is known of that. */
+  void decide(AttemptResult soFar, long nowMs) {
+    ownEnd =
+        switch (ownEnd) {
+          case OwnEnd.NotYet _ -> new OwnEnd.Decided(soFar, nowMs);
+          case OwnEnd.Decided before -> new OwnEnd.Decided(soFar, before.atMs());
+          case OwnEnd.Voided voided -> voided;
+        };
+  }
+
+  /** The same where no process has just ended, so no shutdown can have caused it. */
+  void decide(AttemptResult verdict) {
+    decide(verdict, UNKNOWN);
+  }
+
+  void voidExit(AttemptResult exit) {
+    ownEnd = new OwnEnd.Voided(decidedAtMs());
+    stop(Outcome.OUTCOME_RELEASED, new HandBackReason.VoidExit(exit.exitCode()));
   }
 
   /** Until then a shutdown voids the verdict, which is therefore not reported. */
   long verdictStandsAtMs() {
+    AttemptResult verdict = verdict();
     boolean voidable = verdict != null && verdict.mayComeOfASignal();
-    return decidedAtMs + (voidable ? Runner.SHUTDOWN_RACE_MS : 0);
-  }
-
-  /** Such an exit is no verdict, whatever is learnt of it later. The job's history keeps it. */
-  void voidExit(AttemptResult exit) {
-    verdict = null;
-    voided = true;
-    String detail = signals.detail(exit);
-    releaseMark = release -> release.setDetail(detail);
-    stop(Outcome.OUTCOME_RELEASED);
+    return decidedAtMs() + (voidable ? Runner.SHUTDOWN_RACE_MS : 0);
   }
 
   /** How long its command ran, or has run. */
   long ranMs(long nowMs) {
-    long endMs = decidedAtMs == Long.MIN_VALUE ? nowMs : decidedAtMs;
-    return endMs - Math.min(endMs, runsFromMs);
+    return command.ranMs(decidedAtMs() == UNKNOWN ? nowMs : decidedAtMs());
   }
 
-  boolean hasSaved() {
-    return sequence > 0;
+  private long decidedAtMs() {
+    return switch (ownEnd) {
+      case OwnEnd.NotYet _ -> UNKNOWN;
+      case OwnEnd.Decided decided -> decided.atMs();
+      case OwnEnd.Voided(long atMs) -> atMs;
+    };
   }
 
-  boolean hasReport() {
-    return !closed
-        && unansweredOwes == 0
-        && (checkpoint != null || provisional != null || last != null);
+  // Its standing.
+
+  /** It is not over, and has no last report yet. */
+  boolean isHeld() {
+    return standing instanceof Standing.Held;
   }
 
-  int saveBytes() {
-    return checkpoint == null ? 0 : checkpoint.getSerializedSize();
+  /** The lease is over as far as the servers go. */
+  boolean isOver() {
+    return standing instanceof Standing.Over || isCancelled();
   }
 
-  boolean hasHeavySave(long nowMs) {
-    int bytes =
-        checkpoint == null
-            ? 0
-            : checkpoint.getData().size() + checkpoint.getFailures().getSerializedSize();
-    return bytes > LARGEST_LIGHT_BYTES || bytes * 1000L / LIGHT_BYTES_PER_S > nowMs - savedMs;
+  boolean isCancelled() {
+    return standing instanceof Standing.Cancelled;
   }
 
-  /** Whether what it has to report should wait for nothing. */
-  boolean isUrgent() {
-    return last != null || provisional != null || stopping || askedToSave;
+  /** The report that ends it, until that is answered. */
+  @Nullable Report last() {
+    return standing instanceof Standing.Ending(Report last) ? last : null;
   }
 
-  void save(Checkpoint saved) {
-    checkpoint = nextCheckpoint(saved);
-    sequence = checkpoint.getSequence();
-    spent.onSaveSent();
-    hasStoredASave |= checkpoint.hasObject();
-  }
-
-  /** Only one in the store comes with a sequence. */
-  private CheckpointRequest nextCheckpoint(Checkpoint saved) {
-    CheckpointRequest.Builder request =
-        CheckpointRequest.newBuilder()
-            .setId(jobId())
-            .setEpoch(ref.getEpoch())
-            .setSequence(Math.max(sequence + 1, saved.getSequence()));
-    if (saved.hasFailures()) {
-      request.setFailures(saved.getFailures());
+  void endWith(Report last) {
+    if (!isOver()) {
+      standing = new Standing.Ending(last);
     }
-    return (saved.hasObject()
-            ? request.setObject(saved.getObject())
-            : request.setData(saved.getData()))
-        .build();
   }
 
-  /** A result that is no verdict yet. A failure carries the save that its retry would need. */
-  CompleteRequest provisionalResult(AttemptResult ending) {
-    CompleteRequest.Builder result = completion(ending).getComplete().toBuilder();
-    if (endedAtMs != Long.MAX_VALUE) {
-      result.setRanMs(Math.max(1, endedAtMs - admittedAtMs));
-    }
-    if (withheldSave != null && hasRetryLeft && !ending.passed(skipOn)) {
-      result.setWithheldSave(nextCheckpoint(withheldSave));
-    }
-    return result.build();
-  }
-
-  Report completion(AttemptResult ending) {
-    CompleteRequest.Builder complete =
-        CompleteRequest.newBuilder()
-            .setId(jobId())
-            .setEpoch(ref.getEpoch())
-            .setOutcome(ending.outcome())
-            .setExitCode(ending.exitCode())
-            .setFinallyFailed(ending.finallyFailed())
-            .addAllKilledProcesses(ending.killedProcesses())
-            .setOutputOffset(ending.outputOffset())
-            .setCpuMs(ending.cpuMs())
-            .setPeakMemoryMib(ending.peakMemoryMib());
-    Outputs.put(complete, ending.output());
-    if (!ending.stored().equals(Stored.getDefaultInstance())) {
-      complete.setStored(ending.stored());
-    }
-    if (ending.data().getFieldsCount() > 0) {
-      complete.setData(ending.data());
-    }
-    return Report.newBuilder().setComplete(complete).build();
-  }
-
-  /** Records how the command ended under an earlier lease. */
-  Report completion(CompleteRequest earlier) {
-    CompleteRequest.Builder complete = earlier.toBuilder().setId(jobId()).setEpoch(ref.getEpoch());
-    return Report.newBuilder().setComplete(complete).build();
-  }
-
-  /** A claim on the same lease that has no job, and only reports the output of a cancelled one. */
-  HeldLease epilogue() {
-    return epilogue(lastWords, release -> release.setCancelled(true));
-  }
-
-  private HeldLease epilogue(String output, Consumer<ReleaseRequest.Builder> mark) {
-    HeldLease epilogue =
-        new HeldLease(Lease.newBuilder().setJobId(jobId()).setEpoch(ref.getEpoch()).build());
-    Report.Builder report =
-        release(Outcome.OUTCOME_RELEASED, output, AttemptResult.exited(0, "")).toBuilder();
-    mark.accept(report.getReleaseBuilder());
-    epilogue.unstarted = null;
-    epilogue.last = report.build();
-    return epilogue;
-  }
-
-  /** The same for a lost lease, if its command had failed through no fault of the machine. */
-  Optional<HeldLease> unheardFailure() {
-    return Optional.ofNullable(verdict)
-        .filter(it -> !neverRan && !it.passed(skipOn) && it.trouble() == null)
-        .filter(it -> !retryOn.contains(it.exitCode()))
-        .map(
-            it ->
-                epilogue(
-                    it.output(),
-                    release -> release.setFailedUnheard(true).setExitCode(it.exitCode())));
-  }
-
-  Report release(Outcome outcome, String detail, AttemptResult usage) {
-    ReleaseRequest.Builder release =
-        ReleaseRequest.newBuilder()
-            .setId(jobId())
-            .setEpoch(ref.getEpoch())
-            .setOutcome(outcome)
-            .setCause(usage.cause())
-            .setDetail(Texts.detail(detail))
-            .setUnstarted(commandAtMs == Long.MAX_VALUE || neverRan)
-            .setNeverRun(atMostOnce && (neverRan || (commandAtMs == Long.MAX_VALUE && run == null)))
-            .setShutDown(metShutdown && outcome == Outcome.OUTCOME_RELEASED)
-            .setCpuMs(usage.cpuMs())
-            .setPeakMemoryMib(usage.peakMemoryMib());
-    if (outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
-      if (usage.outcome() == Outcome.OUTCOME_UNSPECIFIED) {
-        release.setExitCode(usage.exitCode());
-      } else if (neverRan
-          || (usage.outcome() == Outcome.OUTCOME_LAUNCH_FAILED && usage.trouble() == null)) {
-        release.setExitCode(0); // A test that never ran has not failed.
-      }
-    }
-    return Report.newBuilder().setRelease(release).build();
+  /** Stops its job too. {@code how} is cancelled, lost or released. */
+  void close(Outcome how) {
+    boolean cancelled = how == Outcome.OUTCOME_CANCELLED || isCancelled();
+    standing = cancelled ? new Standing.Cancelled() : new Standing.Over();
+    saves.dropAll();
+    stop(how, reason());
   }
 }

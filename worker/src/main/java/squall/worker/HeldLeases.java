@@ -10,7 +10,9 @@ import squall.api.LeaseRef;
 import squall.api.Outcome;
 import squall.api.Renewal;
 import squall.api.RenewalAnswer;
+import squall.api.Strikes;
 import squall.api.Tail;
+import squall.worker.LeaseState.Copy;
 
 /** The leases that a worker holds: admits them, starts their jobs, and forgets them. */
 final class HeldLeases {
@@ -33,7 +35,6 @@ final class HeldLeases {
 
   private final int slots;
   private final WaitingLeases waiting;
-  private final CrashLimit losses;
   private final Renewals renewals;
   private final Devices devices;
   private final Scheduler scheduler;
@@ -58,16 +59,15 @@ final class HeldLeases {
     this.runner = runner;
     this.observer = observer;
     this.onChange = onChange;
-    room = new WorkerCapacity(settings);
+    room = new WorkerCapacity(settings, new SuspectPlaces(settings.slots(), scheduler, onChange));
     devices = new Devices(settings);
     outbox = new ReportSender(scheduler, observer, onChange, this::close, this::forgetIfDone);
     reports = new LastReports(scheduler, room, outbox);
-    shutdown = new Shutdown(worker, scheduler, byJob.values(), reports);
+    shutdown = new Shutdown(scheduler, byJob.values(), reports);
     interimVerdicts = new InterimVerdicts(scheduler, outbox);
     handBacks = new HandBacks(scheduler);
     slices = new Slices(scheduler, handBacks, renewals::renewNow);
     evictions = new Evictions(room, handBacks, byJob.values(), this::startIfReady, reports::refuse);
-    losses = new CrashLimit(worker);
     blame =
         new Blame(
             scheduler,
@@ -146,7 +146,8 @@ final class HeldLeases {
   /** Whether it runs jobs, and each of them has a checkpoint and is not being tidied up. */
   boolean movable() {
     for (HeldLease claim : byJob.values()) {
-      if (claim.run != null && (!claim.hasSaved() || claim.atMostOnce || claim.verdict != null)) {
+      if (claim.isRunning()
+          && (!claim.saves.any() || claim.atMostOnce || claim.verdict() != null)) {
         return false;
       }
     }
@@ -162,13 +163,15 @@ final class HeldLeases {
     HeldLease claim = new HeldLease(lease);
     claim.admittedAtMs = scheduler.nowMs();
 
-    boolean doubtful = mayHaveExpired || losses.needsRenewal(lease);
+    boolean doubtful = mayHaveExpired || claim.isSuspect() || wasLostHere(lease);
     boolean fits = room.spare().covers(claim);
     boolean preempts = !fits && !lease.hasProvisional() && lease.getSpec().getPreempt();
     if (preempts) {
       evictions.admit(claim);
     }
-    claim.awaitedRenewal = doubtful || preempts ? renewals.renewNow() : 0;
+    if (doubtful || preempts) {
+      claim.awaitRenewal(renewals.renewNow());
+    }
     room.take(claim);
     HeldLease old = byJob.get(claim.jobId());
     if (old != null && old.ref.getEpoch() >= lease.getEpoch()) {
@@ -179,15 +182,14 @@ final class HeldLeases {
     if (old != null) {
       replace(old, claim);
     }
-    String accusation = losses.accusation(lease) + claim.signals.accusation();
     if (lease.hasProvisional()) {
-      reports.finish(claim, claim.completion(lease.getProvisional()));
+      reports.finish(claim, LeaseReports.completion(claim, lease.getProvisional()));
     } else if (shutdown.isLeaving()) {
       reports.release(claim);
-    } else if (!accusation.isEmpty()) {
-      String why = "squall: not run again. " + accusation + "\n";
-      reports.finish(
-          claim, claim.completion(AttemptResult.of(Outcome.OUTCOME_KILLS_MACHINES, -1, why)));
+    } else if (Strikes.areTooMany(lease)) {
+      reports.finish(claim, LeaseReports.completion(claim, Accusation.against(lease)));
+    } else if (!room.suspects.admit(claim)) {
+      reports.refuse(claim);
     } else if (preempts || (fits && waiting.size() == 0)) {
       startIfReady(claim);
     } else {
@@ -195,9 +197,17 @@ final class HeldLeases {
     }
   }
 
+  /** The servers then count the loss of this lease only if it has been renewed. */
+  private boolean wasLostHere(Lease lease) {
+    return lease.getAttemptsCount() > 0
+        && lease.getAttemptsList().stream()
+            .anyMatch(
+                it -> it.getOutcome() == Outcome.OUTCOME_LOST && it.getWorker().equals(worker));
+  }
+
   void addTo(Renewal.Builder renewal) {
     for (HeldLease claim : byJob.values()) {
-      if (!claim.closed) {
+      if (!claim.isOver()) {
         renewal.addLeases(claim.ref);
       }
     }
@@ -208,7 +218,7 @@ final class HeldLeases {
     for (LeaseRef lost : answer.getLostList()) {
       HeldLease claim = byJob.get(lost.getJobId());
       // Our own last report may be what ended the lease. Its answer will tell.
-      if (claim != null && claim.ref.getEpoch() == lost.getEpoch() && claim.last == null) {
+      if (claim != null && claim.ref.getEpoch() == lost.getEpoch() && claim.last() == null) {
         close(claim, lost.getCancelled() ? Outcome.OUTCOME_CANCELLED : Outcome.OUTCOME_LOST);
       }
     }
@@ -222,8 +232,8 @@ final class HeldLeases {
       return;
     }
     for (HeldLease claim : byJob.values()) {
-      if (claim.awaitedRenewal != 0 && claim.awaitedRenewal <= answer.getId()) {
-        claim.awaitedRenewal = 0;
+      if (claim.awaitedRenewal() != 0 && claim.awaitedRenewal() <= answer.getId()) {
+        claim.awaitRenewal(0);
         startIfReady(claim);
       }
     }
@@ -233,7 +243,7 @@ final class HeldLeases {
 
   Tail tail(Tail question) {
     HeldLease claim = byJob.get(question.getJobId());
-    Runner.Run run = claim == null ? null : claim.run;
+    Runner.Run run = claim == null ? null : claim.run();
     Tail.Builder answer = question.toBuilder();
     if (run == null) {
       return answer.setAbsent(true).build();
@@ -243,28 +253,27 @@ final class HeldLeases {
   }
 
   private void replace(HeldLease old, HeldLease claim) {
-    HeldLease copy = old.run != null ? old : old.predecessor;
+    HeldLease copy = old.isRunning() ? old : old.predecessor;
     close(old, Outcome.OUTCOME_LOST);
-    if (copy != null && copy.run != null) {
+    if (copy != null && copy.isRunning()) {
       claim.predecessor = copy;
     }
   }
 
   private void startIfReady(HeldLease claim) {
-    if (claim.unstarted == null
-        || claim.lacksRoom
-        || claim.awaitedRenewal != 0
+    if (!(claim.copy() instanceof Copy.Waiting(Lease granted, long awaitedRenewal))
+        || claim.seat == WorkerCapacity.Seat.AWAITED
+        || awaitedRenewal != 0
         || claim.predecessor != null
         || evictions.delays(claim)) {
       return;
     }
-    Lease lease = devices.take(claim, claim.unstarted);
+    Lease lease = devices.take(claim, granted);
     if (lease != null) {
-      claim.unstarted = null;
       running++;
       blame.onStart(claim);
       slices.onStart(claim, lease);
-      claim.run = runner.start(lease, new RunningAttempt(this, scheduler, claim, lease));
+      claim.onStart(runner.start(lease, new RunningAttempt(this, scheduler, claim, lease)));
     }
   }
 
@@ -272,8 +281,7 @@ final class HeldLeases {
   void vacate(HeldLease claim) {
     if (claim.use.isEmpty()) {
       room.free(claim);
-      claim.vacated = true;
-      claim.suspect = false;
+      room.suspects.release(claim);
       evictions.review();
       onChange.run();
     }
@@ -281,13 +289,8 @@ final class HeldLeases {
 
   /** Frees what a job used, has its lease concluded unless that is over, and starts what waited. */
   void onEnded(HeldLease claim, Runnable conclude) {
-    claim.run = null;
-    claim.endedAtMs = scheduler.nowMs();
     running--;
-    if (!claim.vacated) {
-      room.free(claim);
-    }
-    keepSuspectsApart(claim);
+    room.free(claim);
     if (!claim.use.isEmpty()) {
       devices.giveBack(claim);
       byJob.values().forEach(this::startIfReady);
@@ -295,9 +298,10 @@ final class HeldLeases {
     slices.onEnd(claim);
     evictions.review();
     setups.stopAwaiting(claim);
-    if (!claim.closed) {
+    if (!claim.isOver()) {
       conclude.run();
     }
+    room.suspects.onGone(claim);
     forgetIfDone(claim);
     HeldLease successor = byJob.get(claim.jobId());
     if (successor != null && claim.equals(successor.predecessor)) {
@@ -312,49 +316,28 @@ final class HeldLeases {
       String why = reason == Outcome.OUTCOME_CANCELLED ? "it was cancelled" : "its lease is lost";
       observer.onNote("Stopping job " + claim.jobId() + ": " + why + ".");
     }
-    if (reason == Outcome.OUTCOME_LOST && !claim.closed) {
-      losses.onOutlived(claim.ref);
-      claim.unheardFailure().ifPresent(outbox::post);
+    if (reason == Outcome.OUTCOME_LOST && !claim.isOver()) {
+      LeaseReports.afterLoss(claim).map(claim::epilogue).ifPresent(outbox::post);
     }
-    claim.closed = true;
-    claim.cancelled |= reason == Outcome.OUTCOME_CANCELLED;
-    claim.checkpoint = null;
     room.freeUnstarted(claim);
-    claim.stop(reason);
+    claim.close(reason);
     forgetIfDone(claim);
-  }
-
-  /** A shutdown just after a suspect's exit would be held against it and the next one alike. */
-  private void keepSuspectsApart(HeldLease ended) {
-    if (ended.suspect && scheduler.nowMs() < ended.verdictStandsAtMs()) {
-      room.keepSuspectsPlace(1);
-      scheduler.schedule(
-          ended.verdictStandsAtMs() - scheduler.nowMs(),
-          () -> {
-            room.keepSuspectsPlace(-1);
-            onChange.run();
-          });
-    }
-  }
-
-  void clearSuspect(HeldLease claim) {
-    if (claim.suspect && claim.isInterruptible()) {
-      claim.suspect = false;
-      room.keepSuspectsPlace(-1);
-      onChange.run();
-    }
   }
 
   private void forgetIfDone(HeldLease claim) {
     boolean done =
-        claim.closed && claim.run == null && claim.predecessor == null && claim.unansweredOwes == 0;
-    if (done
-        && byJob.remove(claim.jobId(), claim)
-        && claim.cancelled
-        && !claim.lastWords.isEmpty()) {
-      HeldLease epilogue = claim.epilogue();
-      byJob.put(claim.jobId(), epilogue);
-      outbox.post(epilogue);
+        claim.isOver()
+            && !claim.isRunning()
+            && claim.predecessor == null
+            && claim.sending.unansweredOwes == 0;
+    if (done && byJob.remove(claim.jobId(), claim) && claim.isCancelled()) {
+      LeaseReports.afterCancel(claim)
+          .map(claim::epilogue)
+          .ifPresent(
+              epilogue -> {
+                byJob.put(claim.jobId(), epilogue);
+                outbox.post(epilogue);
+              });
     }
     onChange.run();
   }

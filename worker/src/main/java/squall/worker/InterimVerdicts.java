@@ -19,12 +19,12 @@ final class InterimVerdicts {
 
   /** See {@link Runner.Events#storing}. */
   void onStoring(HeldLease claim, AttemptResult ifLost) {
-    AttemptResult untilStored = claim.verdict;
+    AttemptResult untilStored = claim.verdict();
     if (untilStored != null && !ifLost.passed(claim.skipOn)) {
       scheduler.schedule(
           Math.max(0, claim.verdictStandsAtMs() - scheduler.nowMs()),
           () -> {
-            if (untilStored.equals(claim.verdict)) {
+            if (untilStored.equals(claim.verdict())) {
               send(claim, ifLost, () -> {});
             }
           });
@@ -33,7 +33,7 @@ final class InterimVerdicts {
 
   /** See {@link Runner.Events#beforeFinally}. */
   void onFinally(HeldLease claim, AttemptResult ifLost, Runnable begin) {
-    if (claim.verdict == null) {
+    if (claim.verdict() == null) {
       begin.run();
       return;
     }
@@ -43,7 +43,7 @@ final class InterimVerdicts {
   }
 
   private void send(HeldLease claim, AttemptResult ifLost, Runnable then) {
-    if (claim.run == null || ifLost.trouble() != null || ifLost.passedWithoutFiles(claim.skipOn)) {
+    if (!claim.isRunning() || ifLost.trouble() != null || ifLost.passedWithoutFiles(claim.skipOn)) {
       then.run();
     } else {
       outbox.postProvisional(claim, ifLost, then);

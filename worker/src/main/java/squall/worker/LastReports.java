@@ -1,5 +1,7 @@
 package squall.worker;
 
+import static squall.worker.LeaseReports.UNUSED;
+
 import squall.api.CaseReports;
 import squall.api.Cause;
 import squall.api.CompleteRequest;
@@ -10,8 +12,6 @@ import squall.api.Report;
 
 /** Ends leases, each with one report: a verdict or a release. */
 final class LastReports {
-  private static final AttemptResult UNUSED = AttemptResult.exited(0, "");
-
   private final Scheduler scheduler;
   private final WorkerCapacity room;
   private final ReportSender outbox;
@@ -32,15 +32,24 @@ final class LastReports {
     release(claim, UNUSED);
   }
 
-  /** The attempt keeps the end of its output, and below that why it was handed back. */
   void release(HeldLease claim, AttemptResult usage) {
-    Report.Builder report = claim.release(Outcome.OUTCOME_RELEASED, "", usage).toBuilder();
+    release(claim, usage, claim.reason());
+  }
+
+  /** The attempt keeps the end of its output, and below that why it was handed back. */
+  private void release(HeldLease claim, AttemptResult usage, HandBackReason reason) {
+    Report.Builder report =
+        LeaseReports.release(claim, Outcome.OUTCOME_RELEASED, "", usage).toBuilder();
     ReleaseRequest.Builder release = report.getReleaseBuilder();
     FailedCases failed = usage.stored().getReport().getFailedCases();
     if (failed.hasShown()) {
       release.setFailedCases(failed);
     }
-    claim.releaseMark.accept(release);
+    AttemptResult troubled = claim.verdict();
+    if (troubled != null && troubled.trouble() != null) {
+      troubled.addFailedCasesTo(release);
+    }
+    reason.mark(release, claim);
     claim.signals.mark(release);
     String why = warning(release.getCause()) + release.getDetail();
     String output = usage.output().stripTrailing();
@@ -50,8 +59,7 @@ final class LastReports {
 
   /** Has a pass run again, at no cost to its job. */
   void releaseUnstored(HeldLease claim, AttemptResult pass) {
-    claim.releaseMark = release -> release.setDetail("it passed, but its files were not stored");
-    release(claim, pass);
+    release(claim, pass, new HandBackReason.PassUnstored());
   }
 
   private static String warning(Cause cause) {
@@ -64,7 +72,9 @@ final class LastReports {
 
   void refuse(HeldLease claim) {
     finish(
-        claim, claim.release(Outcome.OUTCOME_RELEASED, "its machine had no room for it", UNUSED));
+        claim,
+        LeaseReports.release(
+            claim, Outcome.OUTCOME_RELEASED, "its machine had no room for it", UNUSED));
   }
 
   /** Ends the lease of a job that has ended, but with a verdict only once that stands. */
@@ -83,13 +93,12 @@ final class LastReports {
   }
 
   void finish(HeldLease claim, Report last) {
-    if (claim.last == null) {
-      if (last.hasComplete() && claim.verdict != null && claim.verdict.succeeded()) {
-        claim.checkpoint = null;
-        claim.withheldSave = null;
+    if (claim.isHeld()) {
+      if (last.hasComplete() && claim.hasPassed()) {
+        claim.saves.dropAll();
       }
-      passOnSave(claim);
-      claim.last = withSpentTime(unlessSecondRunPassed(withTimes(last, claim), claim), claim);
+      claim.saves.passOn();
+      claim.endWith(withSpentTime(unlessSecondRunPassed(withTimes(last, claim), claim), claim));
       room.freeUnstarted(claim);
       outbox.post(claim);
     }
@@ -106,31 +115,26 @@ final class LastReports {
     boolean skipped =
         CaseReports.testedNothing(result.getExitCode(), result.getStored().getReport());
     String how = (skipped ? "it skipped itself" : "it passed") + ", as a second run";
-    Report.Builder report = claim.release(Outcome.OUTCOME_RELEASED, how, UNUSED).toBuilder();
+    Report.Builder report =
+        LeaseReports.release(claim, Outcome.OUTCOME_RELEASED, how, UNUSED).toBuilder();
     report.getReleaseBuilder().setProvisional(result).setRanMs(result.getRanMs());
     return report.build();
-  }
-
-  static void passOnSave(HeldLease claim) {
-    if (claim.withheldSave != null && !claim.closed) {
-      claim.save(claim.withheldSave);
-    }
-    claim.withheldSave = null;
   }
 
   private static Report withSpentTime(Report last, HeldLease claim) {
     if (!last.hasRelease()) {
       return last;
     }
-    boolean timedOut = claim.verdict != null && claim.verdict.outcome() == Outcome.OUTCOME_TIMEOUT;
+    AttemptResult verdict = claim.verdict();
+    boolean timedOut = verdict != null && verdict.outcome() == Outcome.OUTCOME_TIMEOUT;
     Report.Builder report = last.toBuilder();
-    report.getReleaseBuilder().setSpentMs(claim.spent.inReleaseMs(timedOut));
+    report.getReleaseBuilder().setSpentMs(claim.saves.spentMs(timedOut));
     return report.build();
   }
 
   private Report withTimes(Report last, HeldLease claim) {
     long nowMs = scheduler.nowMs();
-    long endedAtMs = Math.min(nowMs, claim.endedAtMs);
+    long endedAtMs = claim.endedAtMs(nowMs);
     Report.Builder timed = last.toBuilder();
     if (last.hasComplete()) {
       timed

@@ -57,7 +57,7 @@ final class MachineQuarantine {
   }
 
   boolean isTrial(HeldLease lease) {
-    return isOn() && lease.commandAtMs > sinceMs;
+    return isOn() && lease.command.beganAtMs() > sinceMs;
   }
 
   void end(String why) {

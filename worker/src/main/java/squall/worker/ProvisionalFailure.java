@@ -61,13 +61,13 @@ final class ProvisionalFailure {
     endedAtMs = nowMs;
     mayComeOfMachine = mayComeOfMachine(lease, ending);
     goesOn =
-        lease.madeProgress && (lease.hasRetryLeft || lease.retryOn.contains(ending.exitCode()));
+        lease.madeProgress() && (lease.hasRetryLeft || lease.retryOn.contains(ending.exitCode()));
   }
 
   static boolean mayComeOfMachine(HeldLease lease, AttemptResult ending) {
     return ending.outcome() == Outcome.OUTCOME_LAUNCH_FAILED
         || (ending.outcome() == Outcome.OUTCOME_TIMEOUT
-            && !(lease.madeProgress && lease.hasRetryLeft))
+            && !(lease.madeProgress() && lease.hasRetryLeft))
         || (ending.outcome() == Outcome.OUTCOME_FAILED
             && CaseReports.fails(ending.stored().getReport())
             && !ending.stored().getReport().getEarlierFailureStands())
@@ -102,11 +102,11 @@ final class ProvisionalFailure {
   }
 
   boolean holdsSaveForRetry() {
-    return !referred && mayComeOfMachine && lease.hasRetryLeft && lease.withheldSave != null;
+    return !referred && mayComeOfMachine && lease.hasRetryLeft && lease.saves.withholdsOne();
   }
 
   void notePass(HeldLease other) {
-    otherWorkPassed |= other.commandAtMs >= lease.commandAtMs;
+    otherWorkPassed |= other.command.beganAtMs() >= lease.command.beganAtMs();
   }
 
   /** It neither stands nor is erased yet. */
@@ -125,7 +125,7 @@ final class ProvisionalFailure {
 
   /** Whether a pass of that attempt shows that the machine could have passed this one. */
   boolean isVouchedForBy(HeldLease other) {
-    return other.kind.equals(lease.kind) && other.commandAtMs >= lease.commandAtMs;
+    return other.kind.equals(lease.kind) && other.command.beganAtMs() >= lease.command.beganAtMs();
   }
 
   /** Like work that has run for this long has got past the point at which this failed. */

@@ -41,11 +41,11 @@ final class ReportQueue {
 
   /** Moves a claim here, unless it already has its place. */
   void add(HeldLease claim) {
-    if (!equals(claim.waitsIn)) {
-      if (claim.waitsIn != null) {
-        claim.waitsIn.waiting.remove(claim);
+    if (!equals(claim.sending.waitsIn)) {
+      if (claim.sending.waitsIn != null) {
+        claim.sending.waitsIn.waiting.remove(claim);
       }
-      claim.waitsIn = this;
+      claim.sending.waitsIn = this;
       waiting.add(claim);
     }
   }
@@ -74,8 +74,8 @@ final class ReportQueue {
       return null;
     }
     HeldLease claim = waiting.remove();
-    claim.waitsIn = null;
-    spentBytes += claim.saveBytes();
+    claim.sending.waitsIn = null;
+    spentBytes += claim.saves.unacceptedBytes();
     return claim;
   }
 
@@ -95,8 +95,8 @@ final class ReportQueue {
   }
 
   private boolean hasWaiting() {
-    while (!waiting.isEmpty() && !waiting.getFirst().hasReport()) {
-      waiting.remove().waitsIn = null;
+    while (!waiting.isEmpty() && !ReportSender.hasReport(waiting.getFirst())) {
+      waiting.remove().sending.waitsIn = null;
     }
     return !waiting.isEmpty();
   }
@@ -113,7 +113,7 @@ final class ReportQueue {
   private int waitingBytes() {
     int bytes = 0;
     for (HeldLease claim : waiting) {
-      bytes += bytes < WINDOW_BYTES ? claim.saveBytes() : 0;
+      bytes += bytes < WINDOW_BYTES ? claim.saves.unacceptedBytes() : 0;
     }
     return bytes;
   }

@@ -116,25 +116,25 @@ final class ReportSender {
 
   /** Sends whatever the claim has to report, now or after its present report is answered. */
   void post(HeldLease claim) {
-    if (!claim.hasReport()) {
+    if (!hasReport(claim)) {
       return;
     }
-    if (!claim.reporting) {
+    if (!claim.sending.inFlight) {
       queueFor(claim).add(claim);
     }
-    if (claim.failureBehindStoredSave() != null && heldUp.add(claim)) {
+    if (failureBehindStoredSave(claim) != null && heldUp.add(claim)) {
       scheduler.schedule(OVERTAKE_MS, () -> overtake(claim));
     }
-    claim.unsentSinceMs = Math.min(claim.unsentSinceMs, scheduler.nowMs());
-    if (claim.isUrgent() || claim.unsentSinceMs + gatherMs <= scheduler.nowMs()) {
+    claim.sending.unsentSinceMs = Math.min(claim.sending.unsentSinceMs, scheduler.nowMs());
+    if (isUrgent(claim) || claim.sending.unsentSinceMs + gatherMs <= scheduler.nowMs()) {
       hurry();
     } else {
-      gathered.setBy(claim.unsentSinceMs + gatherMs);
+      gathered.setBy(claim.sending.unsentSinceMs + gatherMs);
     }
   }
 
   void owe(HeldLease claim, OwedCases added) {
-    claim.unansweredOwes++;
+    claim.sending.unansweredOwes++;
     OweRequest.Builder request =
         OweRequest.newBuilder().setId(claim.jobId()).setEpoch(claim.ref.getEpoch());
     queue(new Owe(claim, request.setOwed(added).build()));
@@ -150,7 +150,7 @@ final class ReportSender {
   }
 
   private void overtake(HeldLease claim) {
-    CompleteRequest failure = claim.failureBehindStoredSave();
+    CompleteRequest failure = failureBehindStoredSave(claim);
     if (failure == null) {
       heldUp.remove(claim);
       return;
@@ -164,12 +164,12 @@ final class ReportSender {
 
   /** Leaves a verdict with the servers, for the job's next holder if this machine is lost. */
   void postProvisional(HeldLease claim, AttemptResult ifLost, Runnable onAnswer) {
-    if (claim.verdict == null || claim.closed || claim.last != null) {
+    if (claim.verdict() == null || !claim.isHeld()) {
       onAnswer.run();
       return;
     }
-    Report report = Report.newBuilder().setProvisional(claim.provisionalResult(ifLost)).build();
-    claim.provisional = new HeldLease.Provisional(report, onAnswer);
+    claim.sending.provisional =
+        new Sending.Provisional(LeaseReports.provisional(claim, ifLost), onAnswer);
     post(claim);
   }
 
@@ -261,18 +261,18 @@ final class ReportSender {
   }
 
   private ReportQueue queueFor(HeldLease claim) {
-    if (claim.isUrgent()) {
+    if (isUrgent(claim)) {
       return urgent;
     }
-    return claim.hasHeavySave(scheduler.nowMs())
+    return claim.saves.isNextHeavy(scheduler.nowMs())
         ? heavy.computeIfAbsent(claim.queue, name -> new ReportQueue(name, heavyWindow))
         : light;
   }
 
   private void fill(WorkerMessage.Builder message, ReportQueue queue) {
     for (HeldLease claim; (claim = queue.poll()) != null; ) {
-      claim.reporting = true;
-      claim.unsentSinceMs = Long.MAX_VALUE;
+      claim.sending.inFlight = true;
+      claim.sending.unsentSinceMs = Long.MAX_VALUE;
       send(message, claim, nextReport(claim), queue.window);
     }
     queue.endMessage(message);
@@ -284,12 +284,50 @@ final class ReportSender {
     message.addReports(report);
   }
 
+  /** Whether it has one that may go now. */
+  static boolean hasReport(HeldLease claim) {
+    return !claim.isOver()
+        && claim.sending.unansweredOwes == 0
+        && (claim.saves.unaccepted() != null || hasEnding(claim));
+  }
+
+  private static boolean hasEnding(HeldLease claim) {
+    return claim.last() != null || claim.sending.provisional != null;
+  }
+
+  /** Whether what it has to report should wait for nothing. */
+  private static boolean isUrgent(HeldLease claim) {
+    return hasEnding(claim) || claim.isDisturbed();
+  }
+
   private Report nextReport(HeldLease claim) {
-    if (claim.checkpoint == null) {
-      Report next = claim.last != null ? claim.last : requireNonNull(claim.provisional).report();
-      return next.toBuilder().setId(nextId++).build();
+    CheckpointRequest save = claim.saves.unaccepted();
+    Report.Builder next = save != null ? Report.newBuilder().setCheckpoint(save) : ending(claim);
+    return next.setId(nextId++).build();
+  }
+
+  private static Report.Builder ending(HeldLease claim) {
+    Report last = claim.last();
+    return last != null
+        ? last.toBuilder()
+        : Report.newBuilder().setProvisional(requireNonNull(claim.sending.provisional).result());
+  }
+
+  /** The failure that it is to report, if a checkpoint that needs the store must go first. */
+  private static @Nullable CompleteRequest failureBehindStoredSave(HeldLease claim) {
+    if (!claim.saves.mayWaitForStore() || !hasReport(claim) || !hasEnding(claim)) {
+      return null;
     }
-    return Report.newBuilder().setId(nextId++).setCheckpoint(claim.checkpoint).build();
+    Report.Builder next = ending(claim);
+    CompleteRequest result =
+        switch (next.getKindCase()) {
+          case COMPLETE -> next.getComplete();
+          case PROVISIONAL -> next.getProvisional();
+          default -> next.getRelease().getProvisional();
+        };
+    return AttemptResult.of(result.getOutcome(), result.getExitCode(), "").passed(claim.skipOn)
+        ? null
+        : result;
   }
 
   private @Nullable Sent answered(long id) {
@@ -303,16 +341,16 @@ final class ReportSender {
   private void moveOn(Sent sent) {
     HeldLease claim = sent.claim();
     if (sent.report().hasOwe()) {
-      if (--claim.unansweredOwes == 0) {
+      if (--claim.sending.unansweredOwes == 0) {
         post(claim);
         onNothingOwed.accept(claim);
       }
       return;
     }
     if (sent.report().hasProvisional()) {
-      HeldLease.Provisional newest = requireNonNull(claim.provisional);
-      if (newest.report().getProvisional().equals(sent.report().getProvisional())) {
-        claim.provisional = null;
+      Sending.Provisional newest = requireNonNull(claim.sending.provisional);
+      if (newest.result().equals(sent.report().getProvisional())) {
+        claim.sending.provisional = null;
         newest.onAnswer().run();
       }
       repost(claim);
@@ -322,11 +360,7 @@ final class ReportSender {
       onClosed.accept(claim, Outcome.OUTCOME_RELEASED);
       return;
     }
-    claim.savedMs = sent.atMs();
-    CheckpointRequest newest = claim.checkpoint;
-    if (newest != null && newest.getSequence() == sent.report().getCheckpoint().getSequence()) {
-      claim.checkpoint = null;
-    }
+    claim.saves.onAccepted(sent.report().getCheckpoint().getSequence(), sent.atMs());
     repost(claim);
   }
 
@@ -337,7 +371,7 @@ final class ReportSender {
     if (sent.report().hasComplete() && !sent.report().getComplete().getOutput().equals(note)) {
       Report.Builder bare = sent.report().toBuilder();
       bare.getCompleteBuilder().clearData().clearDeflatedOutput().setOutput(note);
-      sent.claim().last = bare.build();
+      sent.claim().endWith(bare.build());
       repost(sent.claim());
     } else {
       moveOn(sent);
@@ -345,7 +379,7 @@ final class ReportSender {
   }
 
   private void repost(HeldLease claim) {
-    claim.reporting = false;
+    claim.sending.inFlight = false;
     post(claim);
   }
 }

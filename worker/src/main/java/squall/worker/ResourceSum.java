@@ -7,7 +7,6 @@ import java.util.TreeMap;
 final class ResourceSum {
   long slots;
   long memoryMib;
-  long suspects;
   final Map<String, Long> resources = new TreeMap<>();
 
   long of(String resource) {
@@ -17,7 +16,6 @@ final class ResourceSum {
   void add(HeldLease claim, long times) {
     slots += times * claim.slots;
     memoryMib += times * claim.memoryMib;
-    suspects += claim.suspect ? times : 0;
     claim.use.forEach((name, count) -> resources.merge(name, times * count, Long::sum));
   }
 

@@ -61,6 +61,9 @@ public interface Runner {
      */
     void stop(Outcome reason);
 
+    /** Ends the attempt as released, if it still waits for its inputs or its setup. */
+    default void stopUnlessLaunched() {}
+
     /** Ends the grace period of a job that is being stopped. */
     default void kill() {}
 

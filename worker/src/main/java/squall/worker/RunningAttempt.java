@@ -8,6 +8,7 @@ import squall.api.Checkpoint;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.OwedCases;
+import squall.api.Strikes;
 
 /** Follows one attempt from its setup to its end, and says what its lease reports. */
 final class RunningAttempt implements Runner.Events {
@@ -27,7 +28,7 @@ final class RunningAttempt implements Runner.Events {
     this.claim = claim;
     pastTroubles = Troubles.Past.of(lease, leases.worker);
     setupKey = lease.getSetupKey();
-    clearedAfterMs = claim.suspect ? CrashLimit.clearedAfterMs(lease) : OptionalLong.empty();
+    clearedAfterMs = clearedAfterMs(lease);
     if (setupKey.isEmpty()) {
       onCommand();
     } else {
@@ -35,11 +36,24 @@ final class RunningAttempt implements Runner.Events {
     }
   }
 
-  private void onCommand() {
-    claim.commandAtMs = scheduler.nowMs();
-    claim.runsFromMs = claim.commandAtMs;
+  /** For a suspect: by then the servers know that it is past its strikes, even if it is lost. */
+  private static OptionalLong clearedAfterMs(Lease lease) {
+    return lease.getLosses() < Strikes.TO_SUSPECT
+        ? OptionalLong.empty()
+        : Strikes.pastMs(lease.getLosses(), lease.getAttemptsList(), lease.getTtlMs()).stream()
+            .map(pastMs -> pastMs + Strikes.unseenMs(lease.getTtlMs()))
+            .findAny();
+  }
 
-    clearedAfterMs.ifPresent(ms -> scheduler.schedule(ms, () -> leases.clearSuspect(claim)));
+  private void onCommand() {
+    claim.command.onBegin(scheduler.nowMs());
+    clearedAfterMs.ifPresent(ms -> scheduler.schedule(ms, this::clearSuspect));
+  }
+
+  private void clearSuspect() {
+    if (claim.isInterruptible()) {
+      leases.room.suspects.clear(claim);
+    }
   }
 
   @Override
@@ -52,36 +66,34 @@ final class RunningAttempt implements Runner.Events {
 
   @Override
   public void starting() {
-    claim.runsFromMs = Long.MAX_VALUE;
+    claim.command.onWaitForProcess();
   }
 
   @Override
   public void started() {
-    claim.runsFromMs = scheduler.nowMs();
+    claim.command.onProcess(scheduler.nowMs());
   }
 
   @Override
   public void neverRan() {
-    claim.neverRan = true;
+    claim.command.onGivenUp();
   }
 
   @Override
   public void saved(ByteString checkpoint) {
     savedUnasked(Checkpoint.newBuilder().setData(checkpoint).build());
-    if (claim.askedToSave) {
-      claim.stopForRelease();
+    if (claim.isDisturbed()) {
+      claim.interrupt();
     }
   }
 
   @Override
   public void savedUnasked(Checkpoint checkpoint) {
-    if (!claim.closed && claim.last == null) {
-      boolean awaited = claim.withheldSave != null;
-      claim.withheldSave = checkpoint;
-      claim.madeProgress = true;
-      OptionalLong ranMs = claim.run == null ? OptionalLong.empty() : claim.run.ranMsAtLastSave();
-      claim.spent.onSave(ranMs.orElse(claim.ranMs(scheduler.nowMs())));
-      leases.slices.onSave(claim);
+    if (claim.isHeld()) {
+      boolean awaited = claim.saves.withholdsOne();
+      Runner.Run run = claim.run();
+      OptionalLong ranMs = run == null ? OptionalLong.empty() : run.ranMsAtLastSave();
+      claim.saves.add(checkpoint, ranMs.orElse(claim.ranMs(scheduler.nowMs())));
       if (!awaited || !leases.blame.withholdsSaves(claim)) {
         reviewSave();
       }
@@ -89,13 +101,13 @@ final class RunningAttempt implements Runner.Events {
   }
 
   private void reviewSave() {
-    if (claim.withheldSave == null || claim.closed) {
+    if (!claim.saves.withholdsOne()) {
       return;
     }
     if (leases.blame.withholdsSaves(claim)) {
       scheduler.schedule(REVIEW_SAVE_MS, this::reviewSave);
     } else {
-      LastReports.passOnSave(claim);
+      claim.saves.passOn();
       leases.outbox.post(claim);
     }
   }
@@ -107,17 +119,14 @@ final class RunningAttempt implements Runner.Events {
 
   @Override
   public void decided(AttemptResult soFar) {
-    if (claim.voided) {
+    if (claim.isVoided()) {
       return;
     }
-    if (claim.verdict == null) {
-      if (leases.shutdown.mayComeOfLeaving(claim, soFar)) {
-        claim.voidExit(soFar);
-        return;
-      }
-      claim.decidedAtMs = scheduler.nowMs();
+    if (claim.verdict() == null && leases.shutdown.mayComeOfLeaving(claim, soFar)) {
+      claim.voidExit(soFar);
+    } else {
+      claim.decide(soFar, scheduler.nowMs());
     }
-    claim.verdict = soFar;
   }
 
   @Override
@@ -132,7 +141,7 @@ final class RunningAttempt implements Runner.Events {
 
   @Override
   public void beforeFinally(AttemptResult ifLost, Runnable begin) {
-    if (claim.verdict == null || ifLost.trouble() == null) {
+    if (claim.verdict() == null || ifLost.trouble() == null) {
       leases.interimVerdicts.onFinally(claim, ifLost, begin);
       return;
     }
@@ -140,11 +149,12 @@ final class RunningAttempt implements Runner.Events {
         judge(ifLost)
             .thenAccept(
                 blamed -> {
-                  if (blamed && claim.verdict != null) {
-                    claim.verdict = Troubles.verdict(claim, claim.verdict);
+                  AttemptResult troubled = claim.verdict();
+                  if (blamed && troubled != null) {
+                    claim.decide(Troubles.verdict(claim, troubled));
                     leases.interimVerdicts.onFinally(claim, Troubles.verdict(claim, ifLost), begin);
                   } else {
-                    claim.stop(Outcome.OUTCOME_RELEASED);
+                    claim.stop(Outcome.OUTCOME_RELEASED, claim.reason());
                     begin.run();
                   }
                 });
@@ -153,22 +163,31 @@ final class RunningAttempt implements Runner.Events {
   /** Asks only once, so that the finally script and the servers are told the same. */
   private CompletableFuture<Boolean> judge(AttemptResult troubled) {
     if (isBlamed == null) {
-      isBlamed = leases.troubles.judge(claim, pastTroubles, troubled);
+      isBlamed = leases.troubles.judge(claim, pastTroubles, troubled, hasGotOn());
     }
     return isBlamed;
   }
 
+  /** It has made progress, or as a suspect has run past its strikes. */
+  private boolean hasGotOn() {
+    long ranMs = claim.ranMs(scheduler.nowMs());
+    return claim.madeProgress() || clearedAfterMs.stream().anyMatch(ms -> ranMs >= ms);
+  }
+
   @Override
   public void ended(AttemptResult ending) {
-    claim.lastWords = Texts.detail(ending.output());
+    claim.onGone(scheduler.nowMs(), ending);
     leases.onEnded(claim, () -> conclude(ending));
   }
 
   private void conclude(AttemptResult ending) {
     // Lost files count even so, or a job that is always interrupted would never get its own.
     boolean lostFiles = ending.trouble() != null && ending.trouble().voidsPass();
-    boolean interrupted = claim.stopping || claim.askedToSave || leases.shutdown.isShuttingDown();
-    if (claim.voided || (claim.verdict == null && !lostFiles && interrupted)) {
+    boolean interrupted =
+        claim.isDisturbed()
+            || leases.shutdown.isShuttingDown()
+            || ending.outcome() == Outcome.OUTCOME_RELEASED;
+    if (claim.isVoided() || (claim.verdict() == null && !lostFiles && interrupted)) {
       // Even exit code 0 may mean only "I have saved", so the next holder must find out.
       leases.reports.release(claim, ending);
     } else if (ending.passedWithoutFiles(claim.skipOn) && ending.trouble() == null) {
@@ -176,9 +195,10 @@ final class RunningAttempt implements Runner.Events {
     } else if (ending.outcome() == Outcome.OUTCOME_SETUP_FAILED) {
       leases.failedSetups.add(setupKey, ending.output());
       leases.setups.fail(setupKey);
-      leases.reports.finish(claim, claim.release(ending.outcome(), ending.output(), ending));
+      leases.reports.finish(
+          claim, LeaseReports.release(claim, ending.outcome(), ending.output(), ending));
     } else {
-      claim.verdict = ending;
+      claim.decide(ending);
       weigh(ending);
     }
   }
@@ -187,7 +207,7 @@ final class RunningAttempt implements Runner.Events {
     if (ending.trouble() != null) {
       leases.troubles.onTrouble(claim, ending, ending.trouble(), judge(ending));
     } else if (ending.succeeded()) {
-      leases.reports.report(claim, claim.completion(ending));
+      leases.reports.report(claim, LeaseReports.completion(claim, ending));
       leases.troubles.onSuccess();
       leases.blame.onPass(claim);
       leases.lookahead.onPass(claim.slots, scheduler.nowMs() - claim.admittedAtMs);

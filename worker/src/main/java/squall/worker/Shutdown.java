@@ -2,22 +2,19 @@ package squall.worker;
 
 import java.util.Collection;
 import java.util.List;
+import squall.worker.LeaseState.Copy;
 
 /** What becomes of jobs and their exits when the machine is leaving or being shut down. */
 final class Shutdown {
-  static final String SWEPT = "TERM went to all of its worker's processes";
-
   private static final int KILLED_BY_TERM = 128 + 15;
 
-  private final String worker;
   private final Scheduler scheduler;
   private final Collection<HeldLease> leases;
   private final LastReports reports;
   private boolean leaving;
   private boolean shuttingDown;
 
-  Shutdown(String worker, Scheduler scheduler, Collection<HeldLease> leases, LastReports reports) {
-    this.worker = worker;
+  Shutdown(Scheduler scheduler, Collection<HeldLease> leases, LastReports reports) {
     this.scheduler = scheduler;
     this.leases = leases;
     this.reports = reports;
@@ -40,13 +37,15 @@ final class Shutdown {
     boolean unexplained = mayBeAskedFor && !leaving;
     shuttingDown = true;
     for (HeldLease claim : leases) {
-      if (claim.run != null && claim.run.hasToldWorkerToStop()) {
-        claim.signals.onStoppedWorker();
+      if (claim.copy() instanceof Copy.Running(Runner.Run run) && run.hasToldWorkerToStop()) {
+        claim.signals.add(Signals.Kind.STOPPED_WORKER);
         unexplained = false;
       }
     }
     for (HeldLease claim : leases) {
-      claim.metShutdown |= unexplained && claim.unstarted == null;
+      if (unexplained && !claim.isWaiting()) {
+        claim.signals.add(Signals.Kind.SHUTDOWN);
+      }
     }
     voidFreshVerdicts();
   }
@@ -54,12 +53,11 @@ final class Shutdown {
   /** The same for a shutdown that has reached only the jobs so far. */
   void onJobsSignalled() {
     for (HeldLease claim : leases) {
-      if (claim.commandAtMs <= scheduler.nowMs()) {
-        claim.signals.onSweep(worker);
+      if (claim.command.hasBegun()) {
+        claim.signals.add(Signals.Kind.TERM_TO_ALL);
       }
-      if (claim.signals.voidsExit() && claim.isInterruptible()) {
-        claim.releaseMark = release -> release.setDetail(SWEPT);
-        claim.stopForRelease();
+      if (claim.signals.voidExits()) {
+        claim.interrupt(new HandBackReason.TermToAll());
       }
     }
     voidFreshVerdicts();
@@ -68,31 +66,36 @@ final class Shutdown {
   boolean mayComeOfLeaving(HeldLease claim, AttemptResult exit) {
     return exit.mayComeOfASignal()
         && (shuttingDown
-            || claim.signals.voidsExit()
+            || claim.signals.voidExits()
             || (leaving && exit.exitCode() == KILLED_BY_TERM));
   }
 
   private void voidFreshVerdicts() {
     for (HeldLease claim : List.copyOf(leases)) {
-      AttemptResult exit = claim.verdict;
+      AttemptResult exit = claim.verdict();
       if (exit != null
           && scheduler.nowMs() < claim.verdictStandsAtMs()
           && mayComeOfLeaving(claim, exit)) {
         claim.voidExit(exit);
-        if (claim.run == null) {
+        if (!claim.isRunning()) {
           reports.release(claim, exit);
         }
       }
     }
   }
 
-  /** Starts no more jobs. */
+  /**
+   * Starts no more jobs. One that may run only once does not even go on from its inputs or its
+   * setup to its command, as it could still run elsewhere.
+   */
   void onLeaving() {
     leaving = true;
     voidFreshVerdicts();
     for (HeldLease claim : List.copyOf(leases)) {
-      if (claim.unstarted != null) {
+      if (claim.isWaiting()) {
         reports.release(claim);
+      } else if (claim.atMostOnce && claim.copy() instanceof Copy.Running(Runner.Run run)) {
+        run.stopUnlessLaunched();
       }
     }
   }
@@ -100,26 +103,25 @@ final class Shutdown {
   /** Ends the leases even of jobs that are still stopping or being tidied up. */
   void releaseAll() {
     for (HeldLease claim : leases) {
-      AttemptResult verdict = claim.verdict;
+      AttemptResult verdict = claim.verdict();
       if (verdict == null || verdict.trouble() != null) {
         releaseUnfinished(claim);
       } else {
         AttemptResult ending =
-            claim.run == null ? verdict : verdict.withOutput(claim.run.abandon());
+            claim.copy() instanceof Copy.Running(Runner.Run run)
+                ? verdict.withOutput(run.abandon())
+                : verdict;
         if (ending.passedWithoutFiles(claim.skipOn)) {
           reports.releaseUnstored(claim, ending);
         } else {
-          reports.finish(claim, claim.completion(ending));
+          reports.finish(claim, LeaseReports.completion(claim, ending));
         }
       }
     }
   }
 
   private void releaseUnfinished(HeldLease claim) {
-    if (claim.verdict != null) {
-      claim.releaseMark = claim.releaseMark.andThen(claim.verdict::addFailedCasesTo);
-    }
-    Runner.Run run = claim.run;
+    Runner.Run run = claim.run();
     if (run == null) {
       reports.release(claim);
     } else {

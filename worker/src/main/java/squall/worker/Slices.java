@@ -10,7 +10,6 @@ import squall.api.Cause;
 import squall.api.DueSlices;
 import squall.api.Ids;
 import squall.api.Lease;
-import squall.api.ReleaseRequest;
 import squall.api.Renewal;
 import squall.api.RenewalAnswer;
 
@@ -19,8 +18,6 @@ import squall.api.RenewalAnswer;
  * says how many are to give way, since only a server knows what waits.
  */
 public final class Slices {
-  private static final String OVER = "its slice was over";
-
   /** A longer slice can wait for the next renewal, so a large fleet sends no more of them. */
   private static final int SHORT_SLICE_MS = 30_000;
 
@@ -66,13 +63,6 @@ public final class Slices {
   private void renewIfDue(Slice slice) {
     if (slice.isDue()) {
       renewNow.run();
-    }
-  }
-
-  void onSave(HeldLease claim) {
-    Slice slice = running.isEmpty() ? null : running.get(claim);
-    if (slice != null) {
-      slice.savedSinceAsked = true;
     }
   }
 
@@ -132,7 +122,6 @@ public final class Slices {
     private long beganMs = scheduler.nowMs();
     private long dueAtMs = Long.MAX_VALUE;
     private boolean saving;
-    private boolean savedSinceAsked;
 
     Slice(HeldLease claim, Lease lease) {
       this.claim = claim;
@@ -152,8 +141,8 @@ public final class Slices {
     }
 
     void giveWay() {
-      savedSinceAsked = false;
-      saving = handBacks.request(claim, this::mark, this::runOn);
+      saving =
+          handBacks.request(claim, new HandBackReason.SliceOver(claim.saves.made()), this::runOn);
       if (!saving) {
         runOn();
       }
@@ -163,13 +152,6 @@ public final class Slices {
     private void runOn() {
       saving = false;
       dueAtMs = 2 * scheduler.nowMs() - beganMs;
-    }
-
-    private void mark(ReleaseRequest.Builder release) {
-      if (!savedSinceAsked) {
-        release.setCause(Cause.CAUSE_SIGNAL_UNANSWERED);
-      }
-      release.setSliced(release.getCause() != Cause.CAUSE_SIGNAL_UNANSWERED).setDetail(OVER);
     }
   }
 }

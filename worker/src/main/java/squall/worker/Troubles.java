@@ -3,7 +3,6 @@ package squall.worker;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,45 +17,39 @@ import squall.api.Inquiry;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.Report;
+import squall.api.Strikes;
 
 /**
  * Hands back the attempts that met trouble on this machine. A job that may have caused it, as by
- * filling the disk, gets its verdict once it has met trouble often enough.
+ * filling the disk, gets its verdict once it has enough {@link Strikes}, or if no other machine
+ * could run it.
  */
 final class Troubles {
-  /**
-   * A job is blamed after so many doubts, unless all were this machine's and there are other
-   * machines.
-   */
-  private static final int ENOUGH_DOUBTS = 4;
-
   /** After so many jobs in a row were blamed, the rest of their sweep is not tried again. */
   private static final int ENOUGH_BLAMED = 3;
-
-  /** Or after so many, if all were. */
-  private static final int MOST_DOUBTS = 15;
 
   private static final long ANSWER_MS = 3_000;
 
   /**
-   * How many of a job's earlier attempts met trouble that it may have caused, and how many here.
+   * What a job's earlier attempts make of one more trouble.
+   *
+   * @param stands it is the job's own doing, if the attempt has not got on
+   * @param standsAnyway it is so even if it has
+   * @param oftenHere the job has met it again and again, but only on this machine
    */
-  record Past(int troubles, int here) {
-    private static final Past NONE = new Past(0, 0);
+  record Past(boolean stands, boolean standsAnyway, boolean oftenHere) {
+    private static final Past NONE = new Past(false, false, false);
 
     static Past of(Lease lease, String worker) {
       if (lease.getAttemptsCount() == 0) {
         return NONE;
       }
-      List<String> workers =
-          lease.getAttemptsList().stream()
-              .filter(
-                  it ->
-                      it.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT
-                          && Trouble.isBehind(it.getCause()))
-              .map(Attempt::getWorker)
-              .toList();
-      return new Past(workers.size(), Collections.frequency(workers, worker));
+      List<Attempt> troubled = lease.getAttemptsList().stream().filter(Strikes::isTrouble).toList();
+      return new Past(
+          Strikes.stands(lease, Strikes::isTrouble, /* gotOn= */ false),
+          Strikes.stands(lease, Strikes::isTrouble, /* gotOn= */ true),
+          troubled.size() >= Strikes.TO_STAND
+              && troubled.stream().allMatch(it -> it.getWorker().equals(worker)));
     }
   }
 
@@ -94,18 +87,18 @@ final class Troubles {
   }
 
   /** Finds out, now or within seconds, whether the job is to blame for its attempt's trouble. */
-  CompletableFuture<Boolean> judge(HeldLease lease, Past past, AttemptResult ending) {
+  CompletableFuture<Boolean> judge(
+      HeldLease lease, Past past, AttemptResult ending, boolean gotOn) {
     if (!requireNonNull(ending.trouble()).mayBeJobsDoing()) {
       return completedFuture(false);
     }
     boolean likeTheLast =
         blamedInARow >= ENOUGH_BLAMED
             && lease.kind.equals(blamedKind)
-            && !lease.neverRan
+            && !lease.command.wasGivenUp()
             && !isVoidPass(lease, ending);
-    boolean proven =
-        past.troubles() >= (past.troubles() > past.here() ? ENOUGH_DOUBTS : MOST_DOUBTS);
-    if (likeTheLast || proven || lease.mayNotRunAgain() || past.troubles() < ENOUGH_DOUBTS) {
+    boolean proven = gotOn ? past.standsAnyway() : past.stands();
+    if (likeTheLast || proven || lease.mayNotRunAgain() || gotOn || !past.oftenHere()) {
       return completedFuture(likeTheLast || proven);
     }
     CompletableFuture<Boolean> isBlamed = new CompletableFuture<>();
@@ -155,7 +148,7 @@ final class Troubles {
     blamedInARow = lease.kind.equals(blamedKind) ? blamedInARow + 1 : 1;
     blamedKind = lease.kind;
     throttle.forgive();
-    report.accept(lease, lease.completion(verdict(lease, ending)));
+    report.accept(lease, LeaseReports.completion(lease, verdict(lease, ending)));
   }
 
   private static boolean isVoidPass(HeldLease lease, AttemptResult ending) {
@@ -166,13 +159,14 @@ final class Troubles {
   private void handBack(HeldLease lease, AttemptResult ending, Trouble trouble) {
     if (lease.mayNotRunAgain()) {
       String output = Texts.detail(ending.output()) + "\nsquall: it met trouble: " + trouble.what();
-      report.accept(lease, lease.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, output, ending));
+      report.accept(
+          lease, LeaseReports.release(lease, Outcome.OUTCOME_MACHINE_IN_DOUBT, output, ending));
       return;
     }
     Outcome outcome =
         trouble.mayBeJobsDoing() ? Outcome.OUTCOME_MACHINE_IN_DOUBT : Outcome.OUTCOME_RELEASED;
     String detail = (trouble.mayBeJobsDoing() ? "it met trouble: " : "") + trouble.what();
-    Report.Builder release = lease.release(outcome, detail, ending).toBuilder();
+    Report.Builder release = LeaseReports.release(lease, outcome, detail, ending).toBuilder();
     ending.addFailedCasesTo(release.getReleaseBuilder());
     report.accept(lease, release.build());
   }

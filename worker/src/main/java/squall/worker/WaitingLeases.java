@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import squall.worker.WorkerCapacity.Seat;
 
 /**
  * Leases that came with no room for them. Each starts as soon as there is, the most urgent first.
@@ -44,7 +45,7 @@ final class WaitingLeases {
 
   /** Takes room for the first in the line, if there is enough. */
   @Nullable HeldLease next() {
-    while (!line.isEmpty() && !line.getFirst().lacksRoom) {
+    while (!line.isEmpty() && line.getFirst().seat != Seat.AWAITED) {
       line.removeFirst();
     }
     if (line.isEmpty() || !room.spare().covers(line.getFirst())) {
@@ -57,7 +58,7 @@ final class WaitingLeases {
   }
 
   private void handBackIfOverdue() {
-    line.removeIf(claim -> !claim.lacksRoom);
+    line.removeIf(claim -> claim.seat != Seat.AWAITED);
     if (line.isEmpty()) {
       return;
     }

@@ -8,54 +8,67 @@ import squall.api.Offer;
 final class WorkerCapacity {
   private static final Offer CLOSED = Offer.newBuilder().setClosed(true).build();
 
+  /** What a lease has of the machine's room. */
+  enum Seat {
+    NONE,
+    /** It was granted with no room for it. It counts against offers, but uses nothing. */
+    AWAITED,
+    TAKEN
+  }
+
+  final SuspectPlaces suspects;
+
   private final WorkerConfig settings;
   private final ResourceSum used = new ResourceSum();
   private final ResourceSum waiting = new ResourceSum();
   private ResourceSum granted = new ResourceSum();
+  private long grantedSuspects;
 
-  WorkerCapacity(WorkerConfig settings) {
+  WorkerCapacity(WorkerConfig settings, SuspectPlaces suspects) {
     this.settings = settings;
+    this.suspects = suspects;
   }
 
   /** Totals belong to a stream. */
   void onOpen() {
     granted = new ResourceSum();
+    grantedSuspects = 0;
   }
 
   void take(HeldLease claim) {
     granted.add(claim, 1);
-    used.add(claim, 1);
+    grantedSuspects += claim.isSuspect() ? 1 : 0;
+    seat(claim);
   }
 
-  /** For a job that was granted with no room for it. It counts against offers, but uses nothing. */
   void setAside(HeldLease claim) {
-    used.add(claim, -1);
+    free(claim);
     waiting.add(claim, 1);
-    claim.lacksRoom = true;
+    claim.seat = Seat.AWAITED;
   }
 
-  /** Gives such a job its room. */
   void seat(HeldLease claim) {
     free(claim);
     used.add(claim, 1);
+    claim.seat = Seat.TAKEN;
   }
 
   void free(HeldLease claim) {
-    (claim.lacksRoom ? waiting : used).add(claim, -1);
-    claim.lacksRoom = false;
+    switch (claim.seat) {
+      case NONE -> {}
+      case AWAITED -> waiting.add(claim, -1);
+      case TAKEN -> used.add(claim, -1);
+    }
+    claim.seat = Seat.NONE;
   }
 
   /** Sees to it that a job which has not started never does. */
   void freeUnstarted(HeldLease claim) {
-    if (claim.unstarted != null) {
-      claim.unstarted = null;
+    if (claim.isWaiting()) {
+      claim.withdraw();
       free(claim);
+      suspects.release(claim);
     }
-  }
-
-  /** Takes the place for a suspect alone, or with -1 frees it. */
-  void keepSuspectsPlace(int change) {
-    used.suspects += change;
   }
 
   int busySlots() {
@@ -96,7 +109,7 @@ final class WorkerCapacity {
     return offer
         .setSlots(Math.max(0, slots - used.slots - waiting.slots + granted.slots))
         .setMemoryMib(settings.memoryMib() == 0 ? 0 : Math.max(0, memoryMib))
-        .setSuspects(Math.max(0, 1 - used.suspects - waiting.suspects + granted.suspects))
+        .setSuspects(Math.max(0, suspects.free() + grantedSuspects))
         .build();
   }
 }

@@ -12,6 +12,7 @@ import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.Strikes;
 
 /** A job: how it behaves when it runs, and what the fake servers have on record. */
 final class FakeJob {
@@ -73,6 +74,26 @@ final class FakeJob {
 
   void setLastCause(Cause cause) {
     attempts.add(attempts.removeLast().toBuilder().setCause(cause).build());
+    if (Strikes.isTrouble(attempts.getLast())
+        || cause == Cause.CAUSE_TERM_TO_ALL
+        || cause == Cause.CAUSE_STOPPED_WORKER) {
+      strike();
+    }
+  }
+
+  /** Counts its last attempt as the real servers do, if it made no progress. See StrikesTest. */
+  private void strike() {
+    Attempt last = attempts.removeLast();
+    boolean byChance =
+        Strikes.isTrouble(last)
+            ? attempts.stream().anyMatch(Strikes::isTrouble)
+                && attempts.stream()
+                    .filter(Strikes::isTrouble)
+                    .allMatch(it -> it.getWorker().equals(holder))
+            : Strikes.isTermToAll(last)
+                && (attempts.isEmpty() || !attempts.getLast().getWorker().equals(holder));
+    losses = byChance && !Strikes.areBeyondChance(attempts) ? 1 : losses + 1;
+    attempts.add(last.toBuilder().setStrike(true).build());
   }
 
   void endAttempt(Outcome outcome, JobState next) {
@@ -86,6 +107,7 @@ final class FakeJob {
             .setWorker(holder)
             .setOutcome(outcome)
             .setDetail(detail)
+            .setStrike(outcome == Outcome.OUTCOME_LOST)
             .build());
     state = next;
   }

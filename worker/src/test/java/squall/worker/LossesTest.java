@@ -3,7 +3,6 @@ package squall.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Outcome.OUTCOME_KILLS_MACHINES;
 import static squall.api.Outcome.OUTCOME_LOST;
-import static squall.api.Outcome.OUTCOME_SUCCEEDED;
 
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,24 +25,18 @@ class LossesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oneMachineThatIsPausedAgainAndAgainFailsNoJob(boolean anotherTakesOver) {
+  void aWorkerSaysThatItHasOutlivedALeaseUnlessTheJobHadSaved(boolean saved) {
     FakeMachine machine = new FakeMachine(cluster, 1);
-    pause(machine, 10);
-    if (anotherTakesOver) {
-      machine.worker.vanish();
-      new FakeMachine(cluster, 1);
+    time.advance(1_000);
+    if (saved) {
+      machine.copies.getFirst().save("step");
     }
-    time.advance(2 * 3_600_000);
+    pause(machine, 1);
+    time.advance(10_000);
 
-    assertThat(job.losses).isGreaterThanOrEqualTo(10);
-    assertThat(job.outcomes()).last().isEqualTo(OUTCOME_SUCCEEDED);
-  }
-
-  @Test
-  void aJobThatStallsItsOnlyMachineEveryTimeStillEnds() {
-    pause(new FakeMachine(cluster, 1), 31);
-
-    assertThat(job.outcomes()).hasSize(31).last().isEqualTo(OUTCOME_KILLS_MACHINES);
+    assertThat(machine.reports())
+        .filteredOn(it -> it.getRelease().getOutlived())
+        .hasSize(saved ? 0 : 1);
   }
 
   @ParameterizedTest
@@ -80,7 +73,8 @@ class LossesTest {
   private void leaseAfterShutdowns(int shutdowns) {
     job.losses = shutdowns;
     for (int i = 0; i < shutdowns; i++) {
-      job.attempts.add(Attempt.newBuilder().setWorker("rig" + i).setShutDown(true).build());
+      job.attempts.add(
+          Attempt.newBuilder().setWorker("rig" + i).setShutDown(true).setStrike(true).build());
     }
     new FakeMachine(cluster, 1);
     time.advance(20_000);

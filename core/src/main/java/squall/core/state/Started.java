@@ -4,7 +4,7 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.CheckpointInfo;
-import squall.api.Limits;
+import squall.api.Strikes;
 import squall.core.model.FlatCheckpoints;
 import squall.core.proto.Grant;
 import squall.core.proto.OpenFailure;
@@ -305,7 +305,7 @@ public final class Started {
   }
 
   public boolean isSuspect() {
-    return losses() >= Limits.LOSSES_TO_SUSPECT;
+    return losses() >= Strikes.TO_SUSPECT;
   }
 
   Bucket.Kind bucketKind() {

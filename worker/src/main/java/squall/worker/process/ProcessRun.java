@@ -85,6 +85,18 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   @Override
+  public void stopUnlessLaunched() {
+    machine
+        .loop()
+        .execute(
+            () -> {
+              if (launch == null) {
+                stopNow(Outcome.OUTCOME_RELEASED);
+              }
+            });
+  }
+
+  @Override
   public void kill() {
     if (launch != null) {
       machine.loop().execute(launch::kill);

@@ -13,7 +13,7 @@ import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.SavedFailures;
 import squall.worker.Runner;
-import squall.worker.TermLimits;
+import squall.worker.Signals;
 import squall.worker.Trouble;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.Signal;
@@ -401,8 +401,7 @@ final class SaveChannel
 
   private void onDue(HeldSaves.Save save, Runnable done) {
     Supervisor supervisor = site.machine.supervisor();
-    if (supervisor.sentinel.deaths() != sentinelsBefore
-        && new TermLimits(site.lease).heedsSweeps(site.machine.settings().worker())) {
+    if (supervisor.sentinel.deaths() != sentinelsBefore && !Signals.sendsTermToAll(site.lease)) {
       site.output.noteOnce(SaveNotes.dropped("TERM went to all of the worker's processes"));
       done.run();
     } else if (supervisor.wasToldToStop() && !save.answers()) {

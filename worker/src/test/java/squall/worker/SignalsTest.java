@@ -7,15 +7,15 @@ import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.api.Outcome.OUTCOME_SUCCEEDED;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Attempt;
-import squall.api.Outcome;
 
 /** A TERM that was not meant for one job gives it no verdict, and keeps none from it for ever. */
-class TermLimitsTest {
+class SignalsTest {
   private final FakeServers cluster = new FakeServers(1);
   private final FakeTime time = cluster.time;
 
@@ -69,24 +69,33 @@ class TermLimitsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 1", "false, 0"})
-  void aSuspectThatOutlivesThePointOfItsShutdownsLetsTheNextStart(boolean shutDown, int started) {
-    Attempt gone =
-        Attempt.newBuilder()
-            .setOutcome(shutDown ? OUTCOME_RELEASED : Outcome.OUTCOME_LOST)
-            .setShutDown(shutDown)
-            .setEndedMs(4_000)
-            .build();
-    List<FakeJob> suspects = cluster.sweep(2, 3_600_000);
-    for (FakeJob job : suspects) {
-      job.losses = 3;
-      job.attempts.addAll(List.of(gone, gone, gone));
+  @CsvSource({"3, 3, 5", "4, 4, 2", "3, 2, 1"})
+  void aSuspectThatRunsPastItsStrikesLetsOthersStart(int strikes, int listed, int running) {
+    Attempt gone = Attempt.newBuilder().setShutDown(true).setStrike(true).setEndedMs(4_000).build();
+    for (FakeJob job : cluster.sweep(8, 3_600_000)) {
+      job.losses = strikes;
+      job.attempts.addAll(Collections.nCopies(listed, gone));
     }
-    machine();
-    time.advance(7_500);
-    assertThat(suspects).map(job -> job.executions).containsExactly(1, 0);
+    FakeMachine machine = new FakeMachine(cluster, 8);
+    time.advance(14_000);
+    assertThat(machine.running()).isEqualTo(1);
     time.advance(2_000);
-    assertThat(suspects).map(job -> job.executions).containsExactly(1, started);
+    assertThat(machine.running()).isEqualTo(running);
+  }
+
+  @Test
+  void aSuspectWithAFourthStrikeIsNotStartedBesideOthers() {
+    List<FakeJob> suspects = cluster.sweep(4, 60_000);
+    suspects.forEach(job -> job.losses = 3);
+    suspects.getFirst().runMs = 100;
+    suspects.getLast().losses = 4;
+    FakeMachine machine = new FakeMachine(cluster, 8);
+    time.advance(30_000);
+    assertThat(suspects).map(job -> job.executions).containsExactly(1, 1, 1, 0);
+    assertThat(suspects.getLast().outcomes()).containsExactly(OUTCOME_RELEASED);
+
+    time.advance(40_000);
+    assertThat(machine.running()).isEqualTo(1);
   }
 
   @ParameterizedTest

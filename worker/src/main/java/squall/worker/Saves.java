@@ -1,0 +1,137 @@
+package squall.worker;
+
+import org.jspecify.annotations.Nullable;
+import squall.api.Checkpoint;
+import squall.api.CheckpointRequest;
+import squall.api.Lease;
+import squall.api.LeaseRef;
+
+/** The saves of one attempt, from its runner until the servers have accepted them. */
+final class Saves {
+  /** A save is light if it has at most this many bytes for each second since the last. */
+  private static final int LIGHT_BYTES_PER_S = 256;
+
+  private static final int LARGEST_LIGHT_BYTES = 16 << 10;
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private final LeaseRef ref;
+  private final SpentTime spent;
+  private long sequence;
+  private int made;
+
+  /** The newest, if it stays on this machine for now. Only a retry may have it after a doubt. */
+  private @Nullable Checkpoint withheld;
+
+  /** The newest that was passed on, until the servers have accepted it. */
+  private @Nullable CheckpointRequest unaccepted;
+
+  /** The sequence of the last that needs the store, or 0. */
+  private long lastInStore;
+
+  /** When the last that was accepted was sent. One that must be sent again is no more frequent. */
+  private long acceptedMs = NEVER;
+
+  Saves(LeaseRef ref, Lease lease) {
+    this.ref = ref;
+    spent = new SpentTime(lease);
+    sequence = lease.getCheckpoint().getSequence();
+  }
+
+  /** It is withheld until it is passed on. {@code ranMs} is how long the command had run. */
+  void add(Checkpoint save, long ranMs) {
+    withheld = save;
+    made++;
+    spent.onSave(ranMs);
+  }
+
+  int made() {
+    return made;
+  }
+
+  /** Whether the job has a checkpoint, from this attempt or an earlier one. */
+  boolean any() {
+    return sequence > 0;
+  }
+
+  boolean anyAccepted() {
+    return acceptedMs != NEVER;
+  }
+
+  boolean withholdsOne() {
+    return withheld != null;
+  }
+
+  /** As it would be sent. */
+  @Nullable CheckpointRequest withheld() {
+    if (withheld == null) {
+      return null;
+    }
+    // Only one in the store comes with a sequence.
+    CheckpointRequest.Builder request =
+        CheckpointRequest.newBuilder()
+            .setId(ref.getJobId())
+            .setEpoch(ref.getEpoch())
+            .setSequence(Math.max(sequence + 1, withheld.getSequence()));
+    if (withheld.hasFailures()) {
+      request.setFailures(withheld.getFailures());
+    }
+    return (withheld.hasObject()
+            ? request.setObject(withheld.getObject())
+            : request.setData(withheld.getData()))
+        .build();
+  }
+
+  /** Makes the withheld save, if there is one, the next to be sent. */
+  void passOn() {
+    CheckpointRequest next = withheld();
+    if (next != null) {
+      withheld = null;
+      unaccepted = next;
+      sequence = next.getSequence();
+      lastInStore = next.hasObject() ? sequence : lastInStore;
+      spent.onSaveSent();
+    }
+  }
+
+  void dropWithheld() {
+    withheld = null;
+  }
+
+  void dropAll() {
+    withheld = null;
+    unaccepted = null;
+  }
+
+  @Nullable CheckpointRequest unaccepted() {
+    return unaccepted;
+  }
+
+  void onAccepted(long acceptedSequence, long sentAtMs) {
+    acceptedMs = sentAtMs;
+    if (unaccepted != null && unaccepted.getSequence() == acceptedSequence) {
+      unaccepted = null;
+    }
+  }
+
+  /** One in the store may still be on its way, though a newer save has taken its place. */
+  boolean mayWaitForStore() {
+    return unaccepted != null && lastInStore != 0;
+  }
+
+  int unacceptedBytes() {
+    return unaccepted == null ? 0 : unaccepted.getSerializedSize();
+  }
+
+  boolean isNextHeavy(long nowMs) {
+    int bytes =
+        unaccepted == null
+            ? 0
+            : unaccepted.getData().size() + unaccepted.getFailures().getSerializedSize();
+    return bytes > LARGEST_LIGHT_BYTES || bytes * 1000L / LIGHT_BYTES_PER_S > nowMs - acceptedMs;
+  }
+
+  /** See {@link SpentTime#inReleaseMs}. */
+  long spentMs(boolean timedOut) {
+    return spent.inReleaseMs(timedOut);
+  }
+}
