@@ -24,6 +24,7 @@ from audit.load.integrators import Integrator
 from audit.load.json_workers import CampaignWorker, JsonWorker, Saver, SteadyWorker, Zombie
 from audit.load.large_queues import BulkWorker, Steerer
 from audit.load.outsiders import Outsider
+from audit.load.owed_cases import Bailiff, Debtor
 from audit.load.pipelines import Gater, Pooler, Rerunner, TeamLead, Waiver
 from audit.load.real_workers import RealFleet
 from audit.load.resumed_tests import LargeResumer, Resumer
@@ -36,6 +37,7 @@ from audit.restores import restore_backups
 _DRAIN_S = 240
 _DELETERS = 8
 _RERUNNERS = 3
+_DEBTORS = 5
 
 _Kinds = dict[Callable[[Crowd], Member], int]
 
@@ -84,6 +86,7 @@ class Plan:
     # These need `deletes`, since their jobs too are deleted.
     fleet: bool = False
     files: bool = False
+    reports: bool = False
 
 
 def run(folder: Path, plan: Plan) -> Path:
@@ -146,6 +149,8 @@ def _invite(crowd: Crowd, plan: Plan) -> list[Outsider]:
         kinds += [SuiteRunner, Reclaimer, Tester, LargeResumer if plan.files else Resumer]
     if plan.files:
         kinds += [Builder, Wrecker, Integrator, Integrator]
+    if plan.reports:
+        kinds += [Bailiff, *[Debtor] * _DEBTORS]
     outsiders = [kind(crowd) for kind in kinds]
     for outsider in outsiders:
         crowd.repeat(outsider.step, crowd.winding_down)

@@ -12,6 +12,7 @@ from audit.check import (
     fleet,
     integrations,
     leases,
+    owed_cases,
     paces,
     queues,
     real_jobs,
@@ -30,6 +31,7 @@ def evidence(history: History) -> dict[str, float]:
         _of_jobs,
         _of_machines,
         _of_resumed_tests,
+        _of_owed_cases,
         _of_campaigns,
         _of_teams,
         _of_queues,
@@ -95,6 +97,21 @@ def _of_resumed_tests(history: History) -> dict[str, float]:
         "tests that save and fail": len(retried),
         "of those, with a try run twice": sum(len(set(one)) < len(one) for one in retried),
         "tests interrupted after a failed case": sum(cut),
+    }
+
+
+def _of_owed_cases(history: History) -> dict[str, float]:
+    tests = owed_cases.tests(history)
+    debts = [one for test in tests for one in test.attempts if one.failed and test.is_heard(one)]
+    endings = Counter(one.outcome for one in debts)
+    return {
+        "tests with changing cases": len(tests),
+        "of those, passed after a failed case": sum(
+            bool(test.passing and any(one.failed for one in test.before(test.passing)))
+            for test in tests
+        ),
+        "attempts that must owe a case": len(debts),
+        **{f"of those, {how}": endings[how] for how in ("released", "lost", "cancelled")},
     }
 
 

@@ -18,6 +18,8 @@ TESTS = 16
 _MACHINES = 2
 _SLOTS = 5
 
+Way = Callable[[SpotMachine], None]
+
 # Every test passes (P) unless it is killed (F). The suite believes that, saves it and exits. It
 # also exits with 0 on its signal. Only Squall's rules keep either out of its result.
 _SUITE = f"""
@@ -103,15 +105,19 @@ class SuiteRunner(Outsider):
 class Reclaimer(Outsider):
     """Takes the oldest of the suites' machines away, in each way in turn, and rents another."""
 
+    kind = "spot"
+    slots = _SLOTS
+    between_s = (4, 8)
+
     def __init__(self, crowd: Crowd) -> None:
         super().__init__(crowd)
         self._machines = [self._rent() for _ in range(_MACHINES)]
-        self._ways: list[Callable[[SpotMachine], None]] = []
+        self._ways: list[Way] = []
 
     def step(self) -> None:
-        if self.crowd.winding_down.wait(self.dice.uniform(4, 8)):
+        if self.crowd.winding_down.wait(self.dice.uniform(*self.between_s)):
             return
-        ways = (self._kill, self._term, self._drain, self._reclaim, *[self._shut_down] * 2)
+        ways = self.ways()
         self._ways = self._ways or self.dice.sample(ways, len(ways))
         machine = self._machines.pop(0)
         self._expect("a worker runs until it is stopped", machine.worker.running, machine.name)
@@ -119,8 +125,11 @@ class Reclaimer(Outsider):
         self._ways.pop()(machine)
         machine.close()
 
+    def ways(self) -> list[Way]:
+        return [self._kill, self._term, self._drain, self._reclaim, *[self._shut_down] * 2]
+
     def _rent(self) -> SpotMachine:
-        options = ("--slots", str(_SLOTS), "--label", "kind=spot")
+        options = ("--slots", str(self.slots), "--label", f"kind={self.kind}")
         return SpotMachine(self.crowd.cluster, self.mark(), *options)
 
     def _kill(self, machine: SpotMachine) -> None:

@@ -12,6 +12,7 @@ from audit.tests import (
     fleet_stories,
     job_stories,
     operator_stories,
+    owing_stories,
     pipeline_stories,
     queue_stories,
     team_stories,
@@ -26,6 +27,7 @@ BOOKS = (
     fleet_stories,
     file_stories,
     team_stories,
+    owing_stories,
 )
 PLANTED = [(check, stories) for book in BOOKS for check, stories in book.PLANTED.items()]
 LAWFUL = [named for book in BOOKS for named in book.LAWFUL.items()]
