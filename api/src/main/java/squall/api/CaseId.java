@@ -17,12 +17,6 @@ public record CaseId(long stem, int number, List<Integer> places) {
     return of(one.getName(), one.getPlacesList());
   }
 
-  /** What stands for a case in {@link FailedCases} if its name has no room. */
-  public static int key(String name, int place) {
-    String text = place + " case " + (place == 0 ? name : CaseNames.stem(name));
-    return Hashing.murmur3_32_fixed().hashString(text, UTF_8).asInt();
-  }
-
   /** Also for a scope, as the cases in those places fill it. */
   public static CaseId of(String name, List<Integer> places) {
     String stem = CaseNames.stem(name);

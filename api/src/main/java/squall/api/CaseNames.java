@@ -29,6 +29,8 @@ public final class CaseNames {
   /** Follows the name of a class that has parameters. */
   private static final Pattern OF_CLASS_INVOCATION = Pattern.compile("\\[\\d++][.$]");
 
+  private static final Pattern BRACE = Pattern.compile(" \\{(?= > |(?: \\(\\d+\\))*$)");
+
   private CaseNames() {}
 
   /** Without the numbers that tell namesakes apart. */
@@ -45,6 +47,11 @@ public final class CaseNames {
       end = digits - 2;
     }
     return name.substring(0, end);
+  }
+
+  /** For a name from a worker of 0.5.0, which kept the brace that opens a parent's subtests. */
+  public static String withoutBraces(String name) {
+    return name.contains(" {") ? BRACE.matcher(name).replaceAll("") : name;
   }
 
   /** Empty unless it is a stand-in. A scope of "" has every case. */

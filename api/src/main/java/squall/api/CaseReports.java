@@ -49,6 +49,7 @@ public final class CaseReports {
     return outcome == Outcome.OUTCOME_FAILED
         && report.getCounts().getFailed() > 0
         && report.getProblem().isEmpty()
+        && !(report.getEpoch() != 0 && report.getEarlierFailureStands() && exitCode > 0)
         && !isCrash(exitCode);
   }
 
@@ -56,10 +57,15 @@ public final class CaseReports {
     return CRASHES.contains(exitCode);
   }
 
-  /** For a report that is not whole, and has no list. */
-  public static String whyNotKept(String job) {
-    return "The cases of %s were too many for its result, and were not stored. Set a store with 'squall store set', and run it again."
-        .formatted(job);
+  /** For a job whose result does not hold all its cases, and has no list. */
+  public static String whyNotKept(Job job) {
+    String why =
+        job.getResult().getLacksFiles()
+            ? "Its machine or the store was lost before the upload had ended. Run it again."
+            : "The cluster had no store then, or the upload did not end. Check 'squall store', and"
+                  + " run it again.";
+    return "The cases of %s were too many for its record, and were not stored. %s"
+        .formatted(job.getId(), why);
   }
 
   public static void count(CaseCounts.Builder sum, Case one) {

@@ -57,17 +57,17 @@ public final class Limits {
   /** The test cases that a result holds itself, serialized. */
   public static final int LISTED_CASES_BYTES = 8 << 10;
 
-  /** What one failed run asks of later ones, serialized. */
+  /** What a worker of 0.5.0 says that a failed run asks of later ones, serialized. */
   public static final int FAILED_CASES_BYTES = 2 << 10;
 
   /** What one report may add to the cases that a job owes, serialized. */
   public static final int OWED_REPORT_BYTES = 64 << 10;
 
-  /** The failed cases that a checkpoint can carry. */
-  public static final int SAVED_FAILURES = 8_192;
+  /** What a checkpoint can say of the cases that its job owes, serialized. */
+  public static final int SAVED_CASES_BYTES = 768 << 10;
 
-  /** The passed cases that it can carry, serialized. */
-  public static final int SAVED_PASSES_BYTES = 768 << 10;
+  /** All that one job owes, serialized. That is about 20,000 failed cases. */
+  public static final int OWED_CASES_BYTES = 2 << 20;
 
   /** All of one job's test cases, serialized. */
   public static final int STORED_CASES_BYTES = 16 << 20;

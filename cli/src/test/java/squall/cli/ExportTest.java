@@ -41,7 +41,7 @@ class ExportTest {
   void aCommandThatWouldMisreadItIsToldOfALaterFormat() {
     export("s4qo", file);
 
-    assertThat(file).content().startsWith("{\"export\":{\"format\":2,");
+    assertThat(file).content().startsWith("{\"export\":{\"format\":3,");
     assertThat(desk.run("status", "--from=" + file).out()).contains("1 failed");
   }
 

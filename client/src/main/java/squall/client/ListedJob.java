@@ -5,6 +5,8 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.grpc.Status;
 import java.io.IOException;
+import squall.api.Attempt;
+import squall.api.FailureBeforeCancel;
 import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
@@ -17,7 +19,7 @@ import squall.api.Result;
  *
  * @param bytes a serialized {@link Job}
  * @param hasFileList its result names a list of files in the store
- * @param hasReport its result has test cases
+ * @param hasReport its result or a failed attempt has test cases
  */
 public record ListedJob(
     ByteString bytes,
@@ -47,6 +49,9 @@ public record ListedJob(
           case Job.INDEX_FIELD_NUMBER -> job.setIndex(in.readUInt32());
           case Job.SPEC_FIELD_NUMBER -> filesDigest = filesDigest(in, filesDigest);
           case Job.RESULT_FIELD_NUMBER -> parts |= parts(in);
+          case Job.ATTEMPTS_FIELD_NUMBER -> parts |= report(in, Attempt.REPORT_FIELD_NUMBER);
+          case Job.FAILURE_BEFORE_CANCEL_FIELD_NUMBER ->
+              parts |= report(in, FailureBeforeCancel.REPORT_FIELD_NUMBER);
           default -> in.skipField(tag);
         }
       }
@@ -106,6 +111,16 @@ public record ListedJob(
           };
     }
     result.popLimit(outer);
+    return found;
+  }
+
+  private static int report(CodedInputStream message, int field) throws IOException {
+    int found = 0;
+    int outer = message.pushLimit(message.readRawVarint32());
+    for (int tag; (tag = message.readTag()) != 0; message.skipField(tag)) {
+      found |= WireFormat.getTagFieldNumber(tag) == field ? REPORT : 0;
+    }
+    message.popLimit(outer);
     return found;
   }
 

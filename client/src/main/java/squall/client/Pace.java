@@ -55,6 +55,7 @@ record Pace(Duration patience, Duration limit) {
           "TrustServer",
           "CreateToken",
           "RevokeToken",
+          "Owe",
           "Complete",
           "Release" ->
           SINGLE;

@@ -18,7 +18,9 @@ record SuitePages(SquallClient client) {
     CaseReport report = job.getResult().getReport();
     return CaseReports.isWhole(report) && !report.hasList()
         ? CompletableFuture.completedFuture(report.getCasesList())
-        : cases(ListCasesRequest.newBuilder().setId(job.getId()), new ArrayList<>());
+        : cases(
+            ListCasesRequest.newBuilder().setId(job.getId()).setEpoch(report.getEpoch()),
+            new ArrayList<>());
   }
 
   private CompletableFuture<List<Case>> cases(ListCasesRequest.Builder request, List<Case> soFar) {

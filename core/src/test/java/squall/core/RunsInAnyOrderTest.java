@@ -24,6 +24,8 @@ import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.OwedCase.Standing;
+import squall.api.OwedCases;
 import squall.api.Verb;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
@@ -178,13 +180,17 @@ class RunsInAnyOrderTest {
     Verdict.Builder verdict = Verdict.newBuilder().setExitCode(exitCode);
     verdict.setOutcome(exitCode == 0 ? Outcome.OUTCOME_SUCCEEDED : Outcome.OUTCOME_FAILED);
     CaseReport.Builder report = verdict.getStoredBuilder().getReportBuilder();
-    report.addAllHeldTo(lease.getFailedRunsMap().keySet());
+    report.addAllHeldTo(lease.getOwed().getRunsList()).setEpoch(lease.getEpoch());
     report.getCountsBuilder().setTotal(1).setPassed(1);
     if (exitCode == 1) {
       if (before == null) {
         run.failedCases.add("case " + step);
+        OwedCases.Builder owed = OwedCases.newBuilder();
+        var one =
+            owed.addCasesBuilder().setKey(step).addIds(step).setStanding(Standing.STANDING_SHOWN);
+        one.getFailedBuilder().setName("case " + step);
+        shard.send(shard.report(lease).setOwed(owed));
       }
-      report.getFailedCasesBuilder().addAllNames(run.failedCases);
       run.hasFailed = true;
     }
     Finish.Builder finish = shard.finish(lease, verdict);
@@ -282,15 +288,17 @@ class RunsInAnyOrderTest {
                 && (last.isPresent() || runsOf(test).anyMatch(run -> run.hasFailed)));
   }
 
-  /** A run must pass each case that an earlier one failed, until a waiver. */
+  /** A run must pass each case that an earlier one failed, until a pass or a waiver. */
   private void checkFailedCases(Lease lease) {
     List<String> told =
-        lease.getFailedRunsMap().values().stream()
-            .flatMap(cases -> cases.getNamesList().stream())
-            .toList();
+        lease.getOwed().getCasesList().stream().map(it -> it.getFailed().getName()).toList();
     List<Run> failures = runsOf(lease.getIndex()).filter(Run::isFailure).toList();
     for (Run run : failures) {
-      if (failures.stream().noneMatch(it -> it.waived && it.endedAt > run.endedAt) && !run.waived) {
+      if (runsOf(lease.getIndex())
+          .anyMatch(it -> it.end == End.PASSED && it.endedAt >= run.endedAt)) {
+        assertThat(told).noneMatch(run.failedCases::contains);
+      } else if (failures.stream().noneMatch(it -> it.waived && it.endedAt > run.endedAt)
+          && !run.waived) {
         assertThat(told).containsAll(run.failedCases);
       } else if (run.waived || run.end == End.CANCELLED) {
         assertThat(told).noneMatch(run.failedCases::contains);

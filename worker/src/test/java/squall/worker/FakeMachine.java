@@ -10,6 +10,7 @@ import squall.api.Checkpoint;
 import squall.api.Lease;
 import squall.api.ObjectRef;
 import squall.api.Outcome;
+import squall.api.OwedCase;
 import squall.api.OwedCases;
 import squall.api.Report;
 import squall.api.Stored;
@@ -137,7 +138,10 @@ final class FakeMachine implements Runner {
     }
 
     void owe(String name) {
-      events.owes(OwedCases.newBuilder().addCases(Case.newBuilder().setName(name)).build());
+      events.owes(
+          OwedCases.newBuilder()
+              .addCases(OwedCase.newBuilder().setFailed(Case.newBuilder().setName(name)))
+              .build());
     }
 
     void saveInStore() {

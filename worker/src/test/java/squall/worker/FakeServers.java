@@ -324,7 +324,7 @@ final class FakeServers {
           FakeJob job = job(report.getOwe().getId());
           boolean held = job.isHeldWith(report.getOwe().getEpoch());
           if (held || job.state == JobState.JOB_STATE_CANCELLED) {
-            job.owed.addAll(report.getOwe().getOwed().getCasesList());
+            report.getOwe().getOwed().getCasesList().forEach(it -> job.owed.add(it.getFailed()));
             yield true;
           }
           yield false;

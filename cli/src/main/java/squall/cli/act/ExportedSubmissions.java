@@ -18,6 +18,7 @@ import squall.api.ActRequest;
 import squall.api.CaseReports;
 import squall.api.ClusterStatus;
 import squall.api.Exported;
+import squall.api.FailedAttempts;
 import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobCounts;
@@ -131,7 +132,9 @@ final class ExportedSubmissions implements ExportFile.Visitor {
     if (job.hasWaiver()) {
       waivers.add(sweep.isEmpty() ? Ids.batchOf(job.getId()) : sweep);
     }
-    if (lacksStoredList(job.getResult())) {
+    if (lacksStoredList(job.getResult())
+        || FailedAttempts.withReports(job).stream()
+            .anyMatch(it -> lacksStoredList(it.getResult()))) {
       lacksList = job.getId();
     }
     if (!JobCounts.hasEnded(job)) {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import squall.api.Case;
-import squall.api.CaseReports;
 import squall.api.Counts;
 import squall.api.Job;
 import squall.api.Selector;
@@ -36,7 +35,6 @@ record Operand(String id, JobSource jobs) implements Side, Closeable {
           "startedMs",
           "cpuMs",
           "peakMemoryMib",
-          "epoch",
           "data",
           "detail");
 
@@ -88,7 +86,9 @@ record Operand(String id, JobSource jobs) implements Side, Closeable {
     if (jobs instanceof JobSource.Live(var client)) {
       return client.casesAsync(job);
     }
-    throw CliException.usage("%s", CaseReports.whyNotKept(job.getId()));
+    throw CliException.usage(
+        "The export lacks the stored cases of %s. Export it again, or compare with --by-job.",
+        job.getId());
   }
 
   @Override

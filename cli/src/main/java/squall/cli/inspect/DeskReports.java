@@ -41,13 +41,14 @@ record DeskReports(Job job, Path desk, Terminal terminal) {
     }
     long beganMs = Files.exists(desk.resolve("checkpoint.saved")) ? 0 : writtenMs("run.sh");
     CaseList cases = new CaseList(UnaryOperator.identity());
-    new ReportFiles(
-            lease.build(),
-            desk.resolve("work"),
-            file -> file.written().toMillis() == writtenMs("files/" + file.path()),
-            beganMs,
-            exitCode != 0)
-        .readInto(cases, desk, output());
+    var _ =
+        new ReportFiles(
+                lease.build(),
+                desk.resolve("work"),
+                file -> file.written().toMillis() == writtenMs("files/" + file.path()),
+                beganMs,
+                exitCode != 0)
+            .readInto(cases, desk, output());
     CaseReport report = cases.report();
     terminal.note((JobText.cases(report.getCounts()) + ". " + cases.failedCases()).strip());
     if (!report.getProblem().isEmpty()) {

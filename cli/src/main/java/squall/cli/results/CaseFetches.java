@@ -7,16 +7,19 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Case;
+import squall.api.FailedAttempts;
 import squall.api.Job;
 import squall.client.ListedJob;
 import squall.client.SquallClient;
 import squall.client.SquallException;
 
 /**
- * Completes results whose test cases are in the store, several at a time, and passes all jobs on in
- * their order. A record must have its cases, so this does not pass over an outage.
+ * Completes results and failed attempts whose test cases are in the store, several at a time, and
+ * passes all jobs on in their order. A record must have its cases, so this does not pass over an
+ * outage.
  */
 final class CaseFetches {
   private static final int MOST_FETCHES = 16;
@@ -45,8 +48,16 @@ final class CaseFetches {
 
   void add(ListedJob listed, Consumer<ListedJob> next) {
     Job job = listed.hasReport() ? listed.parse() : Job.getDefaultInstance();
-    Fetch fetch = job.getResult().getReport().hasList() ? new Fetch(job) : null;
-    long size = listed.bytes().size() + job.getResult().getReport().getList().getBytes();
+    List<Job> stored =
+        Stream.concat(Stream.of(job), FailedAttempts.withReports(job).stream())
+            .filter(it -> it.getResult().getReport().hasList())
+            .toList();
+    Fetch fetch = stored.isEmpty() ? null : new Fetch(job, stored);
+    long size =
+        listed.bytes().size()
+            + stored.stream()
+                .mapToLong(it -> it.getResult().getReport().getList().getBytes())
+                .sum();
     line.add(new Waiting(listed, fetch, size));
     fetches += fetch == null ? 0 : 1;
     bytes += size;
@@ -77,34 +88,38 @@ final class CaseFetches {
     }
   }
 
+  /** Its lists are read one after another. */
   private final class Fetch {
     private final Job job;
+    private final List<Job> stored;
     private @Nullable Future<List<Case>> begun;
 
-    Fetch(Job job) {
+    Fetch(Job job, List<Job> stored) {
       this.job = job;
-      begun = source.apply(job);
+      this.stored = stored;
+      begun = source.apply(stored.getFirst());
     }
 
     Job whole() {
-      try {
-        List<Case> cases = patience.apply(this::read);
-        Job.Builder whole = job.toBuilder();
-        whole.getResultBuilder().getReportBuilder().clearCases().addAllCases(cases);
-        return whole.build();
-      } catch (SquallException e) {
-        if (e.isTemporary()) {
-          throw e;
+      Job.Builder whole = job.toBuilder();
+      for (Job one : stored) {
+        try {
+          FailedAttempts.setCases(
+              whole, FailedAttempts.epochOf(one), patience.apply(() -> read(one)));
+        } catch (SquallException e) {
+          if (e.isTemporary()) {
+            throw e;
+          }
+          warn.accept(
+              "the cases of %s are counted, but not listed: %s"
+                  .formatted(job.getId(), e.getMessage()));
         }
-        warn.accept(
-            "the cases of %s are counted, but not listed: %s"
-                .formatted(job.getId(), e.getMessage()));
-        return job;
       }
+      return whole.build();
     }
 
-    private List<Case> read() {
-      Future<List<Case>> call = begun == null ? source.apply(job) : begun;
+    private List<Case> read(Job one) {
+      Future<List<Case>> call = begun == null ? source.apply(one) : begun;
       begun = null;
       return SquallClient.await(call);
     }

@@ -61,7 +61,7 @@ record CaseLayout(boolean csv) implements Layout {
   private static Iterable<Case> rowsOf(Job job) {
     CaseReport report = job.getResult().getReport();
     if (!CaseReports.isWhole(report)) {
-      throw CliException.usage("%s", CaseReports.whyNotKept(job.getId()));
+      throw CliException.usage("%s", CaseReports.whyNotKept(job));
     }
     boolean hidesFlake = job.getFlaky() && report.getCasesList().stream().noneMatch(Case::getFlaky);
     if ((CaseReports.explain(job) && !hidesFlake) || !JobCounts.hasEnded(job)) {

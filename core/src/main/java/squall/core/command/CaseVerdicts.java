@@ -1,20 +1,23 @@
 package squall.core.command;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
+import squall.api.Crashes;
 import squall.api.Outcome;
+import squall.api.OwedCase;
+import squall.api.OwedCases;
 import squall.core.proto.Verdict;
-import squall.core.query.FailedRuns;
 import squall.core.query.JobViews;
+import squall.core.query.OldFailedRuns;
+import squall.core.query.Owed;
+import squall.core.state.OwedLists;
 import squall.core.state.PartitionView;
 import squall.core.state.Started;
 
 /** Holds a result to its job's reports, whichever worker sent it and by whichever call. */
 final class CaseVerdicts {
-  /** No job can exit with it, so none is skipped or excused for it. */
-  private static final int NO_EXIT_CODE = -1;
-
   private CaseVerdicts() {}
 
   /** For a verdict in which a skip has become a success with an exit code. That needs no report. */
@@ -28,23 +31,62 @@ final class CaseVerdicts {
     if (CaseReports.fails(report) || (report.getCounts().getTotal() == 0 && !skipped)) {
       return failed(verdict, "its worker gave no report whose cases pass");
     }
-    // Only the worker has all the cases, and it knows of no run that failed after its grant.
-    for (var run : FailedRuns.of(state, job).entrySet()) {
+    String why =
+        state.now().format() < 11
+            ? whyNotHeldInOldFormat(state, job, report, skipped)
+            : whyStillOwed(state, job, report, skipped);
+    return why.isEmpty() ? verdict : failed(verdict, why);
+  }
+
+  /**
+   * Only the worker has all the cases, so this checks that it has judged them by the whole list.
+   */
+  private static String whyStillOwed(
+      PartitionView state, Started job, CaseReport report, boolean skipped) {
+    List<OwedCase> own = state.owed(job.batch.id, job.index);
+    if (own.contains(OwedLists.TOO_MANY)) {
+      return "it has had " + OwedLists.TOO_MANY.getFailed().getName();
+    }
+    if (skipped) {
+      return own.isEmpty()
+          ? ""
+          : "it skipped itself, and the failure of %s stands"
+              .formatted(own.getFirst().getFailed().getName());
+    }
+    OwedCases owed = Owed.of(state, job);
+    if (report.getSkippedAfterCrash()
+        && owed.getCasesList().stream().anyMatch(OwedCase::getForbidsSkips)) {
+      return "it skipped cases after a crash. If they are always skipped, name them with"
+                 + " --may-skip";
+    }
+    return owed.getRunsList().stream()
+        .filter(run -> !report.getHeldToList().contains(run))
+        .map(run -> failedMeanwhile(run.replaceFirst(" .*", "")))
+        .findFirst()
+        .orElse("");
+  }
+
+  private static String whyNotHeldInOldFormat(
+      PartitionView state, Started job, CaseReport report, boolean skipped) {
+    for (var run : OldFailedRuns.of(state, job).entrySet()) {
       if (!skipped
           && run.getValue().getSerializedSize() > 0
           && !report.getHeldToList().contains(run.getKey())) {
-        return failed(
-            verdict, "the same test failed meanwhile in " + run.getKey() + ", and that stands");
+        return failedMeanwhile(run.getKey());
       }
     }
-    return verdict;
+    return "";
+  }
+
+  private static String failedMeanwhile(String run) {
+    return "the same test failed meanwhile in " + run + ", and that stands";
   }
 
   private static Verdict failed(Verdict verdict, String why) {
     ByteString note = ByteString.copyFromUtf8("\nsquall: the job has failed, as " + why + ".\n");
     return verdict.toBuilder()
         .setOutcome(Outcome.OUTCOME_FAILED)
-        .setExitCode(NO_EXIT_CODE)
+        .setExitCode(Crashes.NO_EXIT_CODE)
         .clearDeflated()
         .setOutput(JobViews.output(verdict).concat(note))
         .build();

@@ -27,6 +27,7 @@ final class Endings {
   private final Reviews reviews;
   private final AtMostOnce atMostOnce;
   private final Results results;
+  private final Owing owing;
 
   Endings(State state, Reviews reviews) {
     this.reviews = reviews;
@@ -35,11 +36,13 @@ final class Endings {
     failureLimits = state.failureLimits;
     atMostOnce = new AtMostOnce(ledger, now);
     results = new Results(state);
+    owing = new Owing(state);
   }
 
   /** The job is running. */
   void end(Started job, Ending told) {
     Ending ending = judge(job, told);
+    owing.onEnding(job, ending);
     settleProvisionals(job, ending);
     switch (AttemptRules.next(ending, history(job, ending))) {
       case Transition.End(Verdict verdict) -> {
@@ -129,10 +132,13 @@ final class Endings {
   private Attempt.Builder attempt(Started job, Ending ending) {
     Attempt.Builder attempt =
         switch (ending) {
-          case Ending.Completed(Verdict failure) -> withOffset(reported(job, failure), failure);
+          case Ending.Completed(Verdict failure) ->
+              withReport(job, withOffset(reported(job, failure), failure), failure);
           case Ending.ShutDown it -> reported(job, it.report()).setShutDown(!job.progressed());
           case Ending.Erased it -> reported(job, it.report()).setErased(true);
-          case Ending.Referred it -> withFailedCases(reported(job, it.report()), it.failure());
+          case Ending.Referred it ->
+              withReport(
+                  job, withFailedCases(reported(job, it.report()), it.failure()), it.failure());
           case Ending.HandBack it -> reported(job, it.report());
           case Ending.Expired(String detail) ->
               job.attempt().setOutcome(Outcome.OUTCOME_LOST).setDetail(detail);
@@ -162,6 +168,12 @@ final class Endings {
             .stopClock(job, JobViews.withVerdict(job.attempt(), report), report)
             .setDetail(tail(JobViews.output(report)));
     return withFailedCases(attempt, report);
+  }
+
+  private static Attempt.Builder withReport(Started job, Attempt.Builder attempt, Verdict failure) {
+    return job.batch.settings().shape().getReports()
+        ? attempt.setReport(Exits.reportOfAttempt(job, failure))
+        : attempt;
   }
 
   static Attempt.Builder withOffset(Attempt.Builder attempt, Verdict failure) {

@@ -1,15 +1,69 @@
 package squall.core.command;
 
+import squall.api.Outcome;
 import squall.api.OwedCases;
+import squall.core.model.BatchIds;
+import squall.core.proto.Ended;
+import squall.core.proto.Verdict;
+import squall.core.state.Batch;
+import squall.core.state.Batches;
+import squall.core.state.JobTransitions;
+import squall.core.state.Records;
+import squall.core.state.Started;
 import squall.core.state.State;
 
-/** Adds to the cases that a job owes. */
+/** Keeps what a job with reports owes in step with its workers' reports and its attempts' ends. */
 final class Owing {
-  Owing(State state) {}
+  private final Batches batches;
+  private final Records records;
+  private final JobTransitions ledger;
+
+  Owing(State state) {
+    batches = state.batches;
+    records = state.records;
+    ledger = state.ledger;
+  }
 
   /**
    * The sender holds the job's lease of this epoch, or held it when the job was cancelled. A report
    * may come twice.
    */
-  void add(long batch, int index, int epoch, OwedCases added) {}
+  void add(long batchId, int index, int epoch, OwedCases added) {
+    Batch batch = batches.find(batchId);
+    if (batch == null || !batch.settings().shape().getReports()) {
+      return;
+    }
+    Started job = batch.started(index);
+    if (job != null) {
+      records.owed.add(batchId, index, epoch, job.worker(), added.getCasesList());
+      return;
+    }
+    // Only a rerun can still be held to it.
+    Ended record = records.find(batchId, index);
+    if (record != null && BatchIds.isSweep(batchId)) {
+      records.owed.add(batchId, index, epoch, record.getWorker(), added.getCasesList());
+      if (records.owed.showsFailure(batchId, index)) {
+        ledger.noteFailureBeforeCancel(batch, index);
+      }
+    }
+  }
+
+  /** What an attempt showed at its end counts in full only if that end is a failure. */
+  void onEnding(Started job, Ending ending) {
+    if (!job.batch.settings().shape().getReports()) {
+      return;
+    }
+    switch (ending) {
+      case Ending.Completed(Verdict result) when result.getOutcome() != Outcome.OUTCOME_SUCCEEDED ->
+          ledger.recordFailure(job, result, /* countsCrash= */ true);
+      case Ending.Referred it -> ledger.recordFailure(job, it.failure(), /* countsCrash= */ true);
+      case Ending.Troubled it when it.exited() ->
+          ledger.recordFailure(job, it.report(), /* countsCrash= */ false);
+      case Ending.Erased it -> {
+        ledger.recordFailure(job, it.report(), /* countsCrash= */ false);
+        records.owed.erase(job, job.worker());
+      }
+      default -> {}
+    }
+  }
 }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.Finding.Stage;
 import squall.api.Outcome;
@@ -184,6 +185,11 @@ final class Reviews {
 
   /** Its worker holds a run to the cases that failed. After a crash, any case may be the one. */
   private boolean mayHaveSkippedTheFailure(Started job, Verdict pass) {
+    CaseReport report = pass.getStored().getReport();
+    if (report.getEpoch() != 0) {
+      return Exits.testedNothing(pass) || report.getSkippedAfterCrash();
+    }
+    // A worker of 0.5.0 does not say.
     return Exits.testedNothing(pass)
         || (pass.getStored().getReport().getCounts().getSkipped() > 0
             && !of(job).getFailuresList().stream()

@@ -23,8 +23,8 @@ import squall.api.LaterCases;
 import squall.core.compare.Tests.Test;
 
 /**
- * Each case's latest result among the runs of one job, which are added in the order of their ends.
- * A run that skips a case changes nothing of it.
+ * Each case's latest result among the runs of one job and their failed attempts, which are added in
+ * the order of their ends. A run that skips a case changes nothing of it.
  *
  * <p>A crash or a failed teardown may be any case's, and a crash may leave cases out. So in the new
  * sweep an earlier pass counts only if the run that stands lists that case, and no such failure may
@@ -32,6 +32,8 @@ import squall.core.compare.Tests.Test;
  */
 final class LatestCases {
   private enum Source {
+    /** An attempt of which only the failures are known. */
+    OLD_ATTEMPT,
     ATTEMPT,
     REPLACED,
     STANDING
@@ -52,27 +54,30 @@ final class LatestCases {
     return all;
   }
 
+  /** It comes before its job's result. */
+  void addAttempt(Job job, Attempted attempt, List<Case> cases) {
+    noteDoubts(cases, attempt.isExplained());
+    // A worker has held a pass to these failures, though their names may have changed since.
+    boolean arePassed = job.getState() == JobState.JOB_STATE_SUCCEEDED;
+    add(
+        job,
+        cases.stream().filter(it -> !isSkipped(it) && !(arePassed && hasFailed(it))).toList(),
+        attempt.hasOnlyFailures() ? Source.OLD_ATTEMPT : Source.ATTEMPT);
+  }
+
   /** The skips of a run that does not stand say nothing any more. */
   void addReplaced(Job job, List<Case> cases) {
-    addFailures(job, cases);
+    noteDoubts(cases, !Mark.of(job).isFailure() || CaseReports.explain(job));
     add(job, cases.stream().filter(it -> !isSkipped(it)).toList(), Source.REPLACED);
   }
 
   void addStanding(Job job, List<Case> cases) {
-    addFailures(job, cases);
+    noteDoubts(cases, !Mark.of(job).isFailure() || CaseReports.explain(job));
     add(job, cases, Source.STANDING);
   }
 
-  /** Those that are no plain case of its result. */
-  private void addFailures(Job job, List<Case> cases) {
-    for (UnlistedFailure failure : UnlistedFailure.of(job, cases)) {
-      noteDoubts(failure.cases(), failure.isExplained());
-      // A worker holds a pass to these.
-      if (job.getState() != JobState.JOB_STATE_SUCCEEDED) {
-        add(job, failure.cases(), Source.ATTEMPT);
-      }
-    }
-    noteDoubts(cases, !Mark.of(job).isFailure() || CaseReports.explain(job));
+  private static boolean hasFailed(Case one) {
+    return one.getState() == CaseState.CASE_STATE_FAILED;
   }
 
   private void noteDoubts(List<Case> cases, boolean isExplained) {
@@ -80,7 +85,7 @@ final class LatestCases {
       inDoubt.add("");
     }
     cases.stream()
-        .filter(it -> it.getState() == CaseState.CASE_STATE_FAILED)
+        .filter(LatestCases::hasFailed)
         .forEach(it -> CaseNames.scope(it).ifPresent(inDoubt::add));
   }
 
@@ -154,7 +159,8 @@ final class LatestCases {
   }
 
   private Mark mark(Job job, Case one, Source source, Mark before) {
-    boolean isListed = source != Source.ATTEMPT || before == Mark.FAILED || before == Mark.WAIVED;
+    boolean isListed =
+        source != Source.OLD_ATTEMPT || before == Mark.FAILED || before == Mark.WAIVED;
     return switch (one.getState()) {
       case CASE_STATE_PASSED -> before != Mark.PASSED || one.getFlaky() ? Mark.FLAKY : Mark.PASSED;
       case CASE_STATE_SKIPPED -> Mark.SKIPPED;

@@ -18,7 +18,9 @@ public enum Mark {
   FLAKY,
   WAIVED,
   CANCELLED,
-  /** An {@link UnlistedFailure}. It may have passed too, so it excuses no failure of a result. */
+  /**
+   * A failure of an attempt of 0.5.0. Another may have passed it, so it excuses no later failure.
+   */
   FAILED_UNLISTED,
   FAILED,
   /** A job whose report could not be read to its end. The rest may hold any failure. */

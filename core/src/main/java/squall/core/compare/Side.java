@@ -23,7 +23,7 @@ public interface Side {
   /** By index. */
   Iterable<Job> list(Selector selector);
 
-  /** For a job whose result does not hold them all. */
+  /** For a result that does not hold them all. It may be one of {@code FailedAttempts}. */
   CompletableFuture<List<Case>> storedCases(Job job);
 
   /** Gives the selected jobs as tests, if it can do so faster than it lists them. */

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import squall.api.Attempt;
 import squall.api.Case;
 import squall.api.CaseId;
 import squall.api.CaseNames;
@@ -224,6 +225,9 @@ final class Tests {
       for (Job job : side.list(selector)) {
         jobs.add(job);
         cases += job.getResult().getReport().getCounts().getTotal();
+        for (Attempt attempt : job.getAttemptsList()) {
+          cases += attempt.getReport().getCounts().getTotal();
+        }
         if (jobs.size() == JOBS_AT_ONCE || cases >= CASES_AT_ONCE) {
           take(jobs);
           jobs.clear();
@@ -238,7 +242,7 @@ final class Tests {
         jobs.forEach(job -> give(job, THE_JOB, Mark.of(job)));
         return;
       }
-      List<Run> standing = jobs.stream().map(this::read).toList();
+      List<Run> standing = jobs.stream().map(job -> read(job, false)).toList();
       var replaced = Multimaps.index(replacedRuns(jobs), run -> run.job.getIndex());
       standing.forEach(run -> giveCases(run, replaced.get(run.job.getIndex())));
     }
@@ -250,7 +254,11 @@ final class Tests {
         byEnd.add(later < 0 ? byEnd.size() : later, next);
       }
       LatestCases latest = new LatestCases(isNew);
-      byEnd.forEach(it -> latest.addReplaced(it.job, it.cases.join()));
+      for (Run replaced : byEnd) {
+        replaced.addAttemptsTo(latest);
+        latest.addReplaced(replaced.job, replaced.cases.join());
+      }
+      run.addAttemptsTo(latest);
       latest.addStanding(run.job, run.cases.join());
       latest.all().forEach(it -> give(it.job, it.one, it.mark));
       boolean anyFlaky =
@@ -291,10 +299,8 @@ final class Tests {
           .sorted(OLDEST_FIRST)
           .flatMap(sweep -> Streams.stream(side.list(ended.setId(sweep).build())))
           .filter(job -> !standing.contains(job.getId()))
-          .filter(
-              job ->
-                  Mark.of(job) != Mark.CANCELLED || !UnlistedFailure.of(job, List.of()).isEmpty())
-          .map(job -> isNew ? readFailures(job) : read(job))
+          .filter(job -> Mark.of(job) != Mark.CANCELLED || !Attempted.of(job).isEmpty())
+          .map(job -> read(job, true))
           .toList();
     }
 
@@ -304,34 +310,57 @@ final class Tests {
               .breadthFirst(all.getId()));
     }
 
-    private Run read(Job job) {
-      return read(job, CaseReports.isWhole(job.getResult().getReport()));
-    }
-
-    private Run read(Job job, boolean resultHasEnough) {
-      CaseReport report = job.getResult().getReport();
-      if (resultHasEnough) {
-        return new Run(job, CompletableFuture.completedFuture(report.getCasesList()));
-      }
-      if (!report.hasList()) {
-        throw new Comparison.Unsettled(
-            CaseReports.whyNotKept(job.getId()) + " Or compare with --by-job.");
-      }
-      return new Run(job, side.storedCases(job));
-    }
-
-    /** Passes that the new sweep has not stored can at worst be called missing. */
-    private Run readFailures(Job job) {
-      CaseReport report = job.getResult().getReport();
-      long listed = report.getCasesList().stream().filter(Tests::hasFailed).count();
-      return read(
+    private Run read(Job job, boolean isReplaced) {
+      return new Run(
           job,
+          cases(job, isReplaced),
+          Attempted.of(job).stream().map(it -> Map.entry(it, cases(it.job(), true))).toList());
+    }
+
+    /**
+     * Passes of an earlier run that the new sweep has not stored can at worst be called missing.
+     */
+    private CompletableFuture<List<Case>> cases(Job job, boolean isEarlier) {
+      CaseReport report = job.getResult().getReport();
+      long failed = report.getCasesList().stream().filter(Tests::hasFailed).count();
+      boolean hasEnough =
           CaseReports.isWhole(report)
-              || (!report.hasList() && listed == report.getCounts().getFailed()));
+              || (isNew
+                  && isEarlier
+                  && !report.hasList()
+                  && failed == report.getCounts().getFailed());
+      if (!hasEnough && !report.hasList()) {
+        throw new Comparison.Unsettled(CaseReports.whyNotKept(job) + " Or compare with --by-job.");
+      }
+      var listed =
+          hasEnough
+              ? CompletableFuture.completedFuture(report.getCasesList())
+              : side.storedCases(job);
+      boolean mayHaveBraces =
+          report.getEpoch() == 0
+              && job.getSpec().getReportsList().stream().allMatch(it -> it.startsWith("tap:"));
+      return mayHaveBraces ? listed.thenApply(Tests::withoutBraces) : listed;
     }
   }
 
-  private record Run(Job job, CompletableFuture<List<Case>> cases) {
+  private static List<Case> withoutBraces(List<Case> cases) {
+    return cases.stream()
+        .map(
+            it ->
+                it.getName().contains(" {")
+                    ? it.toBuilder().setName(CaseNames.withoutBraces(it.getName())).build()
+                    : it)
+        .toList();
+  }
+
+  private record Run(
+      Job job,
+      CompletableFuture<List<Case>> cases,
+      List<Map.Entry<Attempted, CompletableFuture<List<Case>>>> attempts) {
+    void addAttemptsTo(LatestCases latest) {
+      attempts.forEach(it -> latest.addAttempt(job, it.getKey(), it.getValue().join()));
+    }
+
     boolean endedAfter(Run newer) {
       String sweep = Ids.sweepOf(newer.job.getId());
       return job.getResult().getFailedAfterList().contains(sweep)

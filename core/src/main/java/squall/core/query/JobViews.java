@@ -80,8 +80,12 @@ public final class JobViews {
   }
 
   private long failedCasesBytesAtMost(Started job) {
+    if (state.now().format() >= 11) {
+      return (Limits.FAILED_CASES_BYTES + 64L) * job.attemptCount()
+          + Owed.of(state, job).getSerializedSize();
+    }
     long ofRuns =
-        FailedRuns.of(state, job).values().stream()
+        OldFailedRuns.of(state, job).values().stream()
             .mapToLong(
                 cases -> Math.max(Limits.FAILED_CASES_BYTES, cases.getSerializedSize()) + 64L)
             .sum();
@@ -106,8 +110,12 @@ public final class JobViews {
             .setLenientSetup(
                 !batch.header().getStrictSetup() && !batch.spec().getSetupScript().isEmpty())
             .setLosses(job.losses());
-    FailedRuns.forLease(state, job).forEach(own::putFailedRuns);
-    state.attempts(job).forEach(own::addAttempts);
+    for (Attempt attempt : state.attempts(job)) {
+      own.addAttempts(attempt.hasReport() ? attempt.toBuilder().clearReport().build() : attempt);
+    }
+    if (batch.settings().shape().getReports()) {
+      own.setOwed(Owed.of(state, job));
+    }
     if (batch.header().hasSweep()) {
       own.setIndex(job.index).putAllParams(params).addAllCommand(command(batch, job.index, params));
     } else {

@@ -1,8 +1,10 @@
 package squall.core.query;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.After;
+import squall.api.Attempt;
 import squall.api.Ids;
 import squall.api.JobSpec;
 import squall.api.Result;
@@ -152,9 +154,24 @@ final class ObjectReads {
         yield record != null && record.getCheckpoint().getObject().getName().equals(name);
       }
       case ObjectName.Output _ when job != null ->
-          leased || job.hasProvisionalResult() || job.review() != null;
-      case ObjectName.Output output -> isOfResult(output);
+          leased
+              || job.hasProvisionalResult()
+              || job.review() != null
+              || isListOfAny(state.attempts(job), name);
+      case ObjectName.Output output -> isOfResult(output) || isListOfFailure(id, name);
     };
+  }
+
+  /** The cases of an attempt that failed stay for as long as its job does. */
+  private boolean isListOfFailure(JobId id, String name) {
+    Ended record = state.batch(id.batch()) == null ? null : state.record(id.batch(), id.index());
+    return record != null
+        && (isListOfAny(record.getEarlierList(), name)
+            || record.getFailureBeforeCancel().getReport().getList().getName().equals(name));
+  }
+
+  private static boolean isListOfAny(List<Attempt> attempts, String name) {
+    return attempts.stream().anyMatch(it -> it.getReport().getList().getName().equals(name));
   }
 
   private boolean isWithheld(Started job, String name) {

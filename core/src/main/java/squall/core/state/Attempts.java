@@ -72,8 +72,15 @@ final class Attempts {
     if (now.format >= 8) {
       Attempt next = all.get(place);
       long ms = dropped.getUnlistedRunMs() + RunTime.of(dropped).ms() + next.getUnlistedRunMs();
-      all.set(place, next.toBuilder().setUnlistedRunMs(ms).build());
+      boolean hadReports =
+          next.getUnlistedReports() || dropped.getUnlistedReports() || hasCases(dropped);
+      all.set(place, next.toBuilder().setUnlistedRunMs(ms).setUnlistedReports(hadReports).build());
     }
+  }
+
+  /** A comparison needs them. Only attempts of formats from 11 have reports. */
+  private static boolean hasCases(Attempt attempt) {
+    return attempt.getReport().getCounts().getTotal() > 0 && !attempt.getErased();
   }
 
   /** Whether it alone names cases that a pass must have, or makes a pass flaky. */
@@ -81,6 +88,7 @@ final class Attempts {
     Attempt attempt = all.get(place);
     List<Attempt> later = all.subList(place + 1, all.size());
     return (attempt.hasFailedCases() && (now.format < 10 || owesMore(attempt, later, spec)))
+        || (hasCases(attempt) && later.stream().filter(Attempts::hasCases).count() < KEPT - 1)
         || (attempt.getFailedUnheard() && later.stream().noneMatch(Attempt::getFailedUnheard))
         || (attempt.getFailedInDoubt() && later.stream().noneMatch(Attempt::getFailedInDoubt));
   }

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import squall.api.Checkpoint;
 import squall.api.CheckpointInfo;
 import squall.api.ObjectRef;
+import squall.api.SavedFailures;
 import squall.core.model.Codecs;
 import squall.core.model.EntryLayout;
 import squall.core.model.Store;
@@ -46,6 +47,13 @@ public final class Checkpoints {
     return decode(readAsSent(job).getData(), job.checkpointByReference(), job.checkpointWrapped())
         .setSequence(job.checkpointSequence())
         .build();
+  }
+
+  /** What the job's checkpoint, if it has one, says of its cases. */
+  SavedFailures failures(Started job) {
+    return job.checkpointSequence() != 0 && job.checkpointWrapped()
+        ? read(job).getFailures()
+        : SavedFailures.getDefaultInstance();
   }
 
   /** What a checkpoint's bytes stand for, by the flags of FlatCheckpoints. */

@@ -1,6 +1,8 @@
 package squall.core.state;
 
 import squall.api.Attempt;
+import squall.api.Case;
+import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.JobSpec;
 import squall.api.Outcome;
@@ -25,6 +27,17 @@ public final class Exits {
 
   public static boolean testedNothing(Verdict verdict) {
     return CaseReports.testedNothing(verdict.getExitCode(), verdict.getStored().getReport());
+  }
+
+  /** What is kept of the report of a failure that is no result. It has an epoch in any case. */
+  public static CaseReport reportOfAttempt(Started job, Verdict failure) {
+    CaseReport.Builder report = failure.getStored().getReport().toBuilder();
+    if (report.hasList()) {
+      report.clearCases();
+    }
+    report.getCasesBuilderList().forEach(Case.Builder::clearDetail);
+    int epoch = report.getEpoch() == 0 ? job.epoch() : report.getEpoch();
+    return report.clearFailedCases().clearHeldTo().setEpoch(epoch).build();
   }
 
   public static boolean isExcused(Started job, Verdict verdict) {

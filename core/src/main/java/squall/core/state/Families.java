@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.BatchIds;
@@ -82,19 +83,33 @@ public final class Families {
   }
 
   List<Batch> failedAt(Batch sweep, int index) {
-    if (!hasRelatives(sweep)) {
-      return List.of();
-    }
-    long at = Integer.toUnsignedLong(index);
-    return spansOf(eldest(sweep)).stream()
-        .filter(span -> span.first <= at && at <= span.last)
-        .map(span -> batches.find(span.id))
-        .filter(Objects::nonNull)
+    return membersAt(sweep, index)
         .filter(
             member ->
                 member.failed.contains(index)
                     || !cancelledAfterFailure(member, RoaringBitmap.bitmapOf(index)).isEmpty())
         .toList();
+  }
+
+  List<Batch> endedAt(Batch sweep, int index) {
+    return membersAt(sweep, index)
+        .filter(
+            member ->
+                member.failed.contains(index)
+                    || member.succeeded.contains(index)
+                    || member.cancelReason(index) != null)
+        .toList();
+  }
+
+  private Stream<Batch> membersAt(Batch sweep, int index) {
+    if (!hasRelatives(sweep)) {
+      return Stream.of();
+    }
+    long at = Integer.toUnsignedLong(index);
+    return spansOf(eldest(sweep)).stream()
+        .filter(span -> span.first <= at && at <= span.last)
+        .map(span -> batches.find(span.id))
+        .filter(Objects::nonNull);
   }
 
   /** Those of some jobs that had failed when they were cancelled, and so stand over other runs. */

@@ -2,6 +2,7 @@ package squall.core.state;
 
 import com.google.common.collect.Iterables;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import squall.api.Case;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
@@ -10,15 +11,47 @@ import squall.api.FailureBeforeCancel;
 import squall.api.Outcome;
 import squall.api.Retries;
 import squall.api.SavedFailures;
+import squall.core.model.BatchIds;
+import squall.core.model.JobId;
+import squall.core.model.OldFailures;
+import squall.core.proto.Verdict;
 
 /**
  * The failures that a partition knows of a job that has not ended. Each counts until a pass or a
  * machine's conviction answers it, so neither a skip nor a cancel may drop one.
  */
 record HeardFailures(
-    ApplyContext now, Attempts attempts, ProvisionalResults provisionals, Checkpoints checkpoints) {
+    ApplyContext now,
+    Attempts attempts,
+    ProvisionalResults provisionals,
+    Checkpoints checkpoints,
+    OwedLists owed) {
+  boolean keepsList(Started job) {
+    return now.format >= 11 && job.batch.settings().shape().getReports();
+  }
+
+  void record(Started job, Verdict failure, boolean countsCrash) {
+    String id = new JobId(job.batch.id, job.index).toString();
+    var saved = new OldFailures(id, job.batch.spec()).ofSave(checkpoints.failures(job));
+    owed.record(job, failure, countsCrash, saved);
+  }
+
+  /** The job is about to end. A cancelled one that was not running has no verdict. */
+  void onRetire(Started job, @Nullable Verdict verdict) {
+    if (!keepsList(job)) {
+      return;
+    }
+    Outcome outcome = verdict == null ? Outcome.OUTCOME_CANCELLED : verdict.getOutcome();
+    if (outcome == Outcome.OUTCOME_SUCCEEDED || !BatchIds.isSweep(job.batch.id)) {
+      owed.drop(job);
+    } else if (outcome == Outcome.OUTCOME_CANCELLED) {
+      provisionalFailure(job).ifPresent(failure -> record(job, failure, true));
+    }
+  }
+
   boolean inEarlierAttempts(Started job) {
     return job.failures() > 0
+        || (keepsList(job) && owed.showsFailure(job.batch.id, job.index))
         || Iterables.any(
             attempts.of(job),
             it ->
@@ -39,16 +72,21 @@ record HeardFailures(
         .or(() -> ofAttempts(job));
   }
 
+  private Optional<Verdict> provisionalFailure(Started job) {
+    return job.hasProvisionalResult()
+        ? Optional.of(provisionals.of(job)).filter(verdict -> Exits.isFailure(job, verdict))
+        : Optional.empty();
+  }
+
   private Optional<FailureBeforeCancel> provisional(Started job) {
-    if (!job.hasProvisionalResult()) {
-      return Optional.empty();
-    }
-    return Optional.of(provisionals.of(job))
-        .filter(verdict -> Exits.isFailure(job, verdict))
+    return provisionalFailure(job)
         .map(
             verdict -> {
               FailureBeforeCancel.Builder failure =
                   failure(verdict.getOutcome(), verdict.getExitCode());
+              if (keepsList(job)) {
+                failure.setReport(Exits.reportOfAttempt(job, verdict));
+              }
               CaseReport report = verdict.getStored().getReport();
               return report.hasFailedCases()
                   ? failure.setFailedCases(report.getFailedCases()).build()
@@ -56,7 +94,7 @@ record HeardFailures(
             });
   }
 
-  /** The failed cases that came with its checkpoint. */
+  /** The failed cases that a worker of 0.5.0 sent with its checkpoint. */
   private Optional<FailureBeforeCancel> saved(Started job) {
     if (job.checkpointSequence() == 0 || !job.checkpointWrapped()) {
       return Optional.empty();

@@ -100,7 +100,7 @@ public final class JobTransitions {
     this.checkpoints = checkpoints;
     this.attempts = attempts;
     this.provisionalResults = provisionalResults;
-    failures = new HeardFailures(now, attempts, provisionalResults, checkpoints);
+    failures = new HeardFailures(now, attempts, provisionalResults, checkpoints, records.owed);
     this.reviews = reviews;
     this.prerequisites = prerequisites;
   }
@@ -351,6 +351,23 @@ public final class JobTransitions {
 
   public void eraseFailedAttempts(Started job, String worker) {
     attempts.erase(job, worker);
+    if (failures.keepsList(job)) {
+      records.owed.erase(job, worker);
+    }
+  }
+
+  /** As {@link OwedLists#record}, for a job with reports. */
+  public void recordFailure(Started job, Verdict failure, boolean countsCrash) {
+    failures.record(job, failure, countsCrash);
+  }
+
+  /** A cancelled job's worker may tell of its failure only afterwards. */
+  public void noteFailureBeforeCancel(Batch batch, int index) {
+    if (!batch.cancelledAfterFailure().contains(index)) {
+      batch.addCancelledAfterFailure(index);
+      batches.changed(batch);
+      prerequisites.cancelledAfterFailure(batch, index);
+    }
   }
 
   /** Ends a running job's attempt. After a pause, if any, it goes to the head of its lane. */
@@ -491,6 +508,7 @@ public final class JobTransitions {
       job.batch.addCancelledAfterFailure(job.index);
       prerequisites.cancelledAfterFailure(job.batch, job.index);
     }
+    failures.onRetire(job, verdict);
     attempts.of(job).forEach(record::addEarlier);
     attempts.drop(job);
     if (record.getEarlierCount() > 0

@@ -3,6 +3,7 @@ package squall.core.state;
 import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.FailureBeforeCancel;
+import squall.api.Outcome;
 import squall.api.Retries;
 import squall.core.proto.Ended;
 
@@ -11,6 +12,10 @@ import squall.core.proto.Ended;
  * This remembers what one sweep's records showed. It only saves reading, as they never change.
  */
 public final class OldCancels {
+  /** Its worker told of a failed case only after the record was written. */
+  private static final FailureBeforeCancel HEARD_LATE =
+      FailureBeforeCancel.newBuilder().setOutcome(Outcome.OUTCOME_FAILED).build();
+
   private final RoaringBitmap read = new RoaringBitmap();
   private final RoaringBitmap failed = new RoaringBitmap();
 
@@ -20,7 +25,11 @@ public final class OldCancels {
   public static Optional<FailureBeforeCancel> failure(Batch batch, Ended record) {
     return record.hasFailureBeforeCancel()
         ? Optional.of(record.getFailureBeforeCancel())
-        : Retries.lastFailure(record.getEarlierList(), batch.spec());
+        : Retries.lastFailure(record.getEarlierList(), batch.spec())
+            .or(
+                () ->
+                    Optional.of(HEARD_LATE)
+                        .filter(_ -> batch.cancelledAfterFailure().contains(record.getIndex())));
   }
 
   RoaringBitmap afterFailure(Batch sweep, RoaringBitmap among, Records records) {
@@ -32,6 +41,6 @@ public final class OldCancels {
       }
     }
     read.or(unread);
-    return RoaringBitmap.and(failed, among);
+    return RoaringBitmap.and(RoaringBitmap.or(failed, sweep.cancelledAfterFailure()), among);
   }
 }

@@ -17,6 +17,8 @@ import squall.api.Attempt;
 import squall.api.Checkpoint;
 import squall.api.CheckpointInfo;
 import squall.api.Counts;
+import squall.api.OwedCase;
+import squall.api.SavedFailures;
 import squall.api.Waiver;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Ended;
@@ -58,6 +60,21 @@ public final class PartitionView {
   /** The members of a sweep's family whose job at an index has failed, oldest first. */
   public List<Batch> failedAt(Batch sweep, int index) {
     return state.families.failedAt(sweep, index);
+  }
+
+  /** Those in which the job with this index has ended, in any way. */
+  public List<Batch> endedAt(Batch sweep, int index) {
+    return state.families.endedAt(sweep, index);
+  }
+
+  /** A job's own list, without those of its other runs. */
+  public List<OwedCase> owed(long batch, int index) {
+    return state.records.owed.of(batch, index);
+  }
+
+  /** What a job's checkpoint, if it has one, says of its cases. */
+  public SavedFailures savedFailures(Started job) {
+    return state.checkpoints.failures(job);
   }
 
   /** Those of some jobs that had failed when they were cancelled, as their other runs see it. */

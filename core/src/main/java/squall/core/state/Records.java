@@ -37,6 +37,9 @@ public final class Records {
 
   private final Store store;
 
+  /** They are deleted with the records. */
+  public final OwedLists owed;
+
   /** Oldest first. */
   private final SequencedMap<Group, OpenPiece> unsaved = new LinkedHashMap<>();
 
@@ -53,6 +56,7 @@ public final class Records {
 
   Records(Store store) {
     this.store = store;
+    owed = new OwedLists(store);
   }
 
   void add(long batch, Ended record) {

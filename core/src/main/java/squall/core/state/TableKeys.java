@@ -111,6 +111,11 @@ final class TableKeys {
     return table('E', 13).putLong(batch).put((byte) 0xff).putInt(index).array();
   }
 
+  /** Likewise. */
+  static byte[] owed(long batch, int index) {
+    return Bytes.concat(lastWords(batch, index), new byte[] {'o'});
+  }
+
   /** The start of the keys of a batch's records. */
   static byte[] allEnded(long batch) {
     return numbered('E', batch);

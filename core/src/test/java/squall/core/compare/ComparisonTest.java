@@ -17,20 +17,20 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Attempt;
 import squall.api.Case;
-import squall.api.CaseId;
+import squall.api.CaseCounts;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.CaseState;
 import squall.api.Change;
 import squall.api.CompareReply;
 import squall.api.CompareRequest;
+import squall.api.FailedCases;
 import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobSpec;
@@ -41,6 +41,8 @@ import squall.api.Sweep;
 import squall.api.Waiver;
 
 class ComparisonTest {
+  private boolean attemptsHaveReports;
+
   private static final List<String> STATES =
       List.of("absent", "skipped", "passed", "flaky", "waived", "cancelled", "failed");
 
@@ -188,29 +190,62 @@ class ComparisonTest {
         .containsExactlyElementsOf(Splitter.on(';').omitEmptyStrings().split(breaches));
   }
 
+  /** As above, but each attempt has its list of cases. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          +b           | +b : ~b             | ''
+          +b           | +b : +c             | missing tb passed>absent
+          +b : ~b      | ~b                  | missing tb passed>skipped
+          +b           | +b : crash : ~b     | missing tb passed>skipped
+          +b           | +b / -b : ! / ~b    | new_failures tb passed>failed
+          ~b           | -b : ~b             | new_failures tb skipped>failed
+          ~b           | -b : +b : ~b        | ''
+          -b : ~b      | -b                  | ''
+          -b : +b : ~b | -b                  | new_failures tb flaky>failed
+          """)
+  void aFailedAttemptCountsLikeAnyRun(String old, String now, String breaches) {
+    attemptsHaveReports = true;
+    besideAKnownFailureASkipChangesNoCasesResult(old, now, breaches);
+  }
+
   @Test
-  void aSkipClearsNoFailureThatItsAttemptKeptOnlyAsAKey() {
+  void aComparisonIsRefusedIfAnAttemptsCasesAreNotKnown() {
     side = new Listed(jobs, true);
     add("s1", 1, "t", "failed", "-a", "~b", "~c");
     addHistory(2, ": ~b;~c");
-    Job.Builder job = jobs.removeLast().toBuilder();
-    job.getAttemptsBuilder(0).getFailedCasesBuilder().addKeys(CaseId.key("b", 0));
-    jobs.add(job.build());
+    Job job = jobs.removeLast();
+    Map<String, UnaryOperator<Attempt.Builder>> losses =
+        Map.of(
+            "0.5.0",
+            it -> it.setFailedCases(FailedCases.newBuilder().addKeys(7)),
+            "more attempts than it can list",
+            it -> it.setUnlistedReports(true),
+            "were not stored",
+            it ->
+                it.setReport(
+                    CaseReport.newBuilder()
+                        .setEpoch(1)
+                        .setCounts(CaseCounts.newBuilder().setTotal(900).setFailed(900))));
 
-    assertThat(changes(50))
-        .containsExactly("new_failures tb skipped>failed", "still_failing ta failed>failed");
+    losses.forEach(
+        (why, loss) -> {
+          jobs.add(
+              job.toBuilder().setAttempts(0, loss.apply(job.getAttempts(0).toBuilder())).build());
+          assertThatThrownBy(() -> changes(50)).hasMessageContainingAll("s2:1", why, "--by-job");
+          jobs.removeLast();
+        });
   }
 
-  /** See journal/bugs/skip-beside-a-known-failure.md. */
   @Test
-  @Tag("known-issue")
-  void aCaseThatAnAttemptPassedIsNotMissingForItsRetrysSkip() {
+  void aBaselineWithBracesInItsNamesHasTheSameCases() {
     side = new Listed(jobs, true);
-    add("s1", 1, "t", "failed", "-a", "+b");
-    addHistory(2, "+b : ~b");
+    add("s1", 1, "t", "passed", "+boot {", "+boot { > uart");
+    add("s2", 1, "t", "passed", "+boot", "+boot > uart");
 
-    assertThatThrownBy(() -> assertThat(changes(50)).noneMatch(it -> it.startsWith("missing")))
-        .hasMessageContaining("missing tb");
+    assertThat(changes(50)).isEmpty();
   }
 
   private void addHistory(int firstSweep, String runs) {
@@ -226,6 +261,10 @@ class ComparisonTest {
         last.getResult().getReport().getCasesList().stream()
             .filter(it -> it.getState() == CaseState.CASE_STATE_FAILED)
             .forEach(attempt.getFailedCasesBuilder()::addCases);
+        if (attemptsHaveReports) {
+          attempt.clearFailedCases();
+          attempt.setReport(last.getResult().getReport().toBuilder().setEpoch(attempts.size() + 1));
+        }
         if (text.equals("!")) {
           last = last.toBuilder().setState(JobState.JOB_STATE_CANCELLED).clearResult().build();
         } else {

@@ -342,7 +342,7 @@ public final class Pull {
     if (shape.getReports()
         && !machine
             .getAbilitiesList()
-            .containsAll(List.of(Ability.ABILITY_REPORTS, Ability.ABILITY_FAILED_CASES))) {
+            .containsAll(List.of(Ability.ABILITY_REPORTS, Ability.ABILITY_OWED_CASES))) {
       return Lack.REPORTS;
     }
     return Fit.bars(failedSetups, shape.getSetupKey()) ? Lack.SETUP : null;

@@ -10,6 +10,7 @@ import squall.api.Done;
 import squall.api.LeaseReply;
 import squall.api.LeaseRequest;
 import squall.api.LeasesGrpc;
+import squall.api.OweRequest;
 import squall.api.ReleaseRequest;
 import squall.api.RenewReply;
 import squall.api.RenewRequest;
@@ -91,6 +92,16 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
         request.getEpoch(),
         false,
         () -> sessions.reports.checkpoint(request, NO_SECRET));
+  }
+
+  @Override
+  public void owe(OweRequest request, StreamObserver<Done> caller) {
+    report(
+        caller,
+        request.getId(),
+        request.getEpoch(),
+        false,
+        () -> sessions.reports.owe(request, NO_SECRET));
   }
 
   @Override

@@ -156,7 +156,7 @@ final class Reports {
   CheckedReport owe(OweRequest request, int secret) {
     requireSize(
         "list of owed cases", request.getOwed().getSerializedSize(), Limits.OWED_REPORT_BYTES);
-    Finish.Builder finish = Finish.newBuilder().setOwed(request.getOwed());
+    Finish.Builder finish = Finish.newBuilder().setOwed(References.checked(request.getOwed()));
     return finish(request.getId(), request.getEpoch(), finish.setHolder(secret));
   }
 

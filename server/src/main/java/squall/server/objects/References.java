@@ -18,6 +18,9 @@ import squall.api.FileSet;
 import squall.api.Limits;
 import squall.api.ObjectRef;
 import squall.api.Outcome;
+import squall.api.OwedCase;
+import squall.api.OwedCase.Standing;
+import squall.api.OwedCases;
 import squall.api.SavedFailures;
 import squall.api.Stored;
 import squall.api.StoredFile;
@@ -65,22 +68,30 @@ public final class References {
   }
 
   public static SavedFailures checked(SavedFailures failures) {
-    Checks.atMost("Keys in `failures`", failures.getKeysCount(), Limits.SAVED_FAILURES);
+    // Those of a worker of 0.5.0 may have 8,192 keys and 8 KiB of cases beside their passes.
     Checks.atMost(
-        "Bytes in `failures`, beside its keys",
-        failures.toBuilder()
-            .clearKeys()
-            .clearTooMany()
-            .clearPassed()
-            .clearPassedAfter()
-            .build()
-            .getSerializedSize(),
-        Limits.LISTED_CASES_BYTES);
-    Checks.atMost(
-        "Bytes in `passed` and `passed_after`",
-        failures.getPassed().size() + (long) Integer.BYTES * failures.getPassedAfterCount(),
-        Limits.SAVED_PASSES_BYTES);
+        "Bytes in `failures`", failures.getSerializedSize(), Limits.SAVED_CASES_BYTES + (80 << 10));
     return failures;
+  }
+
+  /** Without the fields that only the servers set. */
+  public static OwedCases checked(OwedCases sent) {
+    OwedCases.Builder owed = OwedCases.newBuilder();
+    for (OwedCase one : sent.getCasesList()) {
+      boolean isNamed = !one.getFailed().getName().isEmpty() && one.getIdsCount() == 1;
+      if (one.getKind() == OwedCase.Kind.UNRECOGNIZED
+          || one.getKey() == 0
+          || (one.getKind() != OwedCase.Kind.KIND_WITHDRAWN && !isNamed)) {
+        throw INVALID.because(
+            "Each owed case needs a known `kind`, a `key`, one of `ids`, and a name in `failed`.");
+      }
+      if (one.getStanding() != Standing.STANDING_UNSPECIFIED
+          && one.getStanding() != Standing.STANDING_SHOWN) {
+        throw INVALID.because("A worker can give an owed case no `standing` but STANDING_SHOWN.");
+      }
+      owed.addCases(one.toBuilder().clearEpoch().clearWorker().clearRun().clearErased());
+    }
+    return owed.build();
   }
 
   public static boolean anyIn(Verdict verdict) {

@@ -22,7 +22,7 @@ public record StoredCases(FrontParts parts) {
     if (!report.hasList()) {
       return CaseReports.isWhole(report)
           ? CompletableFuture.completedFuture(report.getCasesList())
-          : CompletableFuture.failedFuture(CONFLICT.because(CaseReports.whyNotKept(job.getId())));
+          : CompletableFuture.failedFuture(CONFLICT.because(CaseReports.whyNotKept(job)));
     }
     ObjectRef list = report.getList();
     BucketLink.Request<Optional<List<Case>>> read =

@@ -17,6 +17,8 @@ import java.util.function.Supplier;
 import squall.api.Case;
 import squall.api.CompareReply;
 import squall.api.CompareRequest;
+import squall.api.FailedAttempts;
+import squall.api.Job;
 import squall.api.Limits;
 import squall.api.ListCasesReply;
 import squall.api.ListCasesRequest;
@@ -86,7 +88,8 @@ public final class SuitesService extends SuitesGrpc.SuitesImplBase {
           long from = Cursor.CASES.decode(request.getPageToken(), 1)[0];
           return () ->
               finder
-                  .job(job, true)
+                  .job(job, /* brief= */ request.getEpoch() == 0)
+                  .thenApply(found -> withReportOf(request.getEpoch(), found))
                   .thenCompose(new StoredCases(parts)::of)
                   .thenApply(cases -> page(cases, from));
         });
@@ -110,6 +113,20 @@ public final class SuitesService extends SuitesGrpc.SuitesImplBase {
           long[] cursor = Cursor.CHANGES.decode(request.getPageToken(), Comparison.LISTS + 1);
           return () -> aside(() -> compare(request, cluster, cursor));
         });
+  }
+
+  private static Job withReportOf(int epoch, Job job) {
+    if (epoch == 0 || epoch == FailedAttempts.epochOf(job)) {
+      return job;
+    }
+    return FailedAttempts.withReports(job).stream()
+        .filter(it -> FailedAttempts.epochOf(it) == epoch)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                Refusal.Kind.INVALID.because(
+                    "%s has no report of epoch %s."
+                        .formatted(job.getId(), Integer.toUnsignedString(epoch))));
   }
 
   private static ListCasesReply page(List<Case> cases, long from) {

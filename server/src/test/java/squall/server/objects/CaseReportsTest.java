@@ -9,7 +9,6 @@ import static squall.server.jobs.Desk.job;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -35,6 +34,7 @@ import squall.api.Limits;
 import squall.api.ListCasesRequest;
 import squall.api.NewObject;
 import squall.api.ObjectRef;
+import squall.api.OweRequest;
 import squall.api.ReleaseRequest;
 import squall.api.RerunRequest;
 import squall.api.Retries;
@@ -62,6 +62,9 @@ class CaseReportsTest {
     assertThat(depot.leaseAll()).as("as a worker of 0.4.0").isEmpty();
 
     depot.abilities = List.of(Ability.ABILITY_REPORTS, Ability.ABILITY_FAILED_CASES);
+    assertThat(depot.leaseAll()).as("as a worker of 0.5.0").isEmpty();
+
+    depot.abilities = List.of(Ability.ABILITY_REPORTS, Ability.ABILITY_OWED_CASES);
     assertThat(depot.leaseAll()).hasSize(5);
   }
 
@@ -161,7 +164,7 @@ class CaseReportsTest {
   private Lease afterFailures(int attempts, IntFunction<String> failedCase) {
     desk.submit(suite.setRetries(attempts));
     for (int i = 0; i < attempts; i++) {
-      var failed = FailedCases.newBuilder().addNames(failedCase.apply(i));
+      var failed = FailedCases.newBuilder().setWhole(true).addNames(failedCase.apply(i));
       depot.complete(
           depot.lease(), 1, Stored.newBuilder().setReport(report(0, 1).setFailedCases(failed)));
       depot.pass(61_000);
@@ -170,9 +173,7 @@ class CaseReportsTest {
   }
 
   private static List<String> owedBy(Lease lease) {
-    return lease.getAttemptsList().stream()
-        .flatMap(it -> it.getFailedCases().getNamesList().stream())
-        .toList();
+    return lease.getOwed().getCasesList().stream().map(it -> it.getFailed().getName()).toList();
   }
 
   @ParameterizedTest
@@ -188,9 +189,10 @@ class CaseReportsTest {
     }
     var leases = depot.cluster.front(0).leases();
     var failures =
-        SavedFailures.newBuilder().addAllKeys(Collections.nCopies(Limits.SAVED_FAILURES, 1L));
+        SavedFailures.newBuilder()
+            .addAllCleared(Collections.nCopies(Limits.SAVED_CASES_BYTES / Long.BYTES, 1L));
     CheckpointRequest most = save.setFailures(failures).build();
-    CheckpointRequest tooMany = save.setFailures(failures.addKeys(2)).build();
+    CheckpointRequest tooMany = save.setFailures(failures.mergeFrom(most.getFailures())).build();
 
     assertRefused(413, () -> depot.cluster.call(leases::saveCheckpoint, tooMany));
     depot.cluster.call(leases::saveCheckpoint, most);
@@ -214,8 +216,7 @@ class CaseReportsTest {
     depot.complete(depot.lease(), 139, Stored.newBuilder());
     desk.call(JobsService::rerun, RerunRequest.newBuilder().setSelector(Desk.id(sweep)).build());
 
-    assertThat(depot.lease().getFailedRunsMap())
-        .containsValue(crcFailed().getReport().getFailedCases());
+    assertThat(owedBy(depot.lease())).containsExactlyInAnyOrder("crc", "(crash)");
   }
 
   @ParameterizedTest
@@ -238,7 +239,7 @@ class CaseReportsTest {
     for (int slice = 0; slice < 25; slice++) {
       Lease lease = depot.lease();
       var release = ReleaseRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
-      release.setFailedCases(slice == 20 ? crc : FailedCases.newBuilder().addNames("usb").build());
+      release.setFailedCases(slice == 20 ? crc : crc.toBuilder().setNames(0, "usb").build());
       depot.cluster.call(depot.cluster.front(0).leases()::release, release.build());
     }
     assertThat(depot.lease().getAttemptsList())
@@ -249,25 +250,22 @@ class CaseReportsTest {
     desk.act(Verb.VERB_CANCEL, Desk.id(sweep));
     desk.rerun(Desk.id(sweep).putWhere("state", "cancelled"));
 
-    assertThat(depot.lease().getFailedRunsMap()).containsValue(crc);
+    assertThat(owedBy(depot.lease())).contains("crc");
   }
 
   @Test
   void aCancelKeepsTheFailedCasesOfACheckpoint() {
     var saved = SavedFailures.newBuilder().addKeys(1).addCases(Case.newBuilder().setName("crc"));
 
-    assertThat(owedAfterACancel(saved))
-        .containsExactly(FailedCases.newBuilder().addNames("crc").build());
+    assertThat(owedAfterACancel(saved)).containsExactly("crc");
   }
 
   @Test
-  void itKeepsAFailedImportAndCasesWhoseNamesDidNotFit() {
+  void itKeepsAFailedImportAndRefusesCasesWhoseNamesDidNotFit() {
     Case module = Case.newBuilder().setName("usb").setScope("usb").setFixture(true).build();
 
     assertThat(owedAfterACancel(SavedFailures.newBuilder().addKeys(1).addCases(module).addKeys(2)))
-        .singleElement()
-        .returns(List.of(module), FailedCases::getCasesList)
-        .returns(List.of(2L), it -> it.getShown().getKeysList());
+        .containsExactly("usb", "(failures that Squall 0.5.0 kept without their names)");
   }
 
   @Test
@@ -290,7 +288,7 @@ class CaseReportsTest {
         .isEmpty();
   }
 
-  private Collection<FailedCases> owedAfterACancel(SavedFailures.Builder saved) {
+  private List<String> owedAfterACancel(SavedFailures.Builder saved) {
     String sweep = desk.submit(array("1").setJob(suite));
     Lease lease = depot.lease();
     var save = CheckpointRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
@@ -300,7 +298,7 @@ class CaseReportsTest {
     desk.act(Verb.VERB_CANCEL, Desk.id(sweep));
     desk.rerun(Desk.id(sweep).putWhere("state", "cancelled"));
 
-    return depot.lease().getFailedRunsMap().values();
+    return owedBy(depot.lease());
   }
 
   @Test
@@ -313,7 +311,7 @@ class CaseReportsTest {
           RerunRequest.newBuilder().setSelector(Desk.id(sweep)).setKey(key).build());
     }
     List<Lease> both = depot.leaseAll();
-    assertThat(both.getLast().getFailedRunsMap()).containsOnlyKeys(sweep + ":1");
+    assertThat(both.getLast().getOwed().getRunsList()).containsExactly(sweep + ":1");
 
     depot.complete(both.getFirst(), 1, crcFailed());
     depot.complete(
@@ -351,6 +349,62 @@ class CaseReportsTest {
     assertRefused(404, () -> casesOf(id)).contains("no such object");
   }
 
+  @Test
+  void aFailedAttemptsListStaysUntilItsJobIsDeleted() {
+    String id = desk.submit(suite.setRetries(1));
+    Lease first = depot.lease();
+    CaseReport all = CaseReport.newBuilder().addCases(one(CaseState.CASE_STATE_FAILED)).build();
+    ObjectRef list =
+        depot.upload(Depot.by(first), NewObject.newBuilder().setLabel("cases"), all.toByteArray());
+    depot.complete(
+        first,
+        1,
+        Stored.newBuilder().setReport(report(0, 1).setList(list).setEpoch(first.getEpoch())));
+    depot.pass(Depot.TEN_MINUTES_MS);
+    Lease retry = depot.lease();
+    depot.complete(
+        retry, 0, Stored.newBuilder().setReport(report(1, 0).setEpoch(retry.getEpoch())));
+    depot.pass(Depot.TEN_MINUTES_MS);
+
+    var request = ListCasesRequest.newBuilder().setId(id).setEpoch(first.getEpoch()).build();
+    assertThat(retry.getAttempts(0).hasReport()).isFalse();
+    assertThat(
+            depot.cluster.call(depot.cluster.front(0).suites()::listCases, request).getCasesList())
+        .isEqualTo(all.getCasesList());
+
+    desk.act(Verb.VERB_DELETE, Desk.id(id));
+    depot.pass(Depot.TEN_MINUTES_MS);
+    assertThat(depot.objects()).isEmpty();
+  }
+
+  @Test
+  void anOwedCaseMustHaveAKeyAndAName() {
+    desk.submit(suite);
+    Lease lease = depot.lease();
+    var owe = OweRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
+    owe.getOwedBuilder().addCasesBuilder().setKey(1).addIds(1);
+
+    assertRefused(400, () -> depot.cluster.call(depot.cluster.front(0).leases()::owe, owe.build()))
+        .contains("a name");
+  }
+
+  @Test
+  void aRerunAddsToWhatItsOriginalMaySkip() {
+    assertRefused(400, () -> desk.submit(job("plain").addMaySkip("a"))).contains("`reports`");
+    String sweep = desk.submit(array("1").setJob(suite.addMaySkip("a*")));
+    depot.complete(depot.lease(), 139, Stored.newBuilder());
+
+    desk.call(
+        JobsService::rerun,
+        RerunRequest.newBuilder()
+            .setSelector(Desk.id(sweep))
+            .addMaySkip("b")
+            .addMaySkip("a*")
+            .build());
+
+    assertThat(depot.lease().getSpec().getMaySkipList()).containsExactly("a*", "b");
+  }
+
   private String passedWithAStoredList() {
     String id = desk.submit(suite);
     Lease lease = depot.lease();
@@ -368,7 +422,10 @@ class CaseReportsTest {
 
   private static Stored.Builder crcFailed() {
     return Stored.newBuilder()
-        .setReport(report(0, 1).setFailedCases(FailedCases.newBuilder().addNames("crc")));
+        .setReport(
+            report(0, 1)
+                .setFailedCases(FailedCases.newBuilder().setWhole(true).addNames("crc"))
+                .setFullyNamed(true));
   }
 
   private static Case.Builder one(CaseState state) {

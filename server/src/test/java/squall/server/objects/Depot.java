@@ -51,7 +51,7 @@ final class Depot {
   final TestCluster cluster;
   final SimBucket bucket;
   List<Ability> abilities =
-      List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS, Ability.ABILITY_FAILED_CASES);
+      List.of(Ability.ABILITY_FILES, Ability.ABILITY_REPORTS, Ability.ABILITY_OWED_CASES);
   private SimBucket current;
   private int calls;
 

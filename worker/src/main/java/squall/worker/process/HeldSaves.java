@@ -21,17 +21,17 @@ final class HeldSaves {
    *
    * @param ranMs how much of its time limit the command had used
    * @param answers it was made after the checkpoint signal
-   * @param failures see {@link FailuresAtSaves#forSave}. It is not due until they are known
+   * @param failures see {@link ReportReadings#forSave}. It is not due until they are known
    */
   record Save(
       SaveData data,
       long madeAtMs,
       long ranMs,
       boolean answers,
-      CompletableFuture<Optional<SavedFailures>> failures) {
+      CompletableFuture<Optional<ReportReadings.ForSave>> failures) {
     /** For one whose failures were read: all but its bytes. */
     Checkpoint.Builder checkpoint() {
-      SavedFailures found = failures.join().orElseThrow();
+      SavedFailures found = failures.join().orElseThrow().carried();
       return found.getSerializedSize() == 0
           ? Checkpoint.newBuilder()
           : Checkpoint.newBuilder().setFailures(found);

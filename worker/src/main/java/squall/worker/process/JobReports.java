@@ -3,7 +3,6 @@ package squall.worker.process;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +13,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -21,17 +21,20 @@ import org.jspecify.annotations.Nullable;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.Lease;
+import squall.api.OwedCase;
 import squall.api.ReportSource;
 import squall.api.SavedFailures;
 import squall.api.Stored;
 import squall.client.files.LocalFile;
+import squall.worker.Runner;
 import squall.worker.Trouble;
 import squall.worker.files.OutputFiles;
 import squall.worker.files.Transfers;
 import squall.worker.reports.CaseList;
+import squall.worker.reports.Debts;
+import squall.worker.reports.Reading;
 import squall.worker.reports.ReportFiles;
 import squall.worker.reports.ReportWatch;
-import squall.worker.reports.SavedPasses;
 
 /**
  * Reads the reports of test cases that one attempt's command writes. Lives on the event loop,
@@ -45,9 +48,11 @@ final class JobReports {
   private static final Semaphore READERS = new Semaphore(4);
 
   /** A running job may remove a file just as it is found. */
-  private static final int TRIES_AT_SAVE = 3;
+  private static final int TRIES_WHILE_RUNNING = 3;
 
   private final JobSite site;
+  final ShownFailures failures;
+  private @Nullable Debts debts;
   private @Nullable ReportWatch watch;
   private Map<Path, FileTime> shipped = Map.of();
   private Iterable<CopiedReports.Given> given = List.of();
@@ -57,16 +62,27 @@ final class JobReports {
   private @Nullable ByteString longList;
   private @Nullable Trouble trouble;
 
-  private record Findings(CaseReport report, String failedCases, @Nullable ByteString longList) {}
+  /**
+   * What the reports of a running job show.
+   *
+   * @param news what the servers have yet to hear
+   * @param carried by a save. It is empty if that has no room for it
+   */
+  record SoFar(List<OwedCase> news, Optional<SavedFailures> carried) {}
 
-  JobReports(JobSite site) {
+  private record Findings(
+      CaseReport report, String failedCases, @Nullable ByteString longList, List<OwedCase> news) {}
+
+  JobReports(JobSite site, Runner.Events events) {
     this.site = site;
+    failures = new ShownFailures(events::owes);
   }
 
   /** Before the command starts. */
   void onFolder(squall.api.Files files) throws IOException {
     if (areUnread()) {
-      watch = new ReportWatch(site.lease, this::forAnyAttempt);
+      debts = new Debts(site.lease);
+      watch = new ReportWatch(site.lease, debts, this::forAnyAttempt);
       madeMs = site.folder.madeMs();
       Map<Path, FileTime> times = new HashMap<>();
       for (squall.api.File file : files.getFilesList()) {
@@ -105,14 +121,6 @@ final class JobReports {
     return longList;
   }
 
-  /** Adds what a hand-back is to say, given what a save would have carried. */
-  Stored addShown(Stored files, SavedFailures shown) {
-    return requireNonNull(watch)
-        .forRelease(shown)
-        .map(it -> files.toBuilder().setReport(CaseReport.newBuilder().setFailedCases(it)).build())
-        .orElse(files);
-  }
-
   /** Adds what a result is to say now. Until they are read, it cannot be a pass. */
   Stored addTo(Stored files, boolean passed) {
     if (report != null) {
@@ -122,16 +130,18 @@ final class JobReports {
   }
 
   /**
-   * Runs a task once they are read.
+   * Runs a task once they are read, for a command that has come to its own end.
    *
-   * @param optional the command has failed or skipped its work, so it need have left none
    * @param decisive it has not failed. Otherwise their faults would only hide its own last words
    */
-  void read(boolean optional, boolean decisive, Runnable then) {
+  void read(ProcessTree.Result end, boolean decisive, Runnable then) {
     Consumer<Findings> keep =
         found -> {
           report = found.report();
           longList = found.longList();
+          // A shutdown may yet void this end. If it counts, the servers raise their standing.
+          failures.add(found.news(), Integer.MAX_VALUE);
+          failures.sendInDoubt();
           if (!found.failedCases().isEmpty()) {
             site.output.note(found.failedCases());
           }
@@ -143,52 +153,47 @@ final class JobReports {
     site.machine
         .transfers()
         .start(
-            () -> inTurn(() -> readAll(optional)),
+            () -> inTurn(() -> readAll(end)),
             keep,
             e -> {
               String why = "its reports could not be read: " + StoreNotes.reason(e);
               trouble = new Trouble(why, true);
               CaseList none = new CaseList(site.output.secrets()::mask);
               none.fail(why);
-              keep.accept(new Findings(none.report(), "", null));
+              keep.accept(new Findings(none.report(), "", null, List.of()));
             });
   }
 
   /** On another thread, like all below. */
-  SavedFailures failuresSoFar(long outputBytes) throws IOException {
+  SoFar readSoFar(long outputBytes, boolean forSave) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
-        var files = list(outputBytes);
-        return inTurn(() -> withPasses(requireNonNull(watch).atSave(files)));
+        return inTurn(() -> follow(requireNonNull(watch), outputBytes, forSave));
       } catch (IOException | UncheckedIOException e) {
-        if (tries == TRIES_AT_SAVE) {
+        if (tries == TRIES_WHILE_RUNNING) {
           throw e;
         }
       }
     }
   }
 
-  private SavedFailures withPasses(SavedFailures failures) throws IOException {
-    if (!SavedPasses.areWanted(site.lease)) {
-      return failures;
-    }
-    CaseList cases = new CaseList(this::forAnyAttempt);
-    files(true).readSoFar(cases, site.folder.root(), site.folder.output());
-    return failures.toBuilder().mergeFrom(cases.passes(site.lease)).build();
+  private SoFar follow(ReportWatch own, long outputBytes, boolean forSave) throws IOException {
+    var news = own.read(files(true), site.folder.root(), site.folder.output(), outputBytes);
+    return new SoFar(
+        news, forSave ? own.forSave() : Optional.of(SavedFailures.getDefaultInstance()));
   }
 
-  private Findings readAll(boolean optional) throws IOException {
+  private Findings readAll(ProcessTree.Result end) throws IOException {
     CaseList cases = new CaseList(this::forAnyAttempt);
     copies = findCopies();
     for (String path : copies) {
       cases.fail("the report " + path + " is a copy of an earlier run's, which came with the job");
     }
-    files(optional).readInto(cases, site.folder.root(), site.folder.output());
-    if (!requireNonNull(watch).inherited().equals(SavedFailures.getDefaultInstance())) {
-      cases.addUnrepeated(unrepeated());
-    }
+    Reading reading =
+        files(!end.succeeded()).readInto(cases, site.folder.root(), site.folder.output());
+    var news = requireNonNull(debts).judge(cases, reading, end.outcome(), end.exitCode());
     return new Findings(
-        cases.report(), cases.failedCases(), cases.isLong() ? cases.encode() : null);
+        cases.report(), cases.failedCases(), cases.isLong() ? cases.encode() : null, news);
   }
 
   private Set<String> findCopies() throws IOException {
@@ -196,19 +201,10 @@ final class JobReports {
       return Iterables.isEmpty(given)
           ? Set.of()
           : CopiedReports.among(
-              List.copyOf(Maps.filterKeys(list(0), it -> !it.isTap()).values()), given);
+              files(true).junitFiles(site.folder.root(), site.folder.output()), given);
     } catch (OutputFiles.Unfit | AccessDeniedException _) {
       // The reading of the reports will say so.
       return Set.of();
-    }
-  }
-
-  private SavedFailures unrepeated() throws IOException {
-    try {
-      return requireNonNull(watch).atEnd(list(Long.MAX_VALUE));
-    } catch (OutputFiles.Unfit | AccessDeniedException _) {
-      // That has failed the job already, and is no trouble of the machine's.
-      return requireNonNull(watch).inherited();
     }
   }
 
@@ -222,10 +218,6 @@ final class JobReports {
     } finally {
       READERS.release();
     }
-  }
-
-  private Map<ReportSource, LocalFile> list(long outputBytes) throws IOException {
-    return files(true).list(site.folder.root(), site.folder.output(), outputBytes);
   }
 
   private ReportFiles files(boolean optional) {

@@ -80,7 +80,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     machine = site.machine;
     output = site.output;
     resultFile = new ResultFile(site, conditions);
-    reports = new JobReports(site);
+    reports = new JobReports(site, events);
     saves = new SaveChannel(site, conditions, reports, events, this);
     outputs = new JobOutputs(site, reports);
     uploadWatch = new UploadWatch(machine, this::isStoring, this::onStalled);
@@ -118,7 +118,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     }
   }
 
-  /** For any thread, like the next eight. */
+  /** For any thread, like the next seven. */
   boolean askToSave() {
     return saves.ask();
   }
@@ -133,10 +133,6 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   OptionalLong ranMsAtLastSave() {
     return saves.ranMsAtLastSave();
-  }
-
-  Stored withFailuresShown(Stored own) {
-    return saves.failuresBeforeSignal().map(it -> reports.addShown(own, it)).orElse(own);
   }
 
   long expectedSaveBytes() {
@@ -293,7 +289,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   private void readReports() {
     if (decided && reports.areUnread() && tree != null) {
-      reports.read(!end.succeeded(), isPass(), this::checkFiles);
+      reports.read(end, isPass(), this::checkFiles);
     } else {
       checkFiles();
     }
@@ -304,7 +300,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       conditions.checkFilesForExit(
           isPass(), loss -> afterSaves(isPass() && !isIncomplete(), () -> storeOutputs(loss)));
     } else {
-      saves.whenReportsAreRead(() -> conclude(decide(saves.loss())));
+      saves.readReportsLast(() -> conclude(decide(saves.loss())));
     }
   }
 
@@ -453,8 +449,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   private Stored stored(Decision decision) {
-    Stored own = reports.addTo(outputs.soFar(hasFilesOfAPass(decision)), isPass(decision));
-    Stored files = decided ? own : withFailuresShown(own);
+    Stored files = reports.addTo(outputs.soFar(hasFilesOfAPass(decision)), isPass(decision));
     Map<String, String> digests = site.inputs.digests();
     return digests.isEmpty() ? files : files.toBuilder().putAllInputDigests(digests).build();
   }

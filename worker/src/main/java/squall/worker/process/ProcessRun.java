@@ -10,7 +10,6 @@ import squall.api.Cause;
 import squall.api.Files;
 import squall.api.Lease;
 import squall.api.Outcome;
-import squall.api.Stored;
 import squall.worker.AttemptResult;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
@@ -109,12 +108,6 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       output.note("the worker had to leave before the finally script had ended.");
     }
     return outputEnd();
-  }
-
-  @Override
-  public Stored failuresShown() {
-    Stored none = Stored.getDefaultInstance();
-    return launch == null ? none : launch.withFailuresShown(none);
   }
 
   @Override

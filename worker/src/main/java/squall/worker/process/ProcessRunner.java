@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import squall.api.Ability;
 import squall.api.Checkpoint;
 import squall.api.Lease;
+import squall.api.OwedCases;
 import squall.client.files.Calls;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
@@ -90,13 +91,13 @@ public final class ProcessRunner implements Runner {
             Ability.ABILITY_FILES,
             Ability.ABILITY_SIGNED_MD5,
             Ability.ABILITY_REPORTS,
-            Ability.ABILITY_FAILED_CASES,
+            Ability.ABILITY_OWED_CASES,
             Ability.ABILITY_IMAGES)
         : List.of(
             Ability.ABILITY_FILES,
             Ability.ABILITY_SIGNED_MD5,
             Ability.ABILITY_REPORTS,
-            Ability.ABILITY_FAILED_CASES);
+            Ability.ABILITY_OWED_CASES);
   }
 
   @Override
@@ -191,6 +192,11 @@ public final class ProcessRunner implements Runner {
       @Override
       public void storing(AttemptResult ifLost) {
         scheduler.execute(() -> events.storing(ifLost));
+      }
+
+      @Override
+      public void owes(OwedCases added) {
+        scheduler.execute(() -> events.owes(added));
       }
 
       @Override

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
 import squall.api.Limits;
 import squall.api.Outcome;
-import squall.api.SavedFailures;
 import squall.worker.Runner;
 import squall.worker.Signals;
 import squall.worker.Trouble;
@@ -44,7 +43,7 @@ final class SaveChannel
   private final Conditions conditions;
   private final Owner owner;
   private final HeldSaves held;
-  private final FailuresAtSaves failures;
+  private final ReportReadings failures;
   private final SaveUploads uploads;
 
   // The command may be running before the loop hears of it, and must be asked to save even then.
@@ -81,7 +80,9 @@ final class SaveChannel
     lastBytes = site.lease.hasCheckpoint() ? site.lease.getCheckpoint().getObject().getBytes() : -1;
     this.owner = owner;
     loop = site.machine.loop();
-    failures = new FailuresAtSaves(site, reports);
+    failures =
+        new ReportReadings(
+            site, reports, () -> site.machine.supervisor().sentinel.deaths() != sentinelsBefore);
     held = new HeldSaves(loop, this::onDue);
   }
 
@@ -156,15 +157,6 @@ final class SaveChannel
     uploads.whenIdle(task);
   }
 
-  /**
-   * The failures that its reports showed before we signalled it, unless a TERM to all came too. For
-   * any thread.
-   */
-  Optional<SavedFailures> failuresBeforeSignal() {
-    boolean swept = site.machine.supervisor().sentinel.deathsCounted() != sentinelsBefore;
-    return swept ? Optional.empty() : failures.undisturbed();
-  }
-
   Decision.Breach breach() {
     return breach;
   }
@@ -224,7 +216,7 @@ final class SaveChannel
    * a test that runs inside it.
    */
   void sealThen(boolean willResume, Runnable kill) {
-    if (willResume && !sealed && (request == null || isIgnored(request))) {
+    if (!sealed && (request == null || isIgnored(request))) {
       failures.beforeSignal(tree);
     }
     mustGo |= willResume && site.spec.getCheckpointSignal().isEmpty();
@@ -261,6 +253,15 @@ final class SaveChannel
   /** Runs a task once no save has the job's reports still to read. */
   void whenReportsAreRead(Runnable task) {
     failures.whenRead(task);
+  }
+
+  /** The same, after one more reading of the reports of a job that we have stopped. */
+  void readReportsLast(Runnable task) {
+    if (tree == null) {
+      failures.whenRead(task);
+    } else {
+      failures.readLast(tree, task);
+    }
   }
 
   /** The job has passed, so nothing will resume from them. */
@@ -414,6 +415,7 @@ final class SaveChannel
       conditions.checkFilesForSave(
           lost -> {
             if (lost == null) {
+              failures.onSaveDue(save.failures().join().orElseThrow());
               uploads.add(save);
             } else {
               loss = lost;

@@ -57,6 +57,8 @@ final class SaveNotes {
         + " in the process that saves, and write that process's ID to $SQUALL_SAVER.";
   }
 
+  static final String TOO_MANY_CASES = "they have more unfinished files than a save can name";
+
   static String unreadReports(String why) {
     return "a checkpoint was not saved, as the job's reports could not be read: " + why + ".";
   }

@@ -1,60 +1,56 @@
 package squall.worker.reports;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
-import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import squall.api.Case;
 import squall.api.CaseCounts;
 import squall.api.CaseNames;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
 import squall.api.CaseState;
-import squall.api.LaterCases;
-import squall.api.Lease;
 import squall.api.Limits;
-import squall.api.SavedFailures;
 
 /** Gathers what one attempt's reports say, in bounded memory. For one thread at a time. */
 public final class CaseList implements CaseSink {
   /** A reader need keep no more of any text. It leaves room to mask a secret before the cut. */
   static final int TEXT_CHARS = 16_000;
 
+  /** Of each kind of failure that is no listed case. It is more than a job can owe. */
+  private static final int MOST_UNLISTED = 1 << 16;
+
   private static final int NAMES_IN_SUMMARY = 5;
-  private static final String LEFT_OUT =
-      "It was skipped or left out, so its earlier failure stands";
 
   private final CaseTexts texts;
   private final CaseCounts.Builder counts = CaseCounts.newBuilder();
   private final List<Case> cases = new ArrayList<>();
 
-  /** What later runs must pass beside its failed cases. */
-  private final List<Case> alsoOwed = new ArrayList<>();
-
   // Until all reports are read.
   private final List<CasePlaces.Found> found = new ArrayList<>();
   private final List<CasePlaces.Found> brokenOff = new ArrayList<>();
   private final Set<CasePlaces.Found> unstarted = new LinkedHashSet<>();
-  private CasePlaces.Report report = new CasePlaces.Report(0, "");
+  private final List<CasePlaces.Found> subtests = new ArrayList<>();
+  private final List<CasePlaces.Found> salvaged = new ArrayList<>();
+  private final Map<CasePlaces.Report, Reading.Ending> reports = new LinkedHashMap<>();
+  private final Map<CasePlaces.Report, String> programs = new HashMap<>();
+  private CasePlaces.Report report = new CasePlaces.Report(0, "", "");
 
   private long bytes;
-  private int unread;
   private String problem = "";
-  private List<String> heldTo = List.of();
-  private boolean earlierFailureStands;
+  private CaseReport verdict = CaseReport.getDefaultInstance();
 
   /** Takes what blanks the job's secrets out of a text. */
   public CaseList(UnaryOperator<String> mask) {
@@ -64,6 +60,12 @@ public final class CaseList implements CaseSink {
   /** The cases that follow are of this report. */
   void begin(CasePlaces.Report next) {
     report = next;
+    reports.put(next, Reading.Ending.WHOLE);
+  }
+
+  /** This report may turn out to be prove's, which is running that program. */
+  void mayBeOfProve(String program) {
+    programs.put(report, texts.name(program));
   }
 
   @Override
@@ -88,16 +90,20 @@ public final class CaseList implements CaseSink {
 
   @Override
   public void onBrokenOff(String program, String message) {
-    if (brokenOff.size() < Limits.SAVED_FAILURES) {
+    if (brokenOff.size() < MOST_UNLISTED) {
       String name = texts.name(program.isEmpty() ? CaseTexts.nameOfReport(report.path()) : program);
-      Case one = texts.withScope(StandIns.failed(name, program, "")).build();
+      Case one =
+          texts
+              .withScope(
+                  StandIns.failed(name, program, texts.line(message, CaseTexts.MESSAGE_CHARS)))
+              .build();
       brokenOff.add(new CasePlaces.Found(one, name, report, Origin.LOCAL));
     }
   }
 
   @Override
   public void onUnstarted(String suite) {
-    if (unstarted.size() < Limits.SAVED_FAILURES) {
+    if (unstarted.size() < MOST_UNLISTED) {
       Case one = StandIns.failed(texts.name(suite), texts.name(suite), "").build();
       unstarted.add(
           new CasePlaces.Found(one, one.getName(), report, Origin.of(Origin.Kind.QUALIFIED)));
@@ -105,39 +111,45 @@ public final class CaseList implements CaseSink {
   }
 
   @Override
-  public void onUnread(int ran) {
-    unread += Math.max(0, ran);
+  public void onCutShort(boolean lacksCases) {
+    reports.merge(
+        report, lacksCases ? Reading.Ending.LACKS_CASES : Reading.Ending.CUT, Comparators::max);
+  }
+
+  @Override
+  public void onFailedSubtest(Case.Builder one) {
+    if (subtests.size() < MOST_UNLISTED) {
+      subtests.add(unlisted(one));
+    }
+  }
+
+  @Override
+  public void onSalvaged(Case.Builder one) {
+    if (salvaged.size() < MOST_UNLISTED) {
+      salvaged.add(unlisted(one));
+    }
+  }
+
+  private CasePlaces.Found unlisted(Case.Builder one) {
+    String name = texts.name(one.getName());
+    Case kept = texts.withScope(one).setName(name).clearMessage().clearDetail().build();
+    return new CasePlaces.Found(kept, name, report, Origin.LOCAL);
   }
 
   /** Once all reports are read. */
-  void settle(boolean commandFailed) {
+  Reading settle(boolean commandFailed) {
     dropRepeatedInvocations();
     int count = found.size();
     if (commandFailed && counts.getFailed() == 0) {
       found.addAll(unstarted);
     }
     found.addAll(brokenOff);
-    List<Case> placed = new CasePlaces(found).placed();
-    replaceAll(placed.subList(0, count));
-    alsoOwed.addAll(placed.subList(count, placed.size()));
-    // Only their order tells such namesakes apart, so a later run must have as many.
-    Map<List<Object>, Case> lastOfFailed = new LinkedHashMap<>();
-    for (int i = 0; i < count; i++) {
-      Case one = placed.get(i);
-      List<Object> spot = found.get(i).spot();
-      boolean ran = one.getState() != CaseState.CASE_STATE_SKIPPED && !one.getFixture();
-      if (ran && (hasFailed(one) || lastOfFailed.containsKey(spot))) {
-        lastOfFailed.put(spot, one);
-      }
-    }
-    lastOfFailed.values().stream().filter(it -> !hasFailed(it)).forEach(alsoOwed::add);
-    if (unread > 0) {
-      // Any of those may have failed, so a later run must pass as many.
-      int ran = EarlierFailures.ran(cases).size() + unread;
-      alsoOwed.add(StandIns.failed("(unread cases)", "", "").setLeastInScope(ran).build());
-    }
+    List<CasePlaces.Found> placed = new CasePlaces(found).placed();
     found.clear();
-    brokenOff.clear();
+    List<CasePlaces.Found> listed = placed.subList(0, count);
+    replaceAll(Lists.transform(listed, CasePlaces.Found::one));
+    return new Reading(
+        listed, placed.subList(count, placed.size()), subtests, salvaged, reports, programs);
   }
 
   /** Surefire reruns a factory that failed midway, and lists its first invocations again. */
@@ -155,68 +167,21 @@ public final class CaseList implements CaseSink {
                 && !passed.add(it.spot()));
   }
 
-  /** Lists the passes that its checkpoint has, unless those cases have run again. */
-  void addSavedPasses(Lease lease) {
-    List<Case> saved = SavedPasses.of(lease);
-    if (saved.isEmpty()) {
-      return;
-    }
-    List<Case> all = new ArrayList<>(cases);
-    Set<String> taken = new HashSet<>(Lists.transform(cases, Case::getName));
-    LaterCases own = new LaterCases();
-    for (int i = 0; i < cases.size(); i++) {
-      own.add(cases.get(i), i);
-    }
-    for (Case pass : saved) {
-      Optional<Integer> same = own.find(pass);
-      if (same.isEmpty()) {
-        all.add(pass.toBuilder().setName(freeName(pass.getName(), taken)).build());
-      } else if (cases.get(same.get()).getState() == CaseState.CASE_STATE_SKIPPED) {
-        Case.Builder skip = cases.get(same.get()).toBuilder();
-        all.set(same.get(), skip.setState(pass.getState()).setMessage(pass.getMessage()).build());
-      }
-    }
-    replaceAll(all);
-  }
-
-  /** For a save. */
-  public SavedFailures passes(Lease lease) throws IOException {
-    return SavedPasses.encode(lease, cases);
-  }
-
   /**
-   * For a command that has passed: fails each case that failed before, unless it has passed now.
+   * Puts the job's earlier failures among its cases.
+   *
+   * @param changed by their places in the reading, in place of what the reports say
+   * @param added those that the reports leave out
+   * @param flags the fields of the report that tell how it was judged
    */
-  void holdTo(Lease lease) {
-    if (counts.getFailed() > 0 || !problem.isEmpty()) {
-      return;
-    }
-    EarlierFailures earlier = new EarlierFailures(lease, cases);
-    heldTo = List.copyOf(lease.getFailedRunsMap().keySet());
-    earlierFailureStands = !earlier.standing.isEmpty() || !earlier.problem.isEmpty();
-    List<Case> judged = new ArrayList<>();
-    for (int i = 0; i < cases.size(); i++) {
-      Case one = cases.get(i);
-      if (!earlier.repeated.get(i)) {
-        judged.add(one);
-      } else if (one.getState() == CaseState.CASE_STATE_PASSED) {
-        judged.add(one.toBuilder().setFlaky(true).build());
-      }
-    }
-    Set<String> taken =
-        judged.stream().map(Case::getName).collect(Collectors.toCollection(HashSet::new));
-    earlier.standing.forEach(
-        (one, where) ->
-            judged.add(
-                one.toBuilder()
-                    .setName(freeName(one.getName(), taken))
-                    .setState(CaseState.CASE_STATE_FAILED)
-                    .setFixture(one.hasScope())
-                    .setMessage(LEFT_OUT)
-                    .setDetail("It failed in " + where + ".")
-                    .build()));
-    replaceAll(judged);
-    fail(earlier.problem);
+  void amend(Map<Integer, Case> changed, List<Case> added, CaseReport flags) {
+    verdict = flags;
+    List<Case> all = new ArrayList<>(cases);
+    // Those past the limit were dropped, which has failed the job.
+    Maps.filterKeys(changed, it -> it < cases.size()).forEach(all::set);
+    Set<String> taken = new HashSet<>(Lists.transform(cases, Case::getName));
+    added.forEach(it -> all.add(it.toBuilder().setName(freeName(it.getName(), taken)).build()));
+    replaceAll(all);
   }
 
   private String freeName(String wanted, Set<String> taken) {
@@ -225,37 +190,6 @@ public final class CaseList implements CaseSink {
       name = texts.anotherName(wanted);
     }
     return name;
-  }
-
-  /** Adds the cases that failed before a save or a hand-back, and have not run again. */
-  public void addUnrepeated(SavedFailures saved) {
-    if (saved.getKeysCount() == 0 && !saved.getTooMany()) {
-      return;
-    }
-    earlierFailureStands |= counts.getFailed() == 0 && problem.isEmpty();
-    Set<String> names =
-        saved.getCasesList().stream().map(Case::getName).collect(Collectors.toSet());
-    Predicate<Case> didNotRun =
-        it -> it.getState() == CaseState.CASE_STATE_SKIPPED || it.getMessage().equals(LEFT_OUT);
-    replaceAll(
-        cases.stream().filter(didNotRun.and(it -> names.contains(it.getName())).negate()).toList());
-    Set<String> taken =
-        cases.stream().map(Case::getName).collect(Collectors.toCollection(HashSet::new));
-    for (Case one : saved.getCasesList()) {
-      keep(
-          one.toBuilder()
-              .setName(freeName(one.getName(), taken))
-              .setState(CaseState.CASE_STATE_FAILED)
-              .setDetail("It failed before the job was interrupted, and has not run since.")
-              .build());
-    }
-    if (saved.getTooMany()) {
-      fail("more cases had failed before it was interrupted than could be kept. Rerun it");
-    } else if (saved.getKeysCount() > saved.getCasesCount()) {
-      fail(
-          "%d unlisted cases failed before it was interrupted, and have not run since"
-              .formatted(saved.getKeysCount() - saved.getCasesCount()));
-    }
   }
 
   private void replaceAll(List<Case> others) {
@@ -310,38 +244,26 @@ public final class CaseList implements CaseSink {
         kept = asManyAsFit(Iterables.filter(brief, CaseList::hasFailed));
       }
     }
-    CaseReport.Builder result =
-        CaseReport.newBuilder()
-            .setCounts(counts)
-            .setProblem(problem)
-            .addAllCases(kept)
-            .addAllHeldTo(heldTo)
-            .setFullyNamed(true)
-            .setEarlierFailureStands(earlierFailureStands);
-    List<Case> owed =
-        Stream.concat(cases.stream().filter(CaseList::hasFailed), alsoOwed.stream()).toList();
-    return (owed.isEmpty() ? result : result.setFailedCases(EarlierFailures.of(owed, cases)))
+    return verdict.toBuilder()
+        .setCounts(counts)
+        .setProblem(problem)
+        .addAllCases(kept)
+        .setFullyNamed(true)
         .build();
   }
 
   /** A sentence for the job's output, or "" if no case has failed. */
   public String failedCases() {
-    List<String> names =
-        cases.stream()
-            .filter(CaseList::hasFailed)
-            .limit(NAMES_IN_SUMMARY)
-            .map(Case::getName)
-            .toList();
+    List<Case> some = cases.stream().filter(CaseList::hasFailed).limit(NAMES_IN_SUMMARY).toList();
+    if (some.isEmpty()) {
+      return "";
+    }
     String named =
-        String.join(", ", names) + (counts.getFailed() > names.size() ? " and more" : "");
-    return names.isEmpty()
-        ? ""
-        : "%d of %d cases failed%s: %s."
-            .formatted(
-                counts.getFailed(),
-                counts.getTotal(),
-                earlierFailureStands ? " before, and did not run now" : "",
-                named);
+        String.join(", ", Lists.transform(some, Case::getName))
+            + (counts.getFailed() > some.size() ? " and more" : "");
+    String why = verdict.getEarlierFailureStands() ? " " + some.getFirst().getMessage() + "." : "";
+    return "%d of %d cases failed: %s.%s"
+        .formatted(counts.getFailed(), counts.getTotal(), named, why);
   }
 
   private static boolean hasFailed(Case one) {

@@ -8,7 +8,6 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,16 +37,44 @@ final class CasePlaces {
   /** Fewer are a board's or a shard's number, and more a time or a process's ID. */
   private static final int DIGITS_THAT_CHANGE = 4;
 
+  /** What a report's path has until the report is whole, and Surefire's name of a nested class. */
+  private static final Pattern DRAFT_OR_NESTED =
+      Pattern.compile("(?:\\.(?:part|partial|tmp|temp|new|draft)|~|\\$[\\w$]+)(?=$|\\.\\w+$)");
+
+  private static final Pattern DIGEST =
+      Pattern.compile("(?<!\\p{Alnum})[0-9a-f]{16,}+(?!\\p{Alnum})");
+
   /**
    * One report.
    *
    * @param source the place of its glob among the job's
    * @param path "" if the job can have no other
+   * @param name what another attempt or run would call it too
    */
-  record Report(int source, String path) {}
+  record Report(int source, String path, String name) {
+    static Report of(int source, String path, String jobId) {
+      return new Report(source, path, nameOfReport(path, jobId, DIGITS_THAT_CHANGE));
+    }
+  }
+
+  /** A path without its job's ID, and without numbers of so many digits. */
+  static String nameOfReport(String path, String jobId, int digits) {
+    String plain = jobId.isEmpty() ? path : path.replace(jobId, "#");
+    String whole = DRAFT_OR_NESTED.matcher(plain).replaceAll("");
+    return steady(DIGEST.matcher(whole).replaceAll("#"), digits);
+  }
 
   /** A case as it was read. Its name has yet to be numbered. */
   record Found(Case one, String name, Report report, Origin origin) {
+    boolean is(CaseState state) {
+      return one.getState() == state;
+    }
+
+    /** Tells it from a run's other cases, but for namesakes in its report. */
+    int hash() {
+      return CasePlaces.hash(report.name + "\n" + name);
+    }
+
     List<Object> spot() {
       return spotOf(name);
     }
@@ -65,10 +92,7 @@ final class CasePlaces {
   // For the scopes of stand-ins.
   private final SetMultimap<String, Report> reportsInScope = HashMultimap.create();
   private final Multiset<String> ranInScope = HashMultiset.create();
-  private final Multiset<String> skipsInScope = HashMultiset.create();
   private final Multiset<String> unrunInScope = HashMultiset.create();
-
-  private final Set<String> skippedStandIns = new HashSet<>();
 
   CasePlaces(List<Found> all) {
     this.all = all;
@@ -82,18 +106,13 @@ final class CasePlaces {
       own.ifPresent(scope -> reportsInScope.put(scope, found.report));
       if (own.isEmpty()) {
         names.add(found.name);
-      } else if (skipped) {
-        skippedStandIns.add(found.name);
-      } else if (found.origin.kind() == Origin.Kind.BEFORE_OTHERS) {
+      } else if (!skipped && found.origin.kind() == Origin.Kind.BEFORE_OTHERS) {
         unrunInScope.add(own.get());
       }
       for (String scope : scopes.isEmpty() ? List.<String>of() : CaseNames.scopesOf(found.name)) {
-        if (scopes.contains(scope)) {
-          skipsInScope.add(scope, skipped ? 1 : 0);
-          if (own.isEmpty()) {
-            reportsInScope.put(scope, found.report);
-            ranInScope.add(scope, skipped ? 0 : 1);
-          }
+        if (scopes.contains(scope) && own.isEmpty()) {
+          reportsInScope.put(scope, found.report);
+          ranInScope.add(scope, skipped ? 0 : 1);
         }
       }
     }
@@ -114,7 +133,7 @@ final class CasePlaces {
     return steady(text, DIGITS_THAT_CHANGE);
   }
 
-  static String steady(String text, int digits) {
+  private static String steady(String text, int digits) {
     return NUMBERS
         .matcher(text)
         .replaceAll(
@@ -122,38 +141,29 @@ final class CasePlaces {
   }
 
   /** In their order. */
-  List<Case> placed() {
+  List<Found> placed() {
     Multiset<List<Object>> spots = HashMultiset.create();
-    List<Case> cases = new ArrayList<>();
+    List<Found> cases = new ArrayList<>();
     for (Found found : all) {
       Optional<String> scope = CaseNames.scope(found.one);
       Case.Builder one = found.one.toBuilder();
       if (!found.origin.isPlaced()) {
         if (one.getState() == CaseState.CASE_STATE_FAILED) {
-          count(one, scope.orElseThrow());
+          // Each stand-in that ran nothing hides at least one case, but one may hide many.
+          String own = scope.orElseThrow();
+          one.setLeastInScope(ranInScope.count(own) + unrunInScope.count(own));
         }
       } else if (scope.isPresent()) {
         // It shares the places of the cases that it stands for.
         one.addAllPlaces(places(found, "", 0, reportsInScope.get(scope.get()).size() == 1));
-        if (one.getFixture() && skippedStandIns.contains(found.name)) {
-          one.setMostSkipped(skipsInScope.count(scope.get()));
-        }
       } else {
         String number = found.name.substring(CaseNames.stem(found.name).length());
         int before = spots.add(found.spot(), 1);
         one.addAllPlaces(places(found, number, before, names.count(found.name) == 1));
       }
-      cases.add(one.build());
+      cases.add(new Found(one.build(), found.name, found.report, found.origin));
     }
     return cases;
-  }
-
-  /** Each stand-in that ran nothing hides at least one case, but one may hide many. */
-  private void count(Case.Builder standIn, String scope) {
-    standIn.setLeastInScope(ranInScope.count(scope) + unrunInScope.count(scope));
-    if (scope.isEmpty() || unrunInScope.count(scope) > 1) {
-      standIn.setMostSkipped(skipsInScope.count(scope));
-    }
   }
 
   private List<Integer> places(Found found, String number, int namesakesBefore, boolean alone) {
@@ -179,18 +189,12 @@ final class CasePlaces {
     return places;
   }
 
-  /** For the first case in TAP: whether the first glob has matched no other report. */
-  static boolean isOfSoleReport(Case first) {
-    return first.getPlacesCount() == 0
-        || first.getPlacesList().contains(hash("source 0" + within("", "", 0)));
-  }
-
   private static String within(String suites, String number, int namesakesBefore) {
     return "\n" + suites + "\n" + number + "\n" + namesakesBefore;
   }
 
   /** The place of a case that has no namesake. */
-  static int anywhere(String number) {
+  private static int anywhere(String number) {
     return hash("anywhere " + number);
   }
 

@@ -18,8 +18,8 @@ final class CaseTexts {
 
   private final UnaryOperator<String> mask;
 
-  /** By hash, since a running job's names are kept for as long as it runs. */
-  private Map<Long, Integer> usesOfNames = new LongObjectHashMap<>();
+  /** By the hashes of the names. */
+  private final Map<Long, Integer> usesOfNames = new LongObjectHashMap<>();
 
   CaseTexts(UnaryOperator<String> mask) {
     this.mask = mask;
@@ -35,16 +35,7 @@ final class CaseTexts {
     String whole = line(given, Integer.MAX_VALUE);
     return whole.length() <= NAME_CHARS + DIGEST_CHARS
         ? whole
-        : start(whole) + HexFormat.of().toHexDigits(hash(whole));
-  }
-
-  /** All that 0.4.0 kept of a name. */
-  static String start(String name) {
-    return cut(name, NAME_CHARS);
-  }
-
-  static boolean isCut(String start) {
-    return start.length() > NAME_CHARS;
+        : cut(whole, NAME_CHARS) + HexFormat.of().toHexDigits(hash(whole));
   }
 
   Case.Builder withScope(Case.Builder one) {
@@ -67,15 +58,6 @@ final class CaseTexts {
   String anotherName(String taken) {
     usesOfNames.putIfAbsent(hash(taken), 1);
     return uniqueName(taken);
-  }
-
-  int names() {
-    return usesOfNames.size();
-  }
-
-  /** Later cases may then repeat an earlier one's name. */
-  void forgetNames() {
-    usesOfNames = new LongObjectHashMap<>();
   }
 
   String line(String text, int chars) {

@@ -3,10 +3,8 @@ package squall.worker.reports;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
-import java.util.function.BiConsumer;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
-import squall.api.Case;
 
 /**
  * Reads the whole lines of a TAP report that is still being written, each once. Only later lines
@@ -29,13 +27,18 @@ final class GrowingTap {
     return byProve;
   }
 
+  /** What prove would be running, if later lines were to show that this is its report. */
+  String possibleProgram() {
+    return byProve ? "" : asProve.program();
+  }
+
   /** Whether it could end here. */
   boolean isWhole() {
     return byProve ? asProve.hasEnded() : asPlain.whyNotWhole().isEmpty();
   }
 
   /** As in {@link TapStream}. */
-  void showFailedSubtests(BiConsumer<Case.Builder, Origin> sink) {
+  void showFailedSubtests(CaseSink sink) {
     if (byProve) {
       asProve.showFailedSubtests(sink);
     } else {
@@ -53,12 +56,6 @@ final class GrowingTap {
         report
             .slice(offset, Math.max(0, size - offset))
             .copyTo(new CheckedOutputStream(lines, checksum));
-    flush();
-  }
-
-  /** Nothing more will be written. */
-  void end() {
-    lines.endLine();
     flush();
   }
 

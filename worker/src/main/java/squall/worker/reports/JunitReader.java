@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.io.ByteSource;
+import com.google.common.io.CharSource;
 import com.google.common.primitives.Doubles;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
@@ -60,9 +61,6 @@ public final class JunitReader {
   /** As for {@link StandIns#inAnyFormat}. */
   private boolean isLate;
 
-  /** Its cases so far, as {@link CaseTags} counts them. */
-  private int ran;
-
   private JunitReader(Meter input, XmlText text, String source, CaseSink cases)
       throws XMLStreamException {
     xml = parsers().createXMLStreamReader(text);
@@ -88,20 +86,46 @@ public final class JunitReader {
    */
   public static boolean read(ByteSource report, String source, CaseSink cases) throws IOException {
     Charset charset = UTF_8;
-    JunitReader reader = null;
-    try (Meter input = new Meter(report.openStream())) {
+    try {
       charset = charset(report.slice(0, DECLARATION_BYTES).read());
-      reader =
-          new JunitReader(input, new XmlText(new InputStreamReader(input, charset)), source, cases);
-      reader.readDocument();
+      parse(report, charset, source, cases);
       return true;
     } catch (XMLStreamException | UnsupportedCharsetException e) {
       String why = String.valueOf(e.getMessage()).replaceAll("(?s)^.*Message: |\\.$", "");
       cases.fail(source + CaseReports.UNREAD + why);
-      try (Reader text = report.asCharSource(charset).openStream()) {
-        cases.onUnread(CaseTags.countRan(text) - (reader == null ? 0 : reader.ran));
-      }
+      cases.onCutShort(false);
+      salvage(report.asCharSource(charset), cases);
       return false;
+    }
+  }
+
+  private static void parse(ByteSource report, Charset charset, String source, CaseSink cases)
+      throws IOException, XMLStreamException {
+    try (Meter input = new Meter(report.openStream())) {
+      XmlText text = new XmlText(new InputStreamReader(input, charset));
+      new JunitReader(input, text, source, cases).readDocument();
+    }
+  }
+
+  /** The part that could not be read may show failures too. */
+  private static void salvage(CharSource report, CaseSink cases) throws IOException {
+    CaseSink salvaged =
+        new CaseSink() {
+          @Override
+          public void add(Case.Builder found, Origin origin) {
+            cases.onSalvaged(found);
+          }
+
+          @Override
+          public void fail(String why) {}
+
+          @Override
+          public void onBrokenOff(String program, String message) {}
+        };
+    try (Reader text = report.openStream()) {
+      parse(CharSource.wrap(CaseTags.asReport(text)).asByteSource(UTF_8), UTF_8, "", salvaged);
+    } catch (XMLStreamException _) {
+      // The report has failed its job already, and counts as a crash.
     }
   }
 
@@ -190,22 +214,17 @@ public final class JunitReader {
       cases.onUnstarted(className);
     }
     String output = "";
-    int skips = 0;
     while (nextChild()) {
       switch (xml.getLocalName()) {
         case "failure", "error", "rerunFailure", "rerunError" ->
             readMark(found, CaseState.CASE_STATE_FAILED);
-        case "skipped" -> {
-          skips++;
-          readMark(found, CaseState.CASE_STATE_SKIPPED);
-        }
+        case "skipped" -> readMark(found, CaseState.CASE_STATE_SKIPPED);
         case "flakyFailure", "flakyError" -> readMark(found.setFlaky(true), found.getState());
         case "testcase" -> readCase(with(suites, ownName), members);
         case "system-out" -> output = readText();
         default -> readSuite(suites);
       }
     }
-    ran += 1 - skips;
     found.setState(withStatus(found, status));
     boolean failed = found.getState() == CaseState.CASE_STATE_FAILED;
     if (failed && found.getDetail().isBlank()) {

@@ -5,8 +5,9 @@ package squall.worker.reports;
  *
  * @param suites those around it that its name does not tell, or ""
  * @param plans if a number stands for its name or a parent's: how many cases each was one of
+ * @param hidesCases it is a stand-in that may have failed in place of cases, not only after them
  */
-public record Origin(Kind kind, String suites, String plans) {
+public record Origin(Kind kind, String suites, String plans, boolean hidesCases) {
   /** In {@code plans}, where no plan had come yet. */
   static final String NO_PLAN = "?";
 
@@ -22,6 +23,14 @@ public record Origin(Kind kind, String suites, String plans) {
     BEFORE_OTHERS,
     /** The same, for cases that did run. */
     AFTER_OTHERS
+  }
+
+  Origin(Kind kind, String suites, String plans) {
+    this(kind, suites, plans, kind == Kind.BEFORE_OTHERS);
+  }
+
+  Origin hidingCases() {
+    return new Origin(kind, suites, plans, true);
   }
 
   static Origin of(Kind kind) {

@@ -2,7 +2,6 @@ package squall.worker.reports;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.io.ByteSource;
-import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -13,7 +12,6 @@ import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,24 +37,40 @@ public record ReportFiles(
   /** Archives keep times to one or two seconds. */
   private static final long ROUNDING_MS = 2_000;
 
+  /** A report that the job has written so far. */
+  record Written(CasePlaces.Report report, ReportSource source, LocalFile file) {}
+
   /** Takes the file with the job's whole output, and a real folder that it must lie in. */
-  public void readInto(CaseList cases, Path root, Path output) throws IOException {
-    read(cases, root, output, true);
-    boolean hasNone = cases.isEmpty();
-    if (!hasNone) {
-      cases.addSavedPasses(lease);
+  public Reading readInto(CaseList cases, Path root, Path output) throws IOException {
+    Set<ReportSource> seen = new HashSet<>();
+    List<ReportSource> sources = sources();
+    for (int number = 0; number < sources.size(); number++) {
+      ReportSource source = sources.get(number);
+      int place = number;
+      Consumer<String> begin = path -> cases.begin(report(sources, place, path));
+      if (!source.equals(OUTPUT)) {
+        readFiles(source, root, seen, begin, cases);
+      } else {
+        begin.accept(source.place());
+        LocalFile said = OutputFiles.inside(root, output, "its output");
+        if (!TapReader.read(bytes(said), said.path(), cases) && !optional) {
+          failAsEmpty(cases, "its output holds no TAP report");
+        }
+      }
     }
-    if (hasNone && !optional) {
+    if (cases.isEmpty() && !optional) {
       failAsEmpty(cases, "its reports hold no case");
-    } else if (!optional) {
-      cases.holdTo(lease);
     }
+    return cases.settle(optional);
   }
 
-  /** The same while it runs, and with no verdict. */
-  public void readSoFar(CaseList cases, Path root, Path output) throws IOException {
-    read(cases, root, output, false);
-    cases.addSavedPasses(lease);
+  private List<ReportSource> sources() {
+    return lease.getSpec().getReportsList().stream().distinct().map(ReportSource::parse).toList();
+  }
+
+  private CasePlaces.Report report(List<ReportSource> sources, int number, String path) {
+    boolean isOnly = sources.size() == 1 && !isPattern(sources.getFirst());
+    return CasePlaces.Report.of(number, isOnly ? "" : path, lease.getJobId());
   }
 
   /** A job with nothing left to run looks like one whose tests could not start. */
@@ -65,49 +79,37 @@ public record ReportFiles(
     cases.fail(lease.hasCheckpoint() ? why + advice : why);
   }
 
-  private void read(CaseList cases, Path root, Path output, boolean ended) throws IOException {
-    Set<ReportSource> seen = new HashSet<>();
-    List<String> sources = List.copyOf(new LinkedHashSet<>(lease.getSpec().getReportsList()));
-    for (int number = 0; number < sources.size(); number++) {
-      ReportSource source = ReportSource.parse(sources.get(number));
-      int place = number;
-      boolean isOnly = sources.size() == 1 && !isPattern(source);
-      Consumer<String> begin =
-          path -> cases.begin(new CasePlaces.Report(place, isOnly ? "" : path));
-      if (!source.equals(OUTPUT)) {
-        readFiles(source, root, seen, begin, cases, ended);
-      } else {
-        begin.accept(source.place());
-        LocalFile said = OutputFiles.inside(root, output, "its output");
-        if (!TapReader.read(lines(said, ended), said.path(), cases) && !optional) {
-          failAsEmpty(cases, "its output holds no TAP report");
-        }
-      }
-    }
-    cases.settle(optional);
-  }
-
   /** The reports that the job has written so far, with its output up to that many bytes. */
-  public Map<ReportSource, LocalFile> list(Path root, Path output, long outputBytes)
-      throws IOException {
-    Map<ReportSource, LocalFile> all = new LinkedHashMap<>();
-    for (String text : lease.getSpec().getReportsList()) {
-      ReportSource source = ReportSource.parse(text);
+  List<Written> list(Path root, Path output, long outputBytes) throws IOException {
+    Map<ReportSource, Written> all = new LinkedHashMap<>();
+    List<ReportSource> sources = sources();
+    for (int number = 0; number < sources.size(); number++) {
+      ReportSource source = sources.get(number);
       if (source.equals(OUTPUT)) {
         LocalFile said = OutputFiles.inside(root, output, "its output");
         long bytes = Math.min(outputBytes, said.bytes());
-        all.put(source, new LocalFile(said.path(), bytes, false, said.written(), said.source()));
+        LocalFile part = new LocalFile(said.path(), bytes, false, said.written(), said.source());
+        all.put(source, new Written(report(sources, number, source.place()), source, part));
       } else {
         OutputFiles found = new OutputFiles(folder, lease);
         found.add(source.place());
         for (LocalFile file : ownFiles(found)) {
           if (!isStale(file)) {
-            all.put(new ReportSource(source.isTap(), file.path()), file);
+            ReportSource own = new ReportSource(source.isTap(), file.path());
+            all.putIfAbsent(own, new Written(report(sources, number, file.path()), own, file));
           }
         }
       }
     }
-    return all;
+    return List.copyOf(all.values());
+  }
+
+  /** Its JUnit reports so far. */
+  public List<LocalFile> junitFiles(Path root, Path output) throws IOException {
+    return list(root, output, 0).stream()
+        .filter(it -> !it.source().isTap())
+        .map(Written::file)
+        .toList();
   }
 
   /** Whether it may match several files. */
@@ -127,8 +129,7 @@ public record ReportFiles(
       Path root,
       Set<ReportSource> seen,
       Consumer<String> begin,
-      CaseList cases,
-      boolean ended)
+      CaseList cases)
       throws IOException {
     OutputFiles found = new OutputFiles(folder, lease);
     try {
@@ -138,9 +139,11 @@ public record ReportFiles(
     }
     // Beside the attempt's own folder lie the worker's setups and inputs, which may be as new.
     Predicate<Path> isGiven = it -> it.startsWith(root.resolveSibling("")) && !it.startsWith(root);
-    found
-        .linksOut(beganMs - ROUNDING_MS, isGiven)
-        .forEach(link -> cases.fail(link + " is a link out of the job's folder"));
+    for (String link : found.linksOut(beganMs - ROUNDING_MS, isGiven)) {
+      if (!isPattern(source) || !leadsToAnothersFile(folder.resolve(link), isGiven)) {
+        cases.fail(link + " is a link out of the job's folder");
+      }
+    }
     List<LocalFile> files = ownFiles(found);
     if (files.isEmpty() && !optional) {
       failAsEmpty(cases, "it wrote no report '%s' in $SQUALL_JOB_DIR".formatted(source.place()));
@@ -148,20 +151,34 @@ public record ReportFiles(
     for (LocalFile file : files) {
       if (seen.add(new ReportSource(source.isTap(), file.path()))) {
         begin.accept(file.path());
-        readFile(file, source.isTap(), cases, ended);
+        readFile(file, source.isTap(), cases);
       }
     }
   }
 
-  private void readFile(LocalFile file, boolean isTap, CaseList cases, boolean ended)
-      throws IOException {
+  /** A file that the job was given, or that has not changed since it began, is no report of its. */
+  private boolean leadsToAnothersFile(Path link, Predicate<Path> isGiven) {
+    try {
+      Path real = link.toRealPath();
+      var changed = (FileTime) Files.getAttribute(real, "unix:ctime");
+      // In an image the link may lead elsewhere than it does here.
+      return lease.getSpec().getImage().isEmpty()
+          && Files.isRegularFile(real)
+          && (isGiven.test(real) || changed.toMillis() < beganMs - ROUNDING_MS);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private void readFile(LocalFile file, boolean isTap, CaseList cases) throws IOException {
     String name = "the report " + file.path();
     if (isStale(file)) {
       cases.fail(name + " is older than the job");
     } else if (!isTap) {
       JunitReader.read(bytes(file), name, cases);
-    } else if (!TapReader.read(lines(file, ended), name, cases)) {
+    } else if (!TapReader.read(bytes(file), name, cases)) {
       cases.fail(name + " holds no TAP");
+      cases.onCutShort(false);
     }
   }
 
@@ -169,16 +186,6 @@ public record ReportFiles(
   private boolean isStale(LocalFile file) throws IOException {
     var changed = (FileTime) Files.getAttribute(folder.resolve(file.path()), "unix:ctime");
     return file.written().toMillis() < Math.min(beganMs, changed.toMillis()) - ROUNDING_MS;
-  }
-
-  /** Half a line of a running job may yet end in a skip. */
-  private static ByteSource lines(LocalFile file, boolean ended) throws IOException {
-    if (ended) {
-      return bytes(file);
-    }
-    long from = Math.max(0, file.bytes() - TapLines.LINE_BYTES);
-    int last = Bytes.lastIndexOf(bytes(file).slice(from, file.bytes() - from).read(), (byte) '\n');
-    return bytes(file).slice(0, last < 0 ? 0 : from + last + 1);
   }
 
   static ByteSource bytes(LocalFile file) {

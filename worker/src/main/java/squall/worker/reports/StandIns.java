@@ -63,10 +63,12 @@ final class StandIns {
     } else if (message.equals("collection failure") || message.equals("collection skipped")) {
       mark(found, found.getName());
       return Origin.of(Origin.Kind.QUALIFIED);
-    } else if (ownName.isEmpty() || (repeated && message.startsWith("failed on teardown"))) {
+    } else if (repeated && message.startsWith("failed on teardown")) {
       mark(found, found.getName());
-    } else {
-      CaseNames.classOfFixture(found.getName()).ifPresent(scope -> mark(found, scope));
+    } else if (ownName.isEmpty() || CaseNames.classOfFixture(found.getName()).isPresent()) {
+      // Surefire and Gradle give these names to a class's set-up and to its teardown alike.
+      mark(found, CaseNames.classOfFixture(found.getName()).orElse(found.getName()));
+      return ownName.equals("tearDownClass") ? origin : origin.hidingCases();
     }
     return origin;
   }
@@ -93,11 +95,7 @@ final class StandIns {
       return origin;
     }
     Origin unplaced = unplaced(found, program, isSetUp);
-    return program.isEmpty() ? unplaced : origin;
-  }
-
-  static boolean isSetUpOfBats(String name) {
-    return name.equals("setup_file failed") || name.equals("setup_suite");
+    return program.isEmpty() ? unplaced : isSetUp ? origin.hidingCases() : origin;
   }
 
   static boolean tellsOfLateError(String comment) {

@@ -95,15 +95,12 @@ final class Subtests {
     return levels.stream().anyMatch(level -> level.anyFailed);
   }
 
-  /** Those that wait for a parent, under the names that were announced. */
+  /** Those that wait for a parent, under the names that were announced, or else a star. */
   List<Point> failed() {
     List<Point> failed = new ArrayList<>();
     for (Level level : levels) {
       failed.replaceAll(
-          it ->
-              level.announced.isEmpty()
-                  ? it.below(Integer.toString(level.points + 1), Origin.NO_PLAN)
-                  : it.below(level.announced, ""));
+          it -> level.announced.isEmpty() ? it.below("*", "") : it.below(level.announced, ""));
       level.held.stream().filter(it -> it.is(CaseState.CASE_STATE_FAILED)).forEach(failed::add);
     }
     return failed;

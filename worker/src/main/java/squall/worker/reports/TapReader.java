@@ -3,7 +3,6 @@ package squall.worker.reports;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -75,8 +74,13 @@ public final class TapReader {
     stream.flush();
   }
 
-  void showFailedSubtests(BiConsumer<Case.Builder, Origin> sink) {
+  void showFailedSubtests(CaseSink sink) {
     stream.showFailedSubtests(sink);
+  }
+
+  /** The one that prove is running, or "". */
+  String program() {
+    return program;
   }
 
   /** Whether prove has given its verdict, and begun nothing since. */

@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,7 @@ final class TapStream {
   private static final Pattern DIRECTIVE =
       Pattern.compile("(?is)(?<!\\\\)#\\s*+(skip\\S*+|todo\\b):?\\s*+(.*)");
   private static final Pattern ESCAPE = Pattern.compile("\\\\([\\\\#])");
+  private static final Pattern BRACE = Pattern.compile("(?:^| )\\{$");
   private static final Pattern TIME =
       Pattern.compile(" # (?:timeout after \\d+s|time=[\\d.]+m?s|in \\d+ m?s)$");
   private static final Pattern TIME_OF_BATS = Pattern.compile(" in \\d+ms$");
@@ -154,10 +154,8 @@ final class TapStream {
     String why = whyNotWhole();
     if (!why.isEmpty()) {
       cases.fail(source + " " + why);
-    }
-    // A failed case holds a later run to this program anyway.
-    if (!why.isEmpty() && !anyFailed) {
-      cases.onBrokenOff(program, "It " + why);
+      cases.onCutShort(top.points < top.planned);
+      showFailedSubtests(cases);
     }
   }
 
@@ -210,7 +208,8 @@ final class TapStream {
       numbers.set(Math.min(number, MOST_POINTS));
     }
     String description = directed ? rest.substring(0, directive.start()).strip() : rest;
-    String name = name(description, point.group(3));
+    boolean opensBrace = rest.endsWith("{") || description.endsWith("{");
+    String name = name(BRACE.matcher(description).replaceFirst(""), point.group(3));
     // A case at the top keeps its name, as exports of 0.4.0 have it.
     name = level == top ? name : FOUND_BY_ISA.matcher(name).replaceFirst("isa ");
     Case.Builder found = Case.newBuilder().setName(name.isEmpty() ? "" + number : name);
@@ -227,7 +226,8 @@ final class TapStream {
       found.setState(CaseState.CASE_STATE_PASSED);
     }
     adopt(level, parent, toDo, children);
-    if (rest.endsWith("{") || description.endsWith("{")) {
+    if (opensBrace) {
+      level.announced = found.getName();
       braces.put(indent, new Brace(parent, toDo));
     }
     open = parent;
@@ -241,6 +241,7 @@ final class TapStream {
     if (brace != null) {
       flush();
       List<Point> children = subtests.takeDeeperThan(indent);
+      subtests.at(indent).announced = "";
       adopt(subtests.at(indent), brace.parent, brace.toDo, children);
     }
   }
@@ -249,7 +250,7 @@ final class TapStream {
     for (Point child : children) {
       Point named = child.below(parent.found().getName(), parent.plans());
       if (toDo && named.is(CaseState.CASE_STATE_FAILED)) {
-        named.found().setState(CaseState.CASE_STATE_SKIPPED).clearDetail();
+        named.found().setState(CaseState.CASE_STATE_SKIPPED).setExcused(true).clearDetail();
       }
       pass(level, named);
     }
@@ -261,7 +262,7 @@ final class TapStream {
   }
 
   /** A name without how long its case took. Only bats says "in 5ms". */
-  static String untimed(String text, boolean mayBeOfBats) {
+  private static String untimed(String text, boolean mayBeOfBats) {
     String name = TIME.matcher(text).replaceFirst("");
     return mayBeOfBats ? TIME_OF_BATS.matcher(name).replaceFirst("") : name;
   }
@@ -276,21 +277,18 @@ final class TapStream {
 
   private void give(Point point) {
     anyFailed |= point.is(CaseState.CASE_STATE_FAILED);
-    giveTo(cases::add, point);
-    isLate = false;
-  }
-
-  private void giveTo(BiConsumer<Case.Builder, Origin> sink, Point point) {
     String name = point.found().getName();
     Case.Builder found = point.found().clone().setName(prefix + name);
     Origin origin = new Origin(Origin.Kind.LOCAL, "", point.plans());
-    sink.accept(found, StandIns.inAnyFormat(found, program, name, isLate, origin));
+    cases.add(found, StandIns.inAnyFormat(found, program, name, isLate, origin));
+    isLate = false;
   }
 
   /** Tells of the failed subtests whose parents have not ended. They stay held. */
-  void showFailedSubtests(BiConsumer<Case.Builder, Origin> sink) {
-    flush();
-    subtests.failed().forEach(point -> giveTo(sink, point));
+  void showFailedSubtests(CaseSink sink) {
+    for (Point point : subtests.failed()) {
+      sink.onFailedSubtest(point.found().clone().setName(prefix + point.found().getName()));
+    }
   }
 
   private void describe(String text) {

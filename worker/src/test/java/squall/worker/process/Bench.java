@@ -1,5 +1,6 @@
 package squall.worker.process;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -23,8 +24,11 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import squall.api.Checkpoint;
 import squall.api.Lease;
+import squall.api.Limits;
+import squall.api.OwedCases;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
+import squall.worker.reports.OwedSoFar;
 
 /** A real runner for tests, with no worker or server around it. */
 abstract class Bench {
@@ -138,6 +142,8 @@ abstract class Bench {
 
     final List<Checkpoint> stored = new CopyOnWriteArrayList<>();
 
+    final OwedSoFar owed = new OwedSoFar();
+
     final Runner.Run run;
     volatile @Nullable AttemptResult ifLost;
     volatile Checkpoint latest = Checkpoint.getDefaultInstance();
@@ -167,6 +173,12 @@ abstract class Bench {
     @Override
     public void storing(AttemptResult verdict) {
       ifLost = verdict;
+    }
+
+    @Override
+    public void owes(OwedCases added) {
+      assertThat(added.getSerializedSize()).isLessThanOrEqualTo(Limits.OWED_REPORT_BYTES);
+      owed.add(added.getCasesList());
     }
 
     @Override

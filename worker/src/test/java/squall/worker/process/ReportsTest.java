@@ -13,6 +13,7 @@ import squall.api.CaseReport;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.OwedCases;
 import squall.worker.AttemptResult;
 
 class ReportsTest extends Bench {
@@ -61,15 +62,11 @@ class ReportsTest extends Bench {
     "1 1 899, false",
     "2 1 901, false"
   })
-  void aRetryMustPassEvenMoreFailedCasesThanCanBeNamed(String range, boolean passes)
-      throws Exception {
-    AttemptResult first = run(job("tap:-", "echo 1..900; seq -f 'not ok - c%g' 900"));
+  void aRetryMustPassEachOfHundredsOfFailedCases(String range, boolean passes) throws Exception {
+    OwedCases owed = owedBy(job("tap:-", "echo 1..900; seq -f 'not ok - c%g' 900"));
     Lease.Builder retry =
         job("tap:r", "seq -f 'ok - c%g' " + range + " > r; echo 1..$(wc -l < r) >> r");
-    retry
-        .addAttemptsBuilder()
-        .setFailedInDoubt(true)
-        .setFailedCases(first.stored().getReport().getFailedCases());
+    retry.setOwed(owed);
 
     assertThat(run(retry).succeeded()).isEqualTo(passes);
   }
@@ -77,7 +74,7 @@ class ReportsTest extends Bench {
   @Test
   void aRetryThatSkipsAllItsCasesClearsNoCrash() throws Exception {
     Lease.Builder retry = job("tap:-", "echo '1..0 # SKIP no board'");
-    retry.addAttemptsBuilder().setOutcome(Outcome.OUTCOME_FAILED).setExitCode(139);
+    retry.setOwed(owedBy(job("tap:-", "kill -SEGV $$")));
 
     assertThat(run(retry).succeeded()).isFalse();
   }
@@ -85,13 +82,11 @@ class ReportsTest extends Bench {
   @Test
   void aModuleThatCouldNotBeLoadedIsNoCaseForARetryToPass() throws Exception {
     String write = "echo \"<testsuite><testcase name=%s</testcase></testsuite>\" > r";
-    AttemptResult first =
-        run(job("junit:r", write.formatted("'m'><error message='collection failure'/>")));
-    Lease.Builder rerun =
-        job("junit:r", write.formatted("'m.crc'>"))
-            .putFailedRuns("s1:1", first.stored().getReport().getFailedCases());
+    OwedCases owed =
+        owedBy(job("junit:r", write.formatted("'m'><error message='collection failure'/>")));
+    Lease.Builder rerun = job("junit:r", write.formatted("'m.crc'>")).setOwed(owed);
 
-    assertThat(first.succeeded()).isFalse();
+    assertThat(owed.getCasesCount()).isOne();
     assertThat(run(rerun).succeeded()).isTrue();
   }
 
@@ -170,6 +165,23 @@ class ReportsTest extends Bench {
     assertThat(end.succeeded()).isTrue();
     assertThat(end.stored().getLacksFiles()).isFalse();
     assertThat(end.stored().getReport().getCounts().getPassed()).isEqualTo(20_001);
+  }
+
+  @Test
+  void aLinkToAFileThatTheJobDidNotWriteIsNoReport() throws Exception {
+    String links = "mkdir sub; ln -s /etc/passwd sub/old.tap; " + PASS + " > a.tap";
+
+    assertThat(run(job("tap:**/*.tap", links)).succeeded()).isTrue();
+    assertThat(
+            run(job("tap:**/*.tap", links + "; " + FAIL + " > $DIR/b; ln -s $DIR/b sub/b.tap"))
+                .output())
+        .contains("sub/b.tap is a link out");
+  }
+
+  private OwedCases owedBy(Lease.Builder lease) throws Exception {
+    Job first = start(lease);
+    assertThat(first.end().succeeded()).isFalse();
+    return first.owed.recorded();
   }
 
   private static Lease.Builder job(String report, String text) {

@@ -7,16 +7,23 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Case;
+import squall.api.CaseState;
 import squall.api.Checkpoint;
-import squall.api.FailedCases;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.OwedCase;
+import squall.api.OwedCase.Standing;
+import squall.api.OwedCases;
 import squall.worker.AttemptResult;
 
 /** What real jobs' saves carry. ReportWatchTest has the kinds of report. */
 class ResumedReportsTest extends Bench {
+  /** What the job that was stopped last has sent. */
+  private OwedCases owed = OwedCases.getDefaultInstance();
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -33,12 +40,15 @@ class ResumedReportsTest extends Bench {
       throws Exception {
     Checkpoint saved = stopped(job("tap:-", "echo not ok - crc; save 1"));
 
-    AttemptResult end = run(job("tap:-", rest).setCheckpoint(saved));
+    AttemptResult end = run(job("tap:-", rest).setCheckpoint(saved).setOwed(owed));
 
     assertThat(saved.getData().toStringUtf8()).isEqualTo("1");
     assertThat(end.succeeded()).isEqualTo(failed == null);
-    assertThat(String.join(" ", end.stored().getReport().getFailedCases().getNamesList()))
-        .isEqualTo(failed == null ? "" : failed);
+    assertThat(
+            end.stored().getReport().getCasesList().stream()
+                .filter(it -> it.getState() == CaseState.CASE_STATE_FAILED)
+                .map(Case::getName))
+        .containsExactly(failed == null ? new String[0] : failed.split(" ", -1));
   }
 
   @ParameterizedTest
@@ -46,42 +56,42 @@ class ResumedReportsTest extends Bench {
       delimiter = '|',
       textBlock =
           """
-          ok - crc\\n        | ok - adc        |     | true
-          ok - crc\\n        | ok - crc # SKIP |     | true
-          ok - crc\\n        | ok - adc        | adc | true
-          ok - crc\\n        | ok - adc        | crc | false
-          ok - crc\\n        | not ok - crc    |     | false
-          ok - crc          | ok - adc        |     | false
-          ok - crc # SKIP\\n | ok - adc        |     | false
+          ok - crc\\n        | ok - adc        | false | true
+          ok - crc\\n        | ok - crc # SKIP | false | true
+          ok - crc\\n        | ok - adc        | true  | false
+          ok - crc\\n        | not ok - crc    | false | false
+          ok - crc          | ok - adc        | false | false
+          ok - crc # SKIP\\n | ok - adc        | false | false
           """)
   void aRerunsPassBeforeASaveAnswersOnlyEarlierFailures(
-      String before, String after, @Nullable String failedSince, boolean passes) throws Exception {
-    FailedCases crc = FailedCases.newBuilder().addNames("crc").build();
-    Checkpoint saved =
-        stopped(job("tap:r", "printf '" + before + "' > r; save 1").putFailedRuns("s1:1", crc));
+      String before, String after, boolean failedSince, boolean passes) throws Exception {
+    OwedCases.Builder crc = OwedCases.newBuilder();
+    crc.addCasesBuilder()
+        .addIds(1)
+        .setStanding(Standing.STANDING_RECORDED)
+        .getFailedBuilder()
+        .setName("crc");
+    Checkpoint saved = stopped(job("tap:r", "printf '" + before + "' > r; save 1").setOwed(crc));
     Lease.Builder next = job("tap:r", "printf '1..2\\nok - bus\\n" + after + "' > r");
-    if (failedSince != null) {
-      next.addAttemptsBuilder()
-          .setOutcome(Outcome.OUTCOME_FAILED)
-          .setFailedCases(FailedCases.newBuilder().addNames(failedSince));
+    if (failedSince) {
+      crc.getCasesBuilder(0).addIds(2);
     }
 
-    assertThat(run(next.putFailedRuns("s1:1", crc).setCheckpoint(saved)).succeeded())
-        .isEqualTo(passes);
+    assertThat(run(next.setOwed(crc).setCheckpoint(saved)).succeeded()).isEqualTo(passes);
   }
 
   @Test
   void soDoThousandsOfPasses() throws Exception {
     String cases = "seq %d %d | sed 's/^/%s - the drive survives a power cut at block /' >> r";
-    AttemptResult first =
-        run(job("tap:r", "echo 1..9000 > r; " + cases.formatted(1, 9000, "not ok")));
-    FailedCases owed = first.stored().getReport().getFailedCases();
+    Job first = start(job("tap:r", "echo 1..9000 > r; " + cases.formatted(1, 9000, "not ok")));
+    first.end();
+    OwedCases all = first.owed.recorded();
     String most = cases.formatted(1, 8000, "ok") + "; save 1";
-    Checkpoint saved = stopped(job("tap:r", most).putFailedRuns("s1:1", owed));
+    Checkpoint saved = stopped(job("tap:r", most).setOwed(all));
 
     for (int left : List.of(1000, 999)) {
       String rest = "echo 1.." + left + " > r; " + cases.formatted(8001, 8000 + left, "ok");
-      Lease.Builder next = job("tap:r", rest).putFailedRuns("s1:1", owed).setCheckpoint(saved);
+      Lease.Builder next = job("tap:r", rest).setOwed(all).setCheckpoint(saved);
       assertThat(run(next).succeeded()).isEqualTo(left == 1000);
     }
   }
@@ -146,11 +156,34 @@ class ResumedReportsTest extends Bench {
     Job job = start(job("tap:-", text));
     job.saying("up").run.stop(Outcome.OUTCOME_RELEASED);
     Lease.Builder next = job("tap:-", "echo 1..2; echo '" + line + "'; echo ok 2 - soak");
-    next.addAttemptsBuilder()
-        .setOutcome(Outcome.OUTCOME_RELEASED)
-        .setFailedCases(job.end().stored().getReport().getFailedCases());
+    job.end();
 
-    assertThat(run(next).succeeded()).isEqualTo(passes);
+    assertThat(run(next.setOwed(job.owed.asSent())).succeeded()).isEqualTo(passes);
+  }
+
+  @Test
+  void aFailureIsSentWhileItsJobRuns() throws Exception {
+    Job job = start(job("tap:r", "echo not ok - crc > r; sleep 60"));
+
+    eventually(() -> job.owed.names().equals(List.of("crc")));
+    assertThat(job.owed.asSent().getCases(0).getStanding()).isEqualTo(Standing.STANDING_SHOWN);
+    job.run.stop(Outcome.OUTCOME_CANCELLED);
+    job.end();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OUTCOME_RELEASED", "OUTCOME_CANCELLED"})
+  void whatFollowsOurSignalIsSentInDoubt(Outcome stop) throws Exception {
+    String text =
+        "trap 'echo not ok - killed; exit' TERM; echo not ok - crc; echo up; sleep 60 & wait";
+    Job job = start(job("tap:-", text));
+    job.saying("up").run.stop(stop);
+    job.end();
+
+    assertThat(job.owed.names()).containsExactly("crc", "killed");
+    assertThat(job.owed.asSent().getCasesList())
+        .map(OwedCase::getStanding)
+        .containsExactly(Standing.STANDING_SHOWN, Standing.STANDING_UNSPECIFIED);
   }
 
   @Test
@@ -161,15 +194,19 @@ class ResumedReportsTest extends Bench {
     Checkpoint saved = stopped(job("tap:r", "echo not ok - crc > r; " + large));
 
     assertThat(saved.getObject().getBytes()).isEqualTo(2_000_000);
-    assertThat(saved.getFailures().getCasesList()).map(Case::getName).containsExactly("crc");
+    assertThat(owed.getCases(0).getStanding()).isEqualTo(Standing.STANDING_SHOWN);
   }
 
   @ParameterizedTest
   @CsvSource({"tap:-, :", "tap:r, exec > r"})
-  void noSaveCarriesAFailureThatTheStopHasCaused(String report, String first) throws Exception {
+  void noSaveConfirmsAFailureThatTheStopHasCaused(String report, String first) throws Exception {
     String text = "; trap 'echo not ok - killed; exit' TERM; echo ok - adc; save 1";
 
-    assertThat(stopped(job(report, first + text)).hasFailures()).isFalse();
+    stopped(job(report, first + text));
+
+    assertThat(owed.getCasesList())
+        .map(OwedCase::getStanding)
+        .containsExactly(Standing.STANDING_UNSPECIFIED);
   }
 
   @Test
@@ -177,7 +214,9 @@ class ResumedReportsTest extends Bench {
     Lease.Builder lease = job("tap:r", "printf \"not ok $LICENCE\\n# $LICENCE\\n\" > r; save 1");
     lease.getSpecBuilder().addSecrets("LICENCE");
 
-    assertThat(stopped(lease).toString()).contains("***").doesNotContain(SECRET);
+    stopped(lease);
+
+    assertThat(owed.toString()).contains("***").doesNotContain(SECRET);
   }
 
   private Checkpoint stopped(Lease.Builder lease) throws Exception {
@@ -185,6 +224,7 @@ class ResumedReportsTest extends Bench {
     job.saying("up").run.stop(Outcome.OUTCOME_RELEASED);
     job.end();
     assertThat(job.saves.size() + job.stored.size()).isOne();
+    owed = job.owed.asSent();
     return job.latest.toBuilder().setSequence(1).build();
   }
 

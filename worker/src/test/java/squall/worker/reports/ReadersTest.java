@@ -91,7 +91,7 @@ class ReadersTest {
           1..1;    not ok 1 inner # TODO;    1..1;ok 1 outer       | ~outer > inner, ~outer |
           1..1;    not ok 1 inner;    ok 2;not ok 1 outer # TODO   | ~outer > inner, +outer > 2, ~outer |
           1..1;        ok 1 c;    ok 1 b;    ok 2 d;ok 1 a          | +a > b > c, +a > b, +a > d, +a |
-          1..2;not ok 1 a {;    not ok 1 b;};ok 2 c                | -a {, -a { > b, +c  |
+          1..2;not ok 1 a {;    not ok 1 b;};ok 2 c                | -a, -a > b, +c  |
           1..1;  ok then;ok 1 a                                    | +a                  |
           1..2;not ok 1 a in 9ms # timeout after 4s;ok 2 - b in 5ms | -a, +b in 5ms      |
           1..1;ok;    not ok 1 inner                               | +1                  | failed subtest
@@ -194,11 +194,10 @@ class ReadersTest {
             + " timestamp='%sT00:00:00.000'><skipped/></testcase></testsuite>".formatted(day);
     CaseList cases = new CaseList(UnaryOperator.identity());
     JunitReader.read(ByteSource.wrap(xml.getBytes(UTF_8)), "a.xml", cases);
-    cases.settle(failed);
 
-    assertThat(cases.report().getFailedCases().getCasesList())
+    assertThat(cases.settle(failed).brokenOff)
         .hasSize(owed)
-        .allMatch(it -> it.getScope().equals("B"));
+        .allMatch(it -> it.one().getScope().equals("B"));
   }
 
   @Test

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,24 +15,29 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Case;
-import squall.api.CaseReports;
+import squall.api.CaseState;
+import squall.api.Crashes;
 import squall.api.Lease;
-import squall.api.Limits;
 import squall.api.Outcome;
-import squall.api.ReportSource;
+import squall.api.OwedCase;
+import squall.api.OwedCase.Standing;
 import squall.api.SavedFailures;
-import squall.client.files.LocalFile;
-import squall.worker.files.OutputFiles;
 
 class ReportWatchTest {
-  private final Lease.Builder lease = Lease.newBuilder();
-  private final Map<ReportSource, LocalFile> files = new LinkedHashMap<>();
-  private ReportWatch watch = new ReportWatch(lease.build(), UnaryOperator.identity());
+  private final Lease.Builder lease = Lease.newBuilder().setJobId("s1:1");
+  private final OwedSoFar list = new OwedSoFar();
+  private Path root;
   private Path dir;
+  private Debts debts;
+  private ReportWatch watch;
+  private boolean failed;
+  private int writes;
 
   @BeforeEach
   void open(@TempDir Path temporary) throws IOException {
-    dir = temporary.toRealPath();
+    root = temporary.toRealPath();
+    lease.getSpecBuilder().addReports("tap:*.tap").addReports("junit:*.xml");
+    resume();
   }
 
   @Test
@@ -69,18 +72,18 @@ class ReportWatchTest {
     assertThat(save("a.tap", "ok - adc\nnot ok - can\n")).containsExactly("bus", "can");
     resume();
 
-    assertThat(end("a.tap", "ok - can\n").getCasesList()).map(Case::getName).containsExactly("bus");
+    assertThat(end("a.tap", "ok - can\n")).containsExactly("bus");
   }
 
   @Test
   void aNamesakeInAnotherReportDecidesNothingEvenForARetry() throws IOException {
     save("a.tap", "not ok\n");
     resume();
-    assertThat(end("b.tap", "ok\n").getKeysCount()).isOne();
+    assertThat(end("b.tap", "ok\n")).isNotEmpty();
 
-    lease.addAttemptsBuilder().setOutcome(Outcome.OUTCOME_FAILED);
+    failed = true;
     resume();
-    assertThat(end("b.tap", "ok\n").getKeysCount()).isOne();
+    assertThat(end("b.tap", "ok\n")).isNotEmpty();
   }
 
   @Test
@@ -88,7 +91,7 @@ class ReportWatchTest {
     save("a.tap", "1..2\nok - adc\nBail out! No board\n");
     resume();
 
-    assertThat(save("b.tap", "1..1\nok - adc\n")).containsExactly("(report)");
+    assertThat(save("b.tap", "1..1\nok - adc\n")).containsExactly("(report a.tap)");
     assertThat(save("a.tap", "1..2\nok - adc\n")).isEmpty();
   }
 
@@ -103,11 +106,13 @@ class ReportWatchTest {
   }
 
   @Test
-  void aRenamedReportKeepsItsFailuresOnce() throws IOException {
+  void aRenamedReportTakesItsFailuresAlong() throws IOException {
     save("new.tap", "not ok - crc\n");
-    files.clear();
+    Files.delete(dir.resolve("new.tap"));
+    save("a.tap", "not ok - crc\n");
+    resume();
 
-    assertThat(save("a.tap", "not ok - crc\n")).containsExactly("crc");
+    assertThat(end("a.tap", "ok - crc\n")).isEmpty();
   }
 
   @ParameterizedTest
@@ -122,8 +127,7 @@ class ReportWatchTest {
     assertThat(save("a.tap", soFar)).hasSize(1);
     resume();
 
-    assertThat(end("a.tap", "t/a.t .. " + passed + "\nFiles=1, Tests=1, 0 secs\n").getKeysCount())
-        .isZero();
+    assertThat(end("a.tap", "t/a.t .. " + passed + "\nFiles=1, Tests=1, 0 secs\n")).isEmpty();
   }
 
   @Test
@@ -139,7 +143,7 @@ class ReportWatchTest {
 
   @Test
   void aSubtestThatItsParentExcusesIsCarriedNoFurther() throws IOException {
-    assertThat(save("a.tap", "    not ok 1 - crc\n")).hasSize(1);
+    assertThat(save("a.tap", "    not ok 1 - crc\n")).containsExactly("* > crc");
     assertThat(save("a.tap", "    not ok 1 - crc\nnot ok 1 - disk # TODO\n")).isEmpty();
   }
 
@@ -154,7 +158,7 @@ class ReportWatchTest {
     save("a.tap", before.replace(';', '\n'));
     resume();
 
-    assertThat(end("a.tap", after.replace(';', '\n')).getKeysCount()).isEqualTo(standing);
+    assertThat(end("a.tap", after.replace(';', '\n')).isEmpty()).isEqualTo(standing == 0);
   }
 
   @ParameterizedTest
@@ -170,12 +174,10 @@ class ReportWatchTest {
   })
   void aReportThatWasCutShortMustBeWrittenAgain(String name, String text, String next, int standing)
       throws IOException {
-    lease.getSpecBuilder().addReports("tap:*.tap").addReports("junit:*.xml");
-    resume();
     save(name, text.replace(';', '\n'));
     resume();
 
-    assertThat(end(next, "1..1\nok 1\n").getKeysCount()).isEqualTo(standing);
+    assertThat(end(next, "1..1\nok 1\n").isEmpty()).isEqualTo(standing == 0);
   }
 
   @Test
@@ -195,23 +197,14 @@ class ReportWatchTest {
     assertThat(save("a.tap", "ok - adc\n")).containsExactly("bus");
     resume();
 
-    assertThat(end("a.tap", "ok - bus\n").getKeysCount()).isZero();
+    assertThat(end("a.tap", "ok - bus\n")).isEmpty();
   }
 
   @Test
   void aJobThatBeginsAnewAfterAHandBackClearsNamelessCasesToo() throws IOException {
     handBack("not ok 1\n");
 
-    assertThat(end("a.tap", "ok 1\n1..1\n").getKeysCount()).isZero();
-  }
-
-  @Test
-  void aHandBackKeepsToItsLimitAndSaysThatItLacksSome() throws IOException {
-    handBack("not ok - crc\n".repeat(1_000));
-
-    assertThat(lease.getAttempts(0).getFailedCases().getSerializedSize())
-        .isLessThanOrEqualTo(Limits.FAILED_CASES_BYTES);
-    assertThat(end("a.tap", "ok - crc\n".repeat(500)).getTooMany()).isTrue();
+    assertThat(end("a.tap", "ok 1\n1..1\n")).isEmpty();
   }
 
   @ParameterizedTest
@@ -221,13 +214,13 @@ class ReportWatchTest {
     "not ok r;ok r;, ok r;ok r;, 0",
     "ok /w/a.js;not ok /w/b.js;, ok /w/b.js # SKIP;ok /w/a.js;, 1",
     "ok a;not ok setup_file failed;, ok a;ok b # skip;ok c;, 1",
-    "ok a;not ok setup_file failed;, ok a;ok b;ok c # skip;, 0",
+    "ok a;not ok setup_file failed;, ok a;ok b;ok c;, 0",
     "ok a;not ok teardown_file failed;, ok a;, 0"
   })
   void afterAHandBackNoOtherCaseAnswersForTheFailedOne(String before, String after, int standing)
       throws IOException {
     handBack(before.replace(';', '\n'));
-    assertThat(end("a.tap", after.replace(';', '\n')).getKeysCount()).isEqualTo(standing);
+    assertThat(end("a.tap", after.replace(';', '\n')).isEmpty()).isEqualTo(standing == 0);
   }
 
   @Test
@@ -245,7 +238,7 @@ class ReportWatchTest {
         "<testsuite><testcase classname='B' name='a'/><testcase classname='%s' name='%s'><error/></testcase><testcase classname='B' name='c'/></testsuite>"
             .formatted(owner, name);
     handBack("a.xml", report);
-    assertThat(end("a.xml", report.replace("<error", "<skipped")).getKeysCount()).isOne();
+    assertThat(end("a.xml", report.replace("<error", "<skipped"))).isNotEmpty();
   }
 
   @ParameterizedTest
@@ -264,30 +257,7 @@ class ReportWatchTest {
     String report =
         "<testsuite name='%s'><testcase classname='%s' name='b'/></testsuite>"
             .formatted(suite, owner);
-    assertThat(end(path, report).getKeysCount()).isEqualTo(standing);
-  }
-
-  @Test
-  void whatAnOlderReleaseSavedIsClearedByName() throws IOException {
-    FailureSet old = new FailureSet();
-    for (String name : List.of("1", "2")) {
-      old.add(Case.newBuilder().setName(name).build(), name, "a.tap", false);
-    }
-    lease.getCheckpointBuilder().setFailures(old.encode());
-    resume();
-    assertThat(save("a.tap", "1..2\nok 1\n")).containsExactly("2");
-    resume();
-    assertThat(save("a.tap", "1..2\nok 1\nok 2\n")).isEmpty();
-  }
-
-  private void handBack(String text) throws IOException {
-    handBack("a.tap", text);
-  }
-
-  private void handBack(String name, String text) throws IOException {
-    var shown = watch.forRelease(watch.atSave(write(name, text))).orElseThrow();
-    lease.setEpoch(2).addAttemptsBuilder().setEpoch(1).setFailedCases(shown);
-    resume();
+    assertThat(end(path, report).isEmpty()).isEqualTo(standing == 0);
   }
 
   @Test
@@ -295,7 +265,7 @@ class ReportWatchTest {
     save("a.tap", "1..1\nnot ok 1 setup_file failed\n");
     resume();
 
-    assertThat(end("a.tap", "1..1\nok 1 other\n").getKeysCount()).isOne();
+    assertThat(end("a.tap", "1..1\nok 1 other\n")).isNotEmpty();
   }
 
   @Test
@@ -331,51 +301,166 @@ class ReportWatchTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"8192, 8192, false", "8192, 8191, true", "8193, 8193, true"})
-  void failuresPastThoseThatCanBeNamedStandToo(int failed, int passed, boolean fails)
+  @CsvSource({
+    "'    not ok 1 - crc;', '    not ok 1 - crc;not ok 1 - disk # TODO;ok 2;', true",
+    "'# Subtest: disk;    not ok 1 - crc;', '    not ok 1 - crc;not ok 1 - disk # TODO;ok 2;',"
+        + " true",
+    "'ok 1 - disk { # TODO;    not ok 1 - crc;', 'ok 1 - disk { # TODO;    not ok 1 - crc;};',"
+        + " true",
+    "'    not ok 1 - crc;', '    ok 1 - crc;ok 1 - disk;', true",
+    "'    not ok 1 - crc;', '    ok 1 - crc # SKIP;    ok 2 - adc;ok 1 - disk;', false",
+    "'    not ok 1 - crc;', '    ok 1 - adc;ok 1 - disk;', false"
+  })
+  void aHandBackInASubtestIsAnsweredByItsPassOrItsExcuse(
+      String before, String after, boolean passes) throws IOException {
+    handBack(before.replace(';', '\n'));
+
+    assertThat(end("a.tap", after.replace(';', '\n')).isEmpty()).isEqualTo(passes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, true", "true, false, true", "true, true, false"})
+  void aPlaceholderThatItsToolReplacesIsTakenBack(boolean again, boolean wasResult, boolean passes)
       throws IOException {
-    save("a.tap", "not ok - crc\n".repeat(failed));
+    String placeholder = "<testsuite><testcase name='missing'><error/></testcase></testsuite>";
+    if (again) {
+      failed = wasResult;
+      handBack("a.xml", placeholder);
+    }
+    read("a.xml", placeholder);
+
+    String real = "<testcase name='a'/><testcase name='b'><skipped/></testcase>";
+    assertThat(end("a.xml", "<testsuite>" + real + "</testsuite>").isEmpty()).isEqualTo(passes);
+    assertThat(list.names()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1..1;not ok crc;, 1..2;ok crc # SKIP;ok adc;, false",
+    "1..2;not ok crc;ok bus;, 1..1;ok adc;, false",
+    "1..2;not ok crc;ok bus;, 1..1;ok crc;, true"
+  })
+  void anAttemptIsHeldToWhatItsOwnReportHasShown(String before, String after, boolean passes)
+      throws IOException {
+    read("a.tap", before.replace(';', '\n'));
+
+    assertThat(end("a.tap", after.replace(';', '\n')).isEmpty()).isEqualTo(passes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "not ok killed;, ok adc;, true",
+    "not ok crc;, ok crc;, true",
+    "not ok crc;, ok crc # SKIP;ok adc;, false",
+    "not ok crc;, 1..0 # SKIP;, false",
+    "Bail out! Killed;, ok crc # SKIP;ok adc;, true"
+  })
+  void aFailureAfterASignalOnlyForbidsASkip(String before, String after, boolean passes)
+      throws IOException {
+    write("a.tap", before.replace(';', '\n'));
+    list.add(watch.read(files(), dir, dir, 0));
     resume();
-    CaseList cases = new CaseList(UnaryOperator.identity());
 
-    cases.addUnrepeated(end("a.tap", "ok - crc\n".repeat(passed)));
+    assertThat(end("a.tap", after.replace(';', '\n')).isEmpty()).isEqualTo(passes);
+  }
 
-    assertThat(CaseReports.fails(cases.report())).isEqualTo(fails);
+  @ParameterizedTest
+  @CsvSource({
+    "ok crc;, ok adc;, true",
+    "ok bus;ok crc # SKIP;, ok adc;, false",
+    "ok bus;ok crc # SKIP;, ok crc;, true"
+  })
+  void aSkipAfterACrashIsRememberedPastASave(String before, String after, boolean passes)
+      throws IOException {
+    OwedCase crash = Crashes.owed(Outcome.OUTCOME_FAILED).setKey(1).addIds(1).build();
+    list.add(List.of(crash), Standing.STANDING_RECORDED);
+    resume();
+    save("a.tap", before.replace(';', '\n') + "1..2\n");
+    resume();
+
+    assertThat(end("a.tap", after.replace(';', '\n')).isEmpty()).isEqualTo(passes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ok a;ok b;, true", "ok c;, false"})
+  void aJobThatSavedPastAnUnnamedSetUpMustBeginAnew(String after, boolean passes)
+      throws IOException {
+    save("a.tap", "ok a\nnot ok setup_file failed\n");
+    resume();
+
+    assertThat(end("a.tap", after.replace(';', '\n')).isEmpty()).isEqualTo(passes);
   }
 
   @Test
-  void aRerunsSavesSayWhetherItHasFailedItself() throws IOException {
-    SavedFailures shown = watch.atSave(write("a.tap", "not ok - crc\n"));
-    lease.putFailedRuns("s1:1", watch.forRelease(shown).orElseThrow()).setEpoch(1);
-    List<Boolean> failed = new ArrayList<>();
+  void aPassThatNoSaveCarriesClearsNothing() throws IOException {
+    save("a.tap", "not ok - crc\n");
+    resume();
+    handBack("ok - crc\n");
 
-    for (String line : List.of("ok - adc", "ok - bus", "not ok - crc", "ok - dma")) {
-      resume();
-      assertThat(save("a.tap", line + "\n")).containsExactly("crc");
-      failed.add(CaseReports.hasOwnFailure(lease.getCheckpoint().getFailures()));
-    }
-
-    assertThat(failed).containsExactly(false, false, true, true);
+    assertThat(end("a.tap", "ok - adc\n")).containsExactly("crc");
   }
 
+  @Test
+  void aSavedPassDoesNotClearALaterFailure() throws IOException {
+    handBack("not ok - crc\n");
+    save("a.tap", "ok - crc\n");
+    handBack("not ok - crc\n");
+
+    assertThat(end("a.tap", "ok - adc\n")).containsExactly("crc");
+  }
+
+  private void read(String name, String text) throws IOException {
+    write(name, text);
+    list.add(watch.read(files(), dir, dir, 0), Standing.STANDING_SHOWN);
+  }
+
+  private void handBack(String text) throws IOException {
+    handBack("a.tap", text);
+  }
+
+  private void handBack(String name, String text) throws IOException {
+    read(name, text);
+    resume();
+  }
+
+  /** Returns what an attempt that resumed would owe. */
   private List<String> save(String name, String text) throws IOException {
-    SavedFailures failures = watch.atSave(write(name, text));
-    lease.getCheckpointBuilder().setFailures(failures);
-    return failures.getCasesList().stream().map(Case::getName).toList();
+    read(name, text);
+    SavedFailures saved = watch.forSave().orElseThrow();
+    lease.getCheckpointBuilder().setFailures(saved).setSequence(writes);
+    return list.asSent().getCasesList().stream()
+        .filter(it -> !saved.getClearedList().containsAll(it.getIdsList()))
+        .map(it -> it.getFailed().getName())
+        .toList();
   }
 
-  private SavedFailures end(String name, String text) throws IOException {
-    return watch.atEnd(write(name, text));
+  /** Returns its failed cases. A fault of the report itself does not count here. */
+  private List<String> end(String name, String text) throws IOException {
+    write(name, text);
+    CaseList cases = new CaseList(UnaryOperator.identity());
+    Reading reading = files().readInto(cases, dir, dir);
+    CaseList whole = new CaseList(UnaryOperator.identity());
+    reading.cases.forEach(it -> whole.add(it.one().toBuilder(), it.origin()));
+    list.add(debts.judge(whole, reading, Outcome.OUTCOME_UNSPECIFIED, 0));
+    return whole.report().getCasesList().stream()
+        .filter(it -> it.getState() == CaseState.CASE_STATE_FAILED)
+        .map(Case::getName)
+        .toList();
   }
 
-  private void resume() {
-    files.clear();
-    watch = new ReportWatch(lease.build(), UnaryOperator.identity());
+  private void resume() throws IOException {
+    dir = Files.createTempDirectory(root, "attempt");
+    lease.setEpoch(lease.getEpoch() + 1).setOwed(failed ? list.recorded() : list.asSent());
+    debts = new Debts(lease.build());
+    watch = new ReportWatch(lease.build(), debts, UnaryOperator.identity());
   }
 
-  private Map<ReportSource, LocalFile> write(String name, String text) throws IOException {
-    Path file = Files.writeString(dir.resolve(name), text);
-    files.put(new ReportSource(name.endsWith(".tap"), name), OutputFiles.inside(dir, file, name));
-    return files;
+  private ReportFiles files() {
+    return new ReportFiles(lease.build(), dir, _ -> false, 0, true);
+  }
+
+  private void write(String name, String text) throws IOException {
+    Files.setLastModifiedTime(
+        Files.writeString(dir.resolve(name), text), FileTime.fromMillis(++writes));
   }
 }

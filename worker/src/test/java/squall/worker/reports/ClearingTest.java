@@ -25,15 +25,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Case;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
-import squall.api.FailedCases;
 import squall.api.Lease;
-import squall.api.Limits;
+import squall.api.Outcome;
+import squall.api.OwedCases;
 
 /** A rerun passes if and only if it passes each case that failed, whatever its tool calls them. */
-class EarlierFailuresTest {
+class ClearingTest {
   private final Path dir;
+  private final Lease.Builder settings = Lease.newBuilder();
+  private int epoch;
 
-  EarlierFailuresTest(@TempDir Path dir) throws IOException {
+  ClearingTest(@TempDir Path dir) throws IOException {
     this.dir = dir.toRealPath();
   }
 
@@ -47,10 +49,18 @@ class EarlierFailuresTest {
           a.tap=1..1;    not ok 1 b;    ok 2 c;not ok 1 a | a.tap=1..1;    ok 1 b # SKIP;    ok 2 c;ok 1 a | a.tap=1..1;    ok 1 b;ok 1 a
           a.tap=1..1;not ok r & b.tap=1..1;ok r | b.tap=1..1;ok r & c.tap=1..1;ok r | a.tap=1..1;ok r
           a.tap=1..2;not ok r;ok r | a.tap=1..1;ok r | a.tap=1..2;ok r;ok r
-          x.tap=1..1;not ok r | x.tap=1..1;ok r # SKIP & y.tap=1..1;ok r | y.tap=1..1;ok r
+          x.tap=1..1;not ok r | x.tap=1..1;ok r # SKIP & y.tap=1..1;ok r | x.tap=1..1;ok r
+          x.tap=1..1;not ok r | y.tap=1..1;ok r | x.tap=1..1;ok r
+          x.xml=-C/r | y.xml=+C/r | x.xml=+C/r
+          r-0cc175b9c0f1b6a831c399e269772661.xml=-C/r | s.xml=+C/r | r-92eb5ffee6ae2fec3ad71c777531578f.xml=+C/r
+          a.xml=+B/b()[1];-B/executionError | a.xml=+B/b()[1] | a.xml=+B/b()[1];+B/b()[2]
+          a.xml=+B/b;-B/tearDownClass | a.xml=~B/b;+C/c | a.xml=+B/b
+          a.xml=[B;+B/b;-/;] | a.xml=[B;~B/b;];[C;+C/c;] | a.xml=[B;+B/b;]
+          a.tap=1..2;ok a;not ok teardown_file failed | a.tap=1..2;ok a # skip;ok b | a.tap=1..2;ok a;ok b # skip
+          a.tap=1..1;not ok 1 - a {;    not ok 1 - b;    ok 2 - c # SKIP;} | a.tap=1..1;    ok 1 - c;ok 1 - a | a.tap=1..1;    ok 1 - b;    ok 2 - c # SKIP;ok 1 - a
           a-1700.tap=1..1;not ok r & b-1700.tap=1..1;ok r | b-1800.tap=1..1;ok r & c.tap=1..1;ok r | a-1800.tap=1..1;ok r & b-1800.tap=1..1;ok r
           1001.tap=1..1;not ok r & 1002.tap=1..1;ok r | 1002.tap=1..1;ok r | 2001.tap=1..1;ok r & 2002.tap=1..1;ok r
-          a.tap=1..2;ok r & b.tap=1..1;ok r | b.tap=1..1;ok r | a.tap=1..1;ok r
+          a.tap=1..2;ok r & b.tap=1..1;ok r | b.tap=1..1;ok r | a.tap=1..2;ok r;ok s
           a.tap=1..1;not ok 1 b # timeout after 4s | a.tap=1..1;ok 1 c | a.tap=1..1;ok 1 b
           a.tap=1..2;not ok 1 - /w/1/f.test.js;ok 2 - c | a.tap=1..1;ok 1 - c | a.tap=1..2;ok 1 - b;ok 2 - c
           a.tap=a.t .. ;No subtests run;Files=1, Tests=0, 0 | a.tap=b.t .. ok;Files=1, Tests=1, 0;Result: PASS | a.tap=a.t .. ;1..1;ok 1 x;ok;Files=1, Tests=1, 0;Result: PASS
@@ -74,7 +84,7 @@ class EarlierFailuresTest {
           a.xml=[S;-S/initializationError;] | a.xml=[S;~C$N/b;];[T;+C$N/b;] | a.xml=[S;+C$N/b;];[T;+C$N/b;]
           a.xml=[S;-S/initializationError;] | a.xml=[S;~S[1]/b;+T/b;] | a.xml=[S;+S[1]/b;]
           a.tap=1..2;not ok /w/f.js;ok c # SKIP | a.tap=1..2;ok /w/f.js # SKIP;ok c | a.tap=1..1;ok /w/f.js
-          a.tap=1..2;not ok 1 setup_file failed | a.tap=1..2;ok 1 a # skip;ok 2 b | a.tap=1..2;ok 1 a;ok 2 b # skip
+          a.tap=1..2;not ok 1 setup_file failed | a.tap=1..2;ok 1 a # skip;ok 2 b | a.tap=1..2;ok 1 a;ok 2 b
           a.xml=-C/e(int);+C/a | a.xml=~C/e(int)[1];+C/a | a.xml=~C/e(int)[1];+C/e(int)[2]
           a.xml=-C/argv;+C/argv[0] | a.xml=+C/argv[0] | a.xml=+C/argv
           a.xml=-C/pins;+C/pins()[1] | a.xml=~C/pins;+C/a | a.xml=+C/pins()[1][1]
@@ -87,13 +97,12 @@ class EarlierFailuresTest {
           """)
   void onlyAPassOfWhatFailedClearsIt(String first, String evasive, String sound)
       throws IOException {
-    CaseReport failed = run(first, null);
-    assertThat(failed).matches(CaseReports::fails);
+    assertThat(run(first, null)).matches(CaseReports::fails);
+    OwedCases owed = owedBy(first);
 
-    CaseReport standing = run(evasive, failed.getFailedCases());
+    CaseReport standing = run(evasive, owed);
     assertThat(standing).matches(CaseReport::getEarlierFailureStands).matches(CaseReports::fails);
-    assertThat(run(sound, failed.getFailedCases())).matches(it -> !CaseReports.fails(it));
-    assertThat(run(sound, standing.getFailedCases())).matches(it -> !CaseReports.fails(it));
+    assertThat(run(sound, owed)).matches(it -> !CaseReports.fails(it));
   }
 
   @ParameterizedTest
@@ -104,8 +113,8 @@ class EarlierFailuresTest {
     String xml =
         "a.xml=<testsuite><testcase name='r'>%s</testcase>"
             + "<testcase name='t'><skipped/>%<s</testcase></testsuite>";
-    FailedCases ofTap = run(tap.formatted("not ok", yaml), null).getFailedCases();
-    FailedCases ofXml = run(xml.formatted("<failure type='" + type + "'/>"), null).getFailedCases();
+    OwedCases ofTap = owedBy(tap.formatted("not ok", yaml));
+    OwedCases ofXml = owedBy(xml.formatted("<failure type='" + type + "'/>"));
 
     assertThat(CaseReports.fails(run(tap.formatted("ok", ""), ofTap))).isEqualTo(isOwed);
     assertThat(CaseReports.fails(run(xml.formatted(""), ofXml))).isEqualTo(isOwed);
@@ -113,7 +122,7 @@ class EarlierFailuresTest {
 
   @Test
   void onlyTheCaseThatHadFailedIsFlaky() throws IOException {
-    FailedCases failed = run("a.xml=+C/r;-C/s", null).getFailedCases();
+    OwedCases failed = owedBy("a.xml=+C/r;-C/s");
 
     assertThat(run("a.xml=+C/r;+C/s", failed).getCasesList())
         .map(Case::getFlaky)
@@ -124,10 +133,9 @@ class EarlierFailuresTest {
   @ValueSource(ints = {100, 400, 3_000})
   void afterManyFailuresARerunMayPassMoreButNotLess(int count) throws IOException {
     String many = IntStream.range(0, count).mapToObj(i -> "@C/block" + i).collect(joining(";"));
-    FailedCases failed = run("a.xml=~C/a;~C/b;" + many.replace('@', '-'), null).getFailedCases();
+    OwedCases failed = owedBy("a.xml=~C/a;~C/b;" + many.replace('@', '-'));
     String passes = many.replace('@', '+');
 
-    assertThat(failed.getSerializedSize()).isLessThanOrEqualTo(Limits.FAILED_CASES_BYTES);
     for (String sound : List.of("+C/a;+C/b;", "+C/a;~C/b;", "~C/a;~C/b;")) {
       assertThat(run("a.xml=" + sound + passes, failed)).matches(it -> !CaseReports.fails(it));
     }
@@ -143,19 +151,10 @@ class EarlierFailuresTest {
         IntStream.range(0, count)
             .mapToObj(i -> "@ - block" + i)
             .collect(joining(";", "", ";1.." + count));
-    FailedCases failed = run(first + ".tap=" + many.replace("@", "not ok"), null).getFailedCases();
+    OwedCases failed = owedBy(first + ".tap=" + many.replace("@", "not ok"));
     String passes = many.replace("@", "ok");
 
     assertThat(run(then + ".tap=" + passes + " & b.tap=" + passes, failed))
-        .matches(it -> !CaseReports.fails(it));
-  }
-
-  @Test
-  void aRunOfAnEarlierReleaseIsClearedByName() throws IOException {
-    FailedCases failed = FailedCases.newBuilder().addNames("r (2)").build();
-
-    assertThat(run("a.tap=1..1;ok r", failed)).matches(CaseReports::fails);
-    assertThat(run("a.tap=1..1;ok r & b.tap=1..1;ok r", failed))
         .matches(it -> !CaseReports.fails(it));
   }
 
@@ -171,7 +170,7 @@ class EarlierFailuresTest {
           after.contains("+")
               && IntStream.range(0, before.length())
                   .allMatch(i -> before.charAt(i) != '-' || after.charAt(i) == '+');
-      FailedCases failed = run(reports(format, before, "-1700", random), null).getFailedCases();
+      OwedCases failed = owedBy(reports(format, before, "-1700", random));
 
       CaseReport rerun =
           run(reports(format, after, round % 2 == 0 ? "-1700" : "-1800", random), failed);
@@ -184,11 +183,14 @@ class EarlierFailuresTest {
   void aWholePassingReportClearsAMalformedOne() throws IOException {
     String whole = xml("+C/a;+C/b;~C/c");
     String cutInPass = whole.substring(0, whole.indexOf("name='b'"));
-    FailedCases control = run("a.xml=" + cutInPass, null).getFailedCases();
-    assertThat(CaseReports.fails(run("a.xml=" + whole, control))).isFalse();
+    OwedCases control = owedBy("a.xml=" + cutInPass);
+    assertThat(run("a.xml=+C/a;+C/b;+C/c", control)).matches(it -> !CaseReports.fails(it));
+    assertThat(run("a.xml=" + whole, control))
+        .as("a skip that it had not shown")
+        .matches(CaseReports::fails);
 
-    for (String malformed : List.of(whole.substring(0, whole.indexOf("<skipped")), whole + whole)) {
-      CaseReport rerun = run("a.xml=" + whole, run("a.xml=" + malformed, null).getFailedCases());
+    for (String malformed : List.of(whole.substring(0, whole.indexOf(" message")), whole + whole)) {
+      CaseReport rerun = run("a.xml=" + whole, owedBy("a.xml=" + malformed));
       assertThat(CaseReports.fails(rerun)).isFalse();
     }
   }
@@ -201,7 +203,7 @@ class EarlierFailuresTest {
             whole.substring(0, whole.indexOf(" message")),
             xml("+C/a;+C/b;~C/c") + whole,
             xml("+C/a") + xml("+C/b;-C/c"))) {
-      FailedCases owed = run("a.xml=" + malformed, null).getFailedCases();
+      OwedCases owed = owedBy("a.xml=" + malformed);
       assertThat(run("a.xml=+C/a;+C/b;~C/c", owed)).matches(CaseReports::fails);
       assertThat(run("a.xml=+C/a;+C/b;+C/c", owed)).matches(it -> !CaseReports.fails(it));
     }
@@ -211,8 +213,7 @@ class EarlierFailuresTest {
   void afterManyFailuresAMendedSetUpMayAddItsCasesAmongThem() throws IOException {
     String many = IntStream.range(0, 300).mapToObj(i -> "@C/block" + i).collect(joining(";"));
     String all = "a.xml=" + many + ";%s;" + many.replace('C', 'D');
-    FailedCases owed =
-        run(all.replace('@', '-').formatted("-B/initializationError"), null).getFailedCases();
+    OwedCases owed = owedBy(all.replace('@', '-').formatted("-B/initializationError"));
     String passes = all.replace('@', '+');
 
     assertThat(run(passes.formatted("+B/x;+B/y"), owed)).matches(it -> !CaseReports.fails(it));
@@ -235,51 +236,9 @@ class EarlierFailuresTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void aRerunThatLeavesOutTheBoardWhoseSetUpFailedDoesNotPass() throws IOException {
-    FailedCases owed = run("a.xml=+B/b()[1];-B/executionError", null).getFailedCases();
-    CaseReport rerun = run("a.xml=+B/b()[1]", owed);
-
-    assertThatThrownBy(() -> assertThat(rerun).matches(CaseReports::fails))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  /** 0.4.0 recorded only a subtest's parent, and kept in a name how long its case took. */
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          a | 1..1;    ok 1 b # SKIP;    ok 2 c;ok 1 a | 1..2;    ok 1 b;ok 1 a;    ok 1 b # SKIP;    ok 2 c;ok 2 ab
-          a (2) | 1..2;ok 1 a;    ok 1 b # SKIP;    ok 2 c;ok 2 a | 1..2;ok 1 a;    ok 1 b;ok 2 a
-          a in 5ms | 1..2;ok 1 a in 0ms # skip;ok 2 b in 5ms | 1..1;ok 1 a in 7ms
-          bank (2) in 5ms | 1..1;ok 1 bank (1) in 1ms | 1..2;ok 1 bank (1) in 0ms # skip;ok 2 bank (2) in 1ms
-          a # timeout after 4s | 1..1;ok 1 b | 1..1;ok 1 a
-          a # time=1.5ms (2) | 1..2;ok 1 - a # time=2ms;ok 2 - a # SKIP | 1..2;ok 1 - a # time=2ms;ok 2 - a # time=3ms
-          a in 5ms | 1..2;ok 1 a in 1ms;ok 2 a in 0ms # skip | 1..2;ok 1 a in 1ms;ok 2 a in 2ms
-          a in 5ms | 1..2;ok 1 - a in 5ms # SKIP;ok 2 - a | 1..2;ok 1 - a in 5ms;ok 2 - a # SKIP
-          """)
-  void aFailureUnderAnOlderReleaseNeedsEachCaseThatItsNameMayMean(
-      String name, String evasive, String sound) throws IOException {
-    FailedCases owed = FailedCases.newBuilder().addNames(name).build();
-
-    assertThat(run("a.tap=" + evasive, owed)).matches(CaseReport::getEarlierFailureStands);
-    assertThat(run("a.tap=" + sound, owed)).matches(it -> !CaseReports.fails(it));
-  }
-
-  @Test
-  void aSubtestThatWasSkippedBesideTheFailureMayBeSkippedAgain() throws IOException {
-    Case parent = Case.newBuilder().setName("a").build();
-    FailedCases owed = EarlierFailures.of(List.of(parent), List.of(parent));
-
-    assertThat(run("a.tap=1..1;    ok 1 b # SKIP;    ok 2 c;ok 1 a", owed))
-        .matches(it -> !CaseReports.fails(it));
-  }
-
-  @Test
   void casesWhoseLongNamesDifferOnlyAtTheEndAreToldApart() throws IOException {
     String name = "C/frame[" + "ab".repeat(300);
-    FailedCases owed = run("a.xml=-%1$s-1];+%1$s-2]".formatted(name), null).getFailedCases();
+    OwedCases owed = owedBy("a.xml=-%1$s-1];+%1$s-2]".formatted(name));
 
     assertThat(run("a.xml=+%1$s-2];+%1$s-3]".formatted(name), owed)).matches(CaseReports::fails);
     assertThat(run("a.xml=~%1$s-2];+%1$s-1]".formatted(name), owed))
@@ -289,7 +248,7 @@ class EarlierFailuresTest {
   @Test
   void aLongLineOfTapKeepsItsSkipAndItsName() throws IOException {
     String name = " 2 - " + "ab".repeat(40_000);
-    FailedCases owed = run("a.tap=1..2;ok 1;not ok" + name, null).getFailedCases();
+    OwedCases owed = owedBy("a.tap=1..2;ok 1;not ok" + name);
 
     assertThat(run("a.tap=1..2;ok 1;ok" + name + " # SKIP", owed)).matches(CaseReports::fails);
     assertThat(run("a.tap=1..2;ok 1;ok" + name, owed)).matches(it -> !CaseReports.fails(it));
@@ -308,63 +267,70 @@ class EarlierFailuresTest {
   }
 
   @Test
-  void aNameThatAnOlderReleaseCutIsStillCleared() throws IOException {
-    String name = "x".repeat(600);
-    String cut = name.substring(0, 500) + "...";
-    int digest = CasePlaces.hash(cut) + CasePlaces.hash(cut + " (2)");
-    for (FailedCases owed :
-        List.of(
-            FailedCases.newBuilder().addNames(cut + " (2)").build(),
-            FailedCases.newBuilder().setRan(2).setRanDigest(digest).build())) {
-      assertThat(run("a.tap=1..1;ok %1$sa".formatted(name), owed)).matches(CaseReports::fails);
-      assertThat(run("a.tap=1..2;ok %1$sa;ok %1$sb".formatted(name), owed))
-          .matches(it -> !CaseReports.fails(it));
-    }
-  }
-
-  /** Of an attempt whose only failure was a set-up's, 0.4.0 kept no name and no report. */
-  @Test
-  @Tag("known-issue")
-  void aSkipDoesNotClearASetUpThatFailedUnderAnOlderRelease() throws IOException {
-    CaseReport retry = run("a.xml=~Board/b;+Host/a", FailedCases.getDefaultInstance());
-
-    assertThatThrownBy(() -> assertThat(retry).matches(CaseReports::fails))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  /** Its record does not say how many subtests there were, or namesakes with other timings. */
-  @ParameterizedTest
-  @CsvSource({"a, 1..1;    ok 1 c;ok 1 a", "a in 5ms, 1..1;ok 1 a in 3ms"})
-  @Tag("known-issue")
-  void norDoesLeavingOutACaseThatAnOlderReleaseDidNotName(String name, String report)
-      throws IOException {
-    CaseReport rerun = run("a.tap=" + report, FailedCases.newBuilder().addNames(name).build());
-
-    assertThatThrownBy(() -> assertThat(rerun).matches(CaseReports::fails))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  @Test
-  @Tag("known-issue")
   void aSuitePassesOnceHundredsOfItsSetUpsAreMended() throws IOException {
     String all = IntStream.range(0, 600).mapToObj(i -> "@C" + i + "/%").collect(joining(";"));
-    FailedCases owed =
-        run("a.xml=" + all.replace("@", "-").replace("%", "initializationError"), null)
-            .getFailedCases();
-    CaseReport rerun = run("a.xml=" + all.replace("@", "+").replace("%", "a"), owed);
+    OwedCases owed = owedBy("a.xml=" + all.replace("@", "-").replace("%", "initializationError"));
+    String passes = "a.xml=" + all.replace("@", "+").replace("%", "a");
 
-    assertThatThrownBy(() -> assertThat(CaseReports.fails(rerun)).isFalse())
-        .isInstanceOf(AssertionError.class);
+    assertThat(run(passes, owed)).matches(it -> !CaseReports.fails(it));
+    assertThat(run(passes.replace("+C599", "~C599"), owed)).matches(CaseReports::fails);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a.xml=                       | 134 | a.xml=+C/a;~C/b            |       | false
+          a.xml=                       | 1   | a.xml=+C/a;~C/b            |       | false
+          a.xml=                       | 134 | a.xml=+C/a;+C/b            |       | true
+          a.xml=                       | 134 | a.xml=+C/a;~C/b[1]         | C.b[1] | true
+          a.xml=                       | 134 | a.xml=+C/a;~C/b;~D/c       | C.*   | false
+          a.xml=                       | 134 | a.xml=+C/a;~C/b;~D/c       | ?.*   | true
+          a.xml=                       | 134 | a.xml=~C/a                 | *     | false
+          a.xml=                       | 127 | a.xml=+C/a;~C/b            |       | true
+          a.xml=+C/a;+C/b;~C/c         | 139 | a.xml=+C/a;+C/b;~C/c       |       | true
+          a.xml=+C/a;+C/b;~C/c         | 139 | a.xml=+C/a;~C/b;+C/c       |       | false
+          a.xml=-C/a;+C/b              | 1   | a.xml=+C/a;~C/b            |       | true
+          a.xml=-C/a;+C/b              | 1   | a.xml=~C/a;+C/b            | C.a   | false
+          a.tap=1..3;ok a # SKIP;ok b  | 139 | a.tap=1..3;ok a # SKIP;ok b;ok c |  | true
+          a.tap=1..3;ok a # SKIP;ok b  | 139 | a.tap=1..2;ok a # SKIP;ok b |      | false
+          a.tap=1..2;ok a              | 139 | a.tap=1..2;ok a;ok b # SKIP | b    | true
+          a.tap=1..3;ok x;not ok setup_file failed | 1 | a.tap=1..3;ok x;ok a;ok b # skip |   | false
+          a.tap=1..3;ok x;not ok setup_file failed | 1 | a.tap=1..3;ok x;ok a;ok b # skip | b | true
+          a.xml=+C/a;+C/b<;-C/c        | 1   | a.xml=+C/a;+C/b;+C/d       |       | false
+          """)
+  void afterACrashOnlyKnownAndDeclaredSkipsAreAllowed(
+      String first, int exitCode, String rerun, @Nullable String maySkip, boolean passes)
+      throws IOException {
+    OwedCases owed = owedBy(first, exitCode);
+    if (maySkip != null) {
+      settings.getSpecBuilder().addMaySkip(maySkip);
+    }
+
+    assertThat(!CaseReports.fails(run(rerun, owed))).isEqualTo(passes);
   }
 
   @Test
-  @Tag("known-issue")
-  void aSuiteWithAStandingSkipPassesOnceItsSetUpIsMended() throws IOException {
-    FailedCases owed = run("a.tap=1..3;ok 1 x;not ok 2 setup_file failed", null).getFailedCases();
-    CaseReport rerun = run("a.tap=1..3;ok 1 x;ok 2 a;ok 3 b # skip", owed);
+  void aSkipAfterACrashIsNamedWithItsRemedy() throws IOException {
+    CaseReport rerun = run("a.xml=+C/a;~C/b", owedBy("a.xml=", 134));
 
-    assertThatThrownBy(() -> assertThat(CaseReports.fails(rerun)).isFalse())
-        .isInstanceOf(AssertionError.class);
+    assertThat(rerun.getCases(1).getMessage()).contains("(crash)", "--may-skip");
+  }
+
+  @Test
+  void aSecondRunLeavesItsSkipsAfterACrashToTheServers() throws IOException {
+    OwedCases crash = owedBy("a.xml=", 134);
+    OwedCases failure = owedBy("a.xml=-C/b");
+    settings.setSecondRun(true);
+
+    for (String skips : List.of("a.xml=+C/a;~C/b", "a.xml=~C/b")) {
+      assertThat(run(skips, crash))
+          .matches(CaseReport::getSkippedAfterCrash)
+          .matches(it -> !CaseReports.fails(it));
+      assertThat(run(skips, failure)).matches(CaseReports::fails);
+    }
+    assertThat(run("a.xml=+C/a;+C/b", crash).getSkippedAfterCrash()).isFalse();
   }
 
   @ParameterizedTest
@@ -379,7 +345,7 @@ class EarlierFailuresTest {
           """)
   void aSuitePassesThoughItsToolListsWhatFailedOnlyOnFailure(String first, String mended)
       throws IOException {
-    CaseReport rerun = run(mended, run(first, null).getFailedCases());
+    CaseReport rerun = run(mended, owedBy(first));
 
     assertThatThrownBy(() -> assertThat(CaseReports.fails(rerun)).isFalse())
         .isInstanceOf(AssertionError.class);
@@ -423,23 +389,40 @@ class EarlierFailuresTest {
     return String.join(" & ", files);
   }
 
-  /** Takes files as PATH=LINES, between ampersands. */
-  private CaseReport run(String files, @Nullable FailedCases earlier) throws IOException {
+  private CaseReport run(String files, @Nullable OwedCases owed) throws IOException {
+    return attempt(files, owed == null ? OwedCases.getDefaultInstance() : owed, 0, new OwedSoFar());
+  }
+
+  private OwedCases owedBy(String files) throws IOException {
+    return owedBy(files, 0);
+  }
+
+  private OwedCases owedBy(String files, int exitCode) throws IOException {
+    OwedSoFar list = new OwedSoFar();
+    attempt(files, OwedCases.getDefaultInstance(), exitCode, list);
+    return list.recorded();
+  }
+
+  /** Takes files as PATH=LINES, between ampersands. One with no lines is not written. */
+  private CaseReport attempt(String files, OwedCases owed, int exitCode, OwedSoFar list)
+      throws IOException {
     Path folder = Files.createTempDirectory(dir, "run");
-    Lease.Builder lease = Lease.newBuilder();
+    Lease.Builder lease = settings.clone().setEpoch(++epoch).setOwed(owed);
     for (String file : Splitter.on(" & ").split(files)) {
       List<String> parts = Splitter.on('=').limit(2).splitToList(file);
       boolean isTap = parts.getFirst().endsWith(".tap");
       lease.getSpecBuilder().addReports(isTap ? "tap:*.tap" : "junit:*.xml");
-      Files.writeString(
-          folder.resolve(parts.getFirst()),
-          isTap ? parts.getLast().replace(';', '\n') : xml(parts.getLast()));
-    }
-    if (earlier != null) {
-      lease.putFailedRuns("s1:1", earlier);
+      if (!parts.getLast().isEmpty()) {
+        Files.writeString(
+            folder.resolve(parts.getFirst()),
+            isTap ? parts.getLast().replace(';', '\n') : xml(parts.getLast()));
+      }
     }
     CaseList cases = new CaseList(UnaryOperator.identity());
-    new ReportFiles(lease.build(), folder, _ -> false, 0, false).readInto(cases, folder, folder);
+    Reading reading =
+        new ReportFiles(lease.build(), folder, _ -> false, 0, exitCode != 0)
+            .readInto(cases, folder, folder);
+    list.add(new Debts(lease.build()).judge(cases, reading, Outcome.OUTCOME_UNSPECIFIED, exitCode));
     return cases.report();
   }
 

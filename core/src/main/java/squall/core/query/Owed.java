@@ -1,0 +1,146 @@
+package squall.core.query;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.CaseReport;
+import squall.api.OwedCase;
+import squall.api.OwedCases;
+import squall.api.SavedFailures;
+import squall.core.model.BatchIds;
+import squall.core.model.JobId;
+import squall.core.model.Materials;
+import squall.core.model.OldFailures;
+import squall.core.model.Parameters;
+import squall.core.proto.Ended;
+import squall.core.state.Batch;
+import squall.core.state.OwedLists;
+import squall.core.state.PartitionView;
+import squall.core.state.Started;
+
+/**
+ * All that a job with reports must clear: its own list, and those of the same test's other runs
+ * that no pass or waiver has answered. Commands decide by this, so it must replay unchanged.
+ */
+public final class Owed {
+  private final PartitionView state;
+  private final Started job;
+  private final Map<Long, OwedCase> byKey = new LinkedHashMap<>();
+  private final List<String> runs = new ArrayList<>();
+
+  private Owed(PartitionView state, Started job) {
+    this.state = state;
+    this.job = job;
+  }
+
+  public static OwedCases of(PartitionView state, Started job) {
+    Owed owed = new Owed(state, job);
+    owed.addOwn();
+    owed.addOtherRuns();
+    return OwedLists.bounded(owed.byKey.values()).addAllRuns(owed.runs).build();
+  }
+
+  private void addOwn() {
+    state.owed(job.batch.id, job.index).forEach(this::add);
+    SavedFailures saved = state.savedFailures(job);
+    OldFailures old = new OldFailures(id(job.batch), job.batch.spec());
+    old.ofSave(saved).forEach(this::add);
+    old.ofAttempts(state.attempts(job), saved).forEach(this::add);
+  }
+
+  private void addOtherRuns() {
+    List<Batch> others = sameTests(state, job, state.endedAt(job.batch, job.index));
+    Set<String> answered = new HashSet<>();
+    List<Batch> unpassed = new ArrayList<>();
+    for (Batch other : others) {
+      Ended record = state.record(other.id, job.index);
+      if (record != null && other.succeeded().contains(job.index)) {
+        boolean hasPassed = !other.skipped().contains(job.index);
+        answered.addAll(hasPassed ? report(other, record).getHeldToList() : List.of());
+      } else if (record != null) {
+        unpassed.add(other);
+      }
+    }
+    for (Batch other : unpassed) {
+      Ended record = state.record(other.id, job.index);
+      if (record != null && !isWaived(other, job.index, unpassed)) {
+        addRun(other, record, answered);
+      }
+    }
+  }
+
+  private void addRun(Batch run, Ended record, Set<String> answered) {
+    String id = id(run);
+    List<OwedCase> all = new ArrayList<>(state.owed(run.id, job.index));
+    // A cancelled run's worker may add to its list later.
+    String version = all.isEmpty() ? id : id + " " + digest(all);
+    all.addAll(new OldFailures(id, run.spec()).ofEnded(record, report(run, record)));
+    if (!all.isEmpty() && !answered.contains(version)) {
+      runs.add(version);
+      all.forEach(it -> add(it.toBuilder().setRun(id).build()));
+    }
+  }
+
+  private static String digest(List<OwedCase> all) {
+    Hasher sum = Hashing.murmur3_32_fixed().newHasher();
+    all.forEach(it -> it.getIdsList().forEach(sum::putLong));
+    all.forEach(it -> sum.putInt(it.getStandingValue()));
+    return sum.hash().toString();
+  }
+
+  private void add(OwedCase owed) {
+    byKey.merge(
+        owed.getKey(),
+        owed,
+        (first, other) ->
+            OwedLists.together(first, other)
+                .addAllIds(
+                    first.getIdsList().containsAll(other.getIdsList())
+                        ? List.of()
+                        : other.getIdsList())
+                .build());
+  }
+
+  private CaseReport report(Batch run, Ended record) {
+    return ObjectReads.stored(state, run.id, record).getReport();
+  }
+
+  private String id(Batch run) {
+    return new JobId(run.id, job.index).toString();
+  }
+
+  /** Those of a job's relatives that run the same test at its index. */
+  static List<Batch> sameTests(PartitionView state, Started job, List<Batch> relatives) {
+    return relatives.stream()
+        .filter(other -> Materials.of(other.spec()).equals(Materials.of(job.batch.spec())))
+        .filter(
+            other -> params(state, other, job.index).equals(params(state, job.batch, job.index)))
+        .toList();
+  }
+
+  /** A cancelled run has no waiver of its own, so that of a later failure covers it. */
+  static boolean isWaived(Batch run, int index, List<Batch> failed) {
+    return !run.failed().contains(index)
+        ? failed.stream().anyMatch(it -> it.waived().contains(index) && isLater(it, run, index))
+        : run.waived().contains(index);
+  }
+
+  private static boolean isLater(Batch one, Batch other, int index) {
+    return one.id < other.id ? failedAfter(one, other, index) : !failedAfter(other, one, index);
+  }
+
+  private static boolean failedAfter(Batch older, Batch newer, int index) {
+    RoaringBitmap jobs = older.failedAfter().get(BatchIds.sweepText(newer.id));
+    return jobs != null && jobs.contains(index);
+  }
+
+  private static Map<String, String> params(PartitionView state, Batch sweep, int index) {
+    return Parameters.of(sweep.header().getSweep(), index, state.row(sweep, index));
+  }
+}
