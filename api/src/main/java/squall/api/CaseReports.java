@@ -63,7 +63,7 @@ public final class CaseReports {
         job.getResult().getLacksFiles()
             ? "Its machine or the store was lost before the upload had ended. Run it again."
             : "The cluster had no store then, or the upload did not end. Check 'squall store', and"
-                  + " run it again.";
+                + " run it again.";
     return "The cases of %s were too many for its record, and were not stored. %s"
         .formatted(job.getId(), why);
   }

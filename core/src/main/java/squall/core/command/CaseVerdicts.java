@@ -57,7 +57,7 @@ final class CaseVerdicts {
     if (report.getSkippedAfterCrash()
         && owed.getCasesList().stream().anyMatch(OwedCase::getForbidsSkips)) {
       return "it skipped cases after a crash. If they are always skipped, name them with"
-                 + " --may-skip";
+          + " --may-skip";
     }
     return owed.getRunsList().stream()
         .filter(run -> !report.getHeldToList().contains(run))

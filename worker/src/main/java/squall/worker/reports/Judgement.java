@@ -186,7 +186,7 @@ final class Judgement {
   private String why(OwedCase owed) {
     if (owed.getKind() == Kind.KIND_UNKNOWN) {
       return "No run can clear failures whose names were not kept. Waive the job, or submit it"
-                 + " anew";
+          + " anew";
     }
     Optional<String> report = clearing.missingReport(owed);
     if (report.isPresent()) {

@@ -12,15 +12,19 @@ import io.netty.util.concurrent.Future;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import squall.api.Limits;
 import squall.server.host.transport.ClientConnection;
 
 /** One request, in either version of HTTP. Its connection's event loop owns it. */
 abstract class Request {
   /**
-   * The rest of a request that has been answered is read away for this long. A reset that follows
-   * the answer at once makes some clients report that instead.
+   * The rest of a request that has been answered is read away, in rounds of this length. Most
+   * clients send a whole body before they read, and would report a reset in place of the answer.
    */
   private static final int DRAIN_MS = 2_000;
+
+  /** Together they are the minute in which any request must arrive. */
+  private static final int DRAIN_ROUNDS = 30;
 
   /** Hears what becomes of a request until it is answered. */
   interface Reader {
@@ -42,6 +46,7 @@ abstract class Request {
   private @Nullable Reader reader;
   private @Nullable Future<?> drain;
   private long heldBytes;
+  private long receivedBytes;
   private boolean whole;
   private boolean answered;
   private boolean answerSent;
@@ -115,12 +120,27 @@ abstract class Request {
               if (whole) {
                 close();
               } else if (!closed) {
-                drain = connection.thread().schedule(this::cutOff, DRAIN_MS, MILLISECONDS);
+                drain(DRAIN_ROUNDS);
               }
             });
   }
 
+  /** Goes on while bytes keep coming that could still be a valid request's. */
+  private void drain(int rounds) {
+    long before = receivedBytes;
+    Runnable review =
+        () -> {
+          if (rounds > 1 && receivedBytes > before && receivedBytes <= Limits.REQUEST_BYTES) {
+            drain(rounds - 1);
+          } else {
+            cutOff();
+          }
+        };
+    drain = connection.thread().schedule(review, DRAIN_MS, MILLISECONDS);
+  }
+
   final void receive(ByteBuf bytes) {
+    receivedBytes += bytes.readableBytes();
     if (reader != null && bytes.isReadable()) {
       reader.read(bytes);
     }

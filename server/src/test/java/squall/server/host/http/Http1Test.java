@@ -87,6 +87,26 @@ class Http1Test {
     assertThat(talk(get("/v1/jobs/j1") + "\r\n" + post + LAST + body)).contains("[\"new\"]");
   }
 
+  /** Most clients send a whole body before they read, and a busy server is slow to take it. */
+  @Test
+  void aCallerWhoIsRefusedWhileItsBodyIsStillArrivingGetsTheRefusal() throws Exception {
+    byte[] piece = " ".repeat(64 << 10).getBytes(UTF_8);
+    int pieces = 40;
+    String head =
+        "POST /v1/jobs HTTP/1.1\r\nContent-Length: %d\r\n".formatted(pieces * piece.length);
+
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port)) {
+      socket.setSoTimeout(60_000);
+      socket.getOutputStream().write((head + LAST).getBytes(UTF_8));
+      for (int sent = 0; sent < pieces; sent++) {
+        socket.getOutputStream().write(piece);
+        Thread.sleep(100);
+      }
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 401");
+    }
+  }
+
   private static String get(String path) {
     return "GET " + path + " HTTP/1.1\r\n" + TOKEN;
   }
