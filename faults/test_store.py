@@ -8,7 +8,6 @@ import sys
 from driver.processes import Process
 from driver.waiting import eventually, until
 
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 # Runs a command with a folder covered by a mount that nobody serves, so every call to it hangs.
@@ -116,7 +115,6 @@ class StoreTest(WorkerTest):
 
         self.assertTrue(eventually(lambda: self.one.state(job) != "queued", 40), "it takes no job")
 
-    @KnownIssue("stoker-4", "waits behind")
     def test_nor_do_those_wait_behind_jobs_of_the_earlier_store(self) -> None:
         self.script("cat in", self.input, "--array=1-200", "--priority=1")
         self.one.squall("store", "set", self.host.new_folder("next").as_uri())
@@ -125,6 +123,22 @@ class StoreTest(WorkerTest):
         self.worker_without_store()
 
         self.assertTrue(eventually(lambda: self.one.state(job) != "queued", 70), "it waits behind")
+
+    def test_nor_behind_jobs_that_read_an_output_there_which_run_once_it_is_reached(self) -> None:
+        builder = self.worker()
+        build = self.script("echo built > out", "--output=out")
+        self.output(build)
+        builder.stop()
+        tests = self.script("cat in", f"--input=in=job:{build}/out", "--array=1-50", "--priority=1")
+        self.one.squall("store", "set", self.host.new_folder("next").as_uri())
+        job = self.script("cat in", self.input)
+
+        worker = self.worker_without_store()
+
+        self.assertEqual("the input", self.output(job))
+        self.assertIn("cannot reach the earlier store", self.one.squall("explain", tests).stdout)
+        self.host.run("nsenter", "--mount", f"--target={worker.pid}", "umount", self.store)
+        self.one.squall("wait", tests, "--timeout=60s")
 
     def test_jobs_leave_a_machine_whose_mount_hangs(self) -> None:
         if not os.access("/dev/fuse", os.W_OK):

@@ -1,6 +1,6 @@
 # Renewals that a proxy held back made a requeue late
 
-inherited-56. Admitted in [the journal](../late-orphans.md), and shown in the simulation by a model that tried the known issues. **Open for renewals that cannot be dated.**
+inherited-56. Admitted in [the journal](../late-orphans.md), and shown in the simulation by a model that tried the known issues. The fix below has been replaced by [dated renewals](../dated-renewals.md).
 
 **How it showed.** A proxy held a worker's messages, and passed one on every 25 s. The machine vanished, and its job was queued again after 79 s, where 60 are promised.
 

@@ -20,7 +20,7 @@ And a note names the partitions with the latest work first, not those that answe
 - To judge every note that was ever given, a server needs some bits for each entry and each term, for ever. It has them for the log that its process has seen and not trimmed, and for 4,096 terms.
 - The positions of 1,025 partitions take over 20 KiB, and proxies allow 4 KiB of headers in a reply and 8 KiB in a request. A client could gather them over several replies. But it would have to show them all before each answer, since behind a proxy nothing tells it that the server has changed.
 
-`SignedPositionsTest.threePositionsStillMissSomeOfManyPartitions` is expected to fail.
+That gathering was later built. The last part of a reply covers a numbered range of 16 partitions, and Python shows the last of each on every new connection. Behind a proxy it stays best effort.
 
 **Checked** by a second reader, a model, against the code. It stands. Three ways around it were weighed, and none was built:
 

@@ -49,16 +49,18 @@ class RandomHistoryTest {
   private int submitted;
   private int cap;
   private boolean slices;
+  private boolean earlierReads;
 
   static IntStream seeds() {
-    return IntStream.range(0, 32);
+    return IntStream.range(0, 48);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void capsHoldCountsAddUpAndEveryJobEndsExactlyOnce(int seed) {
     random = new Random(seed);
-    slices = seed >= 24;
+    slices = seed % 32 >= 24 || seed >= 44;
+    earlierReads = seed >= 32;
     for (int step = 0; step < 300; step++) {
       step(any(shards));
     }
@@ -112,6 +114,11 @@ class RandomHistoryTest {
           setCap(random.nextInt(9));
         }
       }
+    }
+    if (earlierReads && !batches.isEmpty() && random.nextInt(6) == 0) {
+      Order.Builder read = Order.newBuilder();
+      read.getEarlierReadBuilder().setBatch(any(batches)).setStore("store " + random.nextInt(3));
+      shard.order(read);
     }
     assertThat(shard.check()).doesNotContain(false);
     Counts counts =

@@ -66,6 +66,38 @@ final class LateRenewalsTest {
     assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) == 0)).isLessThan(PROMISED_MS);
   }
 
+  /**
+   * The worker tries one new stream after another, and the proxy keeps each one's first renewal.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 5_000, 7_000})
+  void soIsOneWhoseRenewalsWereEachTheFirstOnAStream(int gapMs) {
+    Lab lab = new Lab(1);
+    List<SimWorker> dead = lab.busyWorkers(1, 1);
+    SimWorker worker = dead.getFirst();
+    worker.trickle(gapMs);
+    lab.sim.runFor(25_000);
+    worker.vanish();
+
+    assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) == 0)).isLessThan(PROMISED_MS);
+  }
+
+  /** Their renewals' dates are then all wrong, once. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, -1", "3, 1", "3, -1"})
+  void workersKeepTheirLeasesWhenServersClocksAreSet(int clocks, int hours) {
+    Lab lab = new Lab(3);
+    List<SimWorker> workers = lab.busyWorkers(12, 1);
+    var leases = workers.stream().flatMap(worker -> worker.started().stream()).toList();
+
+    lab.servers().subList(0, clocks).forEach(it -> it.host().jumpWallClock(hours * HOUR_MS));
+    lab.sim.runFor(3_000);
+    lab.servers().getLast().crash(Crash.KILL, HOUR_MS);
+    lab.sim.runFor(2 * LEASE_MS);
+
+    assertThat(leases).allMatch(lab::isLive);
+  }
+
   /** One that a proxy held back has the same bytes as a healthy worker's. */
   @Test
   void aPlainRenewalCountsFromItsArrival() {

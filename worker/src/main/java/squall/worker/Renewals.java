@@ -1,6 +1,8 @@
 package squall.worker;
 
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
+import squall.api.Renewal;
 import squall.api.RenewalAnswer;
 
 /** Says when to renew, and gives up on a server that does not confirm renewals. */
@@ -33,6 +35,9 @@ final class Renewals {
 
   /** When the last renewal that this stream confirmed was sent, or else when it was opened. */
   private long confirmedAsOfMs;
+
+  /** The cluster's time less the scheduler's. It holds at any server, so it outlasts a stream. */
+  private OptionalLong timeLeadMs = OptionalLong.empty();
 
   private int unconfirmed;
   private boolean due;
@@ -82,12 +87,18 @@ final class Renewals {
     return due;
   }
 
-  /** Notes that a renewal is being sent, and returns its ID. */
-  long send() {
+  /** The cluster's time, as a server has just told it. */
+  void onTime(long timeMs) {
+    timeLeadMs = OptionalLong.of(timeMs - scheduler.nowMs());
+  }
+
+  /** Notes that a renewal is being sent, and gives it its ID and its date. */
+  Renewal.Builder send(Renewal.Builder renewal) {
     due = false;
     unanswered.add(new Sent(nextId, scheduler.nowMs()));
     overdue.setUnlessSet(overdueMs());
-    return nextId++;
+    timeLeadMs.ifPresent(leadMs -> renewal.setDatedMs(scheduler.nowMs() + leadMs));
+    return renewal.setId(nextId++);
   }
 
   boolean awaitsAnswer() {

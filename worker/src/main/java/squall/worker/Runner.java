@@ -30,6 +30,11 @@ public interface Runner {
     return false;
   }
 
+  /** The earlier stores of which the same holds, as in a Hello. */
+  default List<String> lackedStores() {
+    return List.of();
+  }
+
   /** A machine that lacked the store tries again once this has changed. */
   default void onStoreAt(long whereabouts) {}
 

@@ -68,6 +68,7 @@ public final class Worker {
   private boolean statusOverdue;
   private boolean gone;
   private boolean lacksStore;
+  private List<String> lackedStores = List.of();
 
   /** Makes a worker that does nothing until it is started. */
   public Worker(
@@ -200,6 +201,15 @@ public final class Worker {
               : "Taking jobs that need the store again.");
       connection.move(connection.patienceMs());
     }
+    List<String> lacked = runner.lackedStores();
+    if (!lacked.equals(lackedStores)) {
+      lackedStores = lacked;
+      observer.onNote(
+          lacked.isEmpty()
+              ? "Taking jobs that read from earlier stores again."
+              : "This machine cannot reach an earlier store, so it takes no jobs that read there.");
+      connection.move(connection.patienceMs());
+    }
   }
 
   private void sendNews() {
@@ -224,7 +234,7 @@ public final class Worker {
       message.setHello(hello()).setSecret(secret);
     }
     if (renewals.isDue()) {
-      claims.addTo(message.getRenewalBuilder().setId(renewals.send()).setSentMs(scheduler.nowMs()));
+      claims.addTo(renewals.send(message.getRenewalBuilder()));
     }
     if (newOffer) {
       sentOffer = offer;
@@ -304,6 +314,7 @@ public final class Worker {
         .putAllResources(settings.resourceCounts())
         .addAllAbilities(
             abilities.stream().filter(it -> !lacksStore || it != Ability.ABILITY_FILES).toList())
+        .addAllLackedStores(lackedStores)
         .setReconnect(connection.everHeard())
         .setVersion(Release.VERSION)
         .build();
@@ -362,6 +373,9 @@ public final class Worker {
       }
       // Before the answers to renewals, which say nothing of the age of what came with them.
       message.getLeasesList().forEach(Worker.this::admit);
+      if (message.hasTimeMs()) {
+        renewals.onTime(message.getTimeMs());
+      }
       for (RenewalAnswer answer : message.getRenewalsList()) {
         renewals.onAnswer(answer);
         claims.onRenewed(answer);

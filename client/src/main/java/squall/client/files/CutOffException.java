@@ -5,18 +5,18 @@ import java.util.function.BooleanSupplier;
 
 /** This machine cannot reach the store, though the servers can. Another may do better. */
 public final class CutOffException extends IOException {
-  private final boolean ofEarlierStore;
+  private final String earlierStore;
   private final transient BooleanSupplier isReachable;
 
-  CutOffException(String why, boolean ofEarlierStore, BooleanSupplier isReachable) {
+  CutOffException(String why, String earlierStore, BooleanSupplier isReachable) {
     super("the servers reach the store, but " + why);
-    this.ofEarlierStore = ofEarlierStore;
+    this.earlierStore = earlierStore;
     this.isReachable = isReachable;
   }
 
-  /** Then the machine may well reach the store to which new objects go. */
-  public boolean isOfEarlierStore() {
-    return ofEarlierStore;
+  /** The name of the earlier store that it lacks, or "" if it lacks the current one. */
+  public String earlierStore() {
+    return earlierStore;
   }
 
   /** Tries again, with no credentials. It may block. */

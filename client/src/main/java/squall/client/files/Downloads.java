@@ -239,10 +239,7 @@ public final class Downloads {
         calls.call(
             ObjectsGrpc.getDownloadMethod(),
             asker.toBuilder().addNames(name).setCheck(true).build());
-    if (!reply.getChecked()) {
-      return Route.Reached.NOTHING;
-    }
-    return reply.getInEarlierStore() ? Route.Reached.AN_EARLIER_STORE : Route.Reached.THE_STORE;
+    return new Route.Reached(reply.getChecked(), reply.getEarlierStore());
   }
 
   private static String describe(String what, String object, @Nullable String how) {

@@ -11,11 +11,14 @@ import squall.client.SquallException;
  * @param check asks a server to try that store now
  */
 record Route(Address address, boolean writes, Supplier<Reached> check) implements Address {
-  /** What a server has found at the end of this way. */
-  enum Reached {
-    NOTHING,
-    THE_STORE,
-    AN_EARLIER_STORE
+  /**
+   * What a server has found at the end of this way.
+   *
+   * @param earlierStore empty unless it is another store than the one to which new objects go
+   */
+  record Reached(boolean works, String earlierStore) {
+    static final Reached NOTHING = new Reached(false, "");
+    static final Reached THE_STORE = new Reached(true, "");
   }
 
   /** Has a transfer that takes this way watch it, if it can hang. */
@@ -53,9 +56,8 @@ record Route(Address address, boolean writes, Supplier<Reached> check) implement
   void requireNotCutOff(String why) throws CutOffException {
     try {
       Reached reached = isReachable(writes) ? Reached.NOTHING : check.get();
-      if (reached != Reached.NOTHING && !isReachable(writes)) {
-        throw new CutOffException(
-            why, reached == Reached.AN_EARLIER_STORE, () -> isReachable(writes));
+      if (reached.works() && !isReachable(writes)) {
+        throw new CutOffException(why, reached.earlierStore(), () -> isReachable(writes));
       }
     } catch (SquallException e) {
       // They cannot reach it either, or cannot be asked.

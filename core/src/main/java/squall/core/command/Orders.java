@@ -135,6 +135,12 @@ public final class Orders {
       case WEBHOOK_STEPS -> state.webhookEvents.take(order.getWebhookSteps().getStepsList());
       case LANE_ROOM -> state.dependants.setRoom(order.getLaneRoom());
       case OBJECTS -> reply.setRuling(state.objects.obey(order.getObjects(), order.getBy()));
+      case EARLIER_READ -> {
+        Batch batch = state.batches.find(order.getEarlierRead().getBatch());
+        if (batch != null && !batch.hasEnded()) {
+          state.ledger.noteEarlierRead(batch, order.getEarlierRead());
+        }
+      }
       case LEND -> state.policies.lend(order.getLend());
       case REPEAT -> reply.setRuling(Ruling.RULING_NO_SUCH_JOB);
       case KIND_NOT_SET -> reply.setActions(order.hasAudit() ? state.actionsWithNext() : 0);

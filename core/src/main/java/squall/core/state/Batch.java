@@ -116,6 +116,8 @@ public final class Batch {
   /** It has left the lanes that it shared, so that a machine can take other work and not this. */
   boolean keptApart;
 
+  EarlierStores earlierStores;
+
   private @Nullable OpenReviews reviews;
 
   /** It reflects the {@link PendingQueueActions} up to this entry of the log. */
@@ -190,6 +192,8 @@ public final class Batch {
     journalStart = progress.getJournalStart();
     blocked = progress.getBlocked();
     keptApart = progress.getKeptApart();
+    earlierStores =
+        EarlierStores.of(progress.getStoresOfInputsList(), progress.getStoresOfCheckpointsList());
     asOf = progress.getAsOf();
     unlisted = progress.getUnlisted().isEmpty() ? null : Codecs.bitmap(progress.getUnlisted());
     unlistedSince = progress.getUnlistedSince();
@@ -225,6 +229,8 @@ public final class Batch {
             .setJournalStart(journalStart)
             .setBlocked(blocked)
             .setKeptApart(keptApart)
+            .addAllStoresOfInputs(earlierStores.ofInputs())
+            .addAllStoresOfCheckpoints(earlierStores.ofCheckpoints())
             .setMarksCancels(BatchIds.isSweep(id) && oldCancels == null)
             .setSucceeded(Codecs.encode(succeeded))
             .setFailed(Codecs.encode(failed))
@@ -410,6 +416,10 @@ public final class Batch {
     }
     if (kind.storedCheckpoint()) {
       shape = shape.toBuilder().setStoredCheckpoint(true).build();
+    }
+    List<String> stores = earlierStores.neededBy(kind.storedCheckpoint());
+    if (!stores.isEmpty()) {
+      shape = shape.toBuilder().addAllEarlierStores(stores).build();
     }
     return LaneKey.newBuilder()
         .setQueue(queue())

@@ -15,6 +15,7 @@ import squall.api.Outcome;
 import squall.api.RunTime;
 import squall.api.Strikes;
 import squall.core.model.FlatCheckpoints;
+import squall.core.proto.EarlierRead;
 import squall.core.proto.Ended;
 import squall.core.proto.Grant;
 import squall.core.proto.LaneEntry;
@@ -180,6 +181,31 @@ public final class JobTransitions {
       joinLane(sweep, bucket.kind(), bucket.jobs().getCardinality(), Lane.entry(sweep), Place.BACK);
     }
     batches.changed(sweep);
+  }
+
+  /** Moves those of a batch's jobs that may read from that store to the lanes of such jobs. */
+  public void noteEarlierRead(Batch batch, EarlierRead read) {
+    EarlierStores before = batch.earlierStores;
+    EarlierStores after = before.with(read);
+    if (after.equals(before)) {
+      return;
+    }
+    List<Bucket> moving = new ArrayList<>(batch.buckets);
+    moving.removeIf(
+        bucket -> {
+          boolean saved = bucket.kind().storedCheckpoint();
+          return after.neededBy(saved).equals(before.neededBy(saved));
+        });
+    for (Bucket bucket : moving) {
+      joinLane(batch, bucket.kind(), -bucket.jobs().getCardinality(), null, Place.BACK);
+    }
+    batch.earlierStores = after;
+    for (Bucket bucket : moving) {
+      joinLane(
+          batch, bucket.kind(), bucket.jobs().getCardinality(), Lane.entry(batch), Place.BY_AGE);
+      updateLength(batch, bucket);
+    }
+    batches.changed(batch);
   }
 
   public void unblock(Batch batch) {

@@ -178,7 +178,11 @@ public final class Lane {
 
   /** The bucket of the first entry's batch, unless it has none of that entry's jobs left. */
   public @Nullable Bucket firstBucket(Batch batch) {
-    boolean hasLeft = batch.keptApart && key.getSweep() == 0;
+    Shape shape = key.getShape();
+    // A batch's stores only grow, so their number tells whether they are still this lane's.
+    int stores = batch.earlierStores.neededBy(shape.getStoredCheckpoint()).size();
+    boolean hasLeft =
+        (batch.keptApart && key.getSweep() == 0) || stores != shape.getEarlierStoresCount();
     Bucket bucket = hasLeft ? null : batch.bucket(bucketKind(batch));
     return bucket != null && firstStandsForAny(bucket) ? bucket : null;
   }

@@ -1,6 +1,7 @@
 package squall.server.dispatch;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -336,6 +337,10 @@ public final class Pull {
     if (Shapes.needsStore(shape) && !machine.getAbilitiesList().contains(Ability.ABILITY_FILES)) {
       return Lack.FILES;
     }
+    if (shape.getEarlierStoresCount() > 0
+        && !Collections.disjoint(machine.getLackedStoresList(), shape.getEarlierStoresList())) {
+      return Lack.EARLIER_STORE;
+    }
     if (shape.getImage() && !machine.getAbilitiesList().contains(Ability.ABILITY_IMAGES)) {
       return Lack.IMAGES;
     }
@@ -365,6 +370,7 @@ public final class Pull {
     SECRETS,
     RESOURCES,
     FILES,
+    EARLIER_STORE,
     IMAGES,
     REPORTS,
     SETUP,

@@ -194,6 +194,7 @@ public final class SurveyedMachines implements Machines {
       case SECRETS -> "lack a secret of " + String.join(", ", shape.getSecretsList());
       case RESOURCES -> "lack the resource " + CountedThings.describe(shape.getUseMap());
       case FILES -> "cannot reach the store, or run a worker too old to use it";
+      case EARLIER_STORE -> "cannot reach the earlier store that has its inputs or checkpoint";
       case IMAGES -> "cannot run images";
       case REPORTS -> "cannot read reports of test cases without an upgrade";
       case PLACEMENT -> "may not give it a second run";

@@ -142,6 +142,9 @@ final class Answers implements ReportListener {
         EncodedLeases.attach(leases, unsent);
         leases = new ArrayList<>();
       }
+      if (unsent.getRenewalsCount() > 0) {
+        unsent.setTimeMs(loop.wallMs());
+      }
       worker.onNext(unsent.build());
     }
     unsent = null;

@@ -22,6 +22,7 @@ import squall.api.Tail;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
 import squall.core.model.FlatLeases;
+import squall.replication.peers.ClusterClock;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Pull;
@@ -45,10 +46,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   long heardMs;
   boolean pointedAway;
   boolean retired;
-  private long renewedMs;
-
-  /** Our clock less the worker's, at its quickest renewal. */
-  private long leastLagMs = Long.MAX_VALUE;
+  private long renewedMs = Long.MIN_VALUE / 2;
 
   private int renewEveryMs;
   private int gatherMs;
@@ -84,14 +82,16 @@ public final class Session implements Pull.Taker, Credits.Asker {
     if (closed) {
       return;
     }
-    if (wasHeldBack(message.getRenewal())) {
-      close(Refusal.Kind.UNAVAILABLE.because("A renewal was held up on its way for too long."));
-      return;
-    }
     heardMs = sessions.loop.nowMs();
     if (renewal != null || message.hasHello()) {
-      renewedMs = heardMs;
       tellPace();
+    }
+    if (renewal != null && wasHeldBack(message.getRenewal())) {
+      // A live worker gets the time with this answer, and renews again at once.
+      answers.soon().addRenewalsBuilder().setId(message.getRenewal().getId()).setUnconfirmed(true);
+      renewal = null;
+    } else if (renewal != null || message.hasHello()) {
+      renewedMs = heardMs;
     }
     if (renewal != null && onRenewal != null) {
       onRenewal.accept(renewal.leases());
@@ -166,14 +166,14 @@ public final class Session implements Pull.Taker, Credits.Asker {
     }
   }
 
-  /** Its machine may have vanished since. A live worker has long since renewed on a new stream. */
+  /**
+   * Its machine may have vanished since. A date far ahead shows nothing either, since the cluster's
+   * time has been set back.
+   */
   private boolean wasHeldBack(Renewal renewal) {
-    if (!renewal.hasSentMs()) {
-      return false;
-    }
-    long lagMs = sessions.loop.nowMs() - renewal.getSentMs();
-    leastLagMs = Math.min(leastLagMs, lagMs);
-    return lagMs - leastLagMs > sessions.longestDelayMs();
+    long ageMs = sessions.loop.wallMs() - renewal.getDatedMs();
+    return renewal.hasDatedMs()
+        && (ageMs > sessions.longestDelayMs() || ageMs < -ClusterClock.TOLERANCE_MS);
   }
 
   private void inquire(Inquiry inquiry) {

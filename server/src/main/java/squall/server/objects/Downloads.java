@@ -7,11 +7,13 @@ import static squall.server.call.Refusal.Kind.FORBIDDEN;
 import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.jobs.input.Checks.quote;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -27,8 +29,10 @@ import squall.api.Token;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
 import squall.core.model.ObjectName;
+import squall.core.proto.EarlierRead;
 import squall.core.proto.ObjectsQuery;
 import squall.core.proto.ObjectsReply;
+import squall.core.proto.Order;
 import squall.platform.Bucket;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
@@ -72,7 +76,27 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
             .thenCompose(
                 places ->
                     tryAll(request.getCheck() ? places : List.of())
+                        .thenCompose(_ -> noteEarlierRead(request, names, places))
                         .thenCompose(_ -> addresses(request, places)));
+  }
+
+  /** A worker asks for a check when it cannot read. Its like are then kept from such workers. */
+  private CompletableFuture<?> noteEarlierRead(
+      DownloadRequest request, List<ObjectName> names, List<Place> places) {
+    int first = Iterables.indexOf(places, this::isInEarlierStore);
+    if (!request.getCheck() || request.getJobId().isEmpty() || first < 0) {
+      return completedFuture(true);
+    }
+    int partitions = parts.partitions().count();
+    JobId job = job(request.getJobId(), partitions);
+    EarlierRead.Builder read =
+        EarlierRead.newBuilder()
+            .setBatch(job.batch())
+            .setStore(places.get(first).getFolder())
+            .setCheckpoint(names.get(first) instanceof ObjectName.Saved);
+    return parts
+        .partitions()
+        .order(job.partition(partitions), Order.newBuilder().setEarlierRead(read).build());
   }
 
   private CompletableFuture<?> tryAll(List<Place> places) {
@@ -170,12 +194,14 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
 
   /** Each name has its place. */
   private CompletableFuture<DownloadReply> addresses(DownloadRequest request, List<Place> places) {
+    Optional<Place> earlier = places.stream().filter(this::isInEarlierStore).findFirst();
     DownloadReply.Builder reply =
         DownloadReply.newBuilder()
             .addAllUrls(Collections.nCopies(places.size(), ""))
             .addAllFolders(Collections.nCopies(places.size(), ""))
             .setChecked(request.getCheck())
-            .setInEarlierStore(places.stream().anyMatch(this::isInEarlierStore))
+            .setInEarlierStore(earlier.isPresent())
+            .setEarlierStore(earlier.map(Place::getFolder).orElse(""))
             .setTtlMs((int) Bucket.ADDRESS_LIFE.toMillis());
     Map<Place, List<Integer>> byPlace =
         IntStream.range(0, places.size())

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -112,8 +113,7 @@ public final class Transfers {
   public <T> Transfer download(Work<T> work, Consumer<T> onDone, Consumer<IOException> onFailed) {
     // Jobs that share an input fetch it in turn, and must not each wait anew.
     Transfer transfer =
-        new Transfer(
-            Transfer.FOR_EVER, () -> reach.wasLatelyCutOff() ? Duration.ZERO : CUT_OFF, _ -> {});
+        new Transfer(Transfer.FOR_EVER, () -> reach.lacksAny() ? Duration.ZERO : CUT_OFF, _ -> {});
     start(() -> work.run(transfer), onDone, onFailed);
     return transfer;
   }
@@ -149,9 +149,14 @@ public final class Transfers {
     return transfer;
   }
 
-  /** Whether this machine cannot reach a store that the servers can. Any thread may ask. */
+  /** Whether this machine cannot reach the store, though the servers can. Any thread may ask. */
   public boolean isCutOff() {
-    return reach.isCutOff();
+    return reach.lacksCurrentStore();
+  }
+
+  /** The earlier stores of which the same holds. */
+  public List<String> lackedStores() {
+    return reach.lackedEarlierStores();
   }
 
   /** As a server has just described it. */

@@ -106,6 +106,11 @@ public final class ProcessRunner implements Runner {
   }
 
   @Override
+  public List<String> lackedStores() {
+    return machine.transfers().lackedStores();
+  }
+
+  @Override
   public void onStoreAt(long whereabouts) {
     machine.transfers().onStoreAt(whereabouts);
   }

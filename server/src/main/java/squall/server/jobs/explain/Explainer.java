@@ -105,12 +105,15 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
         .build();
   }
 
-  /** Its lane says which failed setups keep it from a machine, unless that is the lane of any. */
+  /**
+   * Its lane says which earlier stores keep it from a machine, and which failed setups, unless that
+   * is the lane of any.
+   */
   private static Shape shape(Job job, Place place) {
-    String key = place.getLane().getShape().getSetupKey();
-    return key.isEmpty() || key.equals(Limits.ANY_SETUP)
-        ? shape(job)
-        : shape(job).toBuilder().setSetupKey(key).build();
+    Shape lane = place.getLane().getShape();
+    Shape.Builder shape = shape(job).toBuilder().addAllEarlierStores(lane.getEarlierStoresList());
+    String key = lane.getSetupKey();
+    return (key.isEmpty() || key.equals(Limits.ANY_SETUP) ? shape : shape.setSetupKey(key)).build();
   }
 
   private static ExplainReply running(Job job, String storeProblem) {

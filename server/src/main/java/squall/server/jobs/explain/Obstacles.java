@@ -118,6 +118,10 @@ public record Obstacles(FrontParts parts, Machines machines) {
       boolean stored = !waiting.isEmpty() && waiting.stream().allMatch(Shape::getStoredCheckpoint);
       Shape.Builder shape = Shapes.of(sweep.header().getSpec()).toBuilder();
       waiting.stream().findFirst().ifPresent(lane -> shape.setSetupKey(lane.getSetupKey()));
+      waiting.stream()
+          .map(Shape::getEarlierStoresList)
+          .min(comparingInt(List::size))
+          .ifPresent(shape::addAllEarlierStores);
       return List.of(shape.setStoredCheckpoint(stored).build());
     }
     return Stream.of(
@@ -272,7 +276,13 @@ public record Obstacles(FrontParts parts, Machines machines) {
   private static Obstacle noFit(FitReply fit, Waiting jobs) {
     boolean forAll =
         jobs.shapes.stream()
-            .map(it -> it.toBuilder().clearStoredCheckpoint().clearSetupKey().build())
+            .map(
+                it ->
+                    it.toBuilder()
+                        .clearStoredCheckpoint()
+                        .clearEarlierStores()
+                        .clearSetupKey()
+                        .build())
             .toList()
             .equals(List.of(Shapes.of(jobs.spec).toBuilder().clearSetupKey().build()));
     return fit.getMachines() == 0
