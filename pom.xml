@@ -30,6 +30,7 @@
     <!-- The gRPC version that the tests' Armeria is built against. -->
     <grpc.version>1.78.0</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <forkCount>0.2C</forkCount>
     <java.launcher>${java.home}/bin/java</java.launcher>
   </properties>
 
@@ -90,8 +91,8 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-            <!-- Classes run side by side, in a JVM for every five cores. -->
-            <forkCount>0.2C</forkCount>
+            <!-- Classes run side by side, in a JVM for every five cores unless -DforkCount says otherwise. -->
+            <forkCount>${forkCount}</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
@@ -153,6 +154,15 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <profile>
+      <!-- -Dtested=MODULE skips the tests of all other modules, so that several Mavens can test side by side. -->
+      <id>untested</id>
+      <activation>
+        <property><name>tested</name></property>
+        <file><missing>${basedir}/src/main/java/squall/${tested}</missing></file>
+      </activation>
+      <properties><skipTests>true</skipTests></properties>
     </profile>
     <profile>
       <!-- mvn -N validate -Dformat=check, or -Dformat=apply -->

@@ -1,7 +1,6 @@
-"""Runs the tests side by side, each in namespaces of its own and on cores of its own."""
+"""Runs the tests side by side, each in namespaces of its own and on the cores that it needs."""
 
 import argparse
-import os
 import shutil
 import subprocess
 import sys
@@ -10,15 +9,14 @@ import time
 import unittest
 from collections import Counter
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
-from queue import SimpleQueue
 
 from driver.processes import PROJECT, SQUALL
+from driver.schedule import Needs, read_table, run_all
 
 from faults.verdicts import Verdict
 
-CORES_FOR_A_TEST = 4
 LIMIT_S = 600
 SKIPPED = 77
 
@@ -35,13 +33,8 @@ def names_in(suite: unittest.TestSuite) -> Iterator[str]:
         yield from names_in(member) if isinstance(member, unittest.TestSuite) else [member.id()]
 
 
-def shares_of_cores(size: int) -> list[list[int]]:
-    cores = sorted(os.sched_getaffinity(0))
-    return [cores[first : first + size] for first in range(0, max(1, len(cores) - size + 1), size)]
-
-
 def why_not_here() -> str | None:
-    for program in ("unshare", "taskset", "ip", "nft", "cc"):
+    for program in ("unshare", "ip", "nft", "cc"):
         if not shutil.which(program):
             return f"they need {program}"
     if subprocess.run([*ISOLATED, "true"], capture_output=True).returncode != 0:
@@ -49,13 +42,12 @@ def why_not_here() -> str | None:
     return None
 
 
-def run(name: str, cores: list[int], keep: bool) -> Verdict:
+def run(name: str, keep: bool) -> Verdict:
     folder, began = Path(tempfile.mkdtemp(prefix="faults-")), time.monotonic()
-    pinned = ("taskset", "--cpu-list", ",".join(map(str, cores)))
     with (folder / "output").open("w") as output:
         try:
             code = subprocess.run(
-                [*pinned, *ISOLATED, sys.executable, "-Bu", "-m", "faults.one", name, folder],
+                [*ISOLATED, sys.executable, "-Bu", "-m", "faults.one", f"faults.{name}", folder],
                 cwd=PROJECT,
                 stdin=subprocess.DEVNULL,
                 stdout=output,
@@ -72,7 +64,7 @@ def run(name: str, cores: list[int], keep: bool) -> Verdict:
     else:
         lines = [] if verdict is Verdict.PASSED else lines[-1:]
         shutil.rmtree(folder, ignore_errors=True)
-    head = f"{verdict.word}: {name.removeprefix('faults.')} ({time.monotonic() - began:.0f} s)"
+    head = f"{verdict.word}: {name} ({time.monotonic() - began:.0f} s)"
     print("\n    ".join([head, *lines]), flush=True)
     return verdict
 
@@ -81,35 +73,37 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m faults", description=__doc__)
     parser.add_argument("words", nargs="*", help="run only the tests whose names hold one of these")
     parser.add_argument("--keep", action="store_true", help="keep every test's files and output")
-    parser.add_argument("--cores", type=int, default=CORES_FOR_A_TEST, help="for each test")
+    parser.add_argument("--cores", type=int, help="for each test, whatever tools/schedule.txt says")
+    parser.add_argument("--list", action="store_true", help="only print the tests' names")
+    parser.add_argument("--exact", metavar="NAME", help="run the one test that has this name")
     options = parser.parse_args()
 
     loader = unittest.TestLoader()
-    found = loader.discover(str(PROJECT / "faults"), top_level_dir=str(PROJECT))
+    files = f"{options.exact.partition('.')[0]}.py" if options.exact else "test*.py"
+    found = loader.discover(str(PROJECT / "faults"), files, top_level_dir=str(PROJECT))
     if loader.errors:
         sys.exit("\n".join(map(str, loader.errors)))
-    names = [name for name in names_in(found) if any(w in name for w in options.words or [""])]
+    names = [name.removeprefix("faults.") for name in names_in(found)]
+    if options.exact:
+        names = [name for name in names if name == options.exact]
+    elif options.words:
+        names = [name for name in names if any(word in f"faults.{name}" for word in options.words)]
     if not names:
         parser.error("no test's name holds one of those words")
     if reason := why_not_here():
         print(f"Skipping {len(names)} tests: {reason}.", file=sys.stderr)
         return SKIPPED
+    if options.list:
+        print(*names, sep="\n")
+        return 0
     # A build needs the network that the tests lack.
     subprocess.run([SQUALL, "--version"], check=True, stdout=subprocess.DEVNULL)
 
-    free: SimpleQueue[list[int]] = SimpleQueue()
-    for share in shares_of_cores(options.cores):
-        free.put(share)
-
-    def run_on_free_cores(name: str) -> Verdict:
-        cores = free.get()
-        try:
-            return run(name, cores, options.keep)
-        finally:
-            free.put(cores)
-
-    with ThreadPoolExecutor(free.qsize()) as pool:
-        verdicts = Counter(pool.map(run_on_free_cores, names))
+    table = read_table()
+    needs = {name: table.get(f"faults {name}", Needs()) for name in names}
+    if options.cores:
+        needs = {name: replace(row, cores=options.cores) for name, row in needs.items()}
+    verdicts = Counter(run_all(names, lambda name: run(name, options.keep), needs))
     print(f"Ran {len(names)} tests:", ", ".join(f"{n} {v.word}" for v, n in verdicts.items()))
     return 1 if verdicts[Verdict.FAILED] else SKIPPED if verdicts[Verdict.SKIPPED] else 0
 
