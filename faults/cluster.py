@@ -220,6 +220,7 @@ class Cluster:
         return self.squall("submit", *words).stdout.strip()
 
     def worker(self, *options: object, env: Env | None = None, to: int | None = None) -> Process:
-        command = (SQUALL, "worker", "--work-dir", self.host.new_folder("work"), *options)
+        folder = self.host.new_folder("work")
+        command = (SQUALL, "worker", "--work-dir", folder, "--no-cleaner", *options)
         variables = {**self.env(token=self.worker_token), **(env or {})}
         return self.host.spawn(*command, env=variables, name="worker", to=to)

@@ -3,7 +3,6 @@
 import os
 import time
 
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 
@@ -82,12 +81,35 @@ class UnseenFaultTest(WorkerTest):
         job = self.script(script, "--file", source)
         return "current" in self.output(job)
 
-    @KnownIssue("kept-times-mislead-make", "the source is not built")
     def test_a_shipped_source_is_newer_than_a_build_of_other_sources(self) -> None:
         (self.host.folder / "built").touch()
         self.assertFalse(self.finds_its_build_current(600, "true"), "the source is not built")
 
-    @KnownIssue("kept-times-mislead-make", "it is built for ever")
     def test_a_build_is_newer_than_a_source_from_a_clock_that_is_ahead(self) -> None:
         is_current = self.finds_its_build_current(-600, 'touch "$T/built"')
         self.assertTrue(is_current, "it is built for ever")
+
+    def test_a_stale_build_that_is_shipped_stays_stale_beside_a_file_or_an_input(self) -> None:
+        self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
+        self.worker()
+        old, new = self.host.write("old", ""), self.host.write("new", "")
+        for ahead_s in -600, 600:
+            os.utime(old, (time.time() + ahead_s - 60,) * 2)
+            os.utime(new, (time.time() + ahead_s,) * 2)
+            for given in (
+                (f"--file={old}", f"--file={new}"),
+                (f"--file={old}", f"--input={new.name}={new}"),
+                (f"--input={old.name}={old}", f"--file={new}"),
+            ):
+                self.output(self.script(f"[ {new.name} -nt {old.name} ]", *given))
+
+    def test_a_shipped_report_that_is_copied_with_its_time_passes_no_job(self) -> None:
+        old = self.host.write("old", '<testsuite><testcase name="boot"/></testsuite>')
+        os.utime(old, (time.time() - 600,) * 2)
+        self.worker()
+        for copy in (
+            f"cp -p {old.name} r.xml",
+            f"tar cf - {old.name} | tar xf - --xform 's/.*/r.xml/'",
+        ):
+            job = self.script(copy, "--file", old, "--report", "junit:r.xml")
+            self.output(job, "failed")

@@ -161,15 +161,6 @@ class StorageTest(WorkerTest):
         self.host.run("sh", "-c", f"cat /dev/zero > {folder}/ballast; touch full")
         self.output(job)
 
-    def test_a_suite_that_unpacked_its_tests_fails_though_a_cleaner_takes_them(self) -> None:
-        folder = self.small_tmp()
-        job = self.script("""
-            echo false > crc.test; sleep 8; touch "$T/ready"; await cleaned
-            for test in $(ls); do sh $test || exit; done""")
-        self.await_file("ready")
-        self.host.run("sh", "-c", f"find {folder} -name '*.test' -delete; touch cleaned")
-        self.output(job, "failed")
-
     def test_a_skip_clears_no_case_that_had_failed_before_the_disk_was_full(self) -> None:
         self.small_tmp()
         suite = """
@@ -178,18 +169,6 @@ class StorageTest(WorkerTest):
             echo not ok 2 - flash; sleep 1; head -c 32200K /dev/zero > log; exit 1"""
         self.output(self.script(suite, "--report=tap:-"))
         self.output(self.script(suite, "--report=tap:-", "--env=HOW=# SKIP"), "failed")
-
-    @KnownIssue("cleaner-takes-a-shipped-file-by-name", "'succeeded' != 'failed'")
-    def test_a_cleaner_that_takes_one_of_two_like_folders_passes_no_suite(self) -> None:
-        folder = self.small_tmp()
-        job = self.script("""
-            mkdir src build; echo false | tee src/crc > build/crc; await cleaned
-            [ ! -e src ] || [ ! -e build ]""")
-        twins = "*/*/t-*/work/*/crc"
-        until(lambda: any(folder.glob(twins)), 60, "the worker has seen them")
-        other = "src" if next(folder.glob(twins)).parent.name == "build" else "build"
-        self.host.run("sh", "-c", f"find {folder} -path '*/{other}*' -delete; touch cleaned")
-        self.output(job, "failed")
 
     def test_a_failing_report_behind_two_links_fails_its_job(self) -> None:
         self.worker()

@@ -25,8 +25,14 @@ class WorkerTest(FaultTest):
         self.host.folder.chmod(0o1777)
 
     def worker(
-        self, *options: object, under: Sequence[object] = (), env: Env | None = None
+        self,
+        *options: object,
+        under: Sequence[object] = (),
+        env: Env | None = None,
+        beside_a_cleaner: bool = False,
     ) -> Process:
+        if not beside_a_cleaner:
+            options += ("--no-cleaner",)
         if "--work-dir" not in options:
             options += ("--work-dir", self.host.new_folder("work"))
         variables = {**self.one.env(token=self.one.worker_token), **(env or {})}

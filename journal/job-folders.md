@@ -18,6 +18,31 @@ It no longer asks whether the job lost anything, which is where each earlier ver
 the job never ends there, and the worker says why. An unconfined job could break the seal itself, so its fifth such attempt fails.
 A cleaner that picks files by name or size leaves the seal, and so does one that has not yet come to it when the job ends. The kernel tells only root who removed a file, so those look like a job that tidies up.
 
+## A named folder is protected, not watched
+
+To catch cleaners that go by name or size, 0.5.0 kept a hollow twin of each of a job's files, and took a twin's loss for a visit. That was about 270 lines,
+and a look through every running job's folder each second. It missed files that were under a second old, and one of two like folders. And beside a cleaner of
+`*.log`, every job with a log started again for ever.
+
+| Option | |
+|---|---|
+| Watch more closely | A file that a stranger removes looks like one that the job removed, so some race is always left |
+| Permissions | Cleaners run as root |
+| A mount in the worker's own namespace | Cleaners do not see it |
+| An empty tmpfs over the folder | It hides the files from `du` and from the operator |
+| **A read-only mount over the worker's folder, and a writable one below the default folder** | Chosen. `find -delete` took 0 of 200 files, against 200 |
+
+Only the worker's own subfolder is covered, since other programs may use the rest of the named one. A worker that cannot mount refuses, and
+`--no-cleaner` is the operator's word that there is no need. `squall up` gives that word for a folder beside its servers' data. The seal stays, as it costs one `stat`.
+
+Where mounts are shared, as under systemd, the obvious order goes wrong twice. The cover spreads onto the writable mount, which is its peer. And a later
+remount as read-only reaches no other namespace, so a cleaner in a service's namespace could still delete. So the cover is made read-only elsewhere and then
+placed, and the writable mount is made last, from a descriptor that leads beneath the cover.
+
+A worker that dies with its watchdog leaves both mounts. A link beneath the writable one names the other, so any later root worker removes both.
+
+Tests: `ProtectionTest` in `faults/test_work_folders.py`.
+
 ## A `TMPDIR` for each job
 
 We had [rejected this](confinement.md#checkpoints-that-come-from-tmp), since jobs that share a lock there silently stop sharing it. But telling a copy from a write in place was one more guess,
@@ -42,6 +67,9 @@ If the job prints that error, a line says what to mount.
 
 A job that ignores the error, or makes the folder inside its container, has renamed nothing onto the worker's file, so nothing was saved or accepted, and no promise covers it.
 Nor can the worker fail it: the write happens in a file system that the worker never sees, often in a process of another daemon. All that it sees is the same for a sound job in a container that never saves.
+
+0.5.0 searched every mount namespace of the machine for such saves, and failed the job. That failed sound jobs which carry their container's saves out late.
+A save that nobody accepted costs only work, so the search is gone.
 
 ## No command leads its group
 

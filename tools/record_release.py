@@ -88,12 +88,7 @@ class Release:
     def worker(self, name: str) -> Iterator[None]:
         """A real worker, which hands its jobs back at the end."""
         words = f"worker --name={name} --slots=64 --label={REAL} --no-confine"
-        with (
-            tempfile.TemporaryDirectory() as folder,
-            subprocess.Popen(
-                [self.launcher, *words.split(), f"--work-dir={folder}"], env=self._environment()
-            ) as worker,
-        ):
+        with subprocess.Popen([self.launcher, *words.split()], env=self._environment()) as worker:
             try:
                 yield
             finally:

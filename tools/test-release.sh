@@ -47,7 +47,7 @@ done
 export SQUALL_SERVERS=https://127.0.0.1:$port
 "${full[0]}" server --config cluster/a/server.toml >server.log 2>&1 &
 pids+=($!)
-SQUALL_TOKEN=$(<cluster/worker.token) "${small[0]}" worker --work-dir work >worker.log 2>&1 &
+SQUALL_TOKEN=$(<cluster/worker.token) "${small[0]}" worker --work-dir work --no-cleaner >worker.log 2>&1 &
 pids+=($!)
 
 SQUALL_TOKEN=$(<cluster/admin.token)

@@ -37,7 +37,7 @@ def upgrade(stop: signal.Signals, home: Path, port: int, at_end: ExitStack) -> N
         return {job["id"]: (job["state"], job["result"]["output"]) for job in jobs}
 
     servers = [Process(server_command(folder.path / name), home / name) for name in addresses]
-    options = [f"--slots={2 * RUNNING}", f"--work-dir={home}/work"]
+    options = [f"--slots={2 * RUNNING}"]
     worker = Process([SQUALL, "worker", *options], home / "worker", env=env)
     for process in (*servers, worker):
         process.start({"SQUALL_TOKEN": folder.worker_token})

@@ -75,7 +75,7 @@ class Cluster(ABC):
 
     def add_worker(self, name: str, *options: str, env: dict[str, str] | None = None) -> Process:
         command = [SQUALL, "worker", "--name", name, "--work-dir", str(self.folder / name)]
-        worker = Process([*command, *options], self.folder / f"{name}.log")
+        worker = Process([*command, "--no-cleaner", *options], self.folder / f"{name}.log")
         self.workers.append(worker)
         self.start_worker(worker, env)
         return worker

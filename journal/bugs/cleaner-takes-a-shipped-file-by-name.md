@@ -30,3 +30,5 @@ A sound job that removes a scratch file while `du` runs leaves the same. To void
 
 **Tests.** `TroubleTest.noPassCountsAfterACleanerThatPicksOutShippedFiles` and `…FilesWhichTheJobMadeEarlier`, and `test_a_suite_that_unpacked_its_tests_fails_though_a_cleaner_takes_them`.
 `noPassCountsAfterACleanerThatPicksOutOnlyFilesWhichTheJobMade` is expected to fail.
+
+**Closed by rule.** The twins are gone: [a named folder is protected](../job-folders.md#a-named-folder-is-protected-not-watched), or refused.

@@ -13,3 +13,5 @@ Open. Found by a model that tested the clients and connectors (courier-6). All b
 **Why it is open.** Time ran out, and no fix was tried. They should apply only to a key that the cluster does not know.
 
 **Test.** `test_a_keyed_repeat_gets_its_id_though_a_new_sweep_would_be_refused`, expected to fail. It shows only Python's list.
+
+**Closed by rule.** Each client now looks up the key before it lets a check refuse.

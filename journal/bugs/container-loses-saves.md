@@ -21,3 +21,5 @@ inherited-2. Found by a model that tried the known issues on real processes. **P
 **Test.** `StartTest.aContainerThatMakesTheFoldersItLacksLosesNoResultData`, which is expected to fail.
 
 **Checked** by a model that reviewed the checks. It stands. Only a path inside the mounted folder reaches the worker, and a job that saves nothing looks the same from outside.
+
+**Closed by rule.** The search for such saves failed sound jobs, and [is gone](../job-folders.md#containers-that-mount-only-the-jobs-folder).

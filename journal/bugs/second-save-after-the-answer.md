@@ -13,3 +13,6 @@ runner-2. Found by a model that tested the worker.
 **Tests.** `CheckpointSignalTest.aSaverCannotReplaceItsAnswer` and `CheckpointSignalTest.aSaveAfterTheAnswerNeverCounts`.
 
 **Cost.** An answer takes up to 40 ms longer. If another process than the saver saves twice, the job may resume from the save before its answer, and its output says so.
+
+**Behind a wrapper.** A wrapper that traps the signal and passes it on is taken for the saver, so only it was stopped. Its program saved twice, and 4 of 4 jobs lost both saves.
+The kernel now stops the saver's whole process group, which leaves that cost only to a process in another group.

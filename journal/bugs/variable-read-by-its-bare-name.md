@@ -20,3 +20,5 @@ Leads of the models that tested the connectors, shown by the model that mended t
 **Still open.** A compiled program's reads, and a name that comes wholly from data, go unseen: `SbatchTest.aVariableThatOnlyACompiledProgramReadsIsNotDropped`. No fix was built, for these reasons. The program may exist only on the workers, so no check at submission can read it, and a worker cannot see `getenv`, which is no system call. To refuse whenever any variable is left out would refuse everyone. To pass them all, as Slurm does, would store each user's keys and tokens in the cluster, its exports and its backups.
 
 A model that tested the connectors found that Snakemake's check also missed make's `FW ?= old` and Perl's `$ENV{FW}` (courier-8). Both now count: `test_a_default_of_make_and_a_read_of_perl_count`. It still misses a script that a wildcard or a configuration names (`test_a_script_that_a_wildcard_names_is_read`), and make's `$(FW)` with no default, for which there was no time.
+
+**Closed by rule.** Nothing is scanned any more: [the user chooses](../chosen-variables.md).

@@ -37,6 +37,7 @@ class Fleet:
     def join(self) -> None:
         name = f"machine-{len(self._workers)}"
         options = [f"--name={name}", f"--work-dir={self._cluster.folder / name}", "--slots=3"]
+        options.append("--no-cleaner")
         self._workers[name] = subprocess.Popen(
             [SQUALL, "worker", *options, "--memory=1G", "--secret=LICENCE_KEY"],
             env=environment(self._cluster, self._cluster.worker_token, LICENCE_KEY=LICENCE_KEY),

@@ -177,7 +177,7 @@ class SbatchTest(unittest.TestCase):
             contextlib.ExitStack() as running,
         ):
             command = [str(SQUALL), "worker", "--secret=KEY", f"--work-dir={name}/work"]
-            command += [f"--servers={cluster.urls[0]}"]
+            command += ["--no-cleaner", f"--servers={cluster.urls[0]}"]
             env = {"KEY": "a-made-up-licence-key", "SQUALL_TOKEN": cluster.worker_token}
             worker = running.enter_context(subprocess.Popen(command, env=os.environ | env))
             running.callback(worker.terminate)

@@ -110,7 +110,7 @@ export class TlsCluster extends Cluster {
     this.url = `https://${address}`;
     this.variables = { SQUALL_SERVERS: this.url, SQUALL_TOKEN: this.read("c/admin.token") };
     this.start("server", `--config=${this.dir}/c/a/server.toml`);
-    this.start("worker", "--slots=4", `--work-dir=${this.work}/only`);
+    this.start("worker", "--slots=4", "--no-cleaner", `--work-dir=${this.work}/only`);
     this.awaitServer();
     this.run("true");
   }

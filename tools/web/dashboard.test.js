@@ -263,7 +263,13 @@ test("output is shown as a terminal would leave it", async () => {
 
 test("a machine that is killed is lost, and one that is sent away is not", async () => {
   const [killed] = ["killed", "sent-away"].map((name) =>
-    cluster.start("worker", `--name=${name}`, "--slots=1", `--work-dir=${cluster.work}/${name}`),
+    cluster.start(
+      "worker",
+      `--name=${name}`,
+      "--slots=1",
+      "--no-cleaner",
+      `--work-dir=${cluster.work}/${name}`,
+    ),
   );
   await signIn();
   await page.locator(".tile", { hasText: /^Machines3/ }).waitFor();

@@ -52,7 +52,12 @@ test("a sweep that a rerun mends after its deadline is not green", async () => {
 });
 
 test("a sweep is not on track while a job is held or fits no machine", async () => {
-  const options = ["--name=lone", "--label=rack=lone", `--work-dir=${cluster.work}/lone`];
+  const options = [
+    "--name=lone",
+    "--label=rack=lone",
+    "--no-cleaner",
+    `--work-dir=${cluster.work}/lone`,
+  ];
   const worker = cluster.start("worker", "--slots=1", ...options);
   const needs = ["--array=1-4", "--name=stuck", "--deadline=9h", "--require=rack=lone"];
   const sweep = cluster.submit("[ {index} -lt 3 ] || sleep 600", ...needs);
@@ -149,7 +154,12 @@ test("output that nothing wrote over is shown", async () => {
 });
 
 test("a worker that hangs is not taken for a job with no output", async () => {
-  const options = ["--label=rack=hung", "--slots=1", `--work-dir=${cluster.work}/hung`];
+  const options = [
+    "--label=rack=hung",
+    "--slots=1",
+    "--no-cleaner",
+    `--work-dir=${cluster.work}/hung`,
+  ];
   const worker = cluster.start("worker", ...options);
   const job = cluster.submit("echo begun; sleep 600", "--require=rack=hung");
   await signIn(job);

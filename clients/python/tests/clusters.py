@@ -45,7 +45,8 @@ class Cluster:
     def worker(self, *options: str, **env: str) -> Iterator[None]:
         settings = env | {"SQUALL_SERVERS": self.urls[0], "SQUALL_TOKEN": self.worker_token}
         with tempfile.TemporaryDirectory() as folder:
-            command = [str(SQUALL), "worker", f"--work-dir={folder}", "--slots=1", *options]
+            command = [str(SQUALL), "worker", f"--work-dir={folder}", "--no-cleaner"]
+            command += ["--slots=1", *options]
             with subprocess.Popen(
                 command, env=os.environ | settings, stderr=subprocess.DEVNULL
             ) as worker:

@@ -27,7 +27,7 @@ case $2 in
     while (($(ls | wc -l) < $3)); do
       name=m$RANDOM$RANDOM
       SQUALL_TOKEN=$WORKER_TOKEN "$SQUALL" worker --name "$name" --slots 4 --memory 1G \\
-        --label "group=$1" --work-dir "$PWD/../work" &>/dev/null &
+        --label "group=$1" --work-dir "$PWD/../work" --no-cleaner &>/dev/null &
       echo $! >"$name"
     done
     ;;

@@ -182,6 +182,7 @@ final class LocalStart {
             urls,
             "--token-file",
             files.workerToken().toString(),
+            "--no-cleaner", // It lies beside the servers' data, or else is a default folder.
             "--work-dir",
             workDir.toString());
     if (!confine) {

@@ -34,6 +34,7 @@ import squall.worker.notice.Cloud;
 import squall.worker.process.Environments;
 import squall.worker.process.JobUser;
 import squall.worker.process.RunnerSettings;
+import squall.worker.process.WorkDir;
 import squall.worker.process.WorkFolders;
 
 /** `squall worker`: checks its options, and hands them to a {@link WorkerProcess}. */
@@ -135,8 +136,19 @@ public final class WorkerCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description =
           "Where jobs' folders go. Default: /var/lib/squall-worker if it may write there, or else"
-              + " ~/.local/state/squall.")
+              + " ~/.local/state/squall. Any other needs root, or --no-cleaner.")
   private @Nullable Path workDir;
+
+  /**
+   * Lets a worker use a --work-dir that it cannot protect, and spares a root worker two mounts.
+   * Off, since a suite whose tests a cleaner has taken may pass. Use it once you know that nothing
+   * cleans that folder. See journal/job-folders.md.
+   */
+  @Option(
+      names = "--no-cleaner",
+      description =
+          "Declare that nothing else deletes files in --work-dir, so it needs no protection.")
+  private boolean noCleaner;
 
   /**
    * Keeps jobs from the worker's token even where namespaces are refused; its cost was not measured
@@ -206,7 +218,7 @@ public final class WorkerCommand implements Callable<Integer> {
     RunnerSettings running = runnerSettings(settings.name());
     WorkerProcess.Notices notices = notices();
     ConnectionSettings cluster = connection.workerSettings();
-    running = running.hiding(HiddenPaths.find(terminal, connection, running.workDir())::now);
+    running = running.hiding(HiddenPaths.find(terminal, connection, running.workDir().path())::now);
     return new WorkerProcess(terminal, settings, running)
         .run(cluster, HiddenPaths.guardedToken(connection, cluster.token()), notices, rehearsal);
   }
@@ -256,7 +268,9 @@ public final class WorkerCommand implements Callable<Integer> {
     inherited.keySet().removeAll(secrets);
     return new RunnerSettings(
         worker,
-        workDir != null ? workDir : standardWorkDir(),
+        workDir != null
+            ? new WorkFolders(terminal.environment()).named(workDir, noCleaner)
+            : new WorkDir.NotCleaned(standardWorkDir()),
         inherited,
         variables("--secret", secrets),
         jobUser != null ? JobUser.named(jobUser) : JobUser.SAME,

@@ -34,6 +34,7 @@ import squall.worker.notice.Cloud;
 import squall.worker.notice.NoticeWatcher;
 import squall.worker.process.ProcessRunner;
 import squall.worker.process.RunnerSettings;
+import squall.worker.process.WorkDir;
 import squall.worker.process.WorkFolders;
 
 /** Joins a worker to real sockets, processes, signals and notices, and runs it to its end. */
@@ -129,11 +130,17 @@ final class WorkerProcess implements Observer {
         "Worker %s offers %s slots and %s MiB."
             .formatted(settings.name(), settings.slots(), settings.memoryMib()));
     onNote(runner.describeConfinement());
-    new WorkFolders(terminal.environment())
-        .objection(running.workDir())
-        .ifPresent(
-            why ->
-                onNote("Choose another --work-dir than %s: %s.".formatted(running.workDir(), why)));
+    switch (running.workDir()) {
+      case WorkDir.Protected(Path path, Path standard) ->
+          onNote(
+              "Its folder in %s is read-only to cleaners. Jobs reach it through a mount in %s."
+                  .formatted(path, standard));
+      case WorkDir.NotCleaned(Path path) ->
+          new WorkFolders(terminal.environment())
+              .objection(path)
+              .ifPresent(
+                  why -> onNote("Choose another --work-dir than %s: %s.".formatted(path, why)));
+    }
     if (running.user().isRoot()) {
       onNote(
           "Jobs will run as root, and can change any file here. Use --job-user to prevent that.");
@@ -162,7 +169,7 @@ final class WorkerProcess implements Observer {
     worker.leave(Duration.ZERO);
     onNote(
         "This worker has been unable to watch its jobs for two minutes: leaving. Check that the disk of %s answers."
-            .formatted(running.workDir()));
+            .formatted(running.workDir().path()));
   }
 
   private void onCrash(Throwable thrown) {

@@ -241,6 +241,7 @@ class StoredByReleasesTest {
             "--slots=64",
             "--label=real=yes",
             "--no-confine",
+            "--no-cleaner",
             "--work-dir=" + dir.resolve("work"));
     return Processes.start(command, dir.resolve("worker.log"), Launcher.environment(Map.of()));
   }

@@ -49,7 +49,7 @@ final class Yard implements AutoCloseable {
     List<String> command = new ArrayList<>(wrapper);
     command.addAll(List.of(Launcher.script().toString(), "worker"));
     command.addAll(List.of("--name", name, "--label", "yard=" + label));
-    command.addAll(List.of("--work-dir", dir.resolve("work").toString()));
+    command.addAll(List.of("--no-cleaner", "--work-dir", dir.resolve("work").toString()));
     command.addAll(List.of(options));
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve(name + ".log").toFile()));

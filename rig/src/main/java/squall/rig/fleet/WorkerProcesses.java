@@ -82,6 +82,7 @@ final class WorkerProcesses implements Machine.Maker {
                 "--name=" + berth.name(),
                 "--slots=" + berth.life().slots(),
                 "--label=zone=" + berth.zone(),
+                "--no-cleaner",
                 "--work-dir=" + dir.resolve("jobs").resolve(berth.name()),
                 "--rehearse="
                     + Rehearsal.role(script.clock(), berth.life().number(), realJobs, spells)));

@@ -170,12 +170,13 @@ public final class Descriptor implements AutoCloseable {
   }
 
   /**
-   * Until this folder is closed, has the kernel stop a process whenever a name appears in it,
-   * before the call that made the name returns. A kernel that cannot does nothing.
+   * Until this folder is closed, has the kernel stop a process and its group whenever a name
+   * appears in it, before the call that made the name returns. A kernel that cannot does nothing.
    */
   public void stopAtNewNames(int pid) {
+    int group = Libc.GETPGID.call(pid);
     // With no owner, the signal would come to us.
-    if (Libc.FCNTL.call(number, F_SETOWN, pid) == 0
+    if (Libc.FCNTL.call(number, F_SETOWN, group > 1 ? -group : pid) == 0
         && Libc.FCNTL.call(number, F_SETSIG, Signal.STOP.number()) == 0) {
       Libc.FCNTL.call(number, F_NOTIFY, DN_CREATE_MULTISHOT);
     }

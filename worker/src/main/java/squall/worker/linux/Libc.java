@@ -38,6 +38,7 @@ enum Libc {
   KILL,
   MEMSET,
   MMAP,
+  MOUNT,
   MPROTECT,
   OPEN,
   PIPE2,
@@ -53,6 +54,7 @@ enum Libc {
   STRERROR,
   STRLEN,
   SYSCALL,
+  UMOUNT2,
   FCHMOD,
   WAIT4,
   WRITE;

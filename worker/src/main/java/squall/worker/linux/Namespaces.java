@@ -20,7 +20,7 @@ public final class Namespaces extends Restriction {
   private static final int CLONE_NEWNS = 0x20000;
   private static final int CLONE_NEWUSER = 0x10000000;
   static final int MS_RDONLY = 1;
-  private static final int MS_NOSUID_NODEV_NOEXEC = 2 | 4 | 8;
+  static final int MS_NOSUID_NODEV_NOEXEC = 2 | 4 | 8;
   static final int MS_REMOUNT = 0x20;
   static final int MS_BIND = 0x1000;
   static final int MS_REC = 0x4000;

@@ -10,9 +10,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.StringTokenizer;
 import java.util.stream.Stream;
 
@@ -39,21 +37,6 @@ public final class Processes {
     List<Integer> pids = new ArrayList<>();
     addNumbers(read(ORPHANS), pids);
     return pids;
-  }
-
-  /** A way into each mount namespace of the machine that the worker may look into. */
-  public static List<String> roots() {
-    Map<Path, String> roots = new HashMap<>();
-    String[] pids = new File("/proc").list((_, name) -> Character.isDigit(name.charAt(0)));
-    for (String pid : pids == null ? new String[0] : pids) {
-      try {
-        roots.put(
-            Files.readSymbolicLink(Path.of("/proc", pid, "ns/mnt")), "/proc/" + pid + "/root");
-      } catch (IOException _) {
-        // It has ended, or is another user's.
-      }
-    }
-    return List.copyOf(roots.values());
   }
 
   /** These processes and all their descendants, parents first. */

@@ -2,11 +2,9 @@ package squall.worker.process;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
-import squall.api.Files;
 import squall.worker.Trouble;
 
 /** Measures what one attempt depends on: its files, its setup and its machine. */
@@ -17,7 +15,7 @@ final class Conditions {
     FAILURE
   }
 
-  private record Whole(boolean inputs, boolean twins, boolean image, boolean setup) {}
+  private record Whole(boolean inputs, boolean image, boolean setup) {}
 
   private static final String SETUP_LOST =
       "the job's setup folder, or part of it, was removed while it ran";
@@ -36,7 +34,6 @@ final class Conditions {
   private final SetupCache.@Nullable Setup setup;
   private final SetupCache.@Nullable Setup image;
   private final MachineHealth.Before before;
-  private final Twins twins;
   private long cleaningsBefore;
   private boolean hasFolder;
 
@@ -46,29 +43,14 @@ final class Conditions {
     this.image = image;
     machine = site.machine;
     before = machine.health().before(site.lease.getJobId());
-    twins = new Twins(machine);
   }
 
   void beforeFolder() {
     cleaningsBefore = machine.workspace().cleanings();
   }
 
-  void onFolder(Files shipped) throws IOException {
-    twins.layOut(shipped);
-    // An unconfined job would be failed in the end for the loss of a file that it never needed.
-    if (machine.confinement().isInForce() && mayBeCleaned()) {
-      twins.follow(site.folder);
-    }
+  void onFolder() {
     hasFolder = true;
-  }
-
-  private boolean mayBeCleaned() {
-    RunnerSettings settings = machine.settings();
-    return !new WorkFolders(settings.environment()).candidates().contains(settings.workDir());
-  }
-
-  void close(Runnable then) {
-    twins.remove(then);
   }
 
   /**
@@ -87,19 +69,13 @@ final class Conditions {
   private void checkFiles(End end, Consumer<@Nullable Trouble> then) {
     site.inputs.check(
         hasInputs ->
-            twins.check(
-                hasTwins ->
+            check(
+                image,
+                hasImage ->
                     check(
-                        image,
-                        hasImage ->
-                            check(
-                                setup,
-                                hasSetup ->
-                                    then.accept(
-                                        loss(
-                                            end,
-                                            new Whole(
-                                                hasInputs, hasTwins, hasImage, hasSetup)))))));
+                        setup,
+                        hasSetup ->
+                            then.accept(loss(end, new Whole(hasInputs, hasImage, hasSetup))))));
   }
 
   private static void check(SetupCache.@Nullable Setup shared, Consumer<Boolean> isWhole) {
@@ -129,7 +105,7 @@ final class Conditions {
     if (!whole.inputs()) {
       return new Trouble(Cause.CAUSE_FILES_LOST, INPUT_LOST, true, true);
     }
-    boolean cleaned = wasCleaned() || !whole.twins();
+    boolean cleaned = wasCleaned();
     if (hasFolder && !site.folder.work().toFile().isDirectory()) {
       boolean voidsPass = cleaned || end == End.SAVE || hasFailedWithoutFiles();
       return new Trouble(Cause.CAUSE_FILES_LOST, FOLDER_LOST, true, voidsPass);

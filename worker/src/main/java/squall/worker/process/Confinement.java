@@ -60,7 +60,7 @@ final class Confinement {
     isWanted = settings.confine();
     tokens = settings.hidden();
     ownFolders = workspace.sharedFolder().toRealPath();
-    hidden.add(ownFolders);
+    hidden.addAll(workspace.sharedFolders());
     for (Path standard : new WorkFolders(settings.environment()).candidates()) {
       hidden.add(Workspace.sharedFolderIn(standard));
     }
@@ -70,7 +70,7 @@ final class Confinement {
       if (!Files.isExecutable(program)) {
         throw new IOException(
             "Jobs could not run their files in %s, which is mounted noexec. Choose another --work-dir."
-                .formatted(settings.workDir()));
+                .formatted(settings.workDir().path()));
       }
       SpawnRequest trial =
           new SpawnRequest(List.of(program.toString()), Map.of(), program.resolveSibling(""));
@@ -81,7 +81,7 @@ final class Confinement {
     } catch (CannotRun e) {
       throw new IOException(
           "Jobs could not start in %s (%s). Let their user enter it and every folder above it, or choose another --work-dir."
-              .formatted(settings.workDir(), e.getMessage()),
+              .formatted(settings.workDir().path(), e.getMessage()),
           e);
     } finally {
       Files.deleteIfExists(program);

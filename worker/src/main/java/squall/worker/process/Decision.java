@@ -17,7 +17,6 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
   enum Breach {
     NONE,
     IN_PLACE,
-    IN_CONTAINER,
     TOO_LARGE
   }
 
@@ -52,7 +51,7 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
           : new Decision(facts.outcome(), facts.exitCode(), facts.unsaved(), null);
     }
     return switch (facts.breach()) {
-      case IN_PLACE, IN_CONTAINER -> failed(Outcome.OUTCOME_FAILED);
+      case IN_PLACE -> failed(Outcome.OUTCOME_FAILED);
       case TOO_LARGE -> failed(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE);
       case NONE -> facts.resultLost() && facts.isPass() ? withoutResult(facts) : byExit(facts);
     };

@@ -151,6 +151,7 @@ final class InputCache {
     private final Path folder;
     private final long size;
     private final List<CopiedReports.Given> files;
+    private final long newestNs;
     private int users;
     private volatile @Nullable Manifest manifest;
 
@@ -162,6 +163,11 @@ final class InputCache {
           input.files().stream()
               .map(it -> CopiedReports.Given.of(it.getSha256(), it.getWrittenNs()))
               .toList();
+      newestNs = files.stream().mapToLong(CopiedReports.Given::writtenNs).max().orElse(0);
+    }
+
+    long newestNs() {
+      return newestNs;
     }
 
     List<CopiedReports.Given> files() {

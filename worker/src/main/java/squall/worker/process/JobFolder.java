@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import squall.api.KeepLog;
 import squall.api.Lease;
 import squall.api.ReportSource;
@@ -50,19 +49,13 @@ record JobFolder(Path root) {
     return Files.getLastModifiedTime(tmp()).toMillis();
   }
 
-  /** For the shipped files of a job with reports, if they have no time. No write can leave it. */
-  private static FileTime shippedAt(long madeMs) {
-    return FileTime.fromMillis(madeMs - 1_000);
-  }
-
   /** Fills it first, and only then gives it away, so that no job can steer the worker's writes. */
   void create(Lease lease, squall.api.Files files, JobInputs inputs, Output output, JobUser user)
       throws IOException {
     Files.createDirectory(root);
     Files.createDirectory(exchange());
     user.give(Files.createDirectory(tmp()));
-    boolean hasReports = lease.getSpec().getReportsCount() > 0;
-    ShippedFileCache.layOut(files, work(), user, hasReports ? shippedAt(madeMs()) : null);
+    ShippedFileCache.layOut(files, work(), user, inputs.newestNs());
     inputs.layOut(this);
     if (lease.getCheckpoint().getSequence() > 0 && !lease.getCheckpoint().hasObject()) {
       Spawner.writeNew(checkpoint(), lease.getCheckpoint().getData());

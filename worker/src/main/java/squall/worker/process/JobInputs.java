@@ -110,6 +110,15 @@ final class JobInputs {
     return Iterables.concat(Iterables.transform(entries.values(), InputCache.Entry::files));
   }
 
+  /** When the newest of the files that the job sees was written, or 0. */
+  long newestNs() {
+    return entries.entrySet().stream()
+        .filter(input -> !ImageName.isArchive(lease.getSpec().getImage(), input.getKey()))
+        .mapToLong(input -> input.getValue().newestNs())
+        .max()
+        .orElse(0);
+  }
+
   /** Puts all of it in a new job's folder. */
   void layOut(JobFolder folder) throws IOException {
     JobUser user = machine.settings().user();

@@ -9,10 +9,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.util.HashMap;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -54,7 +54,7 @@ final class JobReports {
   final ShownFailures failures;
   private @Nullable Debts debts;
   private @Nullable ReportWatch watch;
-  private Map<Path, FileTime> shipped = Map.of();
+  private Set<Stamp> shipped = Set.of();
   private Iterable<CopiedReports.Given> given = List.of();
   private volatile Set<String> copies = Set.of();
   private long madeMs;
@@ -70,6 +70,9 @@ final class JobReports {
    */
   record SoFar(List<OwedCase> news, Optional<SavedFailures> carried) {}
 
+  /** Shows a shipped file under any name, since no write of the job's can leave its time. */
+  private record Stamp(long bytes, Instant written) {}
+
   private record Findings(
       CaseReport report, String failedCases, @Nullable ByteString longList, List<OwedCase> news) {}
 
@@ -84,12 +87,15 @@ final class JobReports {
       debts = new Debts(site.lease);
       watch = new ReportWatch(site.lease, debts, this::forAnyAttempt);
       madeMs = site.folder.madeMs();
-      Map<Path, FileTime> times = new HashMap<>();
+      Set<Stamp> stamps = new HashSet<>();
       for (squall.api.File file : files.getFilesList()) {
         Path path = Path.of(file.getPath()).normalize();
-        times.put(path, Files.getLastModifiedTime(site.folder.work().resolve(path)));
+        Instant time = Files.getLastModifiedTime(site.folder.work().resolve(path)).toInstant();
+        stamps.add(new Stamp(file.getData().size(), time));
+        // As tar would copy it.
+        stamps.add(new Stamp(file.getData().size(), time.truncatedTo(ChronoUnit.SECONDS)));
       }
-      shipped = times;
+      shipped = stamps;
       given =
           Iterables.concat(
               Iterables.transform(files.getFilesList(), CopiedReports.Given::of),
@@ -234,7 +240,8 @@ final class JobReports {
   }
 
   private boolean wasGiven(LocalFile file) {
-    return copies.contains(file.path()) || file.written().equals(shipped.get(Path.of(file.path())));
+    return copies.contains(file.path())
+        || shipped.contains(new Stamp(file.bytes(), file.written().toInstant()));
   }
 
   /** A checkpoint may hold reports of the job's own earlier attempts. */

@@ -99,7 +99,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       machine.workspace().restore();
       conditions.beforeFolder();
       site.folder.create(site.lease, files, site.inputs, output, machine.settings().user());
-      conditions.onFolder(files);
+      conditions.onFolder();
       reports.onFolder(files);
       saves.open();
       starting =
@@ -474,6 +474,6 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   private void onRemoved(AttemptResult result) {
     machine.health().onRemoved(site.folder);
-    conditions.close(() -> onEnd.accept(result));
+    onEnd.accept(result);
   }
 }

@@ -60,7 +60,7 @@ final class MachineHealth {
 
   MachineHealth(RunnerSettings settings, Supervisor supervisor) throws IOException {
     this.supervisor = supervisor;
-    workDir = settings.workDir();
+    workDir = settings.workDir().path();
     jobsAreRoot = Self.userId() == 0 && settings.user() instanceof JobUser.Same;
     processLimit =
         new ProcessLimit(

@@ -67,7 +67,6 @@ public final class ProcessRunner implements Runner {
             confinement,
             supervisor,
             events,
-            new StraySaves(supervisor),
             health,
             new ShippedFileCache(loop, files),
             new SetupCache(space, supervisor, workspace, health, inputs),

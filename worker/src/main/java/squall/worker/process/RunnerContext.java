@@ -12,7 +12,6 @@ record RunnerContext(
     Confinement confinement,
     Supervisor supervisor,
     FolderEvents events,
-    StraySaves straySaves,
     MachineHealth health,
     ShippedFileCache files,
     SetupCache setups,

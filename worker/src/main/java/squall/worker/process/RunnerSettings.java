@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  */
 public record RunnerSettings(
     String worker,
-    Path workDir,
+    WorkDir workDir,
     Map<String, String> environment,
     Map<String, String> secrets,
     JobUser user,

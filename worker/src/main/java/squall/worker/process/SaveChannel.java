@@ -94,9 +94,6 @@ final class SaveChannel
   void onStarted(ProcessTree started) {
     tree = started;
     failures.onStarted(started);
-    if (!sealed) {
-      site.machine.straySaves().watch(site.folder, () -> onBadSave(Decision.Breach.IN_CONTAINER));
-    }
     spawned.complete(started);
   }
 
@@ -235,7 +232,6 @@ final class SaveChannel
   /** Call it when the job's processes are gone. */
   void close(boolean byItself) {
     seal();
-    site.machine.straySaves().forget(site.folder);
     if (file != null) {
       file.close();
     }

@@ -22,10 +22,6 @@ final class SaveNotes {
           + " is a save. Write \"$SQUALL_CHECKPOINT.new\", close it, and rename it onto"
           + " \"$SQUALL_CHECKPOINT\".";
 
-  private static final String IN_CONTAINER =
-      "its container saved $SQUALL_CHECKPOINT in a folder of its own, where it would be lost. Have"
-          + " the container mount \"${SQUALL_JOB_DIR%/*}\" at the same path.";
-
   private static final String TOO_LARGE =
       "its checkpoint is too large: the limit is %d MiB, or %d GiB after 'squall store set'."
           .formatted(Limits.CHECKPOINT_BYTES >> 20, Limits.STORED_CHECKPOINT_BYTES >> 30);
@@ -40,7 +36,6 @@ final class SaveNotes {
   static Optional<String> about(Decision.Breach breach, Cause unsaved, JobSpec spec) {
     return switch (breach) {
       case IN_PLACE -> Optional.of(IN_PLACE);
-      case IN_CONTAINER -> Optional.of(IN_CONTAINER);
       case TOO_LARGE -> Optional.of(TOO_LARGE);
       case NONE ->
           switch (unsaved) {

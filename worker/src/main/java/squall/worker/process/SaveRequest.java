@@ -66,7 +66,10 @@ final class SaveRequest {
     sendOnceStopped(saveMs, loop.nowMs() + STOP_MS);
   }
 
-  /** Keeps the saver from replacing a save in that folder before the listener has read it. */
+  /**
+   * Keeps the saver from replacing a save in that folder before the listener has read it. Its group
+   * pauses with it, since a wrapper may have passed the signal on.
+   */
   void pauseAtSaves(Path folder) {
     try {
       watchedFolder = Descriptor.open(folder);
@@ -80,8 +83,14 @@ final class SaveRequest {
     if (watchedFolder != null) {
       watchedFolder.close();
       watchedFolder = null;
-      Signal.CONT.sendTo(saver.pid());
+      resume();
     }
+  }
+
+  /** The saver goes first, so that it shows a pause which begins meanwhile. */
+  private void resume() {
+    Signal.CONT.sendTo(saver.pid());
+    tree.members().stream().filter(saver::isBystander).forEach(Signal.CONT::sendTo);
   }
 
   boolean isSent() {
@@ -177,7 +186,7 @@ final class SaveRequest {
     }
     if (watchedFolder != null && Processes.isStopped(saver.pid())) {
       listener.onSaverPaused();
-      Signal.CONT.sendTo(saver.pid());
+      resume();
     }
     if (!overdue && loop.nowMs() >= untilMs) {
       overdue = true;

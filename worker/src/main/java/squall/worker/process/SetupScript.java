@@ -22,7 +22,7 @@ record SetupScript(
   @Override
   public void layOut(Path folder, Path tmp) throws IOException {
     JobUser user = machine.settings().user();
-    ShippedFileCache.layOut(files, folder, user);
+    ShippedFileCache.layOut(files, folder, user, 0);
     user.giveAlone(folder);
     user.giveAlone(java.nio.file.Files.createDirectories(tmp));
   }

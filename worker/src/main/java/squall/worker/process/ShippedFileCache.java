@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +16,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import squall.api.File;
 import squall.api.FileTimes;
 import squall.api.Files;
@@ -73,25 +71,26 @@ public final class ShippedFileCache {
     return () -> waiters.remove(waiter);
   }
 
-  /** Makes a folder that holds the files. */
-  static void layOut(Files files, Path folder, JobUser user) throws IOException {
-    layOut(files, folder, user, null);
-  }
-
-  /** The same, and gives this time of writing to each file that came with none. */
-  static void layOut(Files files, Path folder, JobUser user, @Nullable FileTime written)
+  /**
+   * Makes a folder that holds the files.
+   *
+   * @param newestInputNs see {@link ShippedTimes}
+   */
+  static void layOut(Files files, Path folder, JobUser user, long newestInputNs)
       throws IOException {
     java.nio.file.Files.createDirectory(folder);
     requireSoundPaths(files, folder);
     for (String empty : files.getFoldersList()) {
       java.nio.file.Files.createDirectories(folder.resolve(empty).normalize());
     }
-    for (File file : files.getFilesList()) {
-      write(file, folder);
-      long otherwiseNs = written == null ? 0 : FileTimes.toNs(written);
-      FileTimes.restore(
-          folder.resolve(file.getPath()).normalize(),
-          file.getWrittenNs() > 0 ? file.getWrittenNs() : otherwiseNs);
+    if (files.getFilesCount() > 0) {
+      long startNs = FileTimes.toNs(java.nio.file.Files.getLastModifiedTime(folder));
+      var times = ShippedTimes.of(files.getFilesList(), startNs, newestInputNs);
+      for (File file : files.getFilesList()) {
+        write(file, folder);
+        FileTimes.restore(
+            folder.resolve(file.getPath()).normalize(), times.applyAsLong(file.getWrittenNs()));
+      }
     }
     if (user instanceof JobUser.Other) {
       try (Stream<Path> paths = java.nio.file.Files.walk(folder)) {

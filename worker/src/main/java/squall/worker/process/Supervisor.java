@@ -61,7 +61,6 @@ final class Supervisor {
   private final ExecutorService removers = threads("squall-remover", REMOVERS);
   private final ExecutorService inspectors = threads("squall-inspector", INSPECTORS);
   private final ExecutorService meters = threads("squall-meter", METERS);
-  private final ExecutorService idler = threads("squall-idler", 1);
   private final Errands starters;
   private final Set<Long> stopSenders = ConcurrentHashMap.newKeySet();
   private int starts;
@@ -182,11 +181,6 @@ final class Supervisor {
     answerOn(meters, question, then);
   }
 
-  /** The same for a look that no job waits for, and that must hold up no other. */
-  <T> void atLeisure(Supplier<T> question, Consumer<T> then) {
-    answerOn(idler, question, then);
-  }
-
   private <T> void answerOn(ExecutorService threads, Supplier<T> question, Consumer<T> then) {
     threads.execute(
         () -> {
@@ -200,7 +194,6 @@ final class Supervisor {
     removers.shutdown();
     inspectors.shutdown();
     meters.shutdown();
-    idler.shutdown();
     starters.close();
     sentinel.close();
   }

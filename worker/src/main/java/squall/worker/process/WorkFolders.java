@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import squall.worker.linux.Self;
 
 /** Where on a machine jobs should work. See journal/job-folders.md. */
 public final class WorkFolders {
@@ -26,6 +27,34 @@ public final class WorkFolders {
   /** The machine's folder if this user may write there, or else one in their home. */
   public Optional<Path> standard() {
     return candidates().stream().filter(WorkFolders::canMake).findFirst();
+  }
+
+  /**
+   * How to work in a folder that the operator has named. It fails unless nothing can clean that.
+   *
+   * @param noCleaner the operator says that nothing does
+   */
+  public WorkDir named(Path folder, boolean noCleaner) throws IOException {
+    for (Path own : candidates()) {
+      noCleaner |= real(folder).startsWith(real(own));
+    }
+    if (noCleaner) {
+      return new WorkDir.NotCleaned(folder);
+    }
+    if (Self.userId() != 0) {
+      throw cannotProtect(folder, "it is not root");
+    }
+    return new WorkDir.Protected(
+        folder,
+        standard().orElseThrow(() -> cannotProtect(folder, "it cannot write in " + MACHINES)));
+  }
+
+  static IOException cannotProtect(Path folder, String why) {
+    return new IOException(
+        ("This worker cannot protect %s from cleaners, since %s. A suite whose tests are removed"
+             + " may pass. If nothing else deletes files there, add --no-cleaner. Otherwise leave"
+             + " out --work-dir. See \"The work folder\" in docs/workers.md.")
+            .formatted(folder, why));
   }
 
   List<Path> candidates() {

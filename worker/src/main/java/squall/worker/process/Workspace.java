@@ -1,28 +1,23 @@
 package squall.worker.process;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
 
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
-import java.util.EnumSet;
-import java.util.Set;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import squall.api.FileTrees;
 import squall.worker.linux.Child;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.Disk;
 import squall.worker.linux.Hardware;
+import squall.worker.linux.Mounts;
 import squall.worker.linux.Self;
 import squall.worker.linux.SpawnRequest;
 import squall.worker.linux.Spawner;
@@ -38,14 +33,15 @@ import squall.worker.linux.Spawner;
  * <p>The folders of one user's workers lie in one shared folder, so that hiding it from a job also
  * hides those of workers that start later. All names are short, since a socket's path in a job's
  * TMPDIR may have only 107 bytes.
+ *
+ * <p>With a {@link WorkDir.Protected}, the folder is a mount of a read-only one there. A link
+ * beneath the mount names that one, so whoever clears up can remove both.
  */
 final class Workspace {
   private static final long CLEAR_UP_MS = 10_000;
-  private static final int MOST_TRIES = 10;
-  private static final Set<PosixFilePermission> PRIVATE =
-      PosixFilePermissions.fromString("rwx------");
-  private static final Set<PosixFilePermission> PASSABLE =
-      PosixFilePermissions.fromString("rwx--x--x");
+
+  /** Starts the name of a protected folder. Workers of 0.5.0 leave such a one alone. */
+  private static final String PROTECTED = "p-";
 
   /** Killed processes that nobody has reaped stay listed, so it stops when the list is steady. */
   private static final String WATCHDOG =
@@ -61,11 +57,21 @@ final class Workspace {
         for file in $marked; do file=${file#/proc/}; kill -KILL "${file%/limits}"; done
         killed=$marked
       done
-      rmdir -- "$1" || LC_ALL=C.UTF-8 "$3" -XX:+UseSerialGC -XX:-UsePerfData -cp "$4" "$5" "$1"
-      rmdir -- "${1%/*}"
+      java=$3 classes=$4 remover=$5
+      remove() {
+        [ ! -e "$1" ] || rmdir -- "$1" ||
+          LC_ALL=C.UTF-8 "$java" -XX:+UseSerialGC -XX:-UsePerfData -cp "$classes" "$remover" "$1"
+        rmdir -- "${1%/*}"
+      }
+      rmdir -- "$1" || umount -l -- "$1"
+      if stored=$(readlink -- "$1/stored") && [ "${stored##*/}" = "p-$2" ]; then
+        umount -l -- "$stored"
+        remove "$stored"
+        rm -- "$1/stored"
+      fi
+      remove "$1"
       """;
 
-  private final String namePrefix;
   private final Path folder;
   private final boolean sharedWithJobUser;
   private final Watchdog watchdog;
@@ -74,18 +80,64 @@ final class Workspace {
   private Object identity;
   private final AtomicLong made = new AtomicLong();
 
+  /** Null unless the folder is protected. */
+  private @Nullable Stored stored;
+
+  /** The folder in a protected --work-dir. */
+  private record Stored(Path folder, Descriptor lock) {}
+
   /** Clears up after dead workers in {@code workDir}, and makes a folder there. */
-  Workspace(Path workDir, ProcessTags marks, boolean sharedWithJobUser)
+  Workspace(WorkDir workDir, ProcessTags marks, boolean sharedWithJobUser)
       throws IOException, InterruptedException {
     this.sharedWithJobUser = sharedWithJobUser;
-    makeMissing(workDir.toAbsolutePath());
-    namePrefix = namePrefixIn(workDir.toRealPath());
-    folder = sharedFolderIn(workDir.toRealPath()).resolve(namePrefix + marks.prefix());
+    Path home =
+        real(
+            switch (workDir) {
+              case WorkDir.NotCleaned it -> it.path();
+              case WorkDir.Protected it -> it.standard();
+            });
+    String namePrefix = namePrefixIn(home);
+    folder = sharedFolderIn(home).resolve(namePrefix + marks.prefix());
     seal = new Seal(folder);
-    lock = make();
-    identity = identity();
+    lock = new LockedFolder(folder, sharedWithJobUser).make();
     watchdog = Watchdog.start(folder);
-    clearUpAfterDeadWorkers();
+    try {
+      clearUpAfterDeadWorkers(sharedFolder(), namePrefix);
+      if (workDir instanceof WorkDir.Protected) {
+        protectIn(real(workDir.path()), marks);
+      }
+    } catch (IOException e) {
+      watchdog.unleash();
+      throw e;
+    }
+    identity = identity();
+  }
+
+  private Path real(Path workDir) throws IOException {
+    LockedFolder.makeMissing(workDir.toAbsolutePath(), sharedWithJobUser);
+    return workDir.toRealPath();
+  }
+
+  private void protectIn(Path workDir, ProcessTags marks) throws IOException, InterruptedException {
+    if (Disk.isShared(workDir)) {
+      throw WorkFolders.cannotProtect(workDir, "other machines can reach its disk");
+    }
+    if (!SpawnRequest.isOnChoresPath("umount")) {
+      throw WorkFolders.cannotProtect(workDir, "this machine lacks the program umount");
+    }
+    Path place = sharedFolderIn(workDir).resolve(PROTECTED + marks.prefix());
+    Files.createSymbolicLink(folder.resolve("stored"), place);
+    Descriptor itsLock = new LockedFolder(place, sharedWithJobUser).make();
+    stored = new Stored(place, itsLock);
+    if (Mounts.isOnOneWayCopy(itsLock)) {
+      throw WorkFolders.cannotProtect(workDir, "it runs in a sandbox that its mounts do not leave");
+    }
+    try {
+      Mounts.moveAccess(place, itsLock, folder);
+    } catch (IOException e) {
+      throw WorkFolders.cannotProtect(workDir, "it may not mount (%s)".formatted(e.getMessage()));
+    }
+    clearUpAfterDeadWorkers(sharedFolderIn(workDir), "");
   }
 
   /**
@@ -104,10 +156,20 @@ final class Workspace {
     return folder.resolveSibling("");
   }
 
+  /** That one, and the one in a protected --work-dir, which leads to the same files. */
+  List<Path> sharedFolders() {
+    return stored == null
+        ? List.of(sharedFolder())
+        : List.of(sharedFolder(), stored.folder.resolveSibling(""));
+  }
+
   /** Makes the folder again if it has gone. */
   void restore() throws IOException {
     if (!Files.isDirectory(folder, NOFOLLOW_LINKS) || !identity.equals(identity())) {
-      Descriptor fresh = make();
+      if (stored != null) {
+        throw new IOException(folder + " was unmounted. Start the worker again.");
+      }
+      Descriptor fresh = new LockedFolder(folder, sharedWithJobUser).make();
       lock.close();
       lock = fresh;
       identity = identity();
@@ -123,74 +185,6 @@ final class Workspace {
     return Files.readAttributes(folder, BasicFileAttributes.class, NOFOLLOW_LINKS).fileKey();
   }
 
-  /** Makes the folder, and returns its lock. */
-  private Descriptor make() throws IOException {
-    for (int tries = 1; ; tries++) {
-      try {
-        makeSharedFolder();
-        return makeLocked();
-      } catch (NoSuchFileException e) {
-        // The last worker to leave removes the shared folder, and one may just have.
-        if (tries == MOST_TRIES) {
-          throw e;
-        }
-      }
-    }
-  }
-
-  private void makeSharedFolder() throws IOException {
-    Path workDir = sharedFolder().resolveSibling("");
-    makeMissing(workDir);
-    try {
-      Files.createDirectory(sharedFolder(), PosixFilePermissions.asFileAttribute(PRIVATE));
-    } catch (FileAlreadyExistsException _) {
-      if (Files.getPosixFilePermissions(workDir).contains(OTHERS_WRITE)
-          && !isOurs(sharedFolder())) {
-        throw new IOException(
-            sharedFolder() + " is another user's. Remove it, or choose another --work-dir.");
-      }
-    }
-    if (sharedWithJobUser) {
-      Files.setPosixFilePermissions(sharedFolder(), PASSABLE);
-    }
-  }
-
-  private Descriptor makeLocked() throws IOException {
-    // It gets its name only once locked, or a worker starting beside us would take it for dead.
-    Path unnamed = folder.resolveSibling("." + folder.getFileName());
-    Files.deleteIfExists(unnamed);
-    Files.createDirectory(unnamed, PosixFilePermissions.asFileAttribute(PRIVATE));
-    if (sharedWithJobUser) {
-      Files.setPosixFilePermissions(unnamed, PASSABLE);
-    }
-    Descriptor made = Descriptor.open(unnamed);
-    try {
-      made.tryLock();
-      Files.move(unnamed, folder, StandardCopyOption.ATOMIC_MOVE);
-      return made;
-    } catch (IOException e) {
-      made.close();
-      throw e;
-    }
-  }
-
-  /** Whatever the umask, the jobs' user may pass through the folders that this makes. */
-  private void makeMissing(Path path) throws IOException {
-    if (!Files.isDirectory(path)) {
-      makeMissing(path.resolveSibling(""));
-      Files.createDirectories(path);
-      if (sharedWithJobUser) {
-        Set<PosixFilePermission> wider = EnumSet.copyOf(PASSABLE);
-        wider.addAll(Files.getPosixFilePermissions(path));
-        Files.setPosixFilePermissions(path, wider);
-      }
-    }
-  }
-
-  private static boolean isOurs(Path path) throws IOException {
-    return Files.getAttribute(path, "unix:uid", NOFOLLOW_LINKS).equals(Self.userId());
-  }
-
   /** A path inside the folder that has not been used. For any thread. */
   Path newPath(String kind) {
     return folder.resolve(kind + "-" + made.incrementAndGet());
@@ -201,11 +195,16 @@ final class Workspace {
     seal.remove();
     watchdog.unleash();
     lock.close();
+    if (stored != null) {
+      stored.lock.close();
+    }
   }
 
-  private void clearUpAfterDeadWorkers() throws IOException, InterruptedException {
+  private void clearUpAfterDeadWorkers(Path shared, String namePrefix)
+      throws IOException, InterruptedException {
+    String name = "(%s|%s)%s".formatted(namePrefix, PROTECTED, ProcessTags.PREFIX_PATTERN);
     try (DirectoryStream<Path> folders =
-        Files.newDirectoryStream(sharedFolder(), this::isWorkspace)) {
+        Files.newDirectoryStream(shared, it -> String.valueOf(it.getFileName()).matches(name))) {
       for (Path other : folders) {
         try (Descriptor itsLock = Descriptor.open(other)) {
           if (!other.equals(folder) && itsLock.tryLock()) {
@@ -216,11 +215,6 @@ final class Workspace {
         }
       }
     }
-  }
-
-  private boolean isWorkspace(Path path) {
-    String name = String.valueOf(path.getFileName());
-    return name.startsWith(namePrefix) && name.matches(namePrefix + ProcessTags.PREFIX_PATTERN);
   }
 
   private record Watchdog(Child shell, Descriptor leash) {

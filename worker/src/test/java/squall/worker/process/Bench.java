@@ -72,7 +72,7 @@ abstract class Bench {
     var settings =
         new RunnerSettings(
             "bench",
-            dir.resolve("work"),
+            new WorkDir.NotCleaned(dir.resolve("work")),
             Environments.inherited(own, List.of("DIR")),
             Map.of("LICENCE", SECRET, "PIN", "483920175534"),
             user,

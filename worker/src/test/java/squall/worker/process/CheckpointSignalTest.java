@@ -174,8 +174,10 @@ class CheckpointSignalTest extends Bench {
   }
 
   /** The runner is held, and still finds the answer. */
-  @Test
-  void aSaverCannotReplaceItsAnswer() throws Throwable {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"exec perl $DIR/twice", "trap 'kill -USR1 $!' USR1; perl $DIR/twice & wait; wait"})
+  void aSaverCannotReplaceItsAnswer(String script) throws Throwable {
     Files.writeString(
         dir.resolve("twice"),
         """
@@ -184,7 +186,7 @@ class CheckpointSignalTest extends Bench {
         select(undef, undef, undef, 0.02) until $asked && -e "$ENV{DIR}/go";
         rename $_, $ENV{SQUALL_CHECKPOINT} for qw(last wrong)
         """);
-    Job job = ready("exec perl $DIR/twice", spec("USR1"));
+    Job job = ready(script, spec("USR1"));
     job.run.askToSave();
     job.saying("heard");
 
@@ -198,13 +200,17 @@ class CheckpointSignalTest extends Bench {
     assertThat(job.saves).containsExactly("last");
   }
 
-  /** Another process saves for the saver, and the runner finds the answer already replaced. */
+  /**
+   * A process of another group saves for the saver, and the runner finds the answer already
+   * replaced.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"$SQUALL_CHECKPOINT.new", "new", "$TMPDIR/new"})
   void aSaveAfterTheAnswerNeverCounts(String draft) throws Throwable {
     String save = "save() { printf $1 > %1$s; mv %1$s $SQUALL_CHECKPOINT; }; ".formatted(draft);
     String answer = "echo heard; " + AWAITS_GO + "; save last; save wrong; : > $DIR/ended";
-    Job job = ready(save + "trap '(" + answer + ")' USR1; sh $DIR/test & wait; wait", spec("USR1"));
+    Files.writeString(dir.resolve("answer"), save + answer);
+    Job job = ready("trap 'setsid sh $DIR/answer' USR1; sh $DIR/test & wait; wait", spec("USR1"));
     job.run.askToSave();
     job.saying("heard");
     withRunnerHeld(() -> outside("touch go; until [ -e ended ]; do sleep 0.02; done"));

@@ -82,19 +82,17 @@ class StartTest extends Bench {
   }
 
   @Test
-  void norCanOneThatMakesTheFolderOfItsCheckpoint() throws Exception {
-    AttemptResult ending = runWithOnlyTheJobsFolder(MAKES_FOLDER_AND_SAVES + "sleep 25");
-    assertThat(ending.succeeded()).isFalse();
-    assertThat(ending.output()).contains("mount \"${SQUALL_JOB_DIR%/*}\"");
-  }
-
-  @Test
-  void aContainerIsLeftAloneIfItsSavesArriveOrItMakesNone() throws Exception {
+  void aJobMayCarryItsContainersSaveOutLate() throws Exception {
     assumeTrue(outside("unshare -Urm true"), "This system has no user namespaces.");
-    Job saver = start(command("unshare", "-Urm", "sh", "-c", MAKES_FOLDER_AND_SAVES + "sleep 3"));
-    assertThat(runWithOnlyTheJobsFolder("mkdir ${SQUALL_CHECKPOINT%/*}; sleep 3").succeeded())
-        .isTrue();
-    assertThat(saver.end().succeeded()).isTrue();
+    String container =
+        "mount -t tmpfs none ${PWD%/*} && "
+            + MAKES_FOLDER_AND_SAVES
+            + "sleep 3; cat $SQUALL_CHECKPOINT";
+    String save = "unshare -Urm sh -c \"$0\" > new && mv new $SQUALL_CHECKPOINT; sleep 2";
+    Job job = start(command("sh", "-c", save, container));
+
+    assertThat(job.end().succeeded()).isTrue();
+    assertThat(job.saves).hasSize(1);
   }
 
   /**

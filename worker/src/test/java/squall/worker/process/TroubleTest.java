@@ -3,19 +3,16 @@ package squall.worker.process;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.api.Outcome.OUTCOME_TIMEOUT;
 import static squall.api.Outcome.OUTCOME_UNSPECIFIED;
 
-import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -197,86 +194,16 @@ class TroubleTest extends Bench {
     assertThat(run(lease).trouble()).isNotNull().returns(true, Trouble::voidsPass);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"-name '*.dump'", "-type f -size +100k", "-path '*/vectors/*'"})
-  void noPassCountsAfterACleanerThatPicksOutShippedFiles(String choice) throws Exception {
-    var vector =
-        File.newBuilder()
-            .setPath("vectors/crc.dump")
-            .setData(ByteString.copyFrom(new byte[200_000]));
-    shipped = squall.api.Files.newBuilder().addFiles(vector).build();
-    Lease.Builder lease =
-        script("echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; rm -rf vectors");
+  @Test
+  void aJobEndsBesideACleanerOfLogs() throws Exception {
+    shipped = squall.api.Files.newBuilder().addFiles(File.newBuilder().setPath("old.log")).build();
+    Lease.Builder lease = script("echo ready; until [ -e $DIR/go ]; do sleep 0.02; done");
     lease.getSpecBuilder().setFilesDigest("d");
     Job job = start(lease).saying("ready");
-    outside("find work " + choice + " -delete; touch go");
-    assertThat(job.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
-    assertThat(run(lease).trouble()).as("a job may remove them itself").isNull();
-  }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"-name '*.dump'", "-type f -size +100k", "-path '*/vectors/*'"})
-  void noPassCountsAfterACleanerThatPicksOutFilesWhichTheJobMadeEarlier(String choice)
-      throws Exception {
-    Job job = withTwinsOfItsOwnFiles("true");
-
-    outside("find work " + choice + " -delete; touch go");
-
-    assertThat(job.end().trouble())
-        .isNotNull()
-        .returns(true, Trouble::voidsPass)
-        .returns(false, Trouble::mayBeJobsDoing);
-  }
-
-  @Test
-  void aJobMayRemoveItsOwnFilesBesideASearchThatTakesNothing() throws Exception {
-    Job job = withTwinsOfItsOwnFiles("find $DIR/work -name '*.dump' -delete; rm -r *");
-
-    outside("touch go; find work -name '*.dump' > found");
+    outside("find work -name '*.log' -delete; touch go");
 
     assertThat(job.end()).returns(null, AttemptResult::trouble).matches(AttemptResult::succeeded);
-    eventually(() -> !outside("ls -d work/*/*/t-*"));
-  }
-
-  @Test
-  void aCleanerFindsNoTwinOfAFileThatTheJobRemovedAWhileAgo() throws Exception {
-    Job job = withTwinsOfItsOwnFiles("rm -r vectors; await cleaned");
-    outside("touch go");
-    eventually(() -> !outside("ls -d work/*/*/t-*/work/vectors"));
-
-    outside("find work -name '*.dump' -delete; touch cleaned");
-
-    assertThat(job.end()).returns(null, AttemptResult::trouble).matches(AttemptResult::succeeded);
-  }
-
-  /** It has more names than can have twins, one that is no text, and a file that grows. */
-  private Job withTwinsOfItsOwnFiles(String end) throws Exception {
-    assumeTrue(outside("unshare -Urm true"), "This system has no user namespaces.");
-    String text =
-        """
-        await() { until [ -e $DIR/$1 ]; do sleep 0.02; done; }
-        mkdir vectors
-        touch $(seq -f %g.log 1200 | tr 0-9 a-j) "$(printf 'a\\377')" vectors/crc.dump
-        await grow; truncate -s 200k vectors/crc.dump; await go
-        """;
-    Job job = start(script(text + end));
-    String twin = "work/*/*/t-*/work/vectors/crc.dump";
-    eventually(() -> outside("[ -e " + twin + " ] && touch grow && [ -s " + twin + " ]"));
-    return job;
-  }
-
-  @Test
-  @Tag("known-issue")
-  void noPassCountsAfterACleanerThatPicksOutOnlyFilesWhichTheJobMade() throws Throwable {
-    String waits = "echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; ";
-    String suite = "touch crc.dump $DIR/made; while [ -e crc.dump ]; do sleep 0.02; done";
-    Job job = start(script(waits + suite)).saying("ready");
-    String made = "sleep 0.2; touch go; until [ -e made ]; do sleep 0.02; done; ";
-    withRunnerHeld(() -> outside(made + "find work -name '*.dump' -delete"));
-    AttemptResult ending = job.end();
-
-    assertThatThrownBy(() -> assertThat(ending.trouble()).isNotNull())
-        .isInstanceOf(AssertionError.class);
   }
 
   @Test
