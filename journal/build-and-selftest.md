@@ -47,12 +47,12 @@ Now every part is split into pieces, and one queue starts them, the longest firs
 | Change | Gain |
 |---|---|
 | 113 light fault tests that judge no time share a pair of cores with one other. Of the rest, 72 have two cores of their own, and 26 have four | 19,500 core-seconds fall to 9,800, which is five minutes of 32 cores |
-| No phases, and the longest first | One fault test waits 400 s for the store's collector. It used to start late, and hold up `conformance` |
+| No phases, and the longest first | One fault test waits 400 s for the store's collector. It used to start halfway through the last phase but one, and now starts at once |
 | Each module's tests in a Maven of its own | `cli` and `simulation`, the longest, waited about 280 s for the tests of the modules above them. They now start at once |
-| Installing while building | The shorter of the two, which is the installs or about a minute |
+| Installing while building | As long as the shorter of the two takes. conda-forge's share took 9 s, and Debian's was not timed |
 
-Those gains are computed from each piece's time. The crowded machine stretched the pieces to about 32,000 core-seconds in all,
-or 18 minutes. On an idle one they are shorter, and the floor is that 400 s test after the build.
+Those gains are computed from each piece's time. The crowded machine stretched the pieces to about 30,000 core-seconds in all,
+or 17 minutes. On an idle one they are shorter, and the floor is that 400 s test after the build.
 
 - **Every piece is bound, not only those that judge time.** Otherwise Java's tests would run on the cores that a timed
   test believes to be its own. Before, `smoke`, `conformance` and the timed tests of `cli` had no cores of their own at all.
@@ -60,7 +60,7 @@ or 18 minutes. On an idle one they are shorter, and the floor is that 400 s test
   a file or class would pass to new tests unseen. With the table, a new or renamed test gets four cores.
 - **No test sees fewer than two cores.** The JVM and the worker's default slots both follow the count, and two is what
   the suite promises to pass on.
-- **The evidence that fewer cores are enough:** all 211 tests passed on two or four cores while the machine's load was 100 to 160.
+- **The evidence that fewer cores are enough:** all 211 tests passed on two or four cores while the machine's load was 40 to 160.
   The 50 that then went from four cores to two passed there too. In that crowd, two tests of `cli` that allow a server 1 s failed, so
   Java's modules keep two cores for each JVM.
 - **Not done:** caching a part's pass by a hash of its inputs. Nearly every part depends on the whole build.
