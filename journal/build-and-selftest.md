@@ -52,7 +52,7 @@ Now every part is split into pieces, and one queue starts them, the longest firs
 | Installing while building | As long as the shorter of the two takes. conda-forge's share took 9 s, and Debian's was not timed |
 
 Those gains are computed from each piece's time. The crowded machine stretched the pieces to about 30,000 core-seconds in all,
-or 17 minutes. On an idle one they are shorter, and the floor is that 400 s test after the build.
+or 16 minutes. On an idle one they are shorter, and the floor is that 400 s test after the build.
 
 - **Every piece is bound, not only those that judge time.** Otherwise Java's tests would run on the cores that a timed
   test believes to be its own. Before, `smoke`, `conformance` and the timed tests of `cli` had no cores of their own at all.
