@@ -45,8 +45,8 @@ final class FailuresCommand extends ReadingCommand {
       names = "--pattern",
       paramLabel = "REGEX",
       description =
-          "The cause is what this matches, or what its groups capture, in the last line of output"
-              + " that has a match.")
+          "The cause is what this matches, or what its groups capture, in a failed case's"
+              + " message, or else in the last line of output that has a match.")
   private String pattern = "";
 
   @Option(
@@ -86,7 +86,7 @@ final class FailuresCommand extends ReadingCommand {
     text.add(Text.count(reply.getFailed(), "job") + failed + waived(reply.getWaived()) + ".");
     reply.getGroupsList().forEach(group -> text.add(describe(group)));
     int shown = reply.getGroupsList().stream().mapToInt(FailureGroup::getCount).sum();
-    boolean byCase = reply.getGroupsList().stream().anyMatch(it -> !it.getCaseName().isEmpty());
+    boolean byCase = reply.getGroupsList().stream().anyMatch(it -> it.getFailedCases() > 0);
     if (reply.getMoreGroups() > 0 && (byCase || shown >= reply.getFailed())) {
       text.add(Text.count(reply.getMoreGroups(), "smaller group") + " left out; see --limit.");
     } else if (shown < reply.getFailed()) {
@@ -112,7 +112,11 @@ final class FailuresCommand extends ReadingCommand {
 
   private static String describe(FailureGroup group) {
     StringJoiner lines = new StringJoiner("\n  ");
-    String ending = JobText.ending(group.getOutcome(), group.getExitCode());
+    // A job that fails by its report, whatever its command said, has no exit code of its own.
+    String ending =
+        group.getExitCode() < 0
+            ? Text.word(group.getOutcome())
+            : JobText.ending(group.getOutcome(), group.getExitCode());
     String message = group.getMessage().isEmpty() ? "" : ": " + group.getMessage();
     lines.add(
         Text.line(
@@ -124,6 +128,14 @@ final class FailuresCommand extends ReadingCommand {
     boolean masked = !group.getExampleMessage().equals(group.getMessage());
     String example = group.getExample() + (masked ? ": " + group.getExampleMessage() : "");
     lines.add("example     " + Text.line(example));
+    if (group.getFailedCases() > 0 && group.getCaseName().isEmpty()) {
+      lines.add(
+          "cases       %s failed: %s%s"
+              .formatted(
+                  Text.count(group.getFailedCases()),
+                  Text.line(String.join(", ", group.getCaseNamesList())),
+                  group.getMoreCaseNames() ? " and others" : ""));
+    }
     for (Standout standout : group.getStandoutsList()) {
       lines.add(
           "stands out  %s=%s, in %s of them"

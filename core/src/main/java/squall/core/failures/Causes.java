@@ -22,8 +22,8 @@ import squall.api.Job;
 import squall.api.Result;
 
 /**
- * Says why a job failed: by the user's field, else by the user's pattern, else by its failed cases,
- * else by a guess.
+ * Says why a job failed: by the user's field, else by the user's pattern in its failed cases'
+ * messages or its output, else by those messages, else by a guess.
  */
 public final class Causes {
 
@@ -95,9 +95,11 @@ public final class Causes {
     if (!given.isEmpty()) {
       return List.of(new Found(given, given));
     }
-    Found matched = pattern == null ? null : match(pattern, result.getOutput());
-    if (matched != null) {
-      return List.of(matched);
+    if (pattern != null && !matchesACase(pattern, result.getReport())) {
+      Found matched = match(pattern, result.getOutput());
+      if (matched != null) {
+        return List.of(matched);
+      }
     }
     List<Found> causes = failedCases(result.getReport());
     if (causes.isEmpty() || !CaseReports.explain(job)) {
@@ -107,13 +109,26 @@ public final class Causes {
     return causes;
   }
 
-  private static List<Found> failedCases(CaseReport report) {
+  private boolean matchesACase(Pattern wanted, CaseReport report) {
+    return report.getCasesList().stream()
+        .filter(one -> one.getState() == CaseState.CASE_STATE_FAILED)
+        .anyMatch(one -> match(wanted, one.getMessage()) != null);
+  }
+
+  private Found ofCase(Case one) {
+    Found matched = pattern == null ? null : match(pattern, one.getMessage());
+    if (matched != null) {
+      return new Found(matched.message, matched.line, one.getName());
+    }
+    String said = FailureMessages.tidy(one.getMessage());
+    return new Found(FailureMessages.mask(said), said, one.getName());
+  }
+
+  private List<Found> failedCases(CaseReport report) {
     List<Found> causes = new ArrayList<>();
     for (Case one : report.getCasesList()) {
       if (one.getState() == CaseState.CASE_STATE_FAILED) {
-        String said = FailureMessages.tidy(one.getMessage());
-        String lead = one.getName() + (said.isEmpty() ? "" : ": ");
-        causes.add(new Found(lead + FailureMessages.mask(said), lead + said, one.getName()));
+        causes.add(ofCase(one));
       }
     }
     if (causes.size() < report.getCounts().getFailed()) {

@@ -7,6 +7,9 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import com.google.common.collect.Iterables;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,7 @@ public final class FailureGroups {
   private static final int MAX_WITH_TRAITS = 250;
 
   private static final int VALUES_KEPT = 32;
+  private static final int CASES_NAMED = 5;
   private static final String OTHER = "(other messages)";
 
   private static final Attempt FORGOTTEN =
@@ -49,6 +53,7 @@ public final class FailureGroups {
   private int failed;
   private int waived;
 
+  /** Cases that say the same have one cause. Only a case that says nothing goes by its name. */
   private record Cause(Outcome outcome, int exitCode, String message, String caseName) {}
 
   private static final class Group {
@@ -57,6 +62,13 @@ public final class FailureGroups {
     int waived;
     Job example = Job.getDefaultInstance();
     String exampleLine = "";
+    int failedCases;
+
+    /** The first by name, and one more if there are others. */
+    final NavigableSet<String> caseNames = new TreeSet<>();
+
+    /** A job counts once, however many of its cases are here. */
+    int lastJob = -1;
 
     Group(@Nullable CommonTraits traits) {
       this.traits = traits;
@@ -128,6 +140,16 @@ public final class FailureGroups {
         groups.computeIfAbsent(
             cause(job.getResult(), found),
             _ -> new Group(groups.size() < MAX_WITH_TRAITS ? new CommonTraits(VALUES_KEPT) : null));
+    if (!found.caseName().isEmpty()) {
+      group.failedCases++;
+      if (group.caseNames.add(found.caseName()) && group.caseNames.size() > CASES_NAMED + 1) {
+        group.caseNames.removeLast();
+      }
+    }
+    if (group.lastJob == failed) {
+      return;
+    }
+    group.lastJob = failed;
     if (group.count++ == 0 || EARLIEST.compare(job, group.example) < 0) {
       group.example = Job.newBuilder().setId(job.getId()).setIndex(job.getIndex()).build();
       group.exampleLine = found.line();
@@ -153,8 +175,8 @@ public final class FailureGroups {
   }
 
   private Cause cause(Result result, Causes.Found found) {
-    Cause cause =
-        new Cause(result.getOutcome(), result.getExitCode(), found.message(), found.caseName());
+    String name = found.message().isEmpty() ? found.caseName() : "";
+    Cause cause = new Cause(result.getOutcome(), result.getExitCode(), found.message(), name);
     if (groups.size() < MAX_CAUSES || groups.containsKey(cause)) {
       return cause;
     }
@@ -163,6 +185,9 @@ public final class FailureGroups {
   }
 
   private static FailureGroup.Builder describe(Cause cause, Group group, CommonTraits all) {
+    boolean isOfOneCase = group.caseNames.size() == 1 && group.failedCases >= group.count;
+    String name = isOfOneCase ? group.caseNames.getFirst() : "";
+    String lead = name.isEmpty() || cause.message.isEmpty() ? name : name + ": ";
     FailureGroup.Builder described =
         FailureGroup.newBuilder()
             .setCount(group.count)
@@ -170,9 +195,12 @@ public final class FailureGroups {
             .setExample(group.example.getId())
             .setExitCode(cause.exitCode)
             .setOutcome(cause.outcome)
-            .setMessage(cause.message)
-            .setCaseName(cause.caseName)
-            .setExampleMessage(group.exampleLine);
+            .setMessage(lead + cause.message)
+            .setCaseName(name)
+            .setFailedCases(group.failedCases)
+            .addAllCaseNames(Iterables.limit(group.caseNames, CASES_NAMED))
+            .setMoreCaseNames(group.caseNames.size() > CASES_NAMED)
+            .setExampleMessage(lead + group.exampleLine);
     return group.traits == null
         ? described
         : described.addAllStandouts(group.traits.standouts(all));
