@@ -162,6 +162,23 @@ class SubmitTest {
     assertThat(desk.run("submit", "--array", list, "--", "true").exitCode()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"10m, 2 of 4 rows", "{limit}, 1 of 4 rows", "40m, ''"})
+  void estimatesOverTheTimeoutGetAWarning(String timeout, String rows, @TempDir Path dir)
+      throws IOException {
+    Path table = dir.resolve("rows.csv");
+    Files.writeString(table, "test,took,limit\na,1m,2m\nb,40m,30m\nc,40m,\nd,,1s\n");
+    String line = "submit --dry-run --each %s --estimate {took} --timeout %s -- run {test}";
+
+    String said = desk.run(line.formatted(table, timeout).split(" ")).err();
+
+    if (rows.isEmpty()) {
+      assertThat(said).isEmpty();
+    } else {
+      assertThat(said).contains(rows + " will probably time out", "Row 2 is estimated at 40m");
+    }
+  }
+
   @Test
   void anArrayWarnsOfANameThatItLeaves() {
     assertThat(desk.run("submit --array 1-2 -- sim {seed}".split(" ")).err())

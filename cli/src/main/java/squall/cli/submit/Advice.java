@@ -24,7 +24,9 @@ final class Advice {
   /** What can be told without a cluster. */
   static List<String> local(Plan plan, List<File> shipped) {
     JobSpec job = plan.job();
-    return Stream.of(program(job, shipped).stream(), absentFiles(job, shipped), braces(plan))
+    Optional<String> timeouts =
+        plan instanceof Plan.Table table ? LateEstimates.inColumn(table) : Optional.empty();
+    return Stream.of(program(job, shipped).stream(), absentFiles(job, shipped), braces(plan), timeouts.stream())
         .flatMap(warnings -> warnings)
         .distinct()
         .toList();

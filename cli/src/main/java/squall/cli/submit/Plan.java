@@ -52,7 +52,7 @@ sealed interface Plan extends Closeable {
       throws IOException;
 
   /** Reads what only a submission would otherwise read, to find what is wrong with it. */
-  default void checkWithoutCluster() {}
+  default void checkWithoutCluster(Terminal terminal) {}
 
   default List<String> columns() {
     return List.of();
@@ -200,13 +200,15 @@ sealed interface Plan extends Closeable {
         return firstId(client, toSend(complete, shipped, key)).orElseThrow(() -> e);
       }
       AtomicInteger unmatched = new AtomicInteger();
-      past.ifPresent(runs -> rows.estimate(row -> estimateMs(runs, row, unmatched)));
+      LateEstimates late = new LateEstimates(complete, columns());
+      past.ifPresent(runs -> rows.estimate(row -> late.add(row, estimateMs(runs, row, unmatched))));
       String id;
       try (ProgressLine line = new ProgressLine(terminal)) {
         id =
             client.submitSweep(
                 toSend(complete, shipped, key), rows, sent -> line.show(() -> describe(sent)));
       }
+      late.warning().ifPresent(terminal::warn);
       if (unmatched.get() > 0) {
         terminal.warn(
             "No earlier job with a result matches %s of %s, so those start first. --match names the columns that must agree."
@@ -216,8 +218,12 @@ sealed interface Plan extends Closeable {
     }
 
     @Override
-    public void checkWithoutCluster() {
-      var _ = estimates.pastRuns(columns(), null);
+    public void checkWithoutCluster(Terminal terminal) {
+      LateEstimates late = new LateEstimates(job(), columns());
+      estimates
+          .pastRuns(columns(), null)
+          .ifPresent(runs -> all().forEach(it -> late.add(it.values(), runs.estimateMs(it.values()))));
+      late.warning().ifPresent(terminal::warn);
     }
 
     /** For a repeat whose --like has been deleted. With no rows staged, it makes no new sweep. */

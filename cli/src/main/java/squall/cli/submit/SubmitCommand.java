@@ -136,7 +136,7 @@ final class SubmitCommand implements Callable<Integer> {
       checks.run(() -> inputs.check(spec, indexes, understood));
       Advice.local(plan, shipped.getFilesList()).forEach(terminal::warn);
       if (dryRun) {
-        plan.checkWithoutCluster();
+        plan.checkWithoutCluster(terminal);
         terminal.println(submission.wantsJson() ? Preview.json(plan) : Preview.of(plan, shipped));
         return ExitCode.OK;
       }
