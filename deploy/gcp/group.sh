@@ -3,7 +3,7 @@
 # on Google Cloud. Set REGION.
 #
 #   group.sh GROUP create BOOT_SCRIPT
-#   group.sh GROUP size | list | grow TO | remove INSTANCE_NAME... | destroy
+#   group.sh GROUP id | size | list | grow TO | remove INSTANCE_NAME... | destroy
 set -euo pipefail
 group=${1:?Name the group.}
 : "${REGION:?Such as europe-west4.}"
@@ -14,8 +14,10 @@ managed() {
 
 case ${2:-} in
   create)
+    # Without a notice, Google shuts a machine down at once. The attribute tells the worker of it.
     gcloud compute instance-templates create "$group" --machine-type "${TYPE:-n2-standard-16}" \
       --image-family debian-12 --image-project debian-cloud --provisioning-model SPOT \
+      --preemption-notice-duration 120s --metadata squall-preemption-notice=120s \
       --no-service-account --no-scopes \
       --metadata-from-file "startup-script=${3:?Name the boot script.}"
     # Evening out the zones would stop busy machines.
@@ -23,6 +25,7 @@ case ${2:-} in
       --instance-redistribution-type NONE
     ;;
   size) managed describe --format 'value(targetSize)' ;;
+  id) managed describe --format 'value(id)' ;;
   list) managed list-instances --filter 'currentAction!=DELETING' --format 'value(instance.basename())' ;;
   grow) managed resize --size "${3:?Give the size.}" ;;
   remove)
@@ -36,7 +39,7 @@ case ${2:-} in
     gcloud --quiet compute instance-templates delete "$group"
     ;;
   *)
-    echo "usage: $0 GROUP create BOOT_SCRIPT | size | list | grow TO | remove INSTANCE_NAME... | destroy" >&2
+    echo "usage: $0 GROUP create BOOT_SCRIPT | id | size | list | grow TO | remove INSTANCE_NAME... | destroy" >&2
     exit 2
     ;;
 esac

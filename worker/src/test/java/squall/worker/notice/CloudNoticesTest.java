@@ -83,14 +83,19 @@ class CloudNoticesTest {
     assertThat(source(Cloud.AWS).ask()).contains(Duration.ofSeconds(seconds));
   }
 
-  @Test
-  void gcpWaitsFromTheVersionThatItLastRead() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"200, 120s, 118", "200, 0s, 0", "404, '', 0", "503, 120s, 0"})
+  void gcpGivesTimeOnlyIfTheInstanceHasANotice(int answer, String notice, int seconds)
+      throws IOException {
+    mock.createContext(
+        "/computeMetadata/v1/instance/attributes/squall-preemption-notice",
+        call -> reply(call, has(call, "Metadata-Flavor", "Google") ? answer : 403, notice));
     NoticeSource gcp = source(Cloud.GCP);
     body = "FALSE";
     assertThat(gcp.ask()).isEmpty();
     assertThat(gcp.ask()).isEmpty();
     body = "TRUE";
-    assertThat(gcp.ask()).contains(Duration.ofSeconds(29));
+    assertThat(gcp.ask()).contains(Duration.ofSeconds(seconds));
     assertThat(asked.getLast()).contains("wait_for_change=true", "last_etag=v1");
   }
 
