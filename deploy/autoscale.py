@@ -57,6 +57,7 @@ def parse() -> argparse.Namespace:
     )
     add("--tear-down", action="store_true", help="hand all jobs back, delete the group and exit")
     add(standby.OPTION, type=Path, help=argparse.SUPPRESS)
+    add(standby.ID_OPTION, default="", help=argparse.SUPPRESS)
     options = parser.parse_args()
     for name in ("slots", "max_machines", "max_machine_hours", "boot_time", "every"):
         value, option = getattr(options, name), "--" + name.replace("_", "-")
@@ -99,12 +100,12 @@ def cluster_id(client: Client) -> str | None:
 
 
 def make_scaler(
-    options: argparse.Namespace, budget: Budget, client: Client, hasty: Client
+    options: argparse.Namespace, cloud: Cloud, budget: Budget, client: Client, hasty: Client
 ) -> Scaler:
     most = options.max_machines or sys.maxsize
     settings = Settings(options.slots, most, options.every, options.boot_time)
     cluster = Cluster(BudgetedApi(client, hasty, budget), options.group)
-    return Scaler(Cloud(options.script, options.group), cluster, settings, budget, time)
+    return Scaler(cloud, cluster, settings, budget, time)
 
 
 def stand_by(options: argparse.Namespace, client: Client, hasty: Client) -> None:
@@ -112,7 +113,8 @@ def stand_by(options: argparse.Namespace, client: Client, hasty: Client) -> None
     logging.warning("The autoscaler has ended. The group keeps its machines until the limit.")
     try:
         budget = standby.InheritedBudget(options.max_machine_hours, options.stand_by)
-        make_scaler(options, budget, client, hasty).stand_in()
+        cloud = standby.InheritedCloud(options.script, options.group, group_id=options.group_id)
+        make_scaler(options, cloud, budget, client, hasty).stand_in()
     except standby.RelievedError as why:
         logging.info("%s", why)
 
@@ -123,14 +125,16 @@ def scale(options: argparse.Namespace, client: Client, hasty: Client) -> None:
     cloud.size()
     cloud.names()
     budget = open_budget(options, client)
-    scaler = make_scaler(options, budget, client, hasty)
+    scaler = make_scaler(options, cloud, budget, client, hasty)
     try:
         Cluster(BudgetedApi(client, hasty, budget), options.group).view(())
     except (DeniedError, InvalidError, NotFoundError):
         raise
     except SquallError as error:
         logging.warning("%s", error)
-    second = standby.start(budget.file) if budget.file and budget.limit_hours < math.inf else None
+    second = None
+    if budget.file and budget.limit_hours < math.inf:
+        second = standby.start(budget.file, cloud.identity())
     (scaler.empty if options.tear_down else scaler.run)()
     if second:
         second.kill()

@@ -21,6 +21,7 @@ DELETABLE_CLOUD = """#!/bin/sh
 case $2 in
   size) if [ -e removed ]; then echo 0; else echo 1; fi ;;
   list) [ -e removed ] || echo m1 ;;
+  id) if [ -e made-again ]; then echo second; else echo first; fi ;;
   remove) touch removed ;;
   destroy) touch deleted ;;
 esac
@@ -120,8 +121,7 @@ class AutoscalerTest(WorkerTest):
         self.standby_says("was deleted")
         self.assertFalse(count.exists())
 
-    @KnownIssue("standby-outlives-a-tear-down", "outlives its group")
-    def test_a_tear_down_ends_a_standby_that_has_another_file(self) -> None:
+    def test_a_standby_leaves_a_later_group_of_the_same_name_alone(self) -> None:
         self.cloud.write_text(DELETABLE_CLOUD)
         scaler = self.autoscale("--max-machine-hours=1", f"--hours-file={self.state}/own.txt")
         until(lambda: any(map(hours, self.state.rglob("*.txt"))), 60, "it counts")
@@ -129,13 +129,18 @@ class AutoscalerTest(WorkerTest):
         scaler.stop(signal.SIGTERM)
         self.standby_says("has ended")
 
-        # The group goes between two of its looks.
+        # The group goes, and another comes, between two of its looks.
         os.kill(standby, signal.SIGSTOP)
         try:
             tear_down = self.autoscale("--tear-down")
             until(lambda: "is deleted" in tear_down.log, 120, "the group is deleted")
+            (self.cloud.parent / "made-again").touch()
+            for mark in ("deleted", "removed"):
+                (self.cloud.parent / mark).unlink()
         finally:
             os.kill(standby, signal.SIGCONT)
 
         ended = eventually(lambda: has_ended(standby), 10)
-        self.assertTrue(ended, "the standby outlives its group")
+        self.assertTrue(ended, "the standby takes the new group for its own")
+        self.standby_says("another of its name")
+        self.assertFalse((self.cloud.parent / "removed").exists())

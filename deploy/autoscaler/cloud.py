@@ -56,6 +56,13 @@ class Cloud:
             return math.inf
         return rate if rate > 0 else math.inf
 
+    def identity(self) -> str:
+        """What no other group of this name ever has, or "". A script need not know this call."""
+        try:
+            return self.run("id", quiet=True).strip()
+        except CloudError:
+            return ""
+
     def destroy(self) -> None:
         self.run("destroy")
 

@@ -2,7 +2,7 @@
 # An EC2 Auto Scaling group of Spot workers, for autoscale.py. UNTRIED: it has not been run on AWS.
 #
 #   group.sh GROUP create BOOT_SCRIPT     with IMAGE, SUBNETS and SECURITY_GROUP set
-#   group.sh GROUP size | list | grow TO | remove INSTANCE_ID... | removal-rate | destroy
+#   group.sh GROUP id | size | list | grow TO | remove INSTANCE_ID... | removal-rate | destroy
 set -euo pipefail
 group=${1:?Name the group.}
 
@@ -102,6 +102,7 @@ remove() {
 
 case ${2:-} in
   create) create "${3:?Name the boot script.}" ;;
+  id) describe AutoScalingGroupARN ;;
   size) describe DesiredCapacity ;;
   list)
     describe "Instances[?HealthStatus=='Healthy' && !starts_with(LifecycleState, 'Terminat')].[InstanceId]"
@@ -114,7 +115,7 @@ case ${2:-} in
     aws ec2 delete-launch-template --launch-template-name "$group"
     ;;
   *)
-    echo "usage: $0 GROUP create BOOT_SCRIPT | size | list | grow TO | remove INSTANCE_ID... | destroy" >&2
+    echo "usage: $0 GROUP create BOOT_SCRIPT | id | size | list | grow TO | remove INSTANCE_ID... | destroy" >&2
     exit 2
     ;;
 esac

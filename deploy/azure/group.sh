@@ -3,7 +3,7 @@
 # RESOURCE_GROUP.
 #
 #   group.sh GROUP create BOOT_SCRIPT     with SUBNET set; NAT=no leaves a private subnet as it is
-#   group.sh GROUP size | list | grow TO | remove HOST_NAME... | destroy
+#   group.sh GROUP id | size | list | grow TO | remove HOST_NAME... | destroy
 set -euo pipefail
 group=${1:?Name the group.}
 : "${RESOURCE_GROUP:?The resource group of the scale set.}"
@@ -63,13 +63,14 @@ case ${2:-} in
       --disable-overprovision --single-placement-group false --load-balancer '' \
       --subnet "$SUBNET" --generate-ssh-keys --custom-data "$3"
     ;;
+  id) vmss show --query uniqueId --output tsv ;;
   size) vmss show --query sku.capacity --output tsv ;;
   list) vmss list-instances --query "[?provisioningState!='Deleting'].osProfile.computerName" --output tsv ;;
   grow) vmss scale --no-wait --new-capacity "${3:?Give the size.}" ;;
   remove) remove "${3:?Name a machine.}" "${@:4}" ;;
   destroy) destroy ;;
   *)
-    echo "usage: $0 GROUP create BOOT_SCRIPT | size | list | grow TO | remove HOST_NAME... | destroy" >&2
+    echo "usage: $0 GROUP create BOOT_SCRIPT | id | size | list | grow TO | remove HOST_NAME... | destroy" >&2
     exit 2
     ;;
 esac

@@ -146,6 +146,16 @@ class DeployScriptsTest(unittest.TestCase):
         self.assertCountEqual(map(len, batches), [1_000, 1_000, 1])
         self.assertCountEqual([name for batch in batches for name in batch], names)
 
+    def test_google_cloud_asks_for_the_notice_that_it_tells_its_workers_of(self) -> None:
+        template, _ = self.calls("gcp/group.sh", "spot", "create", "boot.sh")
+        self.assertIn("--preemption-notice-duration 120s", template)
+        self.assertIn("--metadata squall-preemption-notice=120s", template)
+
+    def test_each_cloud_gives_its_groups_id(self) -> None:
+        for cloud, field in (("aws", "ARN"), ("gcp", "value(id)"), ("azure", "uniqueId")):
+            self.answer(field, f"one-of-{cloud}")
+            self.assertEqual(self.script(f"{cloud}/group.sh", "spot", "id").stdout, f"one-of-{cloud}\n")
+
     def test_azure_removes_machines_by_their_host_names(self) -> None:
         self.answer("list-instances", "spot00000A\t10\nspot00000B\t11")
         calls = self.calls("azure/group.sh", "spot", "remove", "spot00000b", "gone")
