@@ -18,3 +18,7 @@ Periods are kept by their count. Pruning by age would let one jump of a wall clo
 Ticks did not carry the lease's length. So a lost attempt's `least_run_ms` ran to its expiry, and not to its last renewal. The partition's own tests had put the length in every entry.
 
 `scenarios/teams.toml` kills a server and then a zone. The servers charged 87,642 and 211,270 slot-seconds where the rig counted 87,509 and 210,821: 0.15% and 0.21% more.
+
+A lost attempt was then charged for half a renewal's interval beyond its last one, taken as a twelfth of the lease. But a small fleet renews every second, and a partition cannot
+tell. Eleven jobs on a machine that was killed had run for 140 slot-seconds, and were charged 166. With all servers down for 15 s before the expiry, it was 159 for 142, so neither
+the wait for the expiry nor the outage was charged. A lost attempt now counts until its last renewal. In a large fleet that is 2.5 s too little on average, but it is never time that nobody saw.

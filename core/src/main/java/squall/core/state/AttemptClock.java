@@ -55,9 +55,9 @@ final class AttemptClock {
   }
 
   /**
-   * How long an attempt that ends now most likely ran. A machine that is lost went, on average,
-   * halfway to its next renewal. One whose job is cancelled is taken to be there until it has
-   * missed one.
+   * How long an attempt that ends now is taken to have run. A machine that is lost counts until its
+   * last renewal, since nothing here says how often it renewed. One whose job is cancelled is taken
+   * to be there until it has missed one.
    */
   long likelyMs(Started job, RunTime known, Outcome outcome) {
     if (!known.atLeast()) {
@@ -65,7 +65,7 @@ final class AttemptClock {
     }
     int renewalMs = now.leaseMs / RENEWALS_IN_LEASE;
     int unseenMs =
-        outcome == Outcome.OUTCOME_LOST
+        outcome == Outcome.OUTCOME_LOST && now.format < 11
             ? renewalMs / 2
             : outcome == Outcome.OUTCOME_CANCELLED ? 2 * renewalMs : 0;
     return Math.min(

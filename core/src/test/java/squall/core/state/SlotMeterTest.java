@@ -68,9 +68,11 @@ class SlotMeterTest {
   }
 
   @Test
-  void aLostLeaseIsNotChargedForItsGrace() {
+  void aLostLeaseIsChargedOnlyUntilItsLastRenewal() {
     partition.submitOne(TestPartition.spec());
-    partition.lease();
+    Lease lease = partition.lease();
+    partition.advance(7_000);
+    partition.renew(lease);
     List<Long> readings = new ArrayList<>();
 
     for (int second = 0; second < 45; second++) {
@@ -78,7 +80,7 @@ class SlotMeterTest {
       readings.add(slotSeconds(true, 0));
     }
 
-    assertThat(readings).isSorted().endsWith(2L);
+    assertThat(readings).isSorted().endsWith(7L);
   }
 
   @Test
