@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -34,7 +35,9 @@ final class Historian {
   private final Consumer<Map<String, Integer>> onCensus;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
   private final Turnover turnover;
+  private final MissingMachines missing;
   private @Nullable Totals totalsBefore;
+  private List<String> lostMachines = List.of();
   private volatile Sample latest = Sample.getDefaultInstance();
   private volatile Consumer<List<Team>> teamsListener = _ -> {};
   private volatile ClusterTotals tally = ClusterTotals.NOTHING;
@@ -49,6 +52,7 @@ final class Historian {
     this.onCensus = onCensus;
     this.parts = parts;
     machineTime = new MachineTime(parts);
+    missing = new MissingMachines(parts, sessions);
     long startedMs = parts.loop().wallMs();
     turnover = new Turnover(parts.config().leaseMs(), startedMs);
     Recent<Done, Census> census =
@@ -116,6 +120,7 @@ final class Historian {
                   censuses
                       .ask(Done.getDefaultInstance())
                       .thenAccept(this::record)
+                      .thenCompose(_ -> nameLosses())
                       .whenComplete((_, _) -> sampleLater());
             });
   }
@@ -154,16 +159,26 @@ final class Historian {
             .setMachineHours(machineTime.hours())
             .setJoins(change.joins())
             .setLosses(change.losses())
+            .addAllLostMachines(lostMachines)
             .setRetirements(change.retirements())
             .setRequeues((int) (totals.getRequeued() - before.getRequeued()))
             .setSubmitted(totals.getSubmitted() - before.getSubmitted())
             .setEnded(totals.getEnded() - before.getEnded())
             .build();
+    lostMachines = List.of();
     teamsListener.accept(Teams.describe(board));
     remember(latest);
     Map<String, Census> serving =
         Maps.filterKeys(results.answers(), server -> !parts.cluster().isStarting(server));
     onCensus.accept(Maps.transformValues(serving, census -> census.getCounts().getMachines()));
+  }
+
+  /** That takes questions to all servers, so the names come with the next sample. */
+  private CompletableFuture<?> nameLosses() {
+    if (latest.getLosses() == 0) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return missing.find().thenAccept(names -> lostMachines = names);
   }
 
   private void remember(Sample sample) {
@@ -184,6 +199,7 @@ final class Historian {
 
   private static Sample join(Sample earlier, Sample later) {
     return later.toBuilder()
+        .addAllLostMachines(later.getLostMachinesCount() == 0 ? earlier.getLostMachinesList() : List.of())
         .setJoins(earlier.getJoins() + later.getJoins())
         .setLosses(earlier.getLosses() + later.getLosses())
         .setRetirements(earlier.getRetirements() + later.getRetirements())

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import com.google.common.collect.EvictingQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,6 +59,12 @@ public final class Sessions {
   /** When a zone goes, its servers' workers need the places that its machines still hold here. */
   private static final double NEARLY_FULL = 0.75;
 
+  private static final int GONE_KEPT = 20;
+  private static final int GONE_FOR_MS = 60_000;
+
+  /** A worker whose stream ended, though it was not meant to go. */
+  private record Gone(String worker, long atMs) {}
+
   final Loop loop;
   final Partitions partitions;
   final Mailbox mailbox;
@@ -95,6 +103,7 @@ public final class Sessions {
   private final Long2ObjectMap<Session> open = new Long2ObjectLinkedOpenHashMap<>();
 
   private final Map<String, Session> newestByMachine = new HashMap<>();
+  private final Queue<Gone> gone = EvictingQueue.create(GONE_KEPT);
   private Consumer<Session> onJoin = _ -> {};
   private Predicate<Hello> drained = _ -> false;
   private volatile int count;
@@ -207,6 +216,9 @@ public final class Sessions {
     count = open.size();
     slots -= session.hello().getSlots();
     noteGone(session);
+    if (!session.retired) {
+      gone.add(new Gone(session.hello().getWorker(), loop.nowMs()));
+    }
     if (!session.isSafeToStop()) {
       absentees.add(session.hello(), session.heardMs);
     }
@@ -263,6 +275,14 @@ public final class Sessions {
   public Stream<Session> alive() {
     long now = loop.nowMs();
     return open.values().stream().filter(session -> session.isAlive(now));
+  }
+
+  /** Workers that are silent or have lately left unasked. They may just be at another server. */
+  public Stream<String> latelyGone() {
+    long now = loop.nowMs();
+    return Stream.concat(
+        all().filter(it -> !it.isAlive(now) && !it.retired).map(it -> it.hello().getWorker()),
+        gone.stream().filter(it -> now - it.atMs < GONE_FOR_MS).map(Gone::worker));
   }
 
   public Stream<Session> all() {

@@ -198,6 +198,8 @@ class FleetsServiceTest {
     samples = cluster.call(cluster.front(0).fleets()::getTimeline, all).getSamplesList();
     assertThat(samples.stream().mapToInt(Sample::getRequeues).sum()).isEqualTo(8);
     assertThat(samples.getLast().getQueued()).isEqualTo(8);
+    assertThat(samples.stream().flatMap(sample -> sample.getLostMachinesList().stream()).distinct())
+        .containsExactly("m0", "m1");
     assertThat(cluster.front(0).fleets().tally())
         .returns(2L, ClusterTotals::losses)
         .returns(8L, ClusterTotals::requeues);
