@@ -168,9 +168,11 @@ class SubmitTest {
       throws IOException {
     Path table = dir.resolve("rows.csv");
     Files.writeString(table, "test,took,limit\na,1m,2m\nb,40m,30m\nc,40m,\nd,,1s\n");
-    String line = "submit --dry-run --each %s --estimate {took} --timeout %s -- run {test}";
+    String line =
+        "submit --dry-run --each %s --estimate {took} --timeout %s -- run {test}"
+            .formatted(table, timeout);
 
-    String said = desk.run(line.formatted(table, timeout).split(" ")).err();
+    String said = desk.run(line.split(" ")).err();
 
     if (rows.isEmpty()) {
       assertThat(said).isEmpty();

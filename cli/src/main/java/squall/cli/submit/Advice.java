@@ -26,7 +26,11 @@ final class Advice {
     JobSpec job = plan.job();
     Optional<String> timeouts =
         plan instanceof Plan.Table table ? LateEstimates.inColumn(table) : Optional.empty();
-    return Stream.of(program(job, shipped).stream(), absentFiles(job, shipped), braces(plan), timeouts.stream())
+    return Stream.of(
+            program(job, shipped).stream(),
+            absentFiles(job, shipped),
+            braces(plan),
+            timeouts.stream())
         .flatMap(warnings -> warnings)
         .distinct()
         .toList();

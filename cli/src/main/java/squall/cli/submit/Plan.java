@@ -222,7 +222,8 @@ sealed interface Plan extends Closeable {
       LateEstimates late = new LateEstimates(job(), columns());
       estimates
           .pastRuns(columns(), null)
-          .ifPresent(runs -> all().forEach(it -> late.add(it.values(), runs.estimateMs(it.values()))));
+          .ifPresent(
+              runs -> all().forEach(it -> late.add(it.values(), runs.estimateMs(it.values()))));
       late.warning().ifPresent(terminal::warn);
     }
 

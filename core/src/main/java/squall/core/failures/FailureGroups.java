@@ -2,16 +2,16 @@ package squall.core.failures;
 
 import static java.util.Comparator.comparingInt;
 
+import com.google.common.collect.Iterables;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.TreeSet;
-import com.google.common.collect.Iterables;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.FailureGroup;

@@ -2,12 +2,12 @@ package squall.core.failures;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
-
 import static squall.api.CaseState.CASE_STATE_FAILED;
+
 import java.util.List;
-import squall.api.CaseReport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import squall.api.CaseReport;
 import squall.api.FailureGroup;
 import squall.api.FailuresReply;
 import squall.api.FailuresRequest;
@@ -33,16 +33,22 @@ class FailureGroupsTest {
   /** Takes a name and a message for each failed case. */
   private static Job suite(int index, String... cases) {
     Job.Builder job = failed(index, "error: see the report", "a").toBuilder();
-    CaseReport.Builder report = job.getResultBuilder().setOutcome(Outcome.OUTCOME_FAILED).getReportBuilder();
+    CaseReport.Builder report =
+        job.getResultBuilder().setOutcome(Outcome.OUTCOME_FAILED).getReportBuilder();
     for (int at = 0; at < cases.length; at += 2) {
-      report.addCasesBuilder().setState(CASE_STATE_FAILED).setName(cases[at]).setMessage(cases[at + 1]);
+      report
+          .addCasesBuilder()
+          .setState(CASE_STATE_FAILED)
+          .setName(cases[at])
+          .setMessage(cases[at + 1]);
     }
     report.getCountsBuilder().setTotal(cases.length / 2).setFailed(cases.length / 2);
     return job.build();
   }
 
   private static List<FailureGroup> groups(String pattern, Job... jobs) {
-    var groups = new FailureGroups(Causes.of(FailuresRequest.newBuilder().setPattern(pattern).build()));
+    var groups =
+        new FailureGroups(Causes.of(FailuresRequest.newBuilder().setPattern(pattern).build()));
     List.of(jobs).forEach(groups::add);
     return groups.largest(20, new CommonTraits(1)).getGroupsList();
   }

@@ -199,7 +199,8 @@ final class Historian {
 
   private static Sample join(Sample earlier, Sample later) {
     return later.toBuilder()
-        .addAllLostMachines(later.getLostMachinesCount() == 0 ? earlier.getLostMachinesList() : List.of())
+        .addAllLostMachines(
+            later.getLostMachinesCount() == 0 ? earlier.getLostMachinesList() : List.of())
         .setJoins(earlier.getJoins() + later.getJoins())
         .setLosses(earlier.getLosses() + later.getLosses())
         .setRetirements(earlier.getRetirements() + later.getRetirements())

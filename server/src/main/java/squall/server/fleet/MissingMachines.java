@@ -53,7 +53,10 @@ final class MissingMachines {
                     .thenApply(MissingMachines::names)
                     .thenApply(
                         back ->
-                            names.stream().filter(it -> !back.contains(it)).limit(MOST_NAMED).toList()));
+                            names.stream()
+                                .filter(it -> !back.contains(it))
+                                .limit(MOST_NAMED)
+                                .toList()));
   }
 
   private static CompletableFuture<MachineNames> answer(Stream<String> names) {

@@ -78,7 +78,8 @@ final class GcpNotices implements NoticeSource {
     try {
       Metadata.Reply reply = metadata.call("GET", NOTICE_PATH, HEADERS, TIMEOUT);
       boolean isSet =
-          reply.status() != HttpURLConnection.HTTP_NOT_FOUND && reply.ok().body().equals(LONG_NOTICE);
+          reply.status() != HttpURLConnection.HTTP_NOT_FOUND
+              && reply.ok().body().equals(LONG_NOTICE);
       warning = isSet ? LONG_WARNING : Duration.ZERO;
     } catch (IOException _) {
       // That must not hide the flag. It is tried again, and until then no notice is counted on.
