@@ -9,7 +9,6 @@ from driver.processes import PROJECT, Process
 from driver.waiting import until
 
 from faults.images import PROGRAMS, Registry, build
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 NOBODY = ("setpriv", "--reuid", 65534, "--regid", 65534, "--clear-groups")
@@ -49,11 +48,36 @@ class ImagesTest(WorkerTest):
         ended = self.one.squall("submit", "--image", self.image, *words, env=self.registry.env)
         return ended.stdout.strip()
 
-    @KnownIssue("report-behind-a-link-in-an-image", "is a link out")
-    def test_a_link_to_a_log_in_the_images_memory_fails_no_suite(self) -> None:
+    def test_a_link_into_the_images_temporary_folders_fails_no_suite(self) -> None:
         self.keyed_worker()
-        suite = "(echo 1..1; echo ok) > r; touch /tmp/log; ln -s /tmp/log log"
+        suite = "mkdir a; (echo 1..1; echo ok) > a/r; touch /tmp/log; ln -s /tmp/log log; "
+        suite += "ln -s /tmp/gone gone"
+        self.output(self.submit("--report=tap:*/r", "--", "sh", "-ec", suite))
+        suite += "; mkdir /var/tmp/d; touch /var/tmp/d/x; ln -s /var/tmp/d d"
         self.output(self.submit("--report=tap:**/r", "--", "sh", "-ec", suite))
+
+    def test_a_report_behind_two_links_or_in_memory_is_not_overlooked(self) -> None:
+        self.keyed_worker()
+        for folder in ("/tmp/e", "/var/tmp/e", "/dev/shm/e"):
+            suite = "(echo 1..1; echo ok) > r; mkdir /tmp/c $0; ln -s /tmp/c c; ln -s $0 c/e; "
+            suite += "printf '1..1\\nnot ok\\n' > c/e/r"
+            job = self.submit("--report=tap:**/r", "--", "sh", "-ec", suite, folder)
+            self.assertIn("c is a link out", self.output(job, "failed"))
+
+    def test_an_image_that_the_machines_policy_rejects_does_not_run(self) -> None:
+        policy = self.host.folder / ".config/containers/policy.json"
+        policy.parent.mkdir(parents=True)
+        policy.write_text('{"default": [{"type": "reject"}]}')
+        self.keyed_worker()
+
+        job = self.submit("--", "sh", "-c", "echo ran")
+
+        until(
+            lambda: "rejected by policy" in self.one.squall("explain", job).stdout,
+            60,
+            "explain names the policy",
+        )
+        self.assertNotIn("result", self.one.job(job))
 
     def test_a_report_behind_a_link_into_the_images_memory_is_not_overlooked(self) -> None:
         self.keyed_worker()

@@ -28,3 +28,9 @@ A tag is pinned where it is submitted. If servers did it, they would need every 
 ## Limits
 
 Workers on one machine do not share an image. Debian 12's umoci cannot unpack layers compressed with zstd.
+
+## A job's /tmp is on disk
+
+With `/tmp` in memory the worker could not look behind a link into it, so it failed every suite whose report glob met one. The command's `/tmp` and `/var/tmp` are now folders of its attempt, made just before it starts,
+and `JobPaths` follows links to them. No job has touched them when mount points are made there. A finally script comes after the job, so it still gets a new tmpfs.
+Holding the tmpfs open from the worker would have covered `/dev/shm` too, but the child would have to pass it back before it runs. That was not built.

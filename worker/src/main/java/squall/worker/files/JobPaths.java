@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import squall.worker.linux.ImageRoot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * file or folder that it is mounted on, which the job may have moved.
  *
  * @param mounts the inputs, by the file keys of what they are mounted on
- * @param unseen folders in whose place the job had others, which went with its last process
+ * @param imageAttempt the attempt's folder, if the job runs in an image, and so has a /tmp of its own
  */
-record JobPaths(Map<Object, Path> mounts, List<Path> unseen) {
+record JobPaths(Map<Object, Path> mounts, @Nullable Path imageAttempt) {
   private static final Path TOP = Path.of("/");
 
   /** As in Linux. */
@@ -50,9 +52,9 @@ record JobPaths(Map<Object, Path> mounts, List<Path> unseen) {
     }
   }
 
-  /** Whether a name leads into one of those, and not to the folders below {@code own}. */
-  boolean leadsOutOfSight(Place folder, Path name, Path own) throws IOException {
-    if (unseen.isEmpty()) {
+  /** Whether a name leads to where a job in an image saw something that the worker cannot. */
+  boolean leadsOutOfSight(Place folder, Path name) throws IOException {
+    if (imageAttempt == null) {
       return false;
     }
     Path end;
@@ -61,7 +63,31 @@ record JobPaths(Map<Object, Path> mounts, List<Path> unseen) {
     } catch (FileSystemException e) {
       end = Path.of(String.valueOf(e.getFile()));
     }
-    return !end.startsWith(own) && unseen.stream().anyMatch(end::startsWith);
+    return end.startsWith(ImageRoot.IN_MEMORY) || (isTemporary(end) && imageAttempt.startsWith(end));
+  }
+
+  private static boolean isTemporary(Path real) {
+    return ImageRoot.TEMPORARY.stream().anyMatch(real::startsWith);
+  }
+
+  /** The worker's own folder may lie in the machine's /tmp, and the job then sees it there. */
+  private Path onMachine(Place folder, Path name) {
+    Path real = folder.real().resolve(name);
+    if (imageAttempt == null || folder.input() != null || !isTemporary(real)) {
+      return folder.onMachine().resolve(name);
+    }
+    Path workers = imageAttempt.resolveSibling("");
+    if (real.startsWith(workers) || workers.startsWith(real)) {
+      return real;
+    }
+    // An image may make one of these a link to the other, so the job's file may be in either.
+    String top = ImageRoot.temporariesOf(imageAttempt).toString();
+    Path rest = ImageRoot.TEMPORARY.stream().filter(real::startsWith).findAny().orElseThrow().relativize(real);
+    return Stream.concat(Stream.of(real), ImageRoot.TEMPORARY.stream().map(it -> it.resolve(rest)))
+        .map(path -> Path.of(top + path))
+        .filter(path -> Files.exists(path, NOFOLLOW_LINKS))
+        .findFirst()
+        .orElse(Path.of(top + real));
   }
 
   private static Place top() throws IOException {
@@ -85,12 +111,13 @@ record JobPaths(Map<Object, Path> mounts, List<Path> unseen) {
     }
 
     private Place step(Place folder, Path name) throws IOException {
-      Path onMachine = folder.onMachine().resolve(name);
-      BasicFileAttributes facts = facts(onMachine);
       Path real = folder.real().resolve(name);
       if (name.toString().equals(".") || name.toString().equals("..")) {
+        var _ = facts(folder.onMachine().resolve(name)); // It fails unless that is a folder.
         return follow(folder, real.normalize());
       }
+      Path onMachine = onMachine(folder, name);
+      BasicFileAttributes facts = facts(onMachine);
       if (facts.isSymbolicLink()) {
         if (++links > MOST_LINKS) {
           throw new FileSystemException(onMachine.toString());

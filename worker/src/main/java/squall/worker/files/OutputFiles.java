@@ -75,7 +75,7 @@ public final class OutputFiles {
     this.followsToInputs = followsToInputs;
     view =
         new JobPaths(
-            mounts, lease.getSpec().getImage().isEmpty() ? List.of() : ImageRoot.IN_MEMORY);
+            mounts, lease.getSpec().getImage().isEmpty() ? null : root.getParent());
     inputs =
         lease.getSpec().getInputsList().stream()
             .map(input -> root.resolve(input.getName()).normalize())

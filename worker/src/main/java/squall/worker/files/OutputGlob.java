@@ -14,7 +14,12 @@ import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import org.jspecify.annotations.Nullable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -129,40 +134,59 @@ public final class OutputGlob {
   }
 
   /** A folder that is too large to search may hold one. Further links lead to each folder once. */
-  private boolean mayHoldMatch(Path folder, int matched, long sinceMs, Predicate<Path> isLeftOut)
+  private boolean mayHoldMatch(
+      JobPaths view, JobPaths.Place top, int matched, long sinceMs, Predicate<Path> isLeftOut)
       throws IOException {
+    record Folder(JobPaths.Place place, Path path) {}
     Set<Path> behindLinks = new HashSet<>();
-    var search =
-        new SimpleFileVisitor<Path>() {
-          int seen;
-          boolean found;
-
-          @Override
-          public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes facts)
-              throws IOException {
-            Path real = path.toFile().getCanonicalFile().toPath();
-            return real.equals(path) || (!isLeftOut.test(real) && behindLinks.add(real))
-                ? FileVisitResult.CONTINUE
-                : FileVisitResult.SKIP_SUBTREE;
+    Deque<Folder> open = new ArrayDeque<>(List.of(new Folder(top, Path.of(""))));
+    int seen = 0;
+    while (!open.isEmpty()) {
+      Folder folder = open.pop();
+      for (Path name : namesIfReadable(folder.place)) {
+        if (++seen > MOST_BEHIND_LINKS || view.leadsOutOfSight(folder.place, name)) {
+          return true;
+        }
+        Path path = folder.path.resolve(name);
+        JobPaths.Place place = followIfAllowed(view, folder.place, name);
+        if (place != null && place.facts().isDirectory()) {
+          Path real = place.real();
+          if (real.equals(top.real().resolve(path)) || (!isLeftOut.test(real) && behindLinks.add(real))) {
+            open.push(new Folder(place, path));
           }
+        } else if (matches(path, 0, matched) && isWrittenSince(folder.place, name, sinceMs)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
 
-          @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes facts)
-              throws IOException {
-            found =
-                ++seen > MOST_BEHIND_LINKS
-                    || (matches(folder.relativize(file), 0, matched)
-                        && Files.getLastModifiedTime(file, NOFOLLOW_LINKS).toMillis() >= sinceMs);
-            return found ? FileVisitResult.TERMINATE : FileVisitResult.CONTINUE;
-          }
+  private static List<Path> namesIfReadable(JobPaths.Place folder) throws IOException {
+    try {
+      return Search.names(folder);
+    } catch (FileSystemException _) {
+      return List.of();
+    }
+  }
 
-          @Override
-          public FileVisitResult visitFileFailed(Path file, IOException gone) {
-            return FileVisitResult.CONTINUE;
-          }
-        };
-    Files.walkFileTree(folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, search);
-    return search.found;
+  private static JobPaths.@Nullable Place followIfAllowed(
+      JobPaths view, JobPaths.Place folder, Path name) throws IOException {
+    try {
+      return view.follow(folder, name);
+    } catch (AccessDeniedException _) {
+      return null;
+    }
+  }
+
+  private static boolean isWrittenSince(JobPaths.Place folder, Path name, long sinceMs)
+      throws IOException {
+    try {
+      Path file = folder.onMachine().resolve(name);
+      return Files.getLastModifiedTime(file, NOFOLLOW_LINKS).toMillis() >= sinceMs;
+    } catch (FileSystemException _) {
+      return false;
+    }
   }
 
   private final class Search {
@@ -187,7 +211,7 @@ public final class OutputGlob {
       if (!finds.admits(path) || !Files.exists(folder.onMachine().resolve(name), NOFOLLOW_LINKS)) {
         return;
       }
-      if (view.leadsOutOfSight(folder, name, root.resolve("../..").normalize())) {
+      if (view.leadsOutOfSight(folder, name)) {
         if (isMatch(matched) || named) {
           finds.onLinkOut(path);
         } else {
@@ -206,14 +230,14 @@ public final class OutputGlob {
       }
       boolean isMatch = isMatch(matched);
       if (!real.startsWith(root) || finds.excludes(real)) {
-        if (isMatch || named) {
+        if (isMatch || (named && place.facts().isDirectory())) {
           finds.onLinkOut(path);
         } else if (place.facts().isDirectory() && !root.startsWith(real)) {
           finds.onWayOut(
               path,
               (sinceMs, isGiven) ->
                   !isGiven.test(real)
-                      && mayHoldMatch(real, matched, sinceMs, isGiven.or(this::leadsBack)));
+                      && mayHoldMatch(view, place, matched, sinceMs, isGiven.or(this::leadsBack)));
         }
       } else if (place.facts().isDirectory()) {
         boolean leadsBack =

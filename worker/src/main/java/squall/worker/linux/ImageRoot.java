@@ -15,18 +15,21 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An unpacked image as a process's root folder. It is read-only, and of the machine's files it
  * shows only the kernel's, those that resolve host names, and the process's own folders.
  */
 public final class ImageRoot {
-  /** Each process gets these empty, and the machine cannot see what it writes there. */
-  public static final List<Path> IN_MEMORY = paths("/tmp", "/var/tmp", "/dev/shm");
+  /** Each process gets this empty, and the machine cannot see what it writes there. */
+  public static final Path IN_MEMORY = Path.of("/dev/shm");
+
+  /** Each process gets these empty too. A job's command has them in its attempt's folder. */
+  public static final List<Path> TEMPORARY = paths("/tmp", "/var/tmp");
 
   private static final List<Path> KERNELS = paths("/dev", "/proc", "/sys");
   private static final List<Path> NAMES = paths("/etc/hosts", "/etc/resolv.conf");
-  private static final List<Path> TEMPORARY = paths("/tmp", "/var/tmp");
   private static final int MS_NOSUID_NODEV = 2 | 4;
   private static final int MNT_DETACH = 2;
   private static final int PLAIN_FILE = 0100644;
@@ -34,11 +37,34 @@ public final class ImageRoot {
 
   private final Path root;
   private final List<Path> own;
+  private final @Nullable Path temporaries;
 
   /** The {@code own} folders are seen at the paths that they have on the machine. */
   public ImageRoot(Path root, List<Path> own) {
+    this(root, own, null);
+  }
+
+  /**
+   * @param temporaries from {@link #makeTemporaries}, or null to have those folders in memory
+   */
+  public ImageRoot(Path root, List<Path> own, @Nullable Path temporaries) {
     this.root = root;
     this.own = own;
+    this.temporaries = temporaries;
+  }
+
+  /** The folder in an attempt's that holds its {@link #TEMPORARY} ones, each at its own path. */
+  public static Path temporariesOf(Path attempt) {
+    return attempt.resolve("image");
+  }
+
+  /** Makes that folder. No job may have run there, since mount points will be made in it. */
+  public static Path makeTemporaries(Path attempt) throws IOException {
+    Path top = Files.createDirectory(temporariesOf(attempt));
+    for (Path folder : TEMPORARY) {
+      Files.setAttribute(Files.createDirectories(Path.of(top + folder.toString())), "unix:mode", 01777);
+    }
+    return top;
   }
 
   /** Where the worker finds what the process sees at this absolute path. */
@@ -98,7 +124,12 @@ public final class ImageRoot {
       makeFolders(steps, point(folder));
     }
     for (Path folder : TEMPORARY) {
-      mountEmpty(steps, point(folder), "mode=1777");
+      if (temporaries == null) {
+        mountEmpty(steps, point(folder), "mode=1777");
+      } else {
+        makeFolders(steps, point(folder));
+        bind(steps, Path.of(temporaries + folder.toString()), point(folder));
+      }
     }
     for (Path file : NAMES) {
       Path point = point(file);

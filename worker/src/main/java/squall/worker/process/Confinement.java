@@ -99,7 +99,7 @@ final class Confinement {
       SpawnRequest command, List<Path> own, List<Namespaces.ReadOnly> inputs, @Nullable Image image)
       throws IOException {
     if (image != null) {
-      ImageRoot root = new ImageRoot(image.root(), own);
+      ImageRoot root = new ImageRoot(image.root(), own, image.temporaries());
       return user.impersonate(
           command.with(
               new Namespaces(requireNonNull(extras), List::of, own, inputs, user.isRoot(), root)));

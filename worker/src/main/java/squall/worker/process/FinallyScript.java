@@ -53,7 +53,7 @@ final class FinallyScript {
     Supervisor supervisor = site.machine.supervisor();
     start =
         supervisor.start(
-            () -> site.command(List.of("/bin/sh", "-c", site.spec.getFinallyScript()), variables),
+            () -> site.finallyScript(variables),
             new ProcessTree.Bounds(site.machine.settings().finallyTime(), 0),
             said,
             result -> {

@@ -5,14 +5,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import squall.worker.Json;
 
 /**
  * An image that has been unpacked here.
  *
  * @param variables those that it sets for its programs
+ * @param temporaries as in {@link squall.worker.linux.ImageRoot}
  */
-record Image(Path root, Map<String, String> variables) {
+record Image(Path root, Map<String, String> variables, @Nullable Path temporaries) {
+  /** For one process, and from a folder that no job has touched yet. */
+  Image withTemporariesIn(Path folder) {
+    return new Image(root, variables, folder);
+  }
+
   /** Reads what {@link ImageFetch} left in a folder. */
   static Image in(Path folder) throws IOException {
     Map<String, String> variables = new HashMap<>();
@@ -27,6 +34,6 @@ record Image(Path root, Map<String, String> variables) {
         variables.put(parts[0], parts[1]);
       }
     }
-    return new Image(folder.resolve("root"), variables);
+    return new Image(folder.resolve("root"), variables, null);
   }
 }

@@ -12,16 +12,24 @@ import squall.api.ImageName;
 import squall.worker.linux.SpawnRequest;
 
 /**
- * Fetches an image with skopeo, which checks its digests, and unpacks it with umoci. They run as
+ * Fetches an image with skopeo, which checks its digests and signatures, and unpacks it with umoci. They run as
  * the worker, with its registry's keys. See journal/images.md.
  */
 record ImageFetch(String key, String source, boolean plainHttp, JobUser user)
     implements SetupCache.Recipe {
-  /** Skopeo waits for ever on a connection that stalls. Not every umoci reads layers in zstd. */
+  /**
+   * Skopeo refuses to work with no signature policy, so it is excused only if the machine has none.
+   * It waits for ever on a connection that stalls. Not every umoci reads layers in zstd.
+   */
   private static final String SCRIPT =
       """
       set -e
-      skopeo --insecure-policy --tmpdir "$2" copy --quiet --retry-times 3 \
+      policy=--insecure-policy
+      for config in /usr/share /etc "$HOME/.config" "${XDG_CONFIG_HOME:-$HOME/.config}"; do
+        file=$config/containers/policy.json
+        if [ -e "$file" ] || [ -L "$file" ]; then policy=--policy=$file; fi
+      done
+      skopeo "$policy" --tmpdir "$2" copy --quiet --retry-times 3 --remove-signatures \
         --dest-compress-format gzip --src-tls-verify="$3" "$1" "oci:$2/image:it" &
       size= idle=0
       while kill -0 $! 2>/dev/null; do

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Retries;
+import squall.worker.linux.ImageRoot;
 import squall.worker.linux.SpawnRequest;
 import squall.worker.linux.Spawner.CannotRun;
 
@@ -51,13 +52,27 @@ final class JobSite {
   /** Waits for storage, so it is not for the event loop. */
   SpawnRequest command(List<String> arguments, Map<String, String> moreVariables)
       throws IOException {
+    return request(
+        arguments,
+        moreVariables,
+        image == null ? null : image.withTemporariesIn(ImageRoot.makeTemporaries(folder.root())));
+  }
+
+  /** Likewise. Its image's /tmp is a new one, since the job may have left links in its own. */
+  SpawnRequest finallyScript(Map<String, String> moreVariables) throws IOException {
+    return request(List.of("/bin/sh", "-c", spec.getFinallyScript()), moreVariables, image);
+  }
+
+  private SpawnRequest request(
+      List<String> arguments, Map<String, String> moreVariables, @Nullable Image seen)
+      throws IOException {
     Map<String, String> all = new TreeMap<>(variables);
     all.putAll(moreVariables);
     Path cwd = folder.work().resolve(spec.getCwd());
     SpawnRequest command =
         machine
             .confinement()
-            .apply(new SpawnRequest(arguments, all, cwd), visible, inputs.mounts(folder), image);
+            .apply(new SpawnRequest(arguments, all, cwd), visible, inputs.mounts(folder), seen);
     pastWorkersFiles = true;
     if (!spec.getCwd().isEmpty() && !command.onMachine(cwd).toFile().isDirectory()) {
       String where = image == null ? "the machine " + machine.settings().worker() : "its image";
