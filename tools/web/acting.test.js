@@ -103,6 +103,51 @@ test("a cancel by state takes all that it showed, though some lack a key of its 
   );
 });
 
+test("a cancel of a queue takes no job that joined it after it asked", async () => {
+  cluster.submit("true", "--array=1-550", "--queue=growing", UNFIT);
+  await onDuty("list/jobs?queue=growing");
+  await begin("Cancel", "550 jobs");
+
+  const later = cluster.submit("true", "--array=1-500", "--queue=growing", UNFIT);
+  await finish("Cancel", "Cancelled 550 jobs.");
+
+  assert.equal(status(later).queued, 500);
+});
+
+test("a hold of a queue says that it is for later jobs too, and counts them", async () => {
+  cluster.submit("true", "--array=1-50", "--queue=paused", UNFIT);
+  await onDuty("list/jobs?queue=paused");
+  await begin("Hold", "the queue paused");
+  await sees(dialog(), "It has 50 queued jobs now, and those that join it later are held too.");
+
+  cluster.submit("true", "--array=1-500", "--queue=paused", UNFIT);
+
+  await finish("Hold", "Held 550 jobs.");
+  await begin("Release", "the queue paused");
+  await finish("Release", "Released 550 jobs.");
+});
+
+test("the queued jobs among very many are cancelled", async () => {
+  const sweep = cluster.submit("true", "--array=1-300000", UNFIT);
+  await onDuty(`list/jobs?id=${sweep}&state=queued&indexes=1-200000:2`);
+
+  await begin("Cancel", "100,000 jobs");
+  await finish("Cancel", "Cancelled 100,000 jobs.");
+
+  assert.equal(status(sweep).queued, 200_000);
+});
+
+test("a rerun of waived jobs takes none that was waived after it asked", async () => {
+  const sweep = cluster.run("false", "--array=1-4");
+  cluster.squall("waive", `${sweep}:1`, "--reason=known");
+  await onDuty(`list/jobs?id=${sweep}&state=waived`);
+  await begin("Rerun", "1 job");
+
+  cluster.squall("waive", sweep, "--reason=known");
+
+  await finish("Rerun", "Rerunning 1 job as");
+});
+
 test("a rerun takes no job that failed after it asked", async () => {
   const script = `until [ {index} = 1 -o -e ${cluster.work}/more ]; do sleep 0.1; done; exit 1`;
   const sweep = cluster.submit(script, "--array=1-3");
@@ -123,9 +168,9 @@ test("a waiver shows the rerun's failure that it covers too", async () => {
   await onDuty(`${sweep}:1`);
   await sees(page.locator("main"), `its rerun ${rerun}:1`);
 
-  await begin("Waive", "1 job");
+  await begin("Waive", "2 jobs");
 
-  await sees(dialog(), "also waives 1 other failed run");
+  await sees(dialog(), "They include 1 other failed run");
   await sees(dialog(), `broken in ${rerun}:1`);
 });
 
@@ -143,7 +188,7 @@ test("a waiver leaves out a rerun's failure of a test that it shows as passed", 
   assert.ok(!status(rerun).waived);
 });
 
-test("holds are counted as lists show them", async () => {
+test("holds count running jobs too, and report what was changed", async () => {
   const script = `until [ -e ${cluster.work}/go-on ]; do sleep 0.1; done`;
   const sweep = cluster.submit(script, "--array=1-8", "--slots=4", "--queue=holds");
   await onDuty(`list/jobs?id=${sweep}&state=running`);
@@ -151,12 +196,14 @@ test("holds are counted as lists show them", async () => {
   await page.goto(`/#/${sweep}`);
   await sees(page.locator("main"), "queue holds");
 
-  await begin("Hold", "7 jobs");
+  await begin("Hold", "8 jobs");
   await button("Hold").dblclick();
-  await sees(dialog(), "Held 7 jobs. 7 of 8 jobs are held now.");
+  await sees(dialog(), "Held 8 jobs.");
   await button("Close").click();
   await begin("Hold", "0 jobs");
   await button("Close").click();
+  await begin("Release", "8 jobs");
+  await finish("Release", "Released 8 jobs.");
   cluster.squall("hold", "--queue=holds");
   await begin("Release", "0 jobs");
   await sees(dialog(), "The whole queue holds is held");
@@ -203,7 +250,7 @@ test("a rerun whose answer is lost is made once, and leaves out waived jobs", as
   assert.equal(await dialog().count(), 0);
 });
 
-test("a waiver asks again if more jobs have failed than were shown", async () => {
+test("a waiver takes just the failures that were shown, though more keep coming", async () => {
   const script = `until [ -e ${cluster.work}/fail-{index} ]; do sleep 0.1; done; exit 1`;
   const sweep = cluster.submit(script, "--array=1-2");
   /** @param {number} index */
@@ -217,12 +264,10 @@ test("a waiver asks again if more jobs have failed than were shown", async () =>
   await page.getByLabel("Reason").fill("<b>bug</b> 4711");
   fail(2);
 
-  await button("Waive").click();
+  await finish("Waive", "Waived 1 job.");
 
-  await sees(dialog(), "Waive 2 jobs?");
-  assert.ok(!status(sweep).waived);
-  await finish("Waive", "Waived 2 jobs.");
-  await page.goto(`/#/${sweep}:2`);
+  assert.equal(status(sweep).waived, 1);
+  await page.goto(`/#/${sweep}:1`);
   await sees(page.locator("main"), /by duty-\d+ at .*: <b>bug<\/b> 4711/);
 });
 
@@ -249,7 +294,7 @@ for (const [verb = "", ...options] of [
   ["waive", "--reason=known"],
   ["rerun", "--wait"],
 ]) {
-  test(`a waiver asks again if a new failure takes the place of one that others ${verb}`, async () => {
+  test(`a waiver leaves out a new failure that takes the place of one that others ${verb}`, async () => {
     const mark = `${cluster.work}/${verb}-{index}`;
     const script = `until [ -s ${mark} ]; do sleep 0.1; done; exit $(cat ${mark})`;
     /** @param {number} index @param {number} code */
@@ -269,10 +314,8 @@ for (const [verb = "", ...options] of [
 
     await button("Waive").click();
 
-    await sees(dialog(), /Look at them first|Waived/);
+    await sees(dialog(), "had changed since you were asked");
     assert.ok(!status(second).waived);
-    await finish("Waive", "Waived");
-    assert.equal(status(second).waived, 1);
   });
 }
 

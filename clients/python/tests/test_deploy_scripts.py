@@ -154,7 +154,9 @@ class DeployScriptsTest(unittest.TestCase):
     def test_each_cloud_gives_its_groups_id(self) -> None:
         for cloud, field in (("aws", "ARN"), ("gcp", "value(id)"), ("azure", "uniqueId")):
             self.answer(field, f"one-of-{cloud}")
-            self.assertEqual(self.script(f"{cloud}/group.sh", "spot", "id").stdout, f"one-of-{cloud}\n")
+            self.assertEqual(
+                self.script(f"{cloud}/group.sh", "spot", "id").stdout, f"one-of-{cloud}\n"
+            )
 
     def test_azure_removes_machines_by_their_host_names(self) -> None:
         self.answer("list-instances", "spot00000A\t10\nspot00000B\t11")

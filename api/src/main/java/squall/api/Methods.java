@@ -19,6 +19,7 @@ public final class Methods {
           "Count",
           "Follow",
           "Failures",
+          "Preview",
           "ListCases",
           "Compare",
           "ListActions",

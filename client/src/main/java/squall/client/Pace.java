@@ -48,7 +48,7 @@ record Pace(Duration patience, Duration limit) {
     return switch (String.valueOf(method.getBareMethodName())) {
       case "Compare" -> COMPARISON;
       case "GetJobs", "ListCases", "CheckScripts", "StageRows", "GetLogs", "FinishUpload" -> BULK;
-      case "Count", "Failures", "Act", "Rerun", "SetStore" -> SCAN;
+      case "Count", "Failures", "Preview", "Act", "Rerun", "SetStore" -> SCAN;
       case "AddServer",
           "Join",
           "RemoveServer",

@@ -4,43 +4,45 @@ import { call, withQuery } from "./api.js";
 import { confirmation } from "./confirmation.js";
 import { element, link } from "./dom.js";
 import { count, counted, number } from "./format.js";
-import { inAnyState, isByState, onlyFailed, otherFailedRuns, pin, rerunsOf } from "./reach.js";
 import { plain } from "./terminal.js";
 import { mayActOn } from "./viewer.js";
 
-/** @import { Action, Counts, Job, Numeric, Queues, Selector, Sweep } from "./types.js" */
-
-const OTHER_RUNS_SHOWN = 5;
-
-/** @param {string} verb @param {object[]} requests */
-async function changed(verb, requests) {
-  let sum = 0;
-  for (const request of requests) {
-    /** @type {{ changed?: Numeric }} */
-    const reply = await call("actions", { ...request, verb });
-    sum += number(reply.changed);
-  }
-  return sum;
-}
-
-/** @param {string} verb @param {string} done @returns {Action["send"]} */
-const act = (verb, done) => async (requests) => [
-  `${done} ${counted(await changed(verb, requests), "job")}.`,
-];
+/** @import { Action, Counts, Job, Numeric, Preview, Queues, Reach, Selector, Sweep } from "./types.js" */
 
 /**
- * The servers' count includes running jobs, whose hold no list shows. So this gives what lists do.
- * @param {string} verb @param {string} done @returns {Action["send"]}
+ * Has the servers count what an action would change. Its request can then change nothing else.
+ * @param {string | undefined} verb None for a rerun. @param {Selector} selector
  */
-const actOnHolds = (verb, done) => async (requests, selector, asked) => {
-  const most = await changed(verb, requests);
-  /** @type {Counts} */
-  const { held, total } = await call("query/count", inAnyState(selector));
-  return [
-    `${done} ${counted(Math.min(most, asked), "job")}. `,
-    `${count(held)} of ${counted(total, "job")} ${number(held) === 1 ? "is" : "are"} held now.`,
-  ];
+async function preview(verb, selector) {
+  /** @type {Preview} */
+  const reply = await call("query/preview", { verb, selector });
+  return { reply, jobs: number(reply.jobs), request: { verb, selector, preview: reply.preview } };
+}
+
+/** @param {string} done @returns {Action["send"]} */
+const act = (done) => async (request, shown) => {
+  /** @type {{ changed?: Numeric }} */
+  const reply = await call("actions", request);
+  const changed = number(reply.changed);
+  return [`${done} ${counted(changed, "job")}.`, leftOut(request, shown - changed)];
 };
+
+/** @param {Reach["request"]} request @param {number} jobs */
+const leftOut = (request, jobs) =>
+  request.preview && jobs > 0
+    ? ` The other ${count(jobs)} had changed since you were asked, and ${jobs === 1 ? "was" : "were"} left alone.`
+    : "";
+
+/** A sweep's reruns, and theirs. @param {string} id @returns {Promise<Sweep[]>} */
+async function rerunsOf(id) {
+  /** @param {string} one @returns {Promise<Sweep[]>} */
+  async function family(one) {
+    /** @type {Sweep} */
+    const sweep = await call(`sweeps/${encodeURIComponent(one)}`);
+    return [sweep, ...(await Promise.all((sweep.reruns ?? []).map(family))).flat()];
+  }
+  return id.startsWith("s") ? (await family(id)).slice(1) : [];
+}
 
 /** A sweep's tiles may count its reruns, which have buttons of their own. @param {Selector} selector */
 async function unfinishedReruns({ id = "" }) {
@@ -52,32 +54,37 @@ async function unfinishedReruns({ id = "" }) {
   ]);
 }
 
-/** Only a release of the whole queue ends its hold. @param {Selector} selector @param {string} name */
-async function staysHeld(selector, name) {
+/** @param {string} name */
+async function isHeld(name) {
   /** @type {Queues} */
   const { queues = [] } = await call(withQuery("queues", { name }));
-  return !isWholeQueue(selector) && queues.some((queue) => queue.held);
+  return queues.some((queue) => queue.held);
 }
 
-/** @param {Job[] | undefined} runs */
-function alsoWaived(runs) {
-  if (!runs) {
-    return [" Any other failed run of the same tests is waived too."];
+/** @param {Preview} reply */
+async function otherRuns({ otherRuns: all, otherRunIds: ids = [] }) {
+  if (ids.length === 0) {
+    return [];
   }
+  /** @type {{ jobs: Job[] }} */
+  const { jobs } = await call("query/jobs", { ids });
   /** @param {Job} job */
   const why = ({ result }) =>
     plain(result?.output ?? "")
       .trim()
       .split("\n")
-      .at(-1) || `exit ${number(result?.exitCode)}`;
-  const shown = runs.slice(0, OTHER_RUNS_SHOWN);
-  return runs.length === 0
-    ? []
-    : [
-        ` It also waives ${counted(runs.length, "other failed run")} of the same tests:`,
-        ...shown.map((job) => element("span.row", link(job.id), element("code.clipped", why(job)))),
-        runs.length > shown.length ? `and ${count(runs.length - shown.length)} more.` : "",
-      ];
+      .at(-1) ?? "";
+  return [
+    ` They include ${counted(all, "other failed run")} of the same tests:`,
+    ...jobs.map((job) => element("span.row", link(job.id), element("code.clipped", why(job)))),
+    number(all) > ids.length ? `and ${count(number(all) - ids.length)} more.` : "",
+  ];
+}
+
+/** A job that passed would stand for its reruns' failures, which are not shown. @param {Selector} selector */
+function onlyFailed(selector) {
+  const value = ["queued", "running", "succeeded", "cancelled"].join();
+  return { ...selector, whereNot: [...(selector.whereNot ?? []), { key: "state", value }] };
 }
 
 /** @param {Selector} selector */
@@ -92,55 +99,70 @@ const ACTIONS = [
   {
     name: "Hold",
     select: withoutReruns,
-    reversible: true,
-    async look(selector) {
-      /** @type {Counts} */
-      const { queued, held } = await call("query/count", selector);
-      const effect = [
-        "Queued jobs will not start. Running ones go on, and are held if they come back.",
-        isWholeQueue(selector) ? " Jobs that join the queue later are held too." : "",
-        ...(await unfinishedReruns(selector)),
-      ];
-      return { jobs: number(queued) - number(held), effect };
+    async look(selector, queue) {
+      const effect =
+        "Queued jobs will not start. Running ones go on, and are held if they come back.";
+      if (isWholeQueue(selector)) {
+        /** @type {Counts} */
+        const { queued } = await call("query/count", selector);
+        return {
+          subject: `the queue ${queue}`,
+          jobs: number(queued),
+          effect: [
+            effect,
+            ` It has ${counted(queued, "queued job")} now, and those that join it later are held too.`,
+          ],
+          request: { verb: "VERB_HOLD", selector },
+        };
+      }
+      const reach = await preview("VERB_HOLD", selector);
+      return { ...reach, effect: [effect, ...(await unfinishedReruns(selector))] };
     },
-    send: actOnHolds("VERB_HOLD", "Held"),
+    send: act("Held"),
   },
   {
     name: "Release",
     select: withoutReruns,
-    reversible: true,
     async look(selector, queue) {
-      if (await staysHeld(selector, queue)) {
-        return { jobs: 0, effect: [`The whole queue ${queue} is held. Release that instead.`] };
+      const effect = "They may start again. Running jobs lose their hold too.";
+      const request = { verb: "VERB_RELEASE", selector };
+      if (!(await isHeld(queue))) {
+        const reach = await preview("VERB_RELEASE", selector);
+        return { ...reach, effect: [effect, ...(await unfinishedReruns(selector))] };
+      }
+      if (!isWholeQueue(selector)) {
+        return {
+          jobs: 0,
+          effect: [`The whole queue ${queue} is held. Release that instead.`],
+          request,
+        };
       }
       /** @type {Counts} */
       const { held } = await call("query/count", selector);
-      const effect = "They may start again. Running jobs lose their hold too.";
-      return { jobs: number(held), effect: [effect, ...(await unfinishedReruns(selector))] };
+      return {
+        subject: `the queue ${queue}`,
+        jobs: number(held),
+        effect: [`This ends every hold in it. It has ${counted(held, "held job")} now.`],
+        request,
+      };
     },
-    send: actOnHolds("VERB_RELEASE", "Released"),
+    send: act("Released"),
   },
   {
     name: "Cancel",
     select: withoutReruns,
     async look(selector) {
-      const { counts, parts } = await pin(selector);
-      const grows = !selector.id && !isByState(selector);
-      const effect = [
-        "Running jobs are stopped. ",
-        grows ? "So are those that join the queue before you confirm. " : "",
-        "It cannot be undone.",
-        ...(await unfinishedReruns(selector)),
-      ];
-      return { jobs: number(counts.queued) + number(counts.running), effect, parts };
+      const reach = await preview("VERB_CANCEL", selector);
+      const effect = "Running jobs are stopped. It cannot be undone.";
+      return { ...reach, effect: [effect, ...(await unfinishedReruns(selector))] };
     },
-    send: act("VERB_CANCEL", "Cancelled"),
+    send: act("Cancelled"),
   },
   {
     name: "Rerun",
     select: (selector) => withoutReruns(selector) && toRerun(selector),
     async look(selector) {
-      const { counts, parts } = await pin(selector);
+      const reach = await preview(undefined, selector);
       /** @type {Sweep} */
       const { reruns = [] } = await call(`sweeps/${encodeURIComponent(selector.id ?? "")}`);
       const last = reruns.at(-1);
@@ -149,38 +171,26 @@ const ACTIONS = [
         "They become a new sweep, and the old results stay.",
         ...(last ? [again, link(last, `its last rerun, ${last}`), "."] : []),
       ];
-      return { jobs: number(counts.total), effect, parts };
+      return { ...reach, effect };
     },
-    send: async ([request]) => {
+    send: async (request, shown) => {
       /** @type {{ id: string, total?: Numeric }} */
       const { id, total } = await call("reruns", request);
-      return [`Rerunning ${counted(total, "job")} as `, link(id), "."];
+      const others = leftOut(request, shown - number(total));
+      return [`Rerunning ${counted(total, "job")} as `, link(id), ".", others];
     },
   },
   {
     name: "Waive",
     select: (selector) => selector,
-    changesVerdict: true,
+    needsReason: true,
     async look(selector) {
-      const { whereNot = [] } = inAnyState(selector);
-      /** @type {Counts & { reruns?: number }} */
-      const withWaived = await call("query/count", { ...selector, whereNot });
-      /** @type {Counts} */
-      const { failed, waived } = await call("query/count", selector);
-      const others = await otherFailedRuns(selector);
-      return {
-        jobs: number(failed) - number(waived),
-        // A job that passed would stand for its reruns' failures, which are not shown.
-        parts: [onlyFailed(selector)],
-        effect: [
-          "They stay failed, but pass the gate. Reports give your name and reason. It cannot be undone.",
-          ...alsoWaived(others),
-        ],
-        // It changes with each new failure, even one that takes the place of a waived or rerun job.
-        failures: `${withWaived.failed} ${withWaived.reruns} ${others?.map((job) => job.id)}`,
-      };
+      const reach = await preview("VERB_WAIVE", onlyFailed(selector));
+      const effect =
+        "They stay failed, but pass the gate. No later failure is waived. Reports give your name and reason. It cannot be undone.";
+      return { ...reach, effect: [effect, ...(await otherRuns(reach.reply))] };
     },
-    send: act("VERB_WAIVE", "Waived"),
+    send: act("Waived"),
   },
 ];
 

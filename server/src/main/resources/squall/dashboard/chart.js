@@ -6,7 +6,7 @@ import uPlot from "./uplot/uPlot.esm.js";
 /**
  * @typedef {object} Series
  * @property {string} label
- * @property {keyof Sample} field
+ * @property {Exclude<keyof Sample, "lostMachines">} field
  * @property {string} colour
  * @property {boolean} [filled]
  * @property {boolean} [perSecond]

@@ -1,6 +1,6 @@
 // The dialog that says how many jobs an action touches, and takes it once the viewer agrees.
 
-import { call, Refused } from "./api.js";
+import { Refused } from "./api.js";
 import { textField } from "./controls.js";
 import { alerts, element, fill, muted } from "./dom.js";
 import { commandLine, counted } from "./format.js";
@@ -8,52 +8,44 @@ import { commandLine, counted } from "./format.js";
 /** @import { Action, Reach, Selector } from "./types.js" */
 
 const UNANSWERED = "The server did not answer. Try again: nothing will be done twice.";
-const CHANGED = "The failures have changed meanwhile. Look at them first.";
 
 /**
  * @param {Action} action @param {Selector} selector @param {string} queue
  * @param {HTMLElement} beside It goes with that element's page.
  */
 export function confirmation(action, selector, queue, beside) {
-  const [question, effect] = [element("h2", "Counting…"), element("p")];
+  const [question, effect] = [element("h2"), element("p")];
   const outcome = element("output.stack");
   const reason = Object.assign(textField("reason", "Known bug 4711"), { required: true });
-  const fields = action.changesVerdict ? element("label", muted("Reason"), reason) : element("div");
+  const fields = action.needsReason ? element("label", muted("Reason"), reason) : element("div");
   const agree = Object.assign(document.createElement("button"), { textContent: action.name });
   const back = Object.assign(element("button", "Close"), { type: "button", autofocus: true });
   const form = element("form.stack", question, element("code", describe(selector)), effect);
   form.append(fields, outcome, element("div.row", agree, back));
   const dialog = Object.assign(document.createElement("dialog"), { ariaLabel: action.name });
 
-  /**
-   * What the viewer was last asked about. Each try sends the same, and so gets the first answer.
-   * @type {Reach & { key: string, beforeCursor?: string } | undefined}
-   */
+  /** What the viewer was asked about. @type {Reach | undefined} */
   let shown;
 
-  const failuresNow = async () =>
-    action.changesVerdict ? (await action.look(selector, queue)).failures : undefined;
+  /** Each try sends the same, and so gets the first answer. */
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
 
   async function ask() {
-    const reach = await action.look(selector, queue);
-    fill(effect, ...reach.effect);
-    fill(question, `${action.name} ${counted(reach.jobs, "job")}?`);
-    shown = { ...reach, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+    fill(question, "Counting…");
+    shown = await action.look(selector, queue).catch((failure) => {
+      fill(question, `${action.name}: the jobs could not be counted`);
+      throw failure;
+    });
+    fill(effect, ...shown.effect);
+    fill(question, `${action.name} ${shown.subject ?? counted(shown.jobs, "job")}?`);
   }
 
   async function take() {
-    if (shown && action.changesVerdict) {
-      // The recount sees each failure up to here, and the servers leave out the later ones.
-      shown.beforeCursor ??= (await call("query/follow", { fromNow: true, brief: true })).cursor;
-    }
-    if (!shown || shown.failures !== (await failuresNow())) {
-      fill(outcome, ...alerts(shown ? [CHANGED] : []));
+    if (!shown) {
       return ask();
     }
-    const { key, beforeCursor, jobs, parts = [selector] } = shown;
-    const waiver = action.changesVerdict && { reason: reason.value, beforeCursor };
-    const requests = parts.map((part, i) => ({ key: `${key}-${i}`, selector: part, ...waiver }));
-    fill(outcome, element("p", ...(await action.send(requests, selector, jobs))));
+    const request = { ...shown.request, key, ...(action.needsReason && { reason: reason.value }) };
+    fill(outcome, element("p", ...(await action.send(request, shown.jobs))));
     for (const spent of [question, effect, fields, agree]) {
       spent.remove();
     }
@@ -67,7 +59,7 @@ export function confirmation(action, selector, queue, beside) {
     await step().catch((failure) =>
       fill(outcome, ...alerts([failure instanceof Refused ? failure.message : UNANSWERED])),
     );
-    agree.disabled = shown?.jobs === 0 && !action.reversible;
+    agree.disabled = shown?.jobs === 0 && !shown.subject;
   }
 
   form.onsubmit = (event) => {

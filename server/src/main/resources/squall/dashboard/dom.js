@@ -82,16 +82,13 @@ export const muted = (text) => element("span.muted", text);
 export const tile = (label, value, note = "", format = count) =>
   element("div.card.tile", element("span.muted", label), element("b", format(value)), muted(note));
 
-/** The servers set commands between backticks. Any others are a user's text. @param {string[]} lines */
+/** The servers set commands between backticks. Any others are a user's text. @param {string} line */
+export const withCommands = (line) =>
+  line.split(/(?<=^|\s)`(squall [^`]+)`/).map((text, i) => (i % 2 ? element("code", text) : text));
+
+/** @param {string[]} lines */
 export const alerts = (lines) =>
-  lines.map((line) =>
-    element(
-      "div.card.alert",
-      ...line
-        .split(/(?<=^|\s)`(squall [^`]+)`/)
-        .map((text, i) => (i % 2 ? element("code", text) : text)),
-    ),
-  );
+  lines.map((line) => element("div.card.alert", ...withCommands(line)));
 
 /** @param {Numeric} whole @param {[Tone, Numeric][]} parts */
 export function bar(whole, ...parts) {

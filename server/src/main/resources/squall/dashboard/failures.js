@@ -75,7 +75,9 @@ const failureTable = (groups) =>
     "<How": ({ outcome, exitCode, waived }) =>
       element(
         "span.row",
-        outcome === "OUTCOME_FAILED" ? `exit ${number(exitCode)}` : word(outcome),
+        outcome === "OUTCOME_FAILED" && number(exitCode) > 0
+          ? `exit ${number(exitCode)}`
+          : word(outcome),
         waived ? badge(`${count(waived)} waived`, "warn") : "",
       ),
     "<Stands out": (group) =>

@@ -11,6 +11,8 @@ const WINDOWS = { "10 minutes": 600_000, hour: 3_600_000, "12 hours": 43_200_000
 /** A loss of this share of the machines within a minute is more than ordinary churn. */
 const MASS_LOSS = 0.05;
 
+const MOST_NAMED = 5;
+
 /** The samples of the chosen window, and all that is drawn from them. */
 export class History {
   /** @type {Sample[]} */
@@ -79,8 +81,13 @@ export class History {
   showMassLoss() {
     const lost = this.lastMinute("losses");
     const peak = Math.max(...this.recent().map((sample) => number(sample.machines)));
+    const names = [...new Set(this.recent().flatMap((sample) => sample.lostMachines ?? []))];
+    const shown = names.slice(-MOST_NAMED);
+    const which = shown.length
+      ? ` (${shown.join(", ")}${lost > shown.length ? " and others" : ""})`
+      : "";
     const text =
-      `${counted(lost, "machine")} ${lost === 1 ? "was" : "were"} lost in the last minute, and ${count(this.lastMinute("joins"))} joined. ` +
+      `${counted(lost, "machine")}${which} ${lost === 1 ? "was" : "were"} lost in the last minute, and ${count(this.lastMinute("joins"))} joined. ` +
       "Their jobs go back in the queue. A lost machine fails no job.";
     fill(this.warnings, ...alerts(lost > MASS_LOSS * peak ? [text] : []));
   }
@@ -113,7 +120,7 @@ export class History {
     );
   }
 
-  /** @param {keyof Sample} field */
+  /** @param {Exclude<keyof Sample, "lostMachines">} field */
   lastMinute(field) {
     return this.recent().reduce((sum, sample) => sum + number(sample[field]), 0);
   }

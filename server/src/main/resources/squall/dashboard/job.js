@@ -1,13 +1,13 @@
 import { actionBar } from "./actions.js";
 import { call, Refused } from "./api.js";
 import { casesCard } from "./cases.js";
-import { badge, card, element, fill, link, muted, table } from "./dom.js";
+import { badge, card, element, fill, link, muted, table, withCommands } from "./dom.js";
 import { filesCard } from "./files.js";
 import { commandLine, count, duration, number, time, word } from "./format.js";
 import { plain } from "./terminal.js";
 
 /** @import { Tone } from "./dom.js" */
-/** @import { Attempt, Job, Page } from "./types.js" */
+/** @import { Attempt, Job, Numeric, Page } from "./types.js" */
 
 /** @type {Record<string, Tone>} */
 const TONES = {
@@ -31,6 +31,9 @@ export const stateBadges = (job) => [
   job.result?.finallyFailed ? badge("finally failed", "warn") : "",
   job.result?.killedProcesses?.length ? badge("work killed", "warn") : "",
 ];
+
+/** Empty for 0, and for the -1 of a job that Squall failed, as for a case in its report. @param {{ exitCode?: Numeric } | undefined} end */
+export const exitCode = (end) => (number(end?.exitCode) > 0 ? String(end?.exitCode) : "");
 
 /** @param {Attempt} attempt */
 const runMs = ({ leastRunMs, startedMs, endedMs }) =>
@@ -148,7 +151,7 @@ function describe(job, why, rerun) {
       element("h1", job.id),
       ...stateBadges(job),
       index ? link(sweep, `sweep ${sweep}`) : "",
-      muted(why),
+      element("span.muted", ...withCommands(why)),
     ),
     ...(rerun
       ? [
@@ -189,7 +192,7 @@ const attemptTable = (attempts) =>
     "<Started": (attempt) => time(attempt.startedMs),
     ">Took": took,
     "<Outcome": (attempt) => stateBadge(word(attempt.outcome) || "running"),
-    ">Exit code": (attempt) => String(attempt.exitCode || ""),
+    ">Exit code": (attempt) => exitCode(attempt),
     ">CPU": (attempt) => (number(attempt.cpuMs) ? duration(attempt.cpuMs) : ""),
     ">Memory": (attempt) => (attempt.peakMemoryMib ? `${count(attempt.peakMemoryMib)} MiB` : ""),
     Detail: (attempt) => (attempt.detail ? tail(element("pre", plain(attempt.detail))) : ""),

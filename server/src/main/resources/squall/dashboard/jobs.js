@@ -5,7 +5,7 @@ import { call, Refused, readPage } from "./api.js";
 import { choiceField, filters, paced, pager, textField } from "./controls.js";
 import { element, fill, link, listing, showRefusal, table } from "./dom.js";
 import { commandLine, count, counted, number, time } from "./format.js";
-import { ran, stateBadges } from "./job.js";
+import { exitCode, ran, stateBadges } from "./job.js";
 
 /** @import { Choices } from "./controls.js" */
 /** @import { Counts, Job, Page } from "./types.js" */
@@ -123,7 +123,7 @@ const jobTable = (jobs, ifEmpty) =>
     "<Machine": (job) => job.attempts?.at(-1)?.worker ?? "",
     "<Submitted": (job) => time(job.submittedMs, "short"),
     ">Ran": ran,
-    ">Exit code": (job) => String(job.result?.exitCode || ""),
+    ">Exit code": (job) => exitCode(job.result),
   });
 
 /** @param {Job} job */

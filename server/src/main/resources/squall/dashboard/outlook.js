@@ -108,7 +108,9 @@ function prospect(sweep) {
   if (!forecast?.finishMs || pace === "PACE_STRAGGLING") {
     return [hung, finish, due];
   }
-  const short = forecast.slotsShort ? `short by about ${count(forecast.slotsShort)} slots` : "late";
+  const short = forecast.slotsShort
+    ? `short by about ${counted(forecast.slotsShort, "slot")}`
+    : "late";
   const open = number(forecast.earliestMs) <= deadlineMs && deadlineMs < number(forecast.latestMs);
   const doubt = open ? "probably " : "";
   return [

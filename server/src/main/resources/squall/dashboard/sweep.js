@@ -48,7 +48,7 @@ export function sweepPage(id, choices) {
           /** @type {Sweep} */
           const sweep = await judged(await call(`sweeps/${encodeURIComponent(id)}?detail=true`));
           fill(summary, ...describe(sweep));
-          fill(usage, usageTable(sweep));
+          fill(usage, usageTable(sweep), slowest(sweep));
           failures.count(sweep);
           actions.offer(sweep.job?.queue, { id, withReruns: Boolean(sweep.withReruns) }, { id });
           onDescribed(undefined);
@@ -143,6 +143,10 @@ const oldestTable = ({ jobs }) =>
     ">Last checkpoint": (job) =>
       job.checkpoint ? `${duration(now() - number(job.checkpoint.savedMs))} ago` : "none",
   });
+
+/** @param {Sweep} sweep */
+const slowest = ({ usage }) =>
+  usage?.slowest ? element("p.muted", "The slowest was ", link(usage.slowest), ".") : "";
 
 /** @param {Sweep} sweep */
 function usageTable({ usage }) {

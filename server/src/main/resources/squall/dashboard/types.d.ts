@@ -19,7 +19,7 @@ export type Sample = Numbers<
   | "requeues"
   | "submitted"
   | "ended"
->;
+> & { lostMachines?: string[] };
 
 export interface JobSpec {
   name?: string;
@@ -53,6 +53,7 @@ export interface Usage extends Numbers<"lastResultMs" | "finallyFailed" | "leftP
   peakMemoryMib?: Spread;
   finallyFailedExample?: string;
   leftProcessesExample?: string;
+  slowest?: string;
   roughTimes?: boolean;
 }
 
@@ -217,13 +218,17 @@ export interface Selector {
 }
 
 /** What an action would do now. */
+export interface Preview extends Numbers<"jobs" | "otherRuns"> {
+  preview: string;
+  otherRunIds?: string[];
+}
+
 export interface Reach {
   jobs: number;
+  /** What the question names, if that is a queue and not just its present jobs. */
+  subject?: string;
   effect: (Node | string)[];
-  /** Selectors of just those jobs, if the page's could come to select others. */
-  parts?: Selector[];
-  /** It differs once they do. */
-  failures?: string;
+  request: { verb?: string; selector: Selector; preview?: string };
 }
 
 export interface Action {
@@ -231,12 +236,9 @@ export interface Action {
   /** What it takes of a page's jobs, if it applies to them. */
   select: (selector: Selector) => Selector | undefined;
   look: (selector: Selector, queue: string) => Promise<Reach>;
-  /** It may be taken even if it changes no job that is there now. */
-  reversible?: boolean;
-  /** It needs a reason, and is asked anew if the failures have changed. */
-  changesVerdict?: boolean;
-  /** Takes a request for each of the parts, and the number of jobs that was shown. */
-  send: (requests: object[], selector: Selector, asked: number) => Promise<(Node | string)[]>;
+  needsReason?: boolean;
+  /** Takes the number of jobs that was shown too, and says what was done. */
+  send: (request: Reach["request"], shown: number) => Promise<(Node | string)[]>;
 }
 
 /** After costly work it gives the number of periods to wait. */

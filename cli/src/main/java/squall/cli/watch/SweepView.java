@@ -53,6 +53,7 @@ final class SweepView {
             usage.hasHeldMs() ? "all attempts, each until its lease ended" : "",
             usage));
     facts.addIf(usage.hasHeldMs(), "Last attempt", times(usage.getRunMs(), "", usage));
+    facts.add("Slowest", usage.getSlowest());
     facts.add("CPU time", spread(usage.getCpuMs(), Text::duration));
     facts.add("Peak memory", spread(usage.getPeakMemoryMib(), mib -> Text.bytes(mib << 20)));
     facts.addIf(

@@ -10,9 +10,11 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.Verb;
 import squall.api.Waiver;
 import squall.core.model.BatchIds;
+import squall.core.model.JobRanges;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnBatch;
 import squall.core.proto.ActOnQueue;
+import squall.core.proto.BatchRanges;
 import squall.core.proto.DeleteSweeps;
 import squall.core.proto.ExportedPart;
 import squall.core.proto.OrderReply;
@@ -132,6 +134,9 @@ final class Actions {
     Act act = order.getAct();
     boolean deleting = act.getVerb() == Verb.VERB_DELETE;
     Selection selection = select(act);
+    if (act.hasOnly()) {
+      return onPreviewed(order.getQueue(), act, selection);
+    }
     if (order.hasAtOnce()) {
       OptionalLong changed =
           state.wholeQueues.act(order, batch -> apply(act, batch, batch.all(), selection));
@@ -158,6 +163,23 @@ final class Actions {
               return seen < SINGLE_JOBS_IN_SLICE;
             });
     return reply.setNextBatch(next);
+  }
+
+  /** The sender has cut the list to the size of a slice. */
+  private OrderReply.Builder onPreviewed(String queue, Act act, Selection selection) {
+    long changed = 0;
+    for (BatchRanges jobs : act.getOnly().getBatchesList()) {
+      Batch batch = state.batches.find(jobs.getBatch());
+      if (batch != null && batch.queue().equals(queue)) {
+        changed += apply(act, batch, batch.all(), selection);
+      }
+    }
+    return OrderReply.newBuilder().setChanged(changed);
+  }
+
+  /** Those of some of a batch's jobs that the act's preview allows it to change. */
+  private static RoaringBitmap allowed(Act act, long batch, RoaringBitmap among) {
+    return act.hasOnly() ? JobRanges.among(act.getOnly(), batch, among) : among;
   }
 
   private long deleteIfOld(Batch batch, long olderThanMs, OrderReply.Builder reply) {
@@ -205,8 +227,9 @@ final class Actions {
     return rowFilters.selection(act.getFilter());
   }
 
-  private long apply(Act act, Batch batch, RoaringBitmap among, Selection selection) {
+  private long apply(Act act, Batch batch, RoaringBitmap named, Selection selection) {
     JobTransitions ledger = state.ledger;
+    RoaringBitmap among = allowed(act, batch.id, named);
     if (act.getVerb() == Verb.VERB_RELEASE) {
       state.dependants.beforeRelease(batch);
     }
@@ -223,7 +246,7 @@ final class Actions {
                   batch,
                   selection.pick(batch, among),
                   kind -> kind.withPriority(act.getPriority()));
-          case VERB_WAIVE -> waive(act, batch, among, selection);
+          case VERB_WAIVE -> waive(act, batch, named, selection);
           case VERB_WAIVE_LOSS -> state.prerequisites.waiveLoss(batch);
           case VERB_DELETE -> delete(batch);
           case VERB_UNSPECIFIED, UNRECOGNIZED -> 0;
@@ -248,7 +271,10 @@ final class Actions {
         .failedRuns(among, selection, act.getWithReruns(), onlyIfFailed ? IfNotFailed.NONE : others)
         .entrySet()
         .stream()
-        .mapToLong(runs -> state.batches.waive(runs.getKey(), runs.getValue(), waiver))
+        .mapToLong(
+            runs ->
+                state.batches.waive(
+                    runs.getKey(), allowed(act, runs.getKey(), runs.getValue()), waiver))
         .sum();
   }
 

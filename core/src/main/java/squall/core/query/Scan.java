@@ -70,6 +70,11 @@ abstract class Scan extends Read {
     return false;
   }
 
+  /** Whether it has no use for a queue's batches whose jobs have all ended. */
+  boolean skipsEndedBatches() {
+    return false;
+  }
+
   /** Takes these batches instead of those in the store. */
   final void walkOnly(LongIterator batches) {
     later = batches;
@@ -104,7 +109,8 @@ abstract class Scan extends Read {
 
   private boolean nextBatch() {
     if (!later.hasNext() && !lastSlice) {
-      Batches.Slice slice = state.slice(scope.getQueue(), nextSlice, BATCHES_AT_ONCE, false);
+      Batches.Slice slice =
+          state.slice(scope.getQueue(), nextSlice, BATCHES_AT_ONCE, skipsEndedBatches());
       // Reading them together is cheaper, and leaves them in memory for the next steps.
       state.readAhead(scope.getOutsideSweeps() ? withoutSweeps(slice) : slice);
       later = slice.ids().iterator();

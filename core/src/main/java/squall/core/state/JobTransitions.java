@@ -450,7 +450,7 @@ public final class JobTransitions {
       batch.addFinallyFailed(job.index);
     }
     if (batch.usage != null) {
-      batch.usage.add(job, clock.heldMs(job, verdict), clock.isTimed(verdict), verdict, now.wallMs);
+      batch.usage.add(job, clock.heldMs(job, verdict), clock.isTimed(verdict), verdict, now);
     }
     retire(job, verdict, !succeeded && batch.spec().getKeepCheckpoint());
     journal.add(batch.id, job.index);

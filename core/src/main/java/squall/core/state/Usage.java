@@ -23,6 +23,10 @@ public final class Usage {
   private @Nullable Histogram attemptMs;
 
   private long longestAttemptMs;
+
+  /** Of the job that took so long, or -1 if that is not known. */
+  private int longestIndex;
+
   private long lastResultMs;
   private int timed;
   private int finallyFailed;
@@ -40,6 +44,7 @@ public final class Usage {
     peakMemoryMib = Codecs.histogram(stored.getPeakMemoryMib());
     attemptMs = stored.getAttemptMs().isEmpty() ? null : Codecs.histogram(stored.getAttemptMs());
     longestAttemptMs = stored.getLongestAttemptMs();
+    longestIndex = stored.hasLongestIndex() ? stored.getLongestIndex() : -1;
     lastResultMs = stored.getLastResultMs();
     timed = stored.getTimed();
     finallyFailed = stored.getFinallyFailed();
@@ -53,11 +58,14 @@ public final class Usage {
   }
 
   /** Takes a running job that has its result, and how long it has held slots in all. */
-  void add(Started job, long heldMs, boolean byWorker, Verdict verdict, long wallMs) {
+  void add(Started job, long heldMs, boolean byWorker, Verdict verdict, ApplyContext now) {
     timed += byWorker ? 1 : 0;
     long tookMs = heldMs - job.heldBeforeMs();
     // Results from before version 0.2.0 are known only by the histogram.
     longestAttemptMs = Math.max(tookMs, lastResultMs == 0 ? runMs.getMaxValue() : longestAttemptMs);
+    if (now.format >= 11 && tookMs == longestAttemptMs) {
+      longestIndex = job.index;
+    }
     if (attemptMs == null && job.heldBeforeMs() > 0) {
       attemptMs = runMs.copy();
     }
@@ -65,7 +73,7 @@ public final class Usage {
       record(attemptMs, tookMs);
     }
     record(runMs, heldMs);
-    lastResultMs = Math.max(lastResultMs, wallMs);
+    lastResultMs = Math.max(lastResultMs, now.wallMs);
     if (verdict.getFinallyFailed() && finallyFailed++ == 0) {
       finallyFailedIndex = job.index;
     }
@@ -105,6 +113,9 @@ public final class Usage {
 
   UsageHistograms encode() {
     UsageHistograms.Builder encoded = UsageHistograms.newBuilder();
+    if (longestIndex >= 0) {
+      encoded.setLongestIndex(longestIndex);
+    }
     StoredUse use = recent.encode();
     if (!use.equals(StoredUse.getDefaultInstance())) {
       encoded.setRecentUse(use);

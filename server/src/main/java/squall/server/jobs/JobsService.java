@@ -29,6 +29,8 @@ import squall.api.ListJobsRequest;
 import squall.api.ListSweepsReply;
 import squall.api.ListSweepsRequest;
 import squall.api.LogsReply;
+import squall.api.PreviewReply;
+import squall.api.PreviewRequest;
 import squall.api.RerunRequest;
 import squall.api.Role;
 import squall.api.Selector;
@@ -48,6 +50,7 @@ import squall.server.chores.OutboxRelay;
 import squall.server.fleet.Machines;
 import squall.server.jobs.act.ActionLog;
 import squall.server.jobs.act.Acts;
+import squall.server.jobs.act.Previews;
 import squall.server.jobs.explain.Explainer;
 import squall.server.jobs.explain.Obstacles;
 import squall.server.jobs.failures.Failures;
@@ -84,6 +87,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   private final Failures failures;
   private final Explainer explainer;
   private final Acts acts;
+  private final Previews previews;
   private final ListedFiles listedFiles;
   private final ActionLog actionLog;
   private final Privacy privacy;
@@ -106,6 +110,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     privacy = new Privacy(finder);
     listedFiles = new ListedFiles(parts);
     acts = new Acts(parts, finder, courier);
+    previews = new Previews(loop, finder);
     actionLog = new ActionLog(finder);
   }
 
@@ -215,6 +220,11 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   @Override
   public void cancelJob(JobRequest request, StreamObserver<Job> caller) {
     answer(caller, () -> acts.cancelJob(request.getId(), Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void preview(PreviewRequest request, StreamObserver<PreviewReply> caller) {
+    answer(caller, () -> previews.preview(request));
   }
 
   @Override

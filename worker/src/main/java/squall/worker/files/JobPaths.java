@@ -8,18 +8,18 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import squall.worker.linux.ImageRoot;
 import org.jspecify.annotations.Nullable;
+import squall.worker.linux.ImageRoot;
 
 /**
  * Follows paths as a job does. Where a confined job sees an input, the worker sees only the empty
  * file or folder that it is mounted on, which the job may have moved.
  *
  * @param mounts the inputs, by the file keys of what they are mounted on
- * @param imageAttempt the attempt's folder, if the job runs in an image, and so has a /tmp of its own
+ * @param imageAttempt the attempt's folder, if the job runs in an image, and so has a /tmp of its
+ *     own
  */
 record JobPaths(Map<Object, Path> mounts, @Nullable Path imageAttempt) {
   private static final Path TOP = Path.of("/");
@@ -63,7 +63,8 @@ record JobPaths(Map<Object, Path> mounts, @Nullable Path imageAttempt) {
     } catch (FileSystemException e) {
       end = Path.of(String.valueOf(e.getFile()));
     }
-    return end.startsWith(ImageRoot.IN_MEMORY) || (isTemporary(end) && imageAttempt.startsWith(end));
+    return end.startsWith(ImageRoot.IN_MEMORY)
+        || (isTemporary(end) && imageAttempt.startsWith(end));
   }
 
   private static boolean isTemporary(Path real) {
@@ -82,7 +83,12 @@ record JobPaths(Map<Object, Path> mounts, @Nullable Path imageAttempt) {
     }
     // An image may make one of these a link to the other, so the job's file may be in either.
     String top = ImageRoot.temporariesOf(imageAttempt).toString();
-    Path rest = ImageRoot.TEMPORARY.stream().filter(real::startsWith).findAny().orElseThrow().relativize(real);
+    Path rest =
+        ImageRoot.TEMPORARY.stream()
+            .filter(real::startsWith)
+            .findAny()
+            .orElseThrow()
+            .relativize(real);
     return Stream.concat(Stream.of(real), ImageRoot.TEMPORARY.stream().map(it -> it.resolve(rest)))
         .map(path -> Path.of(top + path))
         .filter(path -> Files.exists(path, NOFOLLOW_LINKS))

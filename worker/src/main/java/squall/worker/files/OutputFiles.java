@@ -30,7 +30,6 @@ import squall.api.Lease;
 import squall.api.Limits;
 import squall.client.files.LocalFile;
 import squall.worker.linux.Descriptor;
-import squall.worker.linux.ImageRoot;
 
 /** Gathers the files that a job has left in its folder. It trusts nothing that lies there. */
 public final class OutputFiles {
@@ -73,9 +72,7 @@ public final class OutputFiles {
   private OutputFiles(Path root, Lease lease, Map<Object, Path> mounts, boolean followsToInputs) {
     this.root = root;
     this.followsToInputs = followsToInputs;
-    view =
-        new JobPaths(
-            mounts, lease.getSpec().getImage().isEmpty() ? null : root.getParent());
+    view = new JobPaths(mounts, lease.getSpec().getImage().isEmpty() ? null : root.getParent());
     inputs =
         lease.getSpec().getInputsList().stream()
             .map(input -> root.resolve(input.getName()).normalize())

@@ -5,26 +5,22 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileSystems;
-import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileSystemException;
-import org.jspecify.annotations.Nullable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.PatternSyntaxException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pattern for files below a folder. It lists only the folders that can hold a match. A folder
@@ -151,7 +147,8 @@ public final class OutputGlob {
         JobPaths.Place place = followIfAllowed(view, folder.place, name);
         if (place != null && place.facts().isDirectory()) {
           Path real = place.real();
-          if (real.equals(top.real().resolve(path)) || (!isLeftOut.test(real) && behindLinks.add(real))) {
+          if (real.equals(top.real().resolve(path))
+              || (!isLeftOut.test(real) && behindLinks.add(real))) {
             open.push(new Folder(place, path));
           }
         } else if (matches(path, 0, matched) && isWrittenSince(folder.place, name, sinceMs)) {

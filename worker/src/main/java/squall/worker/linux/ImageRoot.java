@@ -62,7 +62,8 @@ public final class ImageRoot {
   public static Path makeTemporaries(Path attempt) throws IOException {
     Path top = Files.createDirectory(temporariesOf(attempt));
     for (Path folder : TEMPORARY) {
-      Files.setAttribute(Files.createDirectories(Path.of(top + folder.toString())), "unix:mode", 01777);
+      Files.setAttribute(
+          Files.createDirectories(Path.of(top + folder.toString())), "unix:mode", 01777);
     }
     return top;
   }

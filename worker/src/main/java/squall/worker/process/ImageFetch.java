@@ -12,8 +12,8 @@ import squall.api.ImageName;
 import squall.worker.linux.SpawnRequest;
 
 /**
- * Fetches an image with skopeo, which checks its digests and signatures, and unpacks it with umoci. They run as
- * the worker, with its registry's keys. See journal/images.md.
+ * Fetches an image with skopeo, which checks its digests and signatures, and unpacks it with umoci.
+ * They run as the worker, with its registry's keys. See journal/images.md.
  */
 record ImageFetch(String key, String source, boolean plainHttp, JobUser user)
     implements SetupCache.Recipe {

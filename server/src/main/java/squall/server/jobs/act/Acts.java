@@ -76,7 +76,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
     if (deed.act().getOlderThanMs() > 0) {
       Ages.requireKnown(parts.cluster());
     }
-    if (deed.act().getVerb() == Verb.VERB_HOLD && deed.target().isWhole()) {
+    if (deed.act().getVerb() == Verb.VERB_HOLD && deed.isWhole()) {
       parts.memory().checkRoomForSettings(parts.board().queue(queue));
     }
     CompletableFuture<OrderReply> checked =

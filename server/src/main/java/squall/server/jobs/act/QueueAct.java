@@ -9,11 +9,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import squall.api.SetQueueRequest;
 import squall.api.Verb;
+import squall.core.model.BatchIds;
 import squall.core.proto.ActOnQueue;
 import squall.core.proto.AtOnce;
+import squall.core.proto.BatchRanges;
 import squall.core.proto.DeleteSweeps;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
+import squall.core.proto.Previewed;
 import squall.core.proto.Query;
 import squall.core.proto.SetPolicy;
 import squall.server.FrontParts;
@@ -30,20 +33,57 @@ import squall.server.jobs.find.Standings;
  * once. It runs on the front's loop.
  */
 record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedAction deed) {
+  private static final int BATCHES_IN_SLICE = 1_000;
+
+  /** A filter may read the record of each job in a batch of single jobs. */
+  private static final int COST_OF_SINGLES = 250;
 
   /** Gives the number of jobs changed. */
   CompletableFuture<Long> run() {
     Verb verb = deed.act().getVerb();
-    if (deed.target().isWhole() && verb == Verb.VERB_HOLD) {
+    if (deed.isWhole() && verb == Verb.VERB_HOLD) {
       return setHeld(true);
     }
-    if (deed.target().isWhole() && verb == Verb.VERB_RELEASE) {
+    if (deed.isWhole() && verb == Verb.VERB_RELEASE) {
       return setHeld(false).thenCompose(freed -> slices().thenApply(own -> Math.max(freed, own)));
     }
     return audit()
-        .thenCompose(
-            reply ->
-                new QueueAct(parts, finder, courier, deed.recorded(reply.getActions())).slices());
+        .thenApply(reply -> new QueueAct(parts, finder, courier, deed.recorded(reply.getActions())))
+        .thenCompose(deed.act().hasOnly() ? QueueAct::previewed : QueueAct::slices);
+  }
+
+  /** A preview names its batches, and saw them where they are, so it needs no walk of the queue. */
+  private CompletableFuture<Long> previewed() {
+    return sum(deed.target().partitions().stream().map(this::previewed));
+  }
+
+  private CompletableFuture<Long> previewed(int partition) {
+    CompletableFuture<Long> changed = completedFuture(0L);
+    Previewed.Builder slice = Previewed.newBuilder();
+    int cost = 0;
+    for (BatchRanges jobs : deed.act().getOnly().getBatchesList()) {
+      long batch = jobs.getBatch();
+      if (BatchIds.isSpread(batch) || BatchIds.home(batch) == partition) {
+        if (cost >= BATCHES_IN_SLICE) {
+          changed = thenAct(changed, partition, slice.build());
+          slice.clear();
+          cost = 0;
+        }
+        slice.addBatches(jobs);
+        cost += BatchIds.holdsSingles(batch) && !deed.target().isWhole() ? COST_OF_SINGLES : 1;
+      }
+    }
+    return cost == 0 ? changed : thenAct(changed, partition, slice.build());
+  }
+
+  private CompletableFuture<Long> thenAct(
+      CompletableFuture<Long> before, int partition, Previewed jobs) {
+    ActOnQueue.Builder slice =
+        ActOnQueue.newBuilder().setQueue(queue()).setAct(deed.act().toBuilder().setOnly(jobs));
+    Order.Builder order =
+        deed.step("previewed", jobs.getBatches(0).getBatch()).setActOnQueue(slice);
+    return before.thenCompose(
+        soFar -> send(partition, order).thenApply(reply -> soFar + reply.getChanged()));
   }
 
   /** Gives the number of queued jobs, or 0 if the queue was that way already. */
@@ -122,7 +162,7 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedA
 
   /** A step has the same key whether or not it asks for all the rest, so a repeat may differ. */
   private CompletableFuture<ActOnQueue.Builder> slice(int partition, long fromBatch) {
-    boolean whole = deed.target().isWhole() && deed.act().getVerb() != Verb.VERB_DELETE;
+    boolean whole = deed.isWhole() && deed.act().getVerb() != Verb.VERB_DELETE;
     boolean atOnce =
         whole && (fromBatch != 0 || parts.config().thresholds().smallQueueSlices() == 0);
     ActOnQueue.Builder slice =

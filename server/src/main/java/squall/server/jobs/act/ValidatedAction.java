@@ -52,23 +52,19 @@ record ValidatedAction(
   record Export(List<Long> sweeps, long waived, boolean mayLackRuns) {}
 
   static ValidatedAction of(ActRequest request, Token token, int partitions) {
-    Checks.atMost(
-        "Bytes in a selector", request.getSelector().getSerializedSize(), Limits.JOB_BYTES);
     Verb verb = request.getVerb();
-    Target target =
-        verb == Verb.VERB_WAIVE
-            ? Target.foldable(request.getSelector(), partitions)
-            : Target.of(request.getSelector(), partitions);
+    Target target = target(verb, request.getSelector(), partitions);
     checkReason(request);
     if (verb != Verb.VERB_WAIVE && !request.getBeforeCursor().isEmpty()) {
       throw INVALID.because("`before_cursor` is only for VERB_WAIVE.");
     }
     String queue = target.scope().getQueue();
-    if (target.batch() == 0 && queue.isEmpty()) {
-      throw INVALID.because("An action needs a selector with an `id` or a `queue`.");
-    }
     Act.Builder act = Act.newBuilder().setFilter(target.scope().getFilter());
     Action.Builder audit = Action.newBuilder().setSelector(request.getSelector());
+    if (!request.getPreview().isEmpty()) {
+      Previews.checkVerb(verb);
+      act.setOnly(Previews.parse(request.getPreview()));
+    }
     switch (verb) {
       case VERB_CANCEL -> act.setReason(token.getName() + " asked for it");
       case VERB_PRIORITIZE -> {
@@ -118,6 +114,23 @@ record ValidatedAction(
         stamp,
         token,
         request.hasExported() ? export(request, target, partitions) : null);
+  }
+
+  static Target target(Verb verb, Selector selector, int partitions) {
+    Checks.atMost("Bytes in a selector", selector.getSerializedSize(), Limits.JOB_BYTES);
+    Target target =
+        verb == Verb.VERB_WAIVE
+            ? Target.foldable(selector, partitions)
+            : Target.of(selector, partitions);
+    if (target.batch() == 0 && target.scope().getQueue().isEmpty()) {
+      throw INVALID.because("An action needs a selector with an `id` or a `queue`.");
+    }
+    return target;
+  }
+
+  /** Whether it takes all the jobs of what it names, whenever they came. */
+  boolean isWhole() {
+    return target.isWhole() && !act.hasOnly();
   }
 
   private static Export export(ActRequest request, Target target, int partitions) {

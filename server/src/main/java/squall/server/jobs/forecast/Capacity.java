@@ -20,6 +20,12 @@ public record Capacity(double atOnce, double most, double slotsEach, double more
   /** Partitions' seconds begin at different moments, so the first two of a run are partly empty. */
   private static final int PARTIAL_SECONDS = 2;
 
+  /** Jobs that start and end together make a single second say little. */
+  private static final int LEAST_SECONDS = 3;
+
+  /** A few short jobs may leave seconds unused. So many in a row are a pause, as for a hold. */
+  private static final int PAUSE_SECONDS = 3;
+
   /**
    * From the slots that the sweep has lately used, which may be far fewer than it has leased. Empty
    * while no job runs, or while it is too early to tell.
@@ -49,7 +55,7 @@ public record Capacity(double atOnce, double most, double slotsEach, double more
         new Capacity(atOnce, most, slotsEach, hasRoom ? newSlotsPerMs / slotsEach : 0));
   }
 
-  /** Over the seconds since the sweep last used none, as it does before it starts or while held. */
+  /** Over the seconds since the sweep began, or went on after a pause. */
   private static OptionalDouble meanSlotsUsed(List<Part> parts) {
     long[] slotMs = new long[RecentUse.SECONDS];
     for (Part part : parts) {
@@ -57,9 +63,13 @@ public record Capacity(double atOnce, double most, double slotsEach, double more
         slotMs[ago] += part.getUsedSlotMs(ago);
       }
     }
-    long unbroken = LongStream.of(slotMs).takeWhile(ms -> ms > 0).count();
+    int unbroken = 0;
+    for (int ago = 0; ago < slotMs.length && ago < unbroken + PAUSE_SECONDS; ago++) {
+      unbroken = slotMs[ago] > 0 ? ago + 1 : unbroken;
+    }
+    int whole = unbroken - PARTIAL_SECONDS;
     return LongStream.of(slotMs)
-        .limit(Math.max(0, unbroken - PARTIAL_SECONDS))
+        .limit(whole < LEAST_SECONDS ? 0 : whole)
         .mapToDouble(ms -> (double) ms / RecentUse.SECOND_MS)
         .average();
   }

@@ -218,6 +218,9 @@ public final class SweepReads {
           .setLastResultMs(Math.max(usage.getLastResultMs(), own.getLastResultMs()))
           .setLeftProcesses(usage.getLeftProcesses() + own.getLeftProcesses())
           .setFinallyFailed(usage.getFinallyFailed() + own.getFinallyFailed());
+      if (own.hasLongestIndex() && own.getLongestAttemptMs() == longestMs) {
+        usage.setSlowest(new JobId(standing.batch(), own.getLongestIndex()).toString());
+      }
       if (own.getLeftProcesses() > 0 && usage.getLeftProcessesExample().isEmpty()) {
         usage.setLeftProcessesExample(
             new JobId(standing.batch(), own.getLeftProcessesIndex()).toString());

@@ -25,6 +25,7 @@ import squall.api.SubmitSweepReply;
 import squall.api.Token;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
+import squall.core.model.JobRanges;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.NewBatch;
 import squall.core.proto.Order;
@@ -33,6 +34,7 @@ import squall.core.proto.ScanQuery;
 import squall.core.proto.Scope;
 import squall.core.proto.Submit;
 import squall.core.proto.SweepDefinition;
+import squall.server.jobs.act.Previews;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Indexes;
 import squall.server.jobs.find.Target;
@@ -97,7 +99,7 @@ record Reruns(Finder finder, Intake intake) {
       Token token) {
     BatchHeader rerun = derive(original, request, files, target, token);
     return checkInputs(rerun, request, token)
-        .thenCompose(_ -> Indexes.select(finder, target))
+        .thenCompose(_ -> select(target, request))
         .thenCompose(
             indexes ->
                 checkKept(rerun, original, request, target, indexes)
@@ -114,6 +116,14 @@ record Reruns(Finder finder, Intake intake) {
                         header ->
                             new KeptSources(finder, header, indexes, request.getReuse()).check())
                     .thenApply(header -> submit(header, files, target, indexes)));
+  }
+
+  private CompletableFuture<RoaringBitmap> select(Target target, RerunRequest request) {
+    CompletableFuture<RoaringBitmap> selected = Indexes.select(finder, target);
+    return request.getPreview().isEmpty()
+        ? selected
+        : selected.thenApply(
+            jobs -> JobRanges.among(Previews.parse(request.getPreview()), target.batch(), jobs));
   }
 
   /**
