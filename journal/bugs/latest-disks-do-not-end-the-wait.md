@@ -23,3 +23,11 @@ lineage-7, found by a model that tested this fix.
 **Test.** `test_the_latest_disk_ends_the_wait_though_a_lease_ran_out_on_the_old`.
 
 **Cost.** Each save of a replica has one more position.
+
+## The status gave its advice too soon
+
+**Cause.** The status named the loss at once, but the other servers wrote their detours about two pulses later. A script that stopped them in between still left the latest disks waiting, in 3 runs of 14.
+
+**Fix.** The status says that a server lacks work, and what to do, only once every replica within reach has written its detour. To keep a detour always, and decide at the start by asking the peers, would have changed the restart rule.
+
+**Test.** `GoneBackTest.evenIfTheOldOnesAreStoppedAsSoonAsTheStatusSaysSo`.

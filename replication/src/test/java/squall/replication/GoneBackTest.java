@@ -289,6 +289,113 @@ class GoneBackTest {
     assertThat(cluster.audits).noneMatch(Audit::knowsOfLoss);
   }
 
+  /** Its proof names an entry of the true history, and says that its own log has another there. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void norDoesOneThatWasFoundOutAfterItsUpkeepHadPassedTheNote(long seed) {
+    cluster = new SimCluster(seed, List.of("", "", ""), 4, 3, Tuning.DEFAULT);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+    Box a = box("a");
+    List.of(a, box("b")).forEach(Box::kill);
+    SimDisk.Backup old = a.host.disk().backup();
+    BootMemory memory = a.host.copyBootMemory();
+    start("a");
+    cluster.write(a, 3);
+    List<CommitPosition> seen = a.node().seenPositions();
+    cluster.running().forEach(Box::kill);
+    SimDisk.Backup latest = a.host.disk().backup();
+    a.host.disk().restore(old);
+    var _ = a.host.moveTo(memory);
+    forgetHistory();
+    start("a", "b");
+    for (int entry = 0; entry < 40; entry++) {
+      int partition = entry % cluster.audits.size();
+      cluster.<Answer>await(
+          done -> cluster.propose(a, partition, HashChainMachine.UPKEEP_BYTES, done));
+    }
+    for (int restart = 0; restart < 3; restart++) {
+      cluster.running().forEach(Box::kill);
+      start("a", "b");
+    }
+    seen.forEach(a.node()::requirePosition);
+    assertWaits("a", "b");
+    for (int partition = 0; partition < cluster.audits.size(); partition++) {
+      assertThat(cluster.query(a, partition)).isInstanceOf(Answer.Refused.class);
+      cluster.world.runFor(1_000);
+    }
+
+    a.losePower();
+    box("b").kill();
+    a.host.disk().restore(latest);
+    cluster.world.network().isolate(box("b").host);
+    start("b");
+    forgetHistory();
+    start("a", "c");
+    cluster.world.network().heal();
+    cluster.world.runFor(30_000);
+
+    assertServes("c");
+    cluster.settle();
+  }
+
+  /** Each server that comes or goes makes the old disks move their leaders again. */
+  @Test
+  void theirUpkeepOfTheDirectoryUndoesNoSettingOfTheTrueHistory() {
+    List<SimDisk.Backup> old = powerDownAndCopy();
+    start("a", "b", "c");
+    changeSetting(box("a"), "revoked");
+    List<SimDisk.Backup> latest = powerDownAndCopy();
+    forgetHistory();
+    bootOn(old);
+    comeAndGo("c", 4);
+    List<SimDisk.Backup> rehearsed = powerDownAndCopy();
+    forgetHistory();
+    bootOn(latest);
+    cluster.settle();
+
+    box("b").losePower();
+    box("b").host.disk().restore(rehearsed.get(1));
+    forgetHistory();
+    start("b");
+    cluster.world.runFor(30_000);
+
+    cluster.boxes().forEach(it -> assertThat(it.node().settings()).containsKey("revoked"));
+    cluster.settle();
+  }
+
+  /** Then the two histories may give one version to directories that have other leaders. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void theLeadersComeToRestThoughBothHistoriesMovedThem(int restarts) {
+    cluster = SimCluster.of(3, 6, 3);
+    List<SimDisk.Backup> old = powerDownAndCopy();
+    start("a", "b", "c");
+    comeAndGo("c", 1);
+    box("c").kill();
+    cluster.world.runFor(5_000);
+    SimDisk.Backup rehearsed = powerDownAndCopy().get(1);
+    bootOn(old);
+    comeAndGo("a", restarts);
+
+    box("b").losePower();
+    box("b").host.disk().restore(rehearsed);
+    forgetHistory();
+    start("b");
+    cluster.world.runFor(30_000);
+
+    cluster.settle();
+  }
+
+  private void comeAndGo(String server, int times) {
+    for (int time = 0; time < times; time++) {
+      box(server).kill();
+      cluster.world.runFor(5_000);
+      start(server);
+      cluster.world.runFor(5_000);
+    }
+  }
+
   @Test
   void oneWhoseHistoryTookACommandKeepsItAndTheStatusNamesTheSides() {
     bootBOnACopyThatRanElsewhere(1);
@@ -325,6 +432,23 @@ class GoneBackTest {
     assertThat(cluster.audits).noneMatch(Audit::knowsOfLoss);
   }
 
+  /** Every server's boot memory must be ready by the time that any status gives this advice. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void evenIfTheOldOnesAreStoppedAsSoonAsTheStatusSaysSo(String asked) {
+    Disks disks = showOldDisksANote(0, 0);
+    assertThat(cluster.query(box("a"), 0).toString()).contains("gone back in time");
+    for (int ms = 0; !box(asked).view().problems().toString().contains("acknowledged work"); ms++) {
+      assertThat(ms).isLessThan(1_000);
+      cluster.world.runFor(1);
+    }
+    cluster.running().forEach(Box::kill);
+
+    bootOn(disks.latest());
+
+    assertServes("a");
+  }
+
   @Test
   void butNotIfTheOldOnesAcknowledgedWorkMeanwhile() {
     bootOn(findOutOldDisks(0, 1).latest());
@@ -354,6 +478,13 @@ class GoneBackTest {
    * latest, and are then killed.
    */
   private Disks findOutOldDisks(int moreLost, int commandsOnOld) {
+    Disks disks = showOldDisksANote(moreLost, commandsOnOld);
+    assertWaits("a");
+    cluster.running().forEach(Box::kill);
+    return disks;
+  }
+
+  private Disks showOldDisksANote(int moreLost, int commandsOnOld) {
     List<SimDisk.Backup> old = powerDownAndCopy();
     start("a", "b", "c");
     assertThat(cluster.propose(box("a"), 0)).isInstanceOf(Answer.Value.class);
@@ -365,8 +496,6 @@ class GoneBackTest {
     start("a", "b", "c");
     cluster.write(box("a"), commandsOnOld);
     seen.forEach(box("a").node()::requirePosition);
-    assertWaits("a");
-    cluster.running().forEach(Box::kill);
     return new Disks(old, latest);
   }
 

@@ -17,6 +17,9 @@ import java.util.function.Supplier;
  * newest commands in the log until it is told to release them, and keeps older ones in its keys.
  */
 final class HashChainMachine implements ReplicatedStateMachine {
+  /** A command of this size stands for those that a cluster writes though nobody calls it. */
+  static final int UPKEEP_BYTES = 9;
+
   private static final byte[] HEAD = {0};
   private static final int DROP_EVERY = 32;
 
@@ -60,6 +63,7 @@ final class HashChainMachine implements ReplicatedStateMachine {
   private final Queue<InLog> inLog = new ArrayDeque<>();
   private Head head = new Head(0, 0);
   private long fault;
+  private boolean didWork;
 
   /** It keeps about the last {@code kept} commands. */
   HashChainMachine(Keyspace state, CommandLog log, long kept, Witness witness) {
@@ -96,7 +100,18 @@ final class HashChainMachine implements ReplicatedStateMachine {
   }
 
   @Override
+  public boolean didWork() {
+    return didWork;
+  }
+
+  @Override
+  public boolean looksLikeWork(ByteString command) {
+    return command.size() != UPKEEP_BYTES;
+  }
+
+  @Override
   public List<ByteString> apply(long index, ByteString command, boolean wantsAnswer) {
+    didWork = looksLikeWork(command);
     byte[] bytes = command.toByteArray();
     head = head.after(bytes);
     inLog.add(

@@ -45,6 +45,7 @@ public final class Directories {
     } while (moved);
     return directory.toBuilder()
         .setVersion(1)
+        .setInBlocks(true)
         .addAllPlacements(layout.placements())
         .putAllSettings(new TreeMap<>(settings))
         .build();

@@ -195,7 +195,7 @@ public final class DirectoryClient {
     }
     call(
         false,
-        change.setKnown(roster.directory()).build().toByteString(),
+        change.setKnown(roster.directory()).setInBlocks(true).build().toByteString(),
         TIMEOUT_MS,
         callback,
         bytes -> {

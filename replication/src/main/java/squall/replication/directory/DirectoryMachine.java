@@ -29,6 +29,7 @@ public final class DirectoryMachine implements ReplicatedStateMachine {
   private final Keyspace state;
   private final Consumer<Directory> publish;
   private Directory directory;
+  private boolean didWork;
 
   public DirectoryMachine(Keyspace state, Consumer<Directory> publish) {
     this.state = state;
@@ -50,6 +51,7 @@ public final class DirectoryMachine implements ReplicatedStateMachine {
   @Override
   public List<ByteString> apply(long index, ByteString command, boolean wantsAnswer) {
     DirectoryOutcome.Builder outcome = DirectoryOutcome.newBuilder();
+    didWork = looksLikeWork(command);
     try {
       directory = change(request(DirectoryChange.parser(), command));
       publish.accept(directory);
@@ -57,6 +59,20 @@ public final class DirectoryMachine implements ReplicatedStateMachine {
       outcome.setRefusal(String.valueOf(refusal.getMessage()));
     }
     return List.of(outcome.setVersion(directory.getVersion()).build().toByteString());
+  }
+
+  @Override
+  public boolean didWork() {
+    return didWork;
+  }
+
+  @Override
+  public boolean looksLikeWork(ByteString command) {
+    try {
+      return !Versions.isUpkeep(request(DirectoryChange.parser(), command));
+    } catch (Refusal _) {
+      return true;
+    }
   }
 
   /** The query is a directory with only a version. The answer is empty unless this one is newer. */
@@ -101,7 +117,7 @@ public final class DirectoryMachine implements ReplicatedStateMachine {
     // The sender's cache is ahead only before the first change, or after a majority was lost.
     boolean adopts = change.getKnown().getVersion() > directory.getVersion();
     Directory base = adopts ? change.getKnown() : directory;
-    Directory.Builder next = base.toBuilder().setVersion(base.getVersion() + 1);
+    Directory.Builder next = Versions.next(base, change);
     Optional<Receipt> earlier = Receipts.find(base, change.getReceipt().getKey());
     if (earlier.isPresent()) {
       require(

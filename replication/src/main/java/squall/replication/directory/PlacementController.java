@@ -28,10 +28,10 @@ public final class PlacementController {
   /** How long a server must have been fit before it is given work. */
   private static final long STEADY_MS = 1500;
 
-  private static final long VERSIONS_SKIPPED_AFTER_A_LOSS = 1_000_000;
+  private static final long VERSIONS_SKIPPED_AFTER_A_LOSS = 1_000_000 * Versions.BLOCK;
 
   /** A copy of the single server may yet run by itself, and make versions of its own. */
-  private static final long VERSIONS_SKIPPED_AT_GROWTH = 500_000;
+  private static final long VERSIONS_SKIPPED_AT_GROWTH = 500_000 * Versions.BLOCK;
 
   /**
    * Versions begin with the directory group's era, so none that lost servers made outranks them.

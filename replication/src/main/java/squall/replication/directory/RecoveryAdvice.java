@@ -183,7 +183,18 @@ final class RecoveryAdvice {
             ifGone(absent));
   }
 
+  /** Old disks that were stopped before each had noted the loss would keep the latest ones out. */
   private String describeMissing(String name, CommitPosition entry) {
+    List<String> unready =
+        roster.names().stream()
+            .filter(roster::reachable)
+            .filter(
+                it -> !roster.pulse(it).getReportsList().stream().allMatch(Report::getDetourKept))
+            .toList();
+    if (!unready.isEmpty()) {
+      return "Server %s has found that a disk or a machine has gone back in time. Before you stop any server, ask again in a moment: %s must first take note."
+          .formatted(name, String.join(", ", unready));
+    }
     return "Server %s lacks acknowledged work, such as entry %d of %s: a disk or a machine has gone back in time. If other servers have that work, stop those that lack it and declare them lost there. To go on without it: %s"
         .formatted(
             name, entry.getIndex(), roster.nameOf(entry.getGroup()), trust(name, " --accept-loss"));

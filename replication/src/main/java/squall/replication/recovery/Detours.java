@@ -63,6 +63,11 @@ final class Detours {
     }
   }
 
+  /** Whether the loss is known here, and a kill would now leave the latest disk a way back. */
+  boolean isKept() {
+    return seat.marks.foundOut() && (!seat.incarnations.joined() || memory.get(0) != 0);
+  }
+
   private Detour read() {
     try {
       return Detour.parseFrom(memory.slice(1, Math.min(BYTES - 1, memory.get(0) & 0xff)));

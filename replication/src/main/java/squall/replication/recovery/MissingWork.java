@@ -57,10 +57,21 @@ final class MissingWork {
           seat,
           position.getIndex(),
           position.getTerm());
+      boolean onlyItsCheckTells =
+          log.hasAnotherAt(position) && !log.terms().contradicts(position, log.commit());
       CommitPosition lasting =
-          log.hasAnotherAt(position) ? position.toBuilder().setDiffers(true).build() : position;
+          onlyItsCheckTells ? position.toBuilder().setDiffers(true).build() : position;
       proof = lasting;
       seat.storage.amend(identity -> identity.putMissing(seat.group, lasting));
+    }
+  }
+
+  /** That the peer's log has another entry there says nothing of a log that has this very one. */
+  void noteFromPeer(CommitPosition position) {
+    boolean hasIt =
+        position.getIndex() > log.baseIndex() && log.surelyIncludes(position, log.lastIndex());
+    if (!hasIt) {
+      note(position);
     }
   }
 

@@ -245,7 +245,7 @@ public final class Recovery {
   public boolean heardPulse(String from, Report theirs) {
     parted.heardPulse(from, theirs);
     if (!parted.contains(from) && theirs.hasMissing() && !log.blank()) {
-      seat.missing.note(theirs.getMissing());
+      seat.missing.noteFromPeer(theirs.getMissing());
     }
     return !parted.contains(from);
   }
@@ -332,6 +332,7 @@ public final class Recovery {
     dissent.describe(report);
     seat.missing.describe(report);
     parted.describe(report);
+    report.setDetourKept(detours.isKept());
   }
 
   private void poll(Consumer<RestartPoll.Outcome> done) {
