@@ -4,7 +4,6 @@ import os
 
 from driver.waiting import until
 
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 
@@ -27,14 +26,20 @@ class RoomTest(WorkerTest):
     def test_a_job_with_an_input_waits_while_the_disk_is_full(self) -> None:
         self.check_job_waits_beside("32200K")
 
-    @KnownIssue("full-disk-fails-jobs-with-inputs", "'failed' != 'succeeded'")
     def test_a_job_waits_while_others_leave_no_room_for_its_input(self) -> None:
         self.check_job_waits_beside("29M")
 
     def test_an_input_that_fits_beside_no_machines_system_holds_up_no_other_job(self) -> None:
         self.host.run("fallocate", "-l", "29M", self.disk / "system")
-        self.output(self.script("true", self.input(4)), "failed")
+        waiting = self.script("true", self.input(4))
+        until(lambda: len(self.one.job(waiting).get("attempts", [])) > 2, 60, "it is tried again")
         self.output(self.script("true"))
+        self.output(self.script("true", self.input(1)))
+
+        view = self.one.job(waiting)
+        self.assertNotIn("result", view)
+        self.assertEqual("CAUSE_NO_ROOM", view["attempts"][0]["cause"])
+        self.assertIn("too little disk space", view["attempts"][0]["detail"])
 
     def check_job_waits_beside(self, ballast: str) -> None:
         self.host.run("fallocate", "-l", ballast, self.disk / "ballast")

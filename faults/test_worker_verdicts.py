@@ -7,7 +7,6 @@ from pathlib import Path
 from driver.waiting import until
 
 from faults.cluster import Json
-from faults.verdicts import KnownIssue
 from faults.workers import IN_A_CONTAINER, WorkerTest
 
 PYTHON = "/usr/bin/python3"
@@ -130,17 +129,21 @@ class StorageTest(WorkerTest):
         job = self.script(f"rm -f {image}; sleep 1; head -c 50M /dev/zero > {image}")
         self.assertIn("is full", self.output(job, "failed"))
 
-    @KnownIssue("some-jobs-never-end", "no verdict after seven")
     def test_a_job_that_reserves_the_disk_outside_its_folder_fails(self) -> None:
+        """It waits while the disk stays full, like the next test's, but each time counts."""
         folder = self.small_tmp()
-        job = self.script(f"for i in $(seq 999); do fallocate -l 64K {folder}/$i || exit; done")
+        job = self.script(f"""
+            for i in $(seq 999); do fallocate -l 64K {folder}/$i.part || exit; done""")
 
-        def has_had_its_chances() -> bool:
-            view = self.one.job(job)
-            return "result" in view or len(view.get("attempts", [])) > 7
+        def times_filled() -> int:
+            attempts = self.one.job(job).get("attempts", [])
+            return sum(attempt.get("strike", False) for attempt in attempts)
 
-        until(has_had_its_chances, 150, "it ends or goes on")
-        self.assertEqual(self.one.state(job), "failed", "it has no verdict after seven attempts")
+        for freed in range(4):
+            until(lambda: times_filled() > freed, 90, "it fills the disk")  # noqa: B023
+            for part in folder.glob("*.part"):
+                part.unlink()
+        self.assertIn("is full", self.output(job, "failed"))
 
     def test_a_job_under_which_another_program_filled_the_disk_waits_for_room(self) -> None:
         folder = self.small_tmp()

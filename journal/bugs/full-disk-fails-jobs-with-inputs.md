@@ -11,8 +11,8 @@ deckhand-2. Found by a model that tested the worker.
 **What failed.** At first a job was also excused if its files took under a quarter of the disk. A model that tested the fix gave every machine less room than that (stoker-3).
 Those jobs never ended, and they quarantined the whole fleet, so that no other work ran. That rule is undone.
 
-**Open.** A disk that is not full, but too full for an input, still counts against the job, which fails at its fifth such attempt. Left to try: let servers know each machine's room, and place jobs by it.
+**Later.** A disk that is not full, but too full for an input, went on counting against the job. That is now [an ending of its own](../attempt-life.md#no-room-for-inputs).
 
-**Tests.** `test_worker_room`: `test_a_job_with_an_input_waits_while_the_disk_is_full`. The next is expected to fail, and the one after it shows stoker-3.
+**Tests.** `test_worker_room`: `test_a_job_with_an_input_waits_while_the_disk_is_full` and the two after it. The second of those shows stoker-3.
 
 **Cost.** Each job of a sweep whose input fits nowhere now takes five attempts or more to fail.

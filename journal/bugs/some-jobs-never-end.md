@@ -1,6 +1,6 @@
 # Some jobs never get a verdict
 
-inherited-51. Found by a model that tried the known issues. **Open.**
+inherited-51. Found by a model that tried the known issues.
 
 **How it shows.** A job fills the work disk outside its folder with `fallocate`, and fails. After 12 attempts it was still queued. By reading, so is one whose folder a cleaner takes in every run, and one [whose lease cannot be described](lead-undescribable-lease.md).
 
@@ -11,4 +11,6 @@ One bound on hand-backs of every cause would end it, but would fail the sound jo
 
 **Left to try.** Keep some room in reserve, free it, and see whether the job fills that too. A stranger that keeps writing would then fail a sound job, which is worse than this wait.
 
-**Test.** `test_worker_verdicts`: `test_a_job_that_reserves_the_disk_outside_its_folder_fails`, which is expected to fail. The other ways have none.
+**Decided.** Each time that such a job fills a disk which had room is a [strike](../attempt-life.md#one-count), so it fails once room has been made four times, or on its fifth machine. While every disk stays full, it waits like any other job: its record is then that of a sound job under which a stranger filled the disk.
+
+**Test.** `test_worker_verdicts`: `test_a_job_that_reserves_the_disk_outside_its_folder_fails`. The other ways have none.

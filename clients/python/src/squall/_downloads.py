@@ -20,6 +20,12 @@ _OBJECTS_IN_CALL = 1_000
 _TRIES = 2
 
 
+def stored_of(job: Json) -> Json:
+    """What names a job's files and log: its result, or what its cancelled attempt left."""
+    stored: Json = job.get("result") or job.get("leftAtCancel") or {}
+    return stored
+
+
 def listed(store: Store, result: Json) -> list[StoredFile]:
     """A result's outputs, also if they are too many for it to list."""
     if result.get("files") or "fileList" not in result:

@@ -96,7 +96,7 @@ def fetch(store: Store, named: str, jobs: Iterable[Job], folder: Path) -> int:
             place = f"{job.id}/" if by_id else f"{job.index}/" if is_sweep(named) else ""
             last_index = job.index
             try:
-                for file in _downloads.listed(store, job.raw.get("result", {})):
+                for file in _downloads.listed(store, _downloads.stored_of(job.raw)):
                     yield dataclasses.replace(file, path=place + file.path)
             except errors.DamagedError as damage:
                 damages.append(str(damage))

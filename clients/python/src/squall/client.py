@@ -241,9 +241,9 @@ class Client:
         return str(self._cluster.call(request).get("output", ""))
 
     def outputs(self, job: Job) -> list[StoredFile]:
-        """The files that are stored with a job's result."""
+        """The files that are stored with a job's result, or that it left when it was cancelled."""
         with contextlib.closing(self._store()) as store:
-            return _downloads.listed(store, job.raw.get("result", {}))
+            return _downloads.listed(store, _downloads.stored_of(job.raw))
 
     def fetch(self, target: Target, out: str | os.PathLike[str]) -> int:
         """Downloads jobs' outputs, checks them, and returns how many they are.
@@ -258,9 +258,10 @@ class Client:
 
     def fetch_log(self, job_id: str, file: str | os.PathLike[str]) -> None:
         """Downloads the whole output of a job that has ended, and had `keep_log`."""
-        result, path = self.job(job_id).raw.get("result"), Path(file)
-        if result and "log" in result:
-            log = _file_sets.whole(path.name, result["log"])
+        job, path = self.job(job_id).raw, Path(file)
+        result, stored = job.get("result"), _downloads.stored_of(job)
+        if "log" in stored:
+            log = _file_sets.whole(path.name, stored["log"])
             with contextlib.closing(self._store()) as store:
                 _job_files.raise_for(_downloads.into(store, path.parent, [log]))
         elif result and not int(result.get("outputOffset", 0)):

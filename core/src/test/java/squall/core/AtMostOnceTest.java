@@ -15,9 +15,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Job;
+import squall.api.JobRecords;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.core.model.JobId;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Grant;
@@ -45,6 +47,20 @@ class AtMostOnceTest {
       cutShort.accept(shard.lease());
       assertInterrupted(shard.lease());
     }
+  }
+
+  @Test
+  void itsResultNamesTheMachineThatWasLostAndNotTheOneThatRecordedIt() {
+    JobId id = shard.submitOne(once);
+    for (String machine : List.of("doomed", "recorder that was lost too")) {
+      shard.worker = machine;
+      shard.lease();
+      shard.letLeasesLapse();
+    }
+    shard.worker = "healthy";
+    assertInterrupted(shard.lease());
+
+    assertThat(JobRecords.machine(shard.job(id))).isEqualTo("doomed");
   }
 
   @Test

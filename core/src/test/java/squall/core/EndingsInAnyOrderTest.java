@@ -50,6 +50,7 @@ class EndingsInAnyOrderTest {
     RECLAIM,
     SLICE,
     SETUP,
+    NO_ROOM,
     OUTLIVE,
     VANISH,
     SHUT_DOWN,
@@ -106,12 +107,15 @@ class EndingsInAnyOrderTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aJobThatCausesAllItsEndingsEndsWithinEighteenAttempts(int seed) {
+  void aJobThatKeepsCausingItsEndingsEndsAfterEighteenOfThem(int seed) {
     begin(seed);
     JobId job = submit(0);
     List<Event> habits = List.of(any(CAUSABLE), any(CAUSABLE));
     for (int i = 0; i < 18 + test.getRetries() && model.end == null; i++) {
       attempt(job, any(habits), 0);
+      for (int others = seed % 4; others > 0 && model.end == null; others--) {
+        attempt(job, Event.SETUP, 0);
+      }
     }
 
     assertThat(shard.job(job).getResult().getOutcome()).isEqualTo(Outcome.OUTCOME_KILLS_MACHINES);
@@ -160,7 +164,7 @@ class EndingsInAnyOrderTest {
 
   private Lease nextLease() {
     shard.worker = "w" + random.nextInt(3);
-    for (int waited = 0; waited < 60; waited++) {
+    for (int waited = 0; waited <= 60; waited++) {
       List<Lease> leases = shard.lease(1);
       if (!leases.isEmpty()) {
         return leases.getFirst();
@@ -225,6 +229,7 @@ class EndingsInAnyOrderTest {
       case RECLAIM -> accept(report.setReleased(back));
       case SLICE -> accept(report.setSliced(back));
       case SETUP -> accept(report.setSetupFailed(back.setOutcome(Outcome.OUTCOME_SETUP_FAILED)));
+      case NO_ROOM -> accept(report.setNoRoom(back.setCause(Cause.CAUSE_NO_ROOM)));
       case OUTLIVE -> {
         shard.letLeasesLapse();
         shard.send(report.setOutlived(true));

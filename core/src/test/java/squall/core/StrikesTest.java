@@ -40,7 +40,7 @@ class StrikesTest {
     "lost:a outlived:b lost:c, 2",
     "lost:a lost:b lost+:c, 0",
     "lost:a lost:b released+:c, 0",
-    "lost:a released:b sliced:b setup:b lost:c, 2",
+    "lost:a released:b sliced:b setup:b room:b lost:c, 2",
     "lost:a:60 lost:b:60 lost:c:60 lost:d:65, 4",
     "lost:a:60 lost:b:60 lost:c:60 lost:d:75, 1",
     "lost:a:60 lost:b:60 lost:c:60 released:d:75, 0",
@@ -74,7 +74,7 @@ class StrikesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"lost+:a", "shutdown+:a", "released:a", "sliced+:a", "setup:a"})
+  @CsvSource({"lost+:a", "shutdown+:a", "released:a", "sliced+:a", "setup:a", "room:a"})
   void whatTheJobCannotHaveCausedNeverCounts(String attempt) {
     for (int i = 0; i < 40; i++) {
       assertThat(run(attempt).getLosses()).isZero();
@@ -150,6 +150,11 @@ class StrikesTest {
       case "sliced" -> shard.send(report.setSliced(said));
       case "setup" ->
           shard.send(report.setSetupFailed(said.setOutcome(Outcome.OUTCOME_SETUP_FAILED)));
+      case "room" -> {
+        shard.send(report.setNoRoom(said.setCause(Cause.CAUSE_NO_ROOM)));
+        assertThat(shard.lease(1)).as("it pauses").isEmpty();
+        shard.advance(60_000);
+      }
       case "term" -> shard.send(report.setTermToAll(said.setCause(Cause.CAUSE_TERM_TO_ALL)));
       case "stop" -> shard.send(report.setStoppedWorker(said.setCause(Cause.CAUSE_STOPPED_WORKER)));
       case "shutdown" -> {

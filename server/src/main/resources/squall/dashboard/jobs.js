@@ -120,7 +120,7 @@ const jobTable = (jobs, ifEmpty) =>
     Job: (job) => link(job.id),
     "<State": (job) => element("span.row", ...stateBadges(job)),
     What: (job) => element("code.clipped", title(job)),
-    "<Machine": (job) => job.attempts?.at(-1)?.worker ?? "",
+    "<Machine": (job) => job.result?.ranOn ?? job.attempts?.at(-1)?.worker ?? "",
     "<Submitted": (job) => time(job.submittedMs, "short"),
     ">Ran": ran,
     ">Exit code": (job) => exitCode(job.result),

@@ -138,7 +138,7 @@ const failedFinally = ({ id, usage }) =>
 const oldestTable = ({ jobs }) =>
   table(jobs, "No job is running.", {
     Job: (job) => link(job.id),
-    "<Machine": (job) => job.attempts?.at(-1)?.worker ?? "",
+    "<Machine": (job) => job.result?.ranOn ?? job.attempts?.at(-1)?.worker ?? "",
     ">Running for": (job) => took(job.attempts?.at(-1) ?? {}),
     ">Last checkpoint": (job) =>
       job.checkpoint ? `${duration(now() - number(job.checkpoint.savedMs))} ago` : "none",

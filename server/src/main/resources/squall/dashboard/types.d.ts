@@ -107,10 +107,12 @@ export interface Job extends Numbers<"index" | "submittedMs"> {
     killedProcesses?: string[];
     files?: StoredFile[];
     fileCount?: number;
+    ranOn?: string;
     log?: { name: string; bytes: Numeric; sha256: string };
     lacksFiles?: boolean;
     report?: CaseReport;
   };
+  leftAtCancel?: Job["result"];
   waiver?: { by?: string; reason?: string; atMs?: Numeric };
   submittedBy?: string;
   held?: boolean;

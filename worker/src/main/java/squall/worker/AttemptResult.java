@@ -3,10 +3,8 @@ package squall.worker;
 import com.google.protobuf.Struct;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import squall.api.CaseReport;
 import squall.api.Cause;
 import squall.api.Outcome;
-import squall.api.ReleaseRequest;
 import squall.api.Stored;
 
 /**
@@ -74,6 +72,22 @@ public record AttemptResult(
         met);
   }
 
+  public AttemptResult withCause(Cause why) {
+    return new AttemptResult(
+        outcome,
+        exitCode,
+        output,
+        outputOffset,
+        data,
+        cpuMs,
+        peakMemoryMib,
+        finallyFailed,
+        killedProcesses,
+        stored,
+        why,
+        trouble);
+  }
+
   public AttemptResult withStored(Stored files) {
     return new AttemptResult(
         outcome,
@@ -131,15 +145,6 @@ public record AttemptResult(
     return outcome == Outcome.OUTCOME_UNSPECIFIED
         || outcome == Outcome.OUTCOME_FAILED
         || outcome == Outcome.OUTCOME_CHECKPOINT_TOO_LARGE;
-  }
-
-  /** The trouble may not be why its cases failed, so a later attempt must pass them. */
-  void addFailedCasesTo(ReleaseRequest.Builder afterTrouble) {
-    CaseReport report = stored.getReport();
-    if (report.getFailedCases().hasShown()
-        || (report.hasFailedCases() && report.getCounts().getFailed() > 0)) {
-      afterTrouble.setFailedCases(report.getFailedCases());
-    }
   }
 
   /** Whether it succeeded, or counts as skipped. */

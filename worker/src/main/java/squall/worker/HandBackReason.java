@@ -18,6 +18,8 @@ sealed interface HandBackReason {
   /** It exited just as its machine was being shut down. */
   record VoidExit(int exitCode) implements HandBackReason {}
 
+  record NoRoomForInputs() implements HandBackReason {}
+
   record PassUnstored() implements HandBackReason {}
 
   /** It was a second run that could no longer change anything. */
@@ -36,6 +38,7 @@ sealed interface HandBackReason {
                   + (lease.signals.voidExits()
                       ? " after " + Signals.TERM_TO_ALL
                       : " as its machine was leaving");
+          case NoRoomForInputs _ -> "its machine had too little disk space free for its inputs";
           case PassUnstored _ -> "it passed, but its files were not stored";
           case FailureStands _ -> "an earlier failure stands";
         });

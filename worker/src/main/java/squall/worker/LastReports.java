@@ -5,7 +5,6 @@ import static squall.worker.LeaseReports.UNUSED;
 import squall.api.CaseReports;
 import squall.api.Cause;
 import squall.api.CompleteRequest;
-import squall.api.FailedCases;
 import squall.api.Outcome;
 import squall.api.ReleaseRequest;
 import squall.api.Report;
@@ -33,7 +32,8 @@ final class LastReports {
   }
 
   void release(HeldLease claim, AttemptResult usage) {
-    release(claim, usage, claim.reason());
+    boolean noRoom = usage.cause() == Cause.CAUSE_NO_ROOM;
+    release(claim, usage, noRoom ? new HandBackReason.NoRoomForInputs() : claim.reason());
   }
 
   /** The attempt keeps the end of its output, and below that why it was handed back. */
@@ -41,14 +41,6 @@ final class LastReports {
     Report.Builder report =
         LeaseReports.release(claim, Outcome.OUTCOME_RELEASED, "", usage).toBuilder();
     ReleaseRequest.Builder release = report.getReleaseBuilder();
-    FailedCases failed = usage.stored().getReport().getFailedCases();
-    if (failed.hasShown()) {
-      release.setFailedCases(failed);
-    }
-    AttemptResult troubled = claim.verdict();
-    if (troubled != null && troubled.trouble() != null) {
-      troubled.addFailedCasesTo(release);
-    }
     reason.mark(release, claim);
     claim.signals.mark(release);
     String why = warning(release.getCause()) + release.getDetail();

@@ -82,12 +82,19 @@ final class LeaseReports {
     return report(release);
   }
 
-  /** For a cancelled job that has gone: the end of its output, if it has any. */
+  /** For a cancelled job that has gone: the end of its output and its files, if it has any. */
   static Optional<Report> afterCancel(HeldLease lease) {
-    return lease.copy() instanceof Copy.Gone(long _, AttemptResult ending)
-            && !ending.output().isEmpty()
-        ? Optional.of(
-            report(release(lease).setCancelled(true).setDetail(Texts.detail(ending.output()))))
+    if (!(lease.copy() instanceof Copy.Gone(long _, AttemptResult ending))) {
+      return Optional.empty();
+    }
+    ReleaseRequest.Builder release =
+        release(lease).setCancelled(true).setDetail(Texts.detail(ending.output()));
+    Stored stored = ending.stored();
+    if (stored.hasFiles() || stored.hasLog() || stored.getLacksFiles()) {
+      release.setStored(stored);
+    }
+    return release.hasStored() || !ending.output().isEmpty()
+        ? Optional.of(report(release))
         : Optional.empty();
   }
 

@@ -8,7 +8,6 @@ import squall.api.Checkpoint;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.OwedCases;
-import squall.api.Stored;
 
 /** Turns leases into running jobs. No method blocks, or reports an event before it returns. */
 public interface Runner {
@@ -85,11 +84,6 @@ public interface Runner {
      */
     default OptionalLong ranMsAtLastSave() {
       return OptionalLong.empty();
-    }
-
-    /** The failed cases to hand back with a job whose end the worker can no longer wait for. */
-    default Stored failuresShown() {
-      return Stored.getDefaultInstance();
     }
 
     /** How long its last save may take to reach the store. */

@@ -125,7 +125,7 @@ final class Shutdown {
     if (run == null) {
       reports.release(claim);
     } else {
-      reports.release(claim, AttemptResult.exited(0, run.tail()).withStored(run.failuresShown()));
+      reports.release(claim, AttemptResult.exited(0, run.tail()));
     }
   }
 }

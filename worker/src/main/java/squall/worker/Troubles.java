@@ -166,8 +166,6 @@ final class Troubles {
     Outcome outcome =
         trouble.mayBeJobsDoing() ? Outcome.OUTCOME_MACHINE_IN_DOUBT : Outcome.OUTCOME_RELEASED;
     String detail = (trouble.mayBeJobsDoing() ? "it met trouble: " : "") + trouble.what();
-    Report.Builder release = LeaseReports.release(lease, outcome, detail, ending).toBuilder();
-    ending.addFailedCasesTo(release.getReleaseBuilder());
-    report.accept(lease, release.build());
+    report.accept(lease, LeaseReports.release(lease, outcome, detail, ending));
   }
 }

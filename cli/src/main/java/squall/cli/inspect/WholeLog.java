@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import squall.api.FileTrees;
 import squall.api.Job;
+import squall.api.JobRecords;
+import squall.api.JobState;
 import squall.api.KeepLog;
 import squall.cli.CliException;
 import squall.cli.Terminal;
@@ -24,7 +26,7 @@ final class WholeLog {
   /** Returns false if there is none, and the result itself has the whole output. */
   static boolean print(SquallClient client, Job job, Terminal terminal, boolean raw)
       throws IOException {
-    if (!job.getResult().hasLog()) {
+    if (!JobRecords.files(job).hasLog()) {
       requireWholeTail(job);
       return false;
     }
@@ -32,7 +34,7 @@ final class WholeLog {
     Path log = Files.createTempDirectory(parent, "squall-log-").resolve("log");
     try {
       try (TransferLine line = new TransferLine(terminal, client, "fetched")) {
-        line.files().download(job.getResult().getLog(), log);
+        line.files().download(JobRecords.files(job).getLog(), log);
       }
       if (raw) {
         Files.copy(log, terminal.out());
@@ -65,6 +67,14 @@ final class WholeLog {
   }
 
   private static void requireWholeTail(Job job) {
+    if (job.getState() == JobState.JOB_STATE_CANCELLED) {
+      throw CliException.usage(
+          "%s was cancelled, and %s. Leave out --full for its end.",
+          job.getId(),
+          job.getSpec().getKeepLogValue() == 0
+              ? "had no --keep-log"
+              : "no worker has stored its log so far");
+    }
     if (!job.hasResult()) {
       throw CliException.usage(
           "A whole log is stored with a result, and %s is %s. Leave out --full for its end.",

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import squall.api.Attempt;
 import squall.api.Job;
+import squall.api.JobRecords;
 import squall.api.RunTime;
 import squall.cli.output.JobText;
 import squall.cli.output.ProtoJson;
@@ -47,7 +48,7 @@ final class CsvLayout implements Layout {
   private static final List<Column> AFTER =
       List.of(
           new Column("epoch", Job::getEpoch),
-          ofAttempt("machine", Attempt::getWorker),
+          new Column("machine", JobRecords::machine),
           new Column("run_ms", job -> job.getAttemptsCount() == 0 ? "" : RunTime.of(job).ms()),
           ofAttempt("cpu_ms", Attempt::getCpuMs),
           ofAttempt("peak_memory_mib", Attempt::getPeakMemoryMib),

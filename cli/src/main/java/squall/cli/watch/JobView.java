@@ -5,6 +5,7 @@ import squall.api.Attempt;
 import squall.api.CheckpointInfo;
 import squall.api.FailureBeforeCancel;
 import squall.api.Job;
+import squall.api.JobRecords;
 import squall.api.Outcome;
 import squall.api.Result;
 import squall.api.RunTime;
@@ -40,8 +41,11 @@ final class JobView {
                 "Cases",
                 JobText.cases(job.getResult().getReport().getCounts()))
             .add("Bad report", job.getResult().getReport().getProblem())
-            .addIf(job.getResult().getFileCount() > 0, "Files", files(job.getResult()))
-            .addIf(job.getResult().hasLog(), "Log", Text.bytes(job.getResult().getLog().getBytes()))
+            .addIf(JobRecords.files(job).getFileCount() > 0, "Files", files(JobRecords.files(job)))
+            .addIf(
+                JobRecords.files(job).hasLog(),
+                "Log",
+                Text.bytes(JobRecords.files(job).getLog().getBytes()))
             .addIf(
                 job.getResult().hasData(), "Data", ProtoJson.toString(job.getResult().getData()));
     String attempts = job.getAttemptsCount() == 0 ? "" : "\n\n" + attempts(job);

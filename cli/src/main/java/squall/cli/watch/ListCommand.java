@@ -7,6 +7,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import squall.api.Attempt;
 import squall.api.Job;
+import squall.api.JobRecords;
 import squall.api.JobsGrpc;
 import squall.api.Limits;
 import squall.api.ListJobsReply;
@@ -189,7 +190,7 @@ final class ListCommand extends ClientCommand {
           job.getId(),
           JobText.state(job),
           job.getEpoch(),
-          last.map(Attempt::getWorker).orElse("-"),
+          JobRecords.machine(job).isEmpty() ? "-" : JobRecords.machine(job),
           last.isEmpty() ? "-" : JobText.runTime(RunTime.of(job)),
           job.hasCheckpoint() ? Text.ago(job.getCheckpoint().getSavedMs()) : "-",
           Text.clip(what, TITLE_WIDTH));

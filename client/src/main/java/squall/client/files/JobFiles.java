@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Ids;
 import squall.api.Input;
 import squall.api.Job;
+import squall.api.JobRecords;
 import squall.api.ObjectRef;
 import squall.api.Selector;
 import squall.api.StoredFile;
@@ -85,7 +86,7 @@ public final class JobFiles {
 
   /** A job's outputs, also if they are too many for its result to list. */
   public List<StoredFile> outputs(Job job) throws IOException {
-    return downloads.list(FileSets.of(job.getResult()), transfer);
+    return downloads.list(FileSets.of(JobRecords.files(job)), transfer);
   }
 
   /**
@@ -104,7 +105,7 @@ public final class JobFiles {
     for (Job job : list(selector)) {
       jobs++;
       unfinished += JobStates.hasEnded(job) ? 0 : 1;
-      lacking += job.getResult().getLacksFiles() ? 1 : 0;
+      lacking += JobRecords.files(job).getLacksFiles() ? 1 : 0;
       batch.add(place.apply(job), job);
     }
     batch.finish();

@@ -31,7 +31,7 @@ final class AtMostOnce {
   /** A partition that has gone back to an older copy cannot tell what had started since. */
   void onGrant(Started job, Branch branch) {
     if (branch.getLastLoss() > 0 && isFromBefore(job.batch.header(), branch.getLastLoss())) {
-      onLoss(job, "The cluster has gone back to an older copy of its data.");
+      onLoss(job, "The cluster has gone back to an older copy of its data.", "");
     }
   }
 
@@ -42,8 +42,14 @@ final class AtMostOnce {
 
   /** Its lease ends with no word from the holder. */
   void onLoss(Started job, String why) {
+    onLoss(job, why, job.worker());
+  }
+
+  private void onLoss(Started job, String why, String machine) {
     if (isUnsealed(job)) {
-      seal(job, job.hasProvisionalResult() ? ledger.provisionalResult(job) : interrupted(why));
+      seal(
+          job,
+          job.hasProvisionalResult() ? ledger.provisionalResult(job) : interrupted(why, machine));
     }
   }
 
@@ -57,7 +63,7 @@ final class AtMostOnce {
     if (result != null) {
       seal(job, result);
     } else if (release.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
-      seal(job, interrupted(why));
+      seal(job, interrupted(why, job.worker()));
     } else {
       onLoss(job, why);
     }
@@ -92,11 +98,12 @@ final class AtMostOnce {
     ledger.setReview(job, Review.newBuilder().setDecided(true).setInterrupted(interrupted).build());
   }
 
-  private static Verdict interrupted(String why) {
+  private Verdict interrupted(String why, String machine) {
     String output =
         Endings.tail(ByteString.copyFromUtf8(why))
             + "\nsquall: not run again, as it may have started and has --at-most-once.\n";
-    return Verdict.newBuilder()
+    Verdict.Builder verdict = Verdict.newBuilder();
+    return (now.format() > OldEndings.LAST_FORMAT ? verdict.setRanOn(machine) : verdict)
         .setOutcome(Outcome.OUTCOME_INTERRUPTED)
         .setExitCode(-1)
         .setOutput(ByteString.copyFromUtf8(output))

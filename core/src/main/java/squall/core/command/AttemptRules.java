@@ -1,5 +1,6 @@
 package squall.core.command;
 
+import squall.api.Cause;
 import squall.api.JobSpec;
 import squall.api.Outcome;
 import squall.api.Strikes;
@@ -26,6 +27,12 @@ final class AttemptRules {
         Count count = StrikeRule.count(ending, job);
         yield new Transition.Requeue(
             count, count.strikes() >= Strikes.TO_SUSPECT ? SUSPECTS_PAUSE_MS : 0);
+      }
+      case Ending.Troubled _ -> new Transition.Move(StrikeRule.count(ending, job), 0);
+      case Ending.NoRoom _ -> {
+        long before =
+            job.earlier().stream().filter(it -> it.getCause() == Cause.CAUSE_NO_ROOM).count();
+        yield new Transition.Move(StrikeRule.count(ending, job), pauseMs(before, job));
       }
       case Ending.HandBack _, Ending.Expired _, Ending.TakenBack _ ->
           new Transition.Requeue(StrikeRule.count(ending, job), 0);
@@ -54,13 +61,13 @@ final class AttemptRules {
     }
     boolean excused = Exits.isExcused(job.spec(), job.excuses(), result);
     return excused || job.failures() < job.spec().getRetries()
-        ? new Transition.Retry(excused, pauseMs(job))
+        ? new Transition.Retry(excused, pauseMs(job.failures() + job.excuses(), job))
         : new Transition.End(result);
   }
 
   /** Doubles with each try, and differs between jobs so that they do not all return at once. */
-  private static long pauseMs(History job) {
-    int doublings = Math.min(16, job.failures() + job.excuses());
+  private static long pauseMs(long earlierTries, History job) {
+    long doublings = Math.min(16, earlierTries);
     long pauseMs = Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS << doublings);
     return pauseMs - pauseMs * Math.floorMod(job.seed(), 32) / 128;
   }

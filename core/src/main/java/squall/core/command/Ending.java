@@ -27,6 +27,9 @@ sealed interface Ending {
 
   record SetupFailed(Verdict report) implements HandBack {}
 
+  /** Other things on its machine's disk left no room for its inputs. */
+  record NoRoom(Verdict report) implements HandBack {}
+
   /** Its machine was shut down with no notice. */
   record ShutDown(Verdict report) implements HandBack {}
 

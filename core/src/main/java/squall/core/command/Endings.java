@@ -53,10 +53,15 @@ final class Endings {
       }
       case Transition.Retry(boolean excused, long pauseMs) -> {
         ledger.countRetry(job, excused);
+        ledger.avoidWorker(job);
         ledger.requeue(job, attempt(job, ending), pauseMs);
       }
       case Transition.Requeue(Transition.Count count, long pauseMs) ->
           ledger.requeue(job, counted(job, ending, count), pauseMs);
+      case Transition.Move(Transition.Count count, long pauseMs) -> {
+        ledger.avoidWorker(job);
+        ledger.requeue(job, counted(job, ending, count), pauseMs);
+      }
       case Transition.NextSlice(Transition.Count count) ->
           ledger.endSlice(job, counted(job, ending, count));
     }
@@ -67,7 +72,7 @@ final class Endings {
     return switch (told) {
       case Ending.Completed(Verdict sent) -> new Ending.Completed(results.judge(job, sent));
       case Ending.HandBack back when job.batch.spec().getAtMostOnce() -> {
-        // It never runs again, so the reason no longer matters.
+        // If it may have started it never runs again, so the reason no longer matters.
         Verdict result =
             switch (back) {
               case Ending.Referred it -> it.failure();
@@ -75,7 +80,7 @@ final class Endings {
               default -> null;
             };
         atMostOnce.onRelease(job, back.report(), result);
-        yield new Ending.Released(back.report());
+        yield back instanceof Ending.NoRoom ? back : new Ending.Released(back.report());
       }
       case Ending.HandBack _, Ending.Expired _, Ending.TakenBack _ -> told;
     };
@@ -99,6 +104,7 @@ final class Endings {
       case Ending.Released _,
           Ending.Sliced _,
           Ending.SetupFailed _,
+          Ending.NoRoom _,
           Ending.ShutDown _,
           Ending.TermToAll _,
           Ending.StoppedWorker _ -> {}

@@ -43,6 +43,7 @@ public final class Finishes {
       case UNDELIVERED -> new Ending.Released(finish.getUndelivered());
       case SLICED -> new Ending.Sliced(finish.getSliced());
       case SETUP_FAILED -> new Ending.SetupFailed(finish.getSetupFailed());
+      case NO_ROOM -> new Ending.NoRoom(finish.getNoRoom());
       case SHUT_DOWN -> new Ending.ShutDown(finish.getShutDown());
       case TERM_TO_ALL -> new Ending.TermToAll(finish.getTermToAll());
       case STOPPED_WORKER -> new Ending.StoppedWorker(finish.getStoppedWorker());
@@ -50,10 +51,10 @@ public final class Finishes {
           new Ending.Troubled(finish.getTroubled().getReport(), finish.getTroubled().getExited());
       case REFERRED ->
           new Ending.Referred(
-              finish.getReferred().getReport(), result(finish), machine(finish, worker));
+              finish.getReferred().getReport(), ranOn(finish, worker), machine(finish, worker));
       case PASSED_AGAIN ->
           new Ending.PassedAgain(
-              finish.getPassedAgain().getReport(), result(finish), machine(finish, worker));
+              finish.getPassedAgain().getReport(), ranOn(finish, worker), machine(finish, worker));
       case ERASED -> new Ending.Erased(finish.getErased(), machine(finish, worker));
       // Its holder takes the lease to be over, and has stopped the job.
       case LAST_WORDS, OUTLIVED, FAILED_UNHEARD ->
@@ -61,6 +62,11 @@ public final class Finishes {
       case PROVISIONAL, OWED, KIND_NOT_SET ->
           throw new IllegalArgumentException(finish.getKindCase() + " ends no attempt.");
     };
+  }
+
+  /** The report's result, for another machine to record. */
+  static Verdict ranOn(Finish finish, String worker) {
+    return result(finish).toBuilder().setRanOn(worker).build();
   }
 
   private static String machine(Finish finish, String worker) {

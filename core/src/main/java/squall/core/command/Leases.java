@@ -1,5 +1,7 @@
 package squall.core.command;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ import squall.core.proto.Verdict;
 import squall.core.state.ApplyContext;
 import squall.core.state.Batch;
 import squall.core.state.Batches;
+import squall.core.state.CancelledFiles;
 import squall.core.state.Checkpoints;
 import squall.core.state.JobTransitions;
 import squall.core.state.Records;
@@ -34,6 +37,7 @@ public final class Leases {
   private final Timers timers;
   private final Checkpoints checkpoints;
   private final Records records;
+  private final CancelledFiles cancelledFiles;
   private final Endings endings;
   private final OldEndings oldEndings;
   private final Owing owing;
@@ -46,6 +50,7 @@ public final class Leases {
     timers = state.timers;
     checkpoints = state.checkpoints;
     records = state.records;
+    cancelledFiles = state.cancelledFiles;
     reviews = new Reviews(state);
     endings = new Endings(state, reviews);
     oldEndings = new OldEndings(state, reviews, endings);
@@ -111,7 +116,7 @@ public final class Leases {
     }
     if (finish.hasProvisional()) {
       ledger.noteRan(job, finish.getProvisional().getRanMs());
-      reviews.onProvisional(job, finish.getProvisional());
+      reviews.onProvisional(job, Finishes.ranOn(finish, job.worker()));
     } else {
       endings.end(job, Finishes.ending(finish, job.worker()));
     }
@@ -137,7 +142,11 @@ public final class Leases {
       return owe(finish);
     }
     if (finish.hasLastWords()) {
-      keepLastWords(batch, index, epoch, finish.getHolder(), finish.getLastWords());
+      Verdict words = finish.getLastWords();
+      keepLastWords(batch, index, epoch, finish.getHolder(), words);
+      if (wasCancelledUnder(batch, index, epoch, finish.getHolder())) {
+        cancelledFiles.keep(batch, requireNonNull(records.find(batch, index)), words.getStored());
+      }
     }
     if (finish.hasFailedUnheard()) {
       noteUnheardFailure(batch, index, epoch, finish.getFailedUnheard());

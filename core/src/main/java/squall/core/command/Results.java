@@ -1,9 +1,11 @@
 package squall.core.command;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import squall.api.Attempt;
 import squall.api.JobSpec;
 import squall.api.Outcome;
+import squall.api.Strikes;
 import squall.core.proto.Review;
 import squall.core.proto.Verdict;
 import squall.core.query.JobViews;
@@ -32,7 +34,23 @@ final class Results {
   /** What a result comes to. A skip becomes a success with an exit code. */
   Verdict judge(Started job, Verdict result) {
     Verdict sent = withKeptFailure(job, AtMostOnce.limit(job, result));
-    return CaseVerdicts.judge(view, job, withSkip(job, sent));
+    return CaseVerdicts.judge(view, job, withSkip(job, withMachine(job, sent)));
+  }
+
+  /** A holder that only records a result is not the machine that users are to look at. */
+  private Verdict withMachine(Started job, Verdict result) {
+    String machine = job.worker();
+    if (job.hasProvisionalResult()) {
+      Verdict kept = ledger.provisionalResult(job);
+      machine = kept.hasRanOn() ? kept.getRanOn() : machine;
+    } else if (result.getOutcome() == Outcome.OUTCOME_KILLS_MACHINES) {
+      List<Attempt> strikes = Strikes.among(ledger.earlierAttempts(job));
+      machine = strikes.isEmpty() ? "" : strikes.getLast().getWorker();
+    }
+    if (!machine.equals(job.worker())) {
+      return result.toBuilder().setRanOn(machine).build();
+    }
+    return result.hasRanOn() ? result.toBuilder().clearRanOn().build() : result;
   }
 
   /** A pass always has its files, so one whose store was given up must run again. */

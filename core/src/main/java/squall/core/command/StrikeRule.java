@@ -61,6 +61,7 @@ final class StrikeRule {
           Ending.Released _,
           Ending.Sliced _,
           Ending.SetupFailed _,
+          Ending.NoRoom _,
           Ending.Referred _,
           Ending.PassedAgain _,
           Ending.Erased _,

@@ -8,7 +8,8 @@ sealed interface Transition {
   record End(Verdict verdict) implements Transition {}
 
   /**
-   * The attempt has failed, and the job runs again after a pause.
+   * The attempt has failed, and the job runs again after a pause, on another machine if one is
+   * free.
    *
    * @param excused by {@code retry_on}, so it uses none of the job's retries
    */
@@ -17,7 +18,10 @@ sealed interface Transition {
   /** The attempt gave no verdict, and the job goes to the head of its lane after any pause. */
   record Requeue(Count count, long pauseMs) implements Transition {}
 
-  /** The same, but it goes behind the jobs of its sweep that have run less. */
+  /** The same, but other machines have the first chance at it. */
+  record Move(Count count, long pauseMs) implements Transition {}
+
+  /** As a requeue, but it goes behind the jobs of its sweep that have run less. */
   record NextSlice(Count count) implements Transition {}
 
   /**

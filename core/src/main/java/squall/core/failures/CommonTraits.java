@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import squall.api.Job;
+import squall.api.JobRecords;
 import squall.api.Standout;
 
 /**
@@ -49,7 +50,7 @@ public final class CommonTraits {
   public void add(Job job) {
     jobs++;
     if (job.getAttemptsCount() > 0) {
-      count(MACHINE, job.getAttemptsList().getLast().getWorker());
+      count(MACHINE, JobRecords.machine(job));
     }
     job.getParamsMap().forEach(this::count);
   }

@@ -25,6 +25,7 @@ import squall.api.Outputs;
 import squall.api.Result;
 import squall.api.ResultData;
 import squall.api.RowSetting;
+import squall.api.Stored;
 import squall.api.SweepOptions;
 import squall.api.Waiver;
 import squall.core.model.BatchIds;
@@ -341,6 +342,10 @@ public final class JobViews {
     if (record == null) {
       return;
     }
+    Stored left = state.leftAtCancel(batch.id, record);
+    if (left != null && left.getSerializedSize() > 0) {
+      ObjectReads.addFiles(left, job.getLeftAtCancelBuilder().setEpoch(record.getEpoch()));
+    }
     job.setEpoch(record.getEpoch()).addAllAttempts(record.getEarlierList());
     if (record.hasVerdict()) {
       Attempt.Builder last =
@@ -380,6 +385,9 @@ public final class JobViews {
             .setFinallyFailed(verdict.getFinallyFailed())
             .addAllKilledProcesses(verdict.getKilledProcessesList())
             .setOutputBytes(output(verdict));
+    if (verdict.hasRanOn()) {
+      result.setRanOn(verdict.getRanOn());
+    }
     ObjectReads.addFiles(state, batch.id, record, result);
     return verdict.hasData() ? result.setData(data(verdict)) : result;
   }

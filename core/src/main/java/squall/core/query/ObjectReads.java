@@ -45,8 +45,7 @@ final class ObjectReads {
   ObjectsReply.Builder answer(ObjectsQuery query) {
     ObjectsReply.Builder reply = ObjectsReply.newBuilder();
     switch (query.getKindCase()) {
-      case LEASES ->
-          query.getLeases().getKeysList().forEach(it -> reply.addYes(holder(it) != null));
+      case LEASES -> query.getLeases().getKeysList().forEach(it -> reply.addYes(mayUpload(it)));
       case READABLE -> readable(holder(query.getReadable()), reply);
       case NEEDED -> query.getNeeded().getNamesList().forEach(it -> reply.addYes(isNeeded(it)));
       case OPEN -> query.getOpen().getNamesList().forEach(it -> reply.addYes(records.isOpen(it)));
@@ -80,7 +79,10 @@ final class ObjectReads {
     if (!record.getVerdict().hasStored()) {
       return;
     }
-    Stored stored = stored(state, batch, record);
+    addFiles(stored(state, batch, record), result);
+  }
+
+  static void addFiles(Stored stored, Result.Builder result) {
     if (stored.getFiles().hasList()) {
       result.setFileList(stored.getFiles().getList());
     }
@@ -110,6 +112,11 @@ final class ObjectReads {
               Batch batch = state.batch(id);
               return batch != null && batch.spec().getQueue().startsWith(use.getQueuePrefix());
             });
+  }
+
+  private boolean mayUpload(LeaseKey lease) {
+    return holder(lease) != null
+        || state.awaitsFilesAfterCancel(lease.getBatch(), lease.getIndex(), lease.getEpoch());
   }
 
   private @Nullable Started holder(LeaseKey lease) {
@@ -158,7 +165,8 @@ final class ObjectReads {
               || job.hasProvisionalResult()
               || job.review() != null
               || isListOfAny(state.attempts(job), name);
-      case ObjectName.Output output -> isOfResult(output) || isListOfFailure(id, name);
+      case ObjectName.Output output ->
+          isOfResult(output) || isOfCancel(output) || isListOfFailure(id, name);
     };
   }
 
@@ -184,10 +192,19 @@ final class ObjectReads {
   /** A list may name any of its attempt's objects, so they all stay. */
   private boolean isOfResult(ObjectName.Output object) {
     ResultFiles result = records.files(object.job().batch(), object.job().index());
-    if (result == null) {
-      return false;
-    }
-    Stored stored = result.getStored();
+    return result != null && namesAttemptOf(result.getStored(), object);
+  }
+
+  private boolean isOfCancel(ObjectName.Output object) {
+    JobId id = object.job();
+    Ended record = state.batch(id.batch()) == null ? null : state.record(id.batch(), id.index());
+    Stored left = record == null ? null : state.leftAtCancel(id.batch(), record);
+    return left != null
+        ? namesAttemptOf(left, object)
+        : state.awaitsFilesAfterCancel(id.batch(), id.index(), object.epoch());
+  }
+
+  private static boolean namesAttemptOf(Stored stored, ObjectName.Output object) {
     return Stream.concat(
             Stream.of(stored.getLog().getName(), stored.getReport().getList().getName()),
             ObjectName.in(stored.getFiles()).stream())

@@ -52,7 +52,7 @@ final class Attempts {
     List<Attempt> all = new ArrayList<>(of(job));
     all.add(attempt);
     for (int place = 0; all.size() >= KEPT && place < all.size() - 1; ) {
-      if (bearsOnVerdict(all, place, spec)) {
+      if (bearsOnVerdict(all, place, spec) || isRecentStrike(all, place)) {
         place++;
       } else {
         unlist(all, place);
@@ -65,6 +65,14 @@ final class Attempts {
       }
     }
     write(job, all);
+  }
+
+  /**
+   * Other hand-backs must not push these out, or chance would excuse the job's strikes for ever.
+   */
+  private static boolean isRecentStrike(List<Attempt> all, int place) {
+    return all.get(place).getStrike()
+        && !Strikes.areBeyondChance(all.subList(place + 1, all.size()));
   }
 
   private void unlist(List<Attempt> all, int place) {

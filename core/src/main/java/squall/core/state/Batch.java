@@ -276,6 +276,7 @@ public final class Batch {
               .setAwaiting(bucket.kind().awaiting())
               .setStoredCheckpoint(bucket.kind().storedCheckpoint())
               .setSetupKey(bucket.kind().setupKey())
+              .setAvoids(bucket.kind().avoids())
               .setSlots(bucket.kind().slots())
               .setMemoryMib(bucket.kind().memoryMib())
               .setJobs(Codecs.encode(bucket.jobs())));
@@ -413,6 +414,9 @@ public final class Batch {
     }
     if (!kind.setupKey().isEmpty()) {
       shape = shape.toBuilder().setSetupKey(kind.setupKey()).build();
+    }
+    if (!kind.avoids().isEmpty()) {
+      shape = shape.toBuilder().setAvoids(kind.avoids()).build();
     }
     if (kind.storedCheckpoint()) {
       shape = shape.toBuilder().setStoredCheckpoint(true).build();
@@ -783,7 +787,8 @@ public final class Batch {
             stored.getAwaiting(),
             stored.hasPlacement() ? stored.getPlacement() : null,
             stored.getStoredCheckpoint(),
-            stored.getSetupKey());
+            stored.getSetupKey(),
+            stored.getAvoids());
     return new Bucket(kind, Codecs.bitmap(stored.getJobs()));
   }
 

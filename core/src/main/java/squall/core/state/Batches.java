@@ -211,6 +211,7 @@ public final class Batches {
       store.delete(TableKeys.ended(batch.id, index));
       if (batch.cancelReason(index) != null) {
         store.delete(TableKeys.lastWords(batch.id, index));
+        store.delete(TableKeys.leftAtCancel(batch.id, index));
       }
     }
     if (batch.waivers != null) {

@@ -17,6 +17,7 @@ public final class Bucket {
    * @param placement only for jobs with a provisional failure
    * @param storedCheckpoint each has its checkpoint in the cluster's store
    * @param setupKey only for jobs that have their own setups: see {@link SetupLanes}
+   * @param avoids the machine on which the last attempt of each went wrong, or ""
    */
   public record Kind(
       int priority,
@@ -27,7 +28,8 @@ public final class Bucket {
       boolean awaiting,
       @Nullable Placement placement,
       boolean storedCheckpoint,
-      String setupKey) {
+      String setupKey,
+      String avoids) {
     /** Those of one size are neighbours. */
     static final Comparator<Kind> ORDER =
         Comparator.comparingInt(Kind::slots)
@@ -38,11 +40,12 @@ public final class Bucket {
             .thenComparing(Kind::awaiting)
             .thenComparing(Kind::storedCheckpoint)
             .thenComparing(Kind::setupKey)
+            .thenComparing(Kind::avoids)
             .thenComparing(kind -> kind.placement != null)
             .thenComparing(Kind::placementBytes, ByteString.unsignedLexicographicalComparator());
 
     public Kind(int priority, boolean held, boolean suspect, int slots, int memoryMib) {
-      this(priority, held, suspect, slots, memoryMib, false, null, false, "");
+      this(priority, held, suspect, slots, memoryMib, false, null, false, "", "");
     }
 
     /** Of a new job that has the settings of its row. */
@@ -52,7 +55,16 @@ public final class Bucket {
 
     public Kind withPriority(int other) {
       return new Kind(
-          other, held, suspect, slots, memoryMib, awaiting, placement, storedCheckpoint, setupKey);
+          other,
+          held,
+          suspect,
+          slots,
+          memoryMib,
+          awaiting,
+          placement,
+          storedCheckpoint,
+          setupKey,
+          avoids);
     }
 
     public Kind withHeld(boolean other) {
@@ -65,12 +77,22 @@ public final class Bucket {
           awaiting,
           placement,
           storedCheckpoint,
-          setupKey);
+          setupKey,
+          avoids);
     }
 
     Kind withAwaiting(boolean other) {
       return new Kind(
-          priority, held, suspect, slots, memoryMib, other, placement, storedCheckpoint, setupKey);
+          priority,
+          held,
+          suspect,
+          slots,
+          memoryMib,
+          other,
+          placement,
+          storedCheckpoint,
+          setupKey,
+          avoids);
     }
 
     Kind withPlacement(@Nullable Placement other) {
@@ -85,14 +107,16 @@ public final class Bucket {
               awaiting,
               other,
               storedCheckpoint,
-              setupKey);
+              setupKey,
+              avoids);
     }
 
     Kind withStoredCheckpoint(boolean other) {
       return other == storedCheckpoint
           ? this
           : new Kind(
-              priority, held, suspect, slots, memoryMib, awaiting, placement, other, setupKey);
+              priority, held, suspect, slots, memoryMib, awaiting, placement, other, setupKey,
+              avoids);
     }
 
     Kind withSetupKey(String other) {
@@ -107,6 +131,23 @@ public final class Bucket {
               awaiting,
               placement,
               storedCheckpoint,
+              other,
+              avoids);
+    }
+
+    Kind withAvoids(String other) {
+      return other.equals(avoids)
+          ? this
+          : new Kind(
+              priority,
+              held,
+              suspect,
+              slots,
+              memoryMib,
+              awaiting,
+              placement,
+              storedCheckpoint,
+              setupKey,
               other);
     }
 

@@ -42,7 +42,8 @@ record Column(int word, int shift, int bits) {
   static final Column PROVISIONAL_RESULT = new Column(11, 63, 1);
   static final Column MEMORY_MIB = new Column(11, 32, 31);
 
-  static final Column RAN_MS = new Column(12, 0, 32);
+  static final Column RAN_MS = new Column(12, 0, 31);
+  static final Column AVOIDS_WORKER = new Column(12, 31, 1);
   static final Column HOLDER = new Column(12, 32, 32);
 
   static final int WORDS_IN_ROW = 13;

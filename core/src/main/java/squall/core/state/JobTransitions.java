@@ -39,6 +39,9 @@ public final class JobTransitions {
   /** For how long a verdict waits to be recorded by the machine that came to it. */
   private static final long RECORDER_MS = 5_000;
 
+  /** Jobs that avoid a machine wait in a lane of their own, unless their queue has so many. */
+  private static final int MOST_LANES_TO_AVOID = 128;
+
   private final ApplyContext now;
   private final AttemptClock clock;
   private final Batches batches;
@@ -279,6 +282,11 @@ public final class JobTransitions {
     job.setLosses(strikes);
   }
 
+  /** For a job whose attempt is ending: other machines are to have the first chance at its next. */
+  public void avoidWorker(Started job) {
+    job.set(Column.AVOIDS_WORKER, true);
+  }
+
   /** The worker of a lost attempt has lived on. If so told, that attempt is then no strike. */
   public void noteOutlived(Started job, int epoch, boolean forgive) {
     if (!attempts.noteOutlived(job, epoch, forgive) || job.losses() == 0) {
@@ -427,6 +435,9 @@ public final class JobTransitions {
       job.setPhase(Phase.PHASE_BACKING_OFF);
       timed++;
     } else {
+      if (job.avoidsWorker() && queues.countLanes(job.batch.queue()) >= MOST_LANES_TO_AVOID) {
+        job.set(Column.AVOIDS_WORKER, false);
+      }
       SetupLanes.Return to = setupLanes.after(job);
       addToBucket(job.batch, to.kind(), RoaringBitmap.bitmapOf(job.index), to.place());
     }
@@ -544,6 +555,9 @@ public final class JobTransitions {
     provisionalResults.drop(job);
     setReview(job, null);
     if (verdict != null) {
+      if (verdict.getOutcome() == Outcome.OUTCOME_CANCELLED) {
+        CancelledFiles.expect(job, now, record);
+      }
       AttemptClock.Reading end =
           clock.end(job, verdict.getOutcome() == Outcome.OUTCOME_CANCELLED ? null : verdict);
       end.leastRunMs().ifPresent(record::setLeastRunMs);

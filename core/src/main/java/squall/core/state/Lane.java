@@ -113,6 +113,7 @@ public final class Lane {
                 && !shape.getSetupKey().equals(batch.settings().shape().getSetupKey()));
     return kind.withSetupKey(ownSetup ? shape.getSetupKey() : "")
         .withPlacement(shape.hasPlacement() ? shape.getPlacement() : null)
+        .withAvoids(shape.getAvoids())
         .withStoredCheckpoint(shape.getStoredCheckpoint());
   }
 

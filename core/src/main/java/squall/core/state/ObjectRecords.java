@@ -108,8 +108,12 @@ public final class ObjectRecords {
   /** Some attempt of the job has given it no result. */
   void abandoned(Started job) {
     if (storesResults(job)) {
-      addLitter(ObjectName.outputsOf(new JobId(job.batch.id, job.index)), NOTHING);
+      mayHaveLeftOutputs(job.batch.id, job.index);
     }
+  }
+
+  void mayHaveLeftOutputs(long batch, int index) {
+    addLitter(ObjectName.outputsOf(new JobId(batch, index)), NOTHING);
   }
 
   private static boolean storesResults(Started job) {

@@ -19,6 +19,7 @@ import squall.api.CheckpointInfo;
 import squall.api.Counts;
 import squall.api.OwedCase;
 import squall.api.SavedFailures;
+import squall.api.Stored;
 import squall.api.Waiver;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Ended;
@@ -184,6 +185,17 @@ public final class PartitionView {
 
   public @Nullable Ended record(long batch, int index) {
     return state.records.find(batch, index);
+  }
+
+  /** What the attempt in which a job was cancelled has stored, or null. */
+  public @Nullable Stored leftAtCancel(long batch, Ended record) {
+    return state.cancelledFiles.of(batch, record);
+  }
+
+  /** See {@link CancelledFiles#areAwaited}. */
+  public boolean awaitsFilesAfterCancel(long batch, int index, int epoch) {
+    return batch(batch) != null
+        && state.cancelledFiles.areAwaited(batch, record(batch, index), epoch);
   }
 
   /** The end of the output of the attempt in which the job was cancelled, or "". */

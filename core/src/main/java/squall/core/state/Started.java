@@ -68,6 +68,7 @@ public final class Started {
     set(Column.SLICED, false);
     set(Column.REPRIORITIZED, false);
     set(Column.RAN_MS, 0);
+    set(Column.AVOIDS_WORKER, false);
   }
 
   void confirm() {
@@ -312,7 +313,13 @@ public final class Started {
     return new Bucket.Kind(
             priority(), held(), isSuspect(), (int) get(Column.SLOTS), (int) get(Column.MEMORY_MIB))
         .withPlacement(placement())
+        .withAvoids(avoidsWorker() && review() == null ? worker() : "")
         .withStoredCheckpoint(checkpointByReference());
+  }
+
+  /** It waits after an attempt that went wrong, and would rather run on another machine. */
+  boolean avoidsWorker() {
+    return get(Column.AVOIDS_WORKER) != 0;
   }
 
   /** Null unless it has a provisional failure. */

@@ -45,6 +45,7 @@ public final class State {
   final LengthIndex lengths;
   public final StoredFiles files;
   public final ObjectRecords objects;
+  public final CancelledFiles cancelledFiles;
   public final OrderKeys keys;
   public final KeysOfDeletedJobs deletedKeys;
   public final Watches watches;
@@ -115,6 +116,7 @@ public final class State {
     lengths = new LengthIndex(store);
     RowGroupIndex rowGroups = new RowGroupIndex(store);
     objects = new ObjectRecords(store, now);
+    cancelledFiles = new CancelledFiles(store, now, objects);
     rows = new Rows(store, now, singles, lengths, rowGroups);
     setupLanes = new SetupLanes(now, singles, rows, queues, attempts);
     ledger =

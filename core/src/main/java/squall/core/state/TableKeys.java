@@ -116,6 +116,11 @@ final class TableKeys {
     return Bytes.concat(lastWords(batch, index), new byte[] {'o'});
   }
 
+  /** Beside its last words. */
+  static byte[] leftAtCancel(long batch, int index) {
+    return table('E', 14).putLong(batch).put((byte) 0xff).putInt(index).put((byte) 1).array();
+  }
+
   /** The start of the keys of a batch's records. */
   static byte[] allEnded(long batch) {
     return numbered('E', batch);

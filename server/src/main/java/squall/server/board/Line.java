@@ -78,6 +78,7 @@ public final class Line extends Ranking.Member<Line> {
 
   private long leaseBytes;
   private long unfitUntilMs = Long.MIN_VALUE;
+  private long avoidsUntilMs = Long.MIN_VALUE;
   private long offeredMs;
   private boolean permitsFarOff;
 
@@ -237,7 +238,16 @@ public final class Line extends Ranking.Member<Line> {
     }
   }
 
-  /** The same for any second run of its queue. */
+  /** Until then the machine that its jobs avoid leaves them to others. */
+  public long avoidsUntilMs() {
+    return avoidsUntilMs;
+  }
+
+  public void avoidUntil(long untilMs) {
+    avoidsUntilMs = untilMs;
+  }
+
+  /** As {@link #offeredMs}, for any second run of its queue. */
   public long secondRunOfferedMs() {
     return queue().secondRunOfferedMs;
   }

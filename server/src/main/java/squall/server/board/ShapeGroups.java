@@ -29,7 +29,10 @@ final class ShapeGroups {
   /** The group for jobs of this shape, made if need be. */
   ShapeGroup of(Shape shape) {
     Shape.Builder shared =
-        shape.toBuilder().clearSetupKey().setMemoryMib(Integer.highestOneBit(shape.getMemoryMib()));
+        shape.toBuilder()
+            .clearSetupKey()
+            .clearAvoids()
+            .setMemoryMib(Integer.highestOneBit(shape.getMemoryMib()));
     if (shape.hasPlacement()) {
       shared.getPlacementBuilder().clearNotOn().clearOnlyOn();
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +58,9 @@ public final class Dispatcher {
 
   private static final int PARTS_WHILE_SLOW = 8;
 
+  /** For so long a job waits for another machine than the one on which it went wrong. */
+  private static final long AVOIDED_MS = 10_000;
+
   private final Loop loop;
   private final Board board;
   private final Partitions partitions;
@@ -83,6 +87,7 @@ public final class Dispatcher {
   private boolean roundQueued;
   private boolean held;
   private long jobsInFlight;
+  private LongSupplier fleetSize = () -> 0;
 
   /** As expected, by the last leases of each line. */
   private long bytesInFlight;
@@ -121,6 +126,10 @@ public final class Dispatcher {
     board.onNewWork(
         line -> {
           line.noteOffered(loop.nowMs());
+          if (!line.key().getShape().getAvoids().isEmpty()
+              && Math.max(fleetSize.getAsLong(), machines.getAsInt()) > 1) {
+            line.avoidUntil(loop.nowMs() + AVOIDED_MS);
+          }
           if (store.holdsBack(line.key().getShape())) {
             holdBack(line);
           } else if (!parking.isEmpty() || line.key().getShape().hasPlacement()) {
@@ -152,6 +161,11 @@ public final class Dispatcher {
   /** Runs a check before it asks for any jobs. That may {@link #hold} it, or close pulls. */
   public void beforeGrants(Runnable check) {
     beforeGrants = check;
+  }
+
+  /** The machines at all servers, by the last census. */
+  public void setFleetSize(LongSupplier machines) {
+    fleetSize = machines;
   }
 
   public void afterGrants(Gate gate) {

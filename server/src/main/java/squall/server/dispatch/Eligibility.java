@@ -28,6 +28,7 @@ final class Eligibility implements Predicate<Line> {
 
   private static final int FEW_PLACES = 64;
 
+  private final String name;
   private final String worker;
 
   /** It can record a verdict, but gives no second runs. */
@@ -41,6 +42,7 @@ final class Eligibility implements Predicate<Line> {
   private long heardMs;
 
   Eligibility(Hello machine, boolean oneOff) {
+    name = machine.getWorker();
     worker = MachineIds.of(machine);
     this.oneOff = oneOff;
     knowsSecondRuns = machine.getProtocol() >= PROTOCOL_WITH_SECOND_RUNS;
@@ -89,8 +91,16 @@ final class Eligibility implements Predicate<Line> {
     return mayNowTake(shape)
         && (!shape.hasPlacement()
             || (isAmong(shape.getPlacement()) && !isKeptFrom(shape.getPlacement())))
+        && !leavesToOthers(line)
         && !hasBarred(line)
         && !(inDoubt && defers(line));
+  }
+
+  /** The last attempt of these jobs went wrong here. A single call cannot wait and look again. */
+  private boolean leavesToOthers(Line line) {
+    return heardMs < line.avoidsUntilMs()
+        && !oneOff
+        && line.key().getShape().getAvoids().equals(name);
   }
 
   private boolean hasBarred(Line line) {

@@ -93,6 +93,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
     consolidator = new Consolidator(parts, sessions);
     historian =
         new Historian(parts, sessions, machines.growth(), new Balancer(parts, sessions)::review);
+    sessions.dispatcher().setFleetSize(() -> historian.latest().getMachines());
   }
 
   /** The whole cluster as of a few seconds ago. Any thread may ask. */

@@ -20,6 +20,7 @@ import squall.api.Outputs;
 import squall.api.OweRequest;
 import squall.api.ReleaseRequest;
 import squall.api.ResultData;
+import squall.api.Stored;
 import squall.core.command.Finishes;
 import squall.core.model.EntryLayout;
 import squall.core.model.JobId;
@@ -242,7 +243,8 @@ final class Reports {
     Finish.Builder finish = Finish.newBuilder();
     boolean inDoubt = report.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT;
     if (request.getCancelled()) {
-      return finish.setLastWords(report);
+      Stored.Builder left = request.getStored().toBuilder().clearReport().clearInputDigests();
+      return finish.setLastWords(request.hasStored() ? report.setStored(left) : report);
     } else if (request.getFailedUnheard()) {
       return finish.setFailedUnheard(report);
     } else if (request.getOutlived()) {
@@ -262,6 +264,8 @@ final class Reports {
           Troubled.newBuilder().setReport(report).setExited(request.hasExitCode()));
     } else if (report.getOutcome() == Outcome.OUTCOME_SETUP_FAILED) {
       return finish.setSetupFailed(report);
+    } else if (request.getCause() == Cause.CAUSE_NO_ROOM) {
+      return finish.setNoRoom(report);
     } else if (request.getCause() == Cause.CAUSE_STOPPED_WORKER) {
       return finish.setStoppedWorker(report);
     } else if (request.getSliced()) {

@@ -17,6 +17,7 @@ import squall.client.files.Downloads;
 import squall.client.files.InputFiles;
 import squall.client.files.Transfer;
 import squall.worker.files.Turns;
+import squall.worker.linux.Disk;
 import squall.worker.linux.Spawner;
 
 /**
@@ -25,6 +26,9 @@ import squall.worker.linux.Spawner;
  * all of it waits for the disk.
  */
 final class InputCache {
+  /** As the system says it. */
+  static final String DISK_FULL = "No space left on device";
+
   private static final String CONTENT = "input";
 
   /** What a file is counted as at least, and so a bound on their number. */
@@ -64,12 +68,24 @@ final class InputCache {
       }
       if (entry.manifest == null) {
         evict(space.forInputs());
+        requireRoom(entry);
         entry.fill(input, downloads, transfer);
       }
       return entry;
     } catch (IOException | RuntimeException e) {
       release(entry);
       throw e;
+    }
+  }
+
+  /** A fetch that cannot end would only fill the disk under the other jobs. */
+  private void requireRoom(Entry entry) throws IOException {
+    Path place = entry.folder.resolveSibling("");
+    if (Disk.of(place, true).freeBytes() < entry.size) {
+      dropUnused();
+      if (Disk.of(place, true).freeBytes() < entry.size) {
+        throw new IOException(DISK_FULL);
+      }
     }
   }
 
@@ -80,7 +96,7 @@ final class InputCache {
     evict(space.forInputs());
   }
 
-  private static long roomFor(InputFiles input) {
+  static long roomFor(InputFiles input) {
     return input.files().stream().mapToLong(it -> Math.max(LEAST_BYTES, it.getBytes())).sum();
   }
 

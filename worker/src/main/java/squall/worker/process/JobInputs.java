@@ -2,6 +2,7 @@ package squall.worker.process;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,10 +17,12 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import squall.api.Cause;
 import squall.api.FileTrees;
 import squall.api.ImageName;
 import squall.api.Input;
 import squall.api.Lease;
+import squall.api.Outcome;
 import squall.client.files.CutOffException;
 import squall.client.files.DamagedObjectException;
 import squall.client.files.Downloads;
@@ -29,6 +32,7 @@ import squall.client.files.Transfer;
 import squall.worker.AttemptResult;
 import squall.worker.Trouble;
 import squall.worker.files.Transfers;
+import squall.worker.linux.Disk;
 import squall.worker.linux.Namespaces;
 import squall.worker.linux.Spawner;
 import squall.worker.linux.Spawner.CannotRun;
@@ -40,6 +44,11 @@ import squall.worker.linux.Spawner.CannotRun;
  */
 final class JobInputs {
   private static final String CHECKPOINT = "checkpoint";
+
+  /**
+   * A job with no room keeps its slot so long, or this machine would rush through its whole sweep.
+   */
+  private static final long NO_ROOM_MS = 2_000;
 
   private final RunnerContext machine;
   private final Lease lease;
@@ -56,6 +65,13 @@ final class JobInputs {
 
   private volatile @Nullable Transfer transfer;
   private volatile String fetching = "";
+
+  /**
+   * For all that it has come to so far. Only the transfer's thread touches it, until that has
+   * ended.
+   */
+  private long neededBytes;
+
   private boolean closed;
 
   JobInputs(RunnerContext machine, Lease lease, Output output) {
@@ -86,7 +102,36 @@ final class JobInputs {
             .download(
                 it -> download(folder, it),
                 _ -> onEnd(onReady),
-                e -> onEnd(() -> onFailed.accept(failure(e, before))));
+                e -> onEnd(() -> onFailed(e, before, onFailed)));
+  }
+
+  private void onFailed(IOException e, MachineHealth.Before before, Consumer<AttemptResult> then) {
+    if (!onlyLacksRoom(e) || machine.health().othersLeftNoRoom(before)) {
+      then.accept(failure(e, before));
+      return;
+    }
+    machine.dropUnused();
+    output.note("could not fetch " + fetching + ": " + StoreNotes.reason(e) + ".");
+    AttemptResult noRoom =
+        AttemptResult.of(Outcome.OUTCOME_RELEASED, 0, output.tail()).withCause(Cause.CAUSE_NO_ROOM);
+    machine
+        .loop()
+        .schedule(
+            NO_ROOM_MS,
+            () -> {
+              if (!closed) {
+                then.accept(noRoom);
+              }
+            });
+  }
+
+  /**
+   * Then what others keep on the disk is the cause, and the job is to wait as for a failed setup.
+   */
+  private boolean onlyLacksRoom(IOException e) {
+    return Throwables.getCausalChain(e).stream()
+            .anyMatch(it -> String.valueOf(it.getMessage()).contains(InputCache.DISK_FULL))
+        && neededBytes <= Disk.of(machine.settings().workDir().path(), true).bytes();
   }
 
   /** A sentence on what it does now, or "". For any thread. */
@@ -195,6 +240,7 @@ final class JobInputs {
     for (Input input : lease.getSpec().getInputsList()) {
       fetching = "its input " + input.getName();
       InputFiles files = machine.listings().find(lease, input, running);
+      neededBytes += InputCache.roomFor(files) * (mounts ? 1 : 2);
       InputCache.Entry entry =
           machine.inputs().acquire(lease.getSpec().getQueue(), files, downloads, running);
       entries.put(input.getName(), entry);
@@ -204,6 +250,7 @@ final class JobInputs {
     }
     if (lease.getCheckpoint().hasObject()) {
       fetching = "its checkpoint " + lease.getCheckpoint().getSequence();
+      neededBytes += lease.getCheckpoint().getObject().getBytes();
       var file = FileSets.asFile(CHECKPOINT, lease.getCheckpoint().getObject());
       downloads.into(folder, List.of(file), running);
       Spawner.awaitStarts();

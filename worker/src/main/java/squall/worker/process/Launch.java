@@ -16,7 +16,9 @@ import squall.worker.OutputEnd;
 import squall.worker.Runner;
 import squall.worker.SpentTime;
 import squall.worker.Trouble;
+import squall.worker.linux.CpuWaits;
 import squall.worker.linux.Descriptor;
+import squall.worker.linux.EventLoop;
 import squall.worker.linux.Spawner;
 
 /**
@@ -32,6 +34,8 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private static final ProcessTree.Result UNSTARTED =
       new ProcessTree.Result(Outcome.OUTCOME_LAUNCH_FAILED, NOT_STARTED, 0, 0, 0);
 
+  private static final long STORE_PATIENCE_AFTER_CANCEL_MS = 10_000;
+
   private static final OutputEnd NO_OUTPUT = new OutputEnd("", 0);
 
   private final JobSite site;
@@ -45,11 +49,13 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private final JobOutputs outputs;
   private final UploadWatch uploadWatch;
   private final FinallyScript finallyScript;
+  private final CpuMeter cpu;
   private final Runner.Events events;
   private final Consumer<AttemptResult> onEnd;
 
   private volatile Supervisor.@Nullable Start starting;
   private @Nullable ProcessTree tree;
+  private EventLoop.@Nullable Timer cpuSampler;
   private ProcessTree.Result end = UNSTARTED;
   private List<String> leftovers = List.of();
   private boolean finallyLostResult;
@@ -85,6 +91,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     outputs = new JobOutputs(site, reports);
     uploadWatch = new UploadWatch(machine, this::isStoring, this::onStalled);
     finallyScript = new FinallyScript(site);
+    cpu = new CpuMeter(Math.max(1, site.spec.getSlots()));
   }
 
   void start() {
@@ -161,7 +168,11 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       saves.abandonUploads();
     }
     if (outputs.isStoring()) {
-      outputs.abandon();
+      if (isCancelled()) {
+        watchUploadAfterCancel();
+      } else {
+        outputs.abandon();
+      }
     } else if (endWait != null) {
       endWait.run();
     } else if (tree != null && !isRepeat) {
@@ -202,9 +213,30 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     tree = started;
     events.started();
     saves.onStarted(started);
+    if (site.spec.getTimeoutMs() > 0) {
+      sampleCpuLater(started);
+    }
     if (interruption != Outcome.OUTCOME_UNSPECIFIED || decided) {
       saves.sealThen(false, started::stop);
     }
+  }
+
+  private void sampleCpuLater(ProcessTree running) {
+    cpuSampler =
+        machine
+            .loop()
+            .schedule(
+                CpuMeter.periodMs(site.spec.getTimeoutMs()),
+                () -> {
+                  if (!decided && wanted) {
+                    cpu.sample(
+                        running.ranMs(),
+                        running.members().stream()
+                            .flatMap(pid -> CpuWaits.ofThreads(pid).stream())
+                            .toList());
+                    sampleCpuLater(running);
+                  }
+                });
   }
 
   private void onNotStarted(Exception e) {
@@ -266,6 +298,9 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   @Override
   public void onGone(ProcessTree.Result result) {
+    if (cpuSampler != null) {
+      cpuSampler.cancel();
+    }
     end = result;
     machine.supervisor().sentinel.deaths();
     saves.close(decided);
@@ -300,7 +335,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       conditions.checkFilesForExit(
           isPass(), loss -> afterSaves(isPass() && !isIncomplete(), () -> storeOutputs(loss)));
     } else {
-      saves.readReportsLast(() -> conclude(decide(saves.loss())));
+      saves.readReportsLast(() -> storeIfCancelled(decide(saves.loss())));
     }
   }
 
@@ -332,6 +367,10 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     if (outputs.trouble() != null) {
       return outputs.trouble();
     }
+    if (end.outcome() == Outcome.OUTCOME_TIMEOUT && cpu.wasStarved()) {
+      String share = cpu.lostPercent() + "% of its time";
+      return new Trouble("the machine was short of CPU, for which the job waited " + share, true);
+    }
     return conditions.shortage(isIncomplete() ? end.asFailure() : end);
   }
 
@@ -343,7 +382,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     Decision decision = decide(loss);
     boolean passed = hasFilesOfAPass(decision);
     if (!wanted || !outputs.areDue(passed)) {
-      conclude(decision);
+      storeIfCancelled(decision);
       return;
     }
     announceStoring(decision);
@@ -352,6 +391,38 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
         passed,
         passed && (decision.exitCode() != 0 || reports.skipAll()),
         () -> conclude(passed && outputs.areUnmet() ? decide(loss) : decision));
+  }
+
+  /**
+   * To cancel is how a hung job is ended, so it keeps what a failure would, for its post-mortem.
+   */
+  private void storeIfCancelled(Decision decision) {
+    if (isCancelled() && tree != null && outputs.areDue(/* passed= */ false)) {
+      uploadWatch.start();
+      outputs.store(/* passed= */ false, /* skipped= */ false, () -> conclude(decision));
+      watchUploadAfterCancel();
+    } else {
+      conclude(decision);
+    }
+  }
+
+  /** Nothing else could end the wait for a store that does not answer. */
+  private void watchUploadAfterCancel() {
+    machine
+        .loop()
+        .schedule(
+            STORE_PATIENCE_AFTER_CANCEL_MS,
+            () -> {
+              if (outputs.isStoring() && !outputs.delay().isEmpty()) {
+                outputs.abandon();
+              } else if (outputs.isStoring()) {
+                watchUploadAfterCancel();
+              }
+            });
+  }
+
+  private boolean isCancelled() {
+    return interruption == Outcome.OUTCOME_CANCELLED;
   }
 
   private boolean isPass(Decision decision) {

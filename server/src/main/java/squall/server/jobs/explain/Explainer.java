@@ -162,7 +162,12 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
     if (place.getBackoffMs() > 0) {
       String pause = Durations.format(Duration.ofMillis(place.getBackoffMs()));
       return completedFuture(
-          because("backoff", "Its last attempt went wrong. It may start again in " + pause + "."));
+          because(
+              "backoff",
+              "Its last attempt went wrong. It may start again in "
+                  + pause
+                  + "."
+                  + whyHandedBack(job)));
     }
     if (job.getProvisionalFailure()) {
       return completedFuture(because("provisional", ProvisionalFailures.whileQueued(job, place)));
@@ -172,7 +177,8 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
     }
     String apart =
         place.getLane().getShape().getSuspect()
-            ? " It has lost several machines in a row, so it runs apart from others that have."
+            ? " Its last attempts lost their machines or met trouble there, so it runs apart from"
+                  + " other such jobs until it gets further."
             : "";
     return waitsForRoom(
         Ids.sweepOf(job.getId()),

@@ -19,7 +19,7 @@ import squall.simulation.client.Fate;
 import squall.simulation.client.SimWorker;
 
 /** Jobs that never save, on machines that are cut off or die, by their doing or not. */
-final class StrikesTest {
+final class OutagesTest {
   private static final int LONG_MS = 600_000;
   private static final int SLOTS = 16;
 
@@ -40,7 +40,7 @@ final class StrikesTest {
 
     assertThat(running()).isEqualTo(2 * SLOTS);
     lab.sim.runFor(LONG_MS);
-    assertThat(jobs).map(lab::job).allMatch(StrikesTest::hasPassed);
+    assertThat(jobs).map(lab::job).allMatch(OutagesTest::hasPassed);
     assertThat(lab.job(jobs.getFirst()).getAttemptsList())
         .noneMatch(Attempt::getStrike)
         .filteredOn(Attempt::getOutlived)
@@ -65,7 +65,7 @@ final class StrikesTest {
 
     assertThat(lab.msUntil(() -> running() == 2 * SLOTS)).isLessThan(60_000);
     lab.sim.runFor(LONG_MS + 5_000);
-    assertThat(jobs).map(lab::job).allMatch(StrikesTest::hasPassed);
+    assertThat(jobs).map(lab::job).allMatch(OutagesTest::hasPassed);
   }
 
   @ParameterizedTest
@@ -98,7 +98,7 @@ final class StrikesTest {
 
     assertThat(kills).isEqualTo(6);
     assertThat(lab.job(poison).getResult().getOutcome()).isEqualTo(Outcome.OUTCOME_KILLS_MACHINES);
-    assertThat(good).map(lab::job).allMatch(StrikesTest::hasPassed);
+    assertThat(good).map(lab::job).allMatch(OutagesTest::hasPassed);
   }
 
   @ParameterizedTest
@@ -113,7 +113,7 @@ final class StrikesTest {
     }
     lab.sim.runFor(LONG_MS + 2L * LEASE_MS);
 
-    assertThat(lab.job(job)).matches(StrikesTest::hasPassed);
+    assertThat(lab.job(job)).matches(OutagesTest::hasPassed);
   }
 
   @Test
