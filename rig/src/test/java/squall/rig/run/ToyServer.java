@@ -280,6 +280,9 @@ final class ToyServer implements AutoCloseable {
       var save = report.getCheckpoint();
       var result = report.getComplete();
       var release = report.getRelease();
+      if (release.getOutlived() || release.getFailedUnheard()) {
+        return false; // Word of a lost lease ends no other, even with no fencing.
+      }
       if (report.hasCheckpoint() && holds(save.getId(), save.getEpoch())) {
         entry(save.getId()).checkpoint =
             Checkpoint.newBuilder().setSequence(save.getSequence()).setData(save.getData()).build();

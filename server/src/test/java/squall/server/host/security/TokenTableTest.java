@@ -50,6 +50,7 @@ class TokenTableTest {
             "Acquire",
             "Renew",
             "SaveCheckpoint",
+            "Owe",
             "Complete",
             "Release",
             "Work",
@@ -63,7 +64,7 @@ class TokenTableTest {
   @Test
   void aReaderChangesNothingAndAUserOnlyJobsAndTheFleet() {
     assertThat(methodsOf(Role.ROLE_READ_ONLY))
-        .allMatch(name -> name.matches("(Get|List).*|Explain|Count|Follow|Failures|Fit"))
+        .allMatch(name -> name.matches("(Get|List).*|Explain|Count|Follow|Failures|Preview|Fit"))
         .doesNotContain("ListTokens");
     assertThat(methodsOf(Role.ROLE_USER))
         .filteredOn(name -> !methodsOf(Role.ROLE_READ_ONLY).contains(name))
