@@ -178,7 +178,7 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
     String apart =
         place.getLane().getShape().getSuspect()
             ? " Its last attempts lost their machines or met trouble there, so it runs apart from"
-                  + " other such jobs until it gets further."
+                + " other such jobs until it gets further."
             : "";
     return waitsForRoom(
         Ids.sweepOf(job.getId()),
