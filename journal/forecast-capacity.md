@@ -55,3 +55,6 @@ A sweep with a straggler keeps its finish time, shown as "at best", since a swee
 
 A worker handed back all its waiting leases when the oldest had waited for one job's length and 250 ms, even if the line was moving. Those showed as requeues with no machine lost: 36 in the mixed sweep above.
 It now does so only if the line has stood still for that long, or a lease has waited 2.25 s. That sweep then had none.
+
+No-ops beside sweeps of 1 s and 5 s still had 314 in 53 s, against 307 before, since those lines do stand still. Such a lease ran nothing, so it no longer counts as a requeue. Its wait had also been reported
+as run time, which was charged as usage and would have raised the measured capacity. It is now reported as 1 ms.

@@ -1,6 +1,6 @@
 # In an image, a failing report behind a link was ignored
 
-deckhand-6. Found by a model that tested the worker. **Partly open.**
+deckhand-6. Found by a model that tested the worker.
 
 **How it showed.** One of a suite's build folders was a link into `/tmp`. The report there had a failed case, and the job passed.
 
@@ -15,8 +15,7 @@ deckhand-6. Found by a model that tested the worker. **Partly open.**
 stoker-7, found by a model that tested that fix. With or without an image, the search behind a link out followed no second link, and missed a report there. It now follows them, but not back to the job's folder or into what the job was given.
 `test_a_failing_report_behind_two_links_fails_its_job` shows it, and the next test is its sound twin. The search may now be longer.
 
-## Open
+## A link to a mere log
 
-stoker-6, caused by the first fix: a link to a mere log in an image's `/tmp` fails a sound suite. The fix stays, as the false pass was worse. `test_a_link_to_a_log_in_the_images_memory_fails_no_suite` is expected to fail.
-
-**Left to try.** Keep the image's `/tmp` in the attempt's folder, where the worker can look.
+stoker-6, caused by the first fix: any link into an image's `/tmp` failed a sound suite. That folder now [lies in the attempt's](../images.md#a-jobs-tmp-is-on-disk), where the worker can look.
+Only `/dev/shm` is still out of its sight. `test_a_link_into_the_images_temporary_folders_fails_no_suite` shows it.

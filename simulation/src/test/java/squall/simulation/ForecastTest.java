@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.Attempt;
 import squall.api.GetSweepRequest;
+import squall.api.Outcome;
 import squall.api.Sweep;
 import squall.simulation.client.Script;
 
@@ -44,6 +47,26 @@ class ForecastTest {
     assertThat(finishesMs)
         .hasSizeGreaterThan((int) (0.7 * tookMs / READ_EVERY_MS))
         .allSatisfy(ms -> assertThat((double) ms / tookMs).isBetween(0.9, 1.2));
+  }
+
+  @Test
+  void leasesThatGoBackUnstartedAreNeitherRequeuesNorSlotTime() {
+    Lab lab = new Lab(3);
+    lab.workers(2, 8);
+    List<String> ids = new ArrayList<>();
+    for (int round = 0; round < 4; round++) {
+      lab.submit(400, Script.lasting(20));
+      ids.addAll(lab.submit(100, Script.lasting(3_000)));
+      lab.sim.runFor(30_000);
+    }
+
+    List<Attempt> handedBack =
+        ids.stream()
+            .flatMap(id -> lab.truth.job(id).getAttemptsList().stream())
+            .filter(attempt -> attempt.getOutcome() == Outcome.OUTCOME_RELEASED)
+            .toList();
+    assertThat(handedBack).isNotEmpty().allMatch(it -> it.getEndedMs() - it.getStartedMs() <= 1);
+    assertThat(lab.truth.requeued()).isZero();
   }
 
   private static Sweep read(Lab lab, String id) {

@@ -134,7 +134,9 @@ final class LastReports {
           .setWithheldMs((int) (nowMs - endedAtMs))
           .setRanMs(Math.max(1, endedAtMs - claim.admittedAtMs));
     } else if (last.hasRelease()) {
-      timed.getReleaseBuilder().setRanMs(endedAtMs - claim.admittedAtMs);
+      // A lease that still waits has had no slot. With 0, the servers would time it themselves.
+      boolean waited = claim.seat == WorkerCapacity.Seat.AWAITED;
+      timed.getReleaseBuilder().setRanMs(waited ? 1 : endedAtMs - claim.admittedAtMs);
     }
     return timed.build();
   }

@@ -56,6 +56,11 @@ final class Endings {
         ledger.avoidWorker(job);
         ledger.requeue(job, attempt(job, ending), pauseMs);
       }
+      case Transition.Requeue(Transition.Count count, long pauseMs)
+          when pauseMs == 0
+              && ending instanceof Ending.Released(Verdict report)
+              && report.getUnstarted() ->
+          ledger.putBack(job, counted(job, ending, count));
       case Transition.Requeue(Transition.Count count, long pauseMs) ->
           ledger.requeue(job, counted(job, ending, count), pauseMs);
       case Transition.Move(Transition.Count count, long pauseMs) -> {

@@ -421,6 +421,12 @@ public final class JobTransitions {
     }
   }
 
+  /** The same for one whose command never began, as when it was leased ahead. It is no requeue. */
+  public void putBack(Started job, Attempt.Builder attempt) {
+    endAttempt(job, attempt);
+    resume(job);
+  }
+
   /** The same at the end of a slice, but it goes behind the jobs that have run less. */
   public void endSlice(Started job, Attempt.Builder attempt) {
     job.noteSliced();
