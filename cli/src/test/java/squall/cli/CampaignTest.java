@@ -385,6 +385,7 @@ class CampaignTest {
       older.getFilesBuilder().getFilesBuilder(0).clearData();
       JobSpec.Builder job = client.sweep(model).getJob().toBuilder().clearFilesDigest();
       job.removeEnv("SLURM_TASKS_PER_NODE")
+          .putEnv("SLURM_SUBMIT_HOST", "another-desk")
           .setCommand(2, job.getCommand(2).replace("run end", "run"));
       first = client.submitSweep(older.setJob(job).build());
     }

@@ -25,6 +25,9 @@ import squall.client.SquallException;
 public record FirstWrapper(SlurmScript script, Set<String> ownVariables) {
   private static final int START = 2;
 
+  /** 0.5.0 had this among the job's own variables, and a repeat may come from another host. */
+  private static final String SUBMIT_HOST = "SLURM_SUBMIT_HOST";
+
   /** Submits under one key, and returns the ID. */
   @FunctionalInterface
   public interface Sender {
@@ -73,6 +76,7 @@ public record FirstWrapper(SlurmScript script, Set<String> ownVariables) {
     return job.toBuilder()
         .setCommand(START, first.getCommand(START))
         .clearEnv()
+        .putAllEnv(Maps.filterKeys(first.getEnvMap(), SUBMIT_HOST::equals))
         .putAllEnv(
             Maps.filterKeys(
                 job.getEnvMap(), it -> ownVariables.contains(it) || first.containsEnv(it)))

@@ -98,6 +98,10 @@ class FilesTest extends OnACluster {
 
       assertThatThrownBy(() -> client.submit("new", now)).hasMessageContaining("carriage returns");
       assertThat(client.submit("older", now)).isEqualTo(first);
+      job.setInputs(0, upload.add("lib", yard.dir.resolve("src"), "lib/*.csv"));
+      assertThatThrownBy(() -> client.submit(job.build())).hasMessageContaining("lib/test.sh has");
+      job.setInputs(0, upload.add("bin", yard.dir.resolve("src"), "**.sh"));
+      assertThat(client.submit(job.build())).isNotEmpty();
     }
   }
 
