@@ -1,11 +1,9 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -141,9 +139,7 @@ final class BoundedHarmTest {
     assertThat(testsMetBy(machine)).isLessThan(TOO_MANY);
   }
 
-  /** See journal/bugs/excused-failures-drain-a-sweep.md. */
   @Test
-  @Tag("known-issue")
   void singleJobsLeaveItWhileTheFleetIsFullToo() {
     fleet.full(Integer.MAX_VALUE);
     SimWorker machine = fleet.broken(4, new Fate(10, EXCUSED));
@@ -151,8 +147,32 @@ final class BoundedHarmTest {
 
     lab.sim.runFor(20_000);
 
-    assertThatThrownBy(() -> assertThat(testsMetBy(machine)).as("its victims").isLessThan(TOO_MANY))
-        .hasMessageContaining("its victims");
+    assertThat(testsMetBy(machine)).isLessThan(TOO_MANY);
+  }
+
+  @Test
+  void soDoThoseOfAFifthSweep() {
+    fleet.full(Integer.MAX_VALUE);
+    SimWorker machine = fleet.broken(4, new Fate(10, EXCUSED));
+    IntStream.range(0, 6).forEach(_ -> fleet.submit(200, it -> it.getJobBuilder().addRetryOn(EXCUSED)));
+
+    lab.sim.runFor(25_000);
+
+    assertThat(testsMetBy(machine)).isLessThan(3 * TOO_MANY);
+  }
+
+  @Test
+  void aQueueIsTakenUpAgainOnceItsJobsStopFailing() {
+    fleet.full(Integer.MAX_VALUE);
+    SimWorker machine = fleet.broken(4, new Fate(10, EXCUSED));
+    fleet.passMs = 100;
+    submitSingleJobs();
+    lab.sim.runFor(8_000);
+    fleet.mend(machine);
+
+    lab.sim.runFor(20_000);
+
+    assertThat(lab.truth.unfinished()).as("only those that fill the other machine").isEqualTo(2);
   }
 
   private void submitSingleJobs() {

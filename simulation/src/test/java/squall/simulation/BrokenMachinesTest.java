@@ -440,6 +440,28 @@ final class BrokenMachinesTest {
     assertThat(fleet.jobs()).noneMatch(Job::getFlaky);
   }
 
+  /** Under a cap, a broken machine fails too few jobs at first to be in doubt. */
+  @ParameterizedTest
+  @CsvSource({"500, false", "500, true", "20000, false"})
+  void aFlakyVictimKeepsItsRetryForItsOwnFailure(int passMs, boolean savesAFalseFinding) {
+    Set<String> flaked = new HashSet<>();
+    fleet.passMs = passMs;
+    fleet.fails =
+        lease -> lease.hasCheckpoint() || (lease.getIndex() <= 5 && flaked.add(lease.getJobId()));
+    fleet.broken(3, new Fate(10, 1, savesAFalseFinding));
+    fleet.submit(
+        40,
+        sweep -> {
+          sweep.getJobBuilder().setRetries(1);
+          sweep.getOptionsBuilder().setMaxRunning(4);
+        });
+    fleet.lab.sim.await("a start", () -> fleet.jobs().getFirst().getEpoch() > 0);
+    IntStream.range(0, 2).forEach(_ -> fleet.sound(3));
+
+    var _ = fleet.awaitVerdicts(900_000);
+    assertThat(fleet.jobs()).filteredOn(it -> it.getState() != JobState.JOB_STATE_SUCCEEDED).isEmpty();
+  }
+
   @Test
   void theirFalseSavesAreErasedThoughARetryIsLeft() {
     fleet.fails = Lease::hasCheckpoint;

@@ -28,18 +28,6 @@ final class LoneFailureTest {
   }
 
   @Test
-  void noEarlySecondRunGoesToAnOlderWorker() {
-    fleet.fails = lease -> lease.getIndex() == 1 && lease.getAttempt() == 1;
-    fleet.passMs = 600_000;
-    fleet.failMs = FAIL_MS;
-    SimWorker older = startBesideAnOlderWorker(fleet.sound(8));
-
-    var _ = fleet.lab.msUntil(() -> fleet.jobs().getFirst().hasResult());
-
-    assertThat(older.started()).isEmpty();
-  }
-
-  @Test
   void anOlderWorkerStillClearsTheVictimsOfABrokenMachine() {
     SimWorker machine = fleet.sound(8);
     machine.breakFor(

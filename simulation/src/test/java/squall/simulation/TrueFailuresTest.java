@@ -169,6 +169,19 @@ final class TrueFailuresTest {
         .containsOnly(retries == 1 ? JobState.JOB_STATE_FAILED : JobState.JOB_STATE_SUCCEEDED);
   }
 
+  @Test
+  void aLongFlakyJobWithARetryEndsAfterOnePass() {
+    fleet.passMs = 200_000;
+    fleet.fails = lease -> lease.getAttempt() == 1;
+    IntStream.range(0, 2).forEach(_ -> fleet.sound(1));
+    fleet.submit(1, sweep -> sweep.getJobBuilder().setRetries(1));
+
+    long ms = fleet.awaitVerdicts(900_000);
+
+    assertThat(fleet.jobs().getFirst().getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+    assertThat(ms).isLessThan(fleet.secondRunMs / (fleet.runs - 1) + 20_000);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1, 3", "1, 1, 2", "2, 2, 5", "2, 1, 3", "3, 2, 5"})
   void eachRetryHasTheSaveOfTheFailureBeforeIt(int savesNeeded, int retries, int machines) {
@@ -386,10 +399,9 @@ final class TrueFailuresTest {
     awaitRightVerdicts(200_000);
   }
 
-  /** See journal/bugs/failing-sweep-idles-a-new-machine.md. */
+  /** Those beyond the fourth hold up only their own queue. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @Tag("known-issue")
   void otherWorkRunsBehindManyFailingSweepsToo(boolean once) {
     fleet.full(Integer.MAX_VALUE);
     fleet.sound(4);
@@ -401,7 +413,23 @@ final class TrueFailuresTest {
     String other = lab.submit(Script.lasting(100));
     lab.sim.runFor(10_000);
 
-    assertThatThrownBy(() -> assertThat(lab.job(other).hasResult()).as("other work").isTrue())
+    assertThat(lab.job(other).hasResult()).isTrue();
+  }
+
+  @Test
+  @Tag("known-issue")
+  void soDoesOtherWorkOfTheirOwnQueue() {
+    fleet.full(Integer.MAX_VALUE);
+    fleet.sound(4);
+    fleet.fails = _ -> true;
+    IntStream.range(0, 6).forEach(_ -> fleet.submit(40));
+    List<String> failing = fleet.jobs().stream().map(Job::getId).toList();
+    fleet.fails = lease -> failing.contains(lease.getJobId());
+    lab.sim.runFor(100_000);
+    fleet.submit(1);
+    lab.sim.runFor(20_000);
+
+    assertThatThrownBy(() -> assertThat(fleet.jobs().getLast().hasResult()).as("other work").isTrue())
         .hasMessageContaining("other work");
   }
 

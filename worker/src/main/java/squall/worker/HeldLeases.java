@@ -100,12 +100,12 @@ final class HeldLeases {
   /** How many slots its leases may take together, with at most so many leased ahead. */
   int slotsToOffer(int mostAhead) {
     return isHeldBack()
-        ? blame.allowed(throttle.slots())
+        ? blame.restraint.allowed(throttle.slots())
         : slots + Math.min(mostAhead, lookahead.slots());
   }
 
   private boolean isHeldBack() {
-    return blame.allowed(throttle.slots()) < slots;
+    return blame.restraint.allowed(throttle.slots()) < slots;
   }
 
   /** Starts the waiting jobs for which there is room. */
@@ -122,7 +122,8 @@ final class HeldLeases {
 
   /** Why this machine has taken itself out, or "". */
   String quarantine() {
-    return blame.quarantine().isEmpty() ? throttle.whyClosed() : blame.quarantine();
+    String reason = blame.restraint.quarantine.reason();
+    return reason.isEmpty() ? throttle.whyClosed() : reason;
   }
 
   private void inquire(Inquiry inquiry) {

@@ -1,5 +1,9 @@
 package squall.worker;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
 /**
  * Keeps a machine that was found broken, or seems to be, to one trial job at a time, ever more
  * seldom.
@@ -11,9 +15,17 @@ final class MachineQuarantine {
   private final Scheduler scheduler;
   private final Observer observer;
   private final Alarm nextTrial;
+
+  /** The kinds of work that the machine was found to be broken for. */
+  private final Set<WorkKind> broken = new HashSet<>();
+
   private String reason = "";
   private long sinceMs;
   private long waitMs;
+
+  // What a trial must match: the widest and the longest of the failures that led to it.
+  private int trialSlots;
+  private long trialMs;
 
   MachineQuarantine(Scheduler scheduler, Observer observer, Runnable onChange) {
     this.scheduler = scheduler;
@@ -29,20 +41,39 @@ final class MachineQuarantine {
     return reason;
   }
 
-  boolean hasLasted(long ms) {
-    return isOn() && scheduler.nowMs() - sinceMs >= ms;
+  /** Whether second runs have shown the machine to be broken, for some work. */
+  boolean isProven() {
+    return !broken.isEmpty();
   }
 
-  void begin(String why, long firstWaitMs) {
-    reason = why;
+  boolean isBrokenFor(WorkKind kind) {
+    return broken.contains(kind);
+  }
+
+  void addBroken(WorkKind kind) {
+    broken.add(kind);
+  }
+
+  /** A trial that has run for so long is as good as a pass. */
+  long trialMs() {
+    return trialMs;
+  }
+
+  void begin(String why, ProvisionalFailure last, List<ProvisionalFailure> open, long firstWaitMs) {
+    String said = Texts.lastLine(last.ending.output());
+    reason =
+        "%s. The last exited with %d%s"
+            .formatted(why, last.ending.exitCode(), said.isEmpty() ? "." : ": " + said);
+    trialSlots = open.stream().mapToInt(it -> it.lease.slots).max().orElse(last.lease.slots);
+    trialMs = open.stream().mapToLong(ProvisionalFailure::surelyOutlastMs).max().orElse(last.surelyOutlastMs());
     sinceMs = scheduler.nowMs();
     waitMs = firstWaitMs;
     nextTrial.setIn(waitMs);
-    observer.onNote("Quarantined until a trial job passes. " + why);
+    observer.onNote("Quarantined until a trial job passes. " + reason);
   }
 
   /** How many of so many slots the machine may use. */
-  int allowed(int slots, int busySlots, int trialSlots) {
+  int allowed(int slots, int busySlots) {
     if (!isOn()) {
       return slots;
     }
@@ -62,6 +93,7 @@ final class MachineQuarantine {
 
   void end(String why) {
     reason = "";
+    broken.clear();
     nextTrial.clear();
     observer.onNote(why + ", so the quarantine is over.");
   }

@@ -9,6 +9,9 @@ import squall.api.Outcome;
 
 /** An attempt that failed here, from its end until the servers know whether it counts. */
 final class ProvisionalFailure {
+  /** A failure that took longer costs too much to run again, unless its machine is in doubt. */
+  static final long QUICK_MS = 60_000;
+
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   final HeldLease lease;
@@ -28,9 +31,6 @@ final class ProvisionalFailure {
 
   /** It may call for a second run. */
   boolean doubtful;
-
-  /** A second run that turned out to be needless could not be stopped. */
-  boolean mayMeetOlderWorker;
 
   /** The servers were sent it, so that it outlives this machine. */
   boolean posted;
@@ -59,6 +59,7 @@ final class ProvisionalFailure {
     this.ending = ending;
     ranMs = lease.ranMs(nowMs);
     endedAtMs = nowMs;
+    firstEndedAtMs = nowMs;
     mayComeOfMachine = mayComeOfMachine(lease, ending);
     goesOn =
         lease.madeProgress() && (lease.hasRetryLeft || lease.retryOn.contains(ending.exitCode()));
@@ -81,8 +82,14 @@ final class ProvisionalFailure {
     return lease.atMostOnce || !mayComeOfMachine;
   }
 
-  void hear(Finding news, long nowMs) {
+  /** The job has come back, and failed again. */
+  void follow(ProvisionalFailure before) {
+    rounds = before.refutations();
+    firstEndedAtMs = rounds > 0 ? before.firstEndedAtMs : endedAtMs;
+    otherWorkPassed = before.otherWorkPassed;
+  }
 
+  void hear(Finding news, long nowMs) {
     boolean same =
         news.getStage() == finding.getStage() && news.getFailedOn() == finding.getFailedOn();
     waitsSinceMs = same ? Math.min(waitsSinceMs, nowMs) : nowMs;
@@ -123,14 +130,38 @@ final class ProvisionalFailure {
     return rounds + (finding.getRefuted() ? 1 : 0);
   }
 
+  /** The partition also sends a refuted job back unasked, after another machine's relapse. */
+  boolean mayReturn() {
+    return (step == Step.STEP_RETURN || finding.getStage() == Stage.STAGE_RETURNING) && !isPaused();
+  }
+
+  /** Then it is worth a second run even before its machine is in doubt. */
+  boolean isCheapToRepeat() {
+    boolean isQuick = ranMs < QUICK_MS && ending.outcome() != Outcome.OUTCOME_TIMEOUT;
+    return !getsNoSecondRun() && (isQuick || lease.isSecondRun);
+  }
+
+  boolean isLike(HeldLease other) {
+    return other.kind.equals(lease.kind);
+  }
+
   /** Whether a pass of that attempt shows that the machine could have passed this one. */
   boolean isVouchedForBy(HeldLease other) {
-    return other.kind.equals(lease.kind) && other.command.beganAtMs() >= lease.command.beganAtMs();
+    return isLike(other) && other.command.beganAtMs() >= lease.command.beganAtMs();
   }
 
   /** Like work that has run for this long has got past the point at which this failed. */
   long outlastMs() {
-    return 2_000 + ranMs * 3 / 2;
+    return outlastMs(ranMs);
+  }
+
+  static long outlastMs(long failedAfterMs) {
+    return 2_000 + failedAfterMs * 3 / 2;
+  }
+
+  /** Like work that has run for this long is as good as a pass, even on a machine in doubt. */
+  long surelyOutlastMs() {
+    return QUICK_MS + 2 * ranMs;
   }
 
   Inquiry inquiry(boolean suspected) {

@@ -8,7 +8,7 @@ import squall.api.Finding;
  */
 final class SecondRuns {
   /** So many machines that fail a job settle it, unless all of them may be broken. */
-  private static final int QUORUM = 3;
+  static final int QUORUM = 3;
 
   private static final int MOST_MACHINES = 8;
 
@@ -29,17 +29,19 @@ final class SecondRuns {
   /**
    * What is known of the machine that failed the job.
    *
+   * @param hasPassed it has passed like work at some time
    * @param sound it has just passed or is getting on with like work, and has failed no other
    * @param refuted a job that it failed has passed elsewhere
-   * @param failsAll it has failed several jobs in a row
+   * @param inDoubt it fails that work far more often than the fleet does
    * @param othersOpen it has other provisional failures of like work, or is barred from a sweep
    * @param waitedInVainMs the longest of its waits for another machine that have lately run out
    * @param broken it has been found broken, for this work or other
    */
-  record TrackRecord(
+  record Machine(
+      boolean hasPassed,
       boolean sound,
       boolean refuted,
-      boolean failsAll,
+      boolean inDoubt,
       boolean othersOpen,
       long waitedInVainMs,
       boolean broken) {}
@@ -51,7 +53,7 @@ final class SecondRuns {
     return 10L * found.getOthersInDoubt() > 9L * found.getOthers();
   }
 
-  static long patienceMs(ProvisionalFailure failure, TrackRecord machine, long nowMs) {
+  static long patienceMs(ProvisionalFailure failure, Machine machine, long nowMs) {
     Finding found = failure.finding;
     boolean quorum = found.getFailedOn() >= QUORUM;
     if (failure.getsNoSecondRun()
@@ -67,11 +69,13 @@ final class SecondRuns {
     boolean suspect =
         machine.refuted()
             || machine.broken()
-            || (machine.failsAll() && (machine.othersOpen() || sawLikeWork));
-    if (failure.lease.hasRetryLeft && !failure.lease.isSecondRun && !failure.referred && !suspect) {
-      return 0;
-    }
+            || (machine.inDoubt() && (machine.othersOpen() || sawLikeWork));
     boolean lone = !failure.lease.kind.isSweep() && !suspect;
+    if (failure.lease.hasRetryLeft && !failure.lease.isSecondRun && !suspect) {
+      // A second run may keep the retry for a failure of the job's own, but would lack its save.
+      boolean trustsSave = failure.holdsSaveForRetry() && machine.hasPassed();
+      return lone || trustsSave || found.getOthers() == 0 ? 0 : patientMs;
+    }
     if (found.getOthers() == 0) {
       boolean mayReturn = found.getMayMissOthers() || nowMs - failure.sawOthersAtMs < ABSENCE_MS;
       long absentSinceMs = Math.max(failure.sawOthersAtMs, failure.waitsSinceMs);
@@ -80,7 +84,7 @@ final class SecondRuns {
     boolean getsOnElsewhere = !lone && sawLikeWork;
     if (quorum && allFail(found)) {
       // Whoever runs that work has by then shown that it is sound, and is no longer in doubt.
-      return getsOnElsewhere || machine.refuted() ? Blame.QUICK_MS + patientMs : 0;
+      return getsOnElsewhere || machine.refuted() ? ProvisionalFailure.QUICK_MS + patientMs : 0;
     }
     if (getsOnElsewhere) {
       return Long.MAX_VALUE;
@@ -89,7 +93,7 @@ final class SecondRuns {
       return LONGEST_MS;
     }
     if (quorum
-        && (lone || !machine.failsAll())
+        && (lone || !machine.inDoubt())
         && !found.getLikeWorkPassed()
         && !failure.referred) {
       return 0;
@@ -98,7 +102,7 @@ final class SecondRuns {
       return BRIEF_MS;
     }
     // Beside a full fleet, nothing else keeps a machine that fails all from failing a whole sweep.
-    boolean awaitsRoom = machine.failsAll() && !quorum;
+    boolean awaitsRoom = machine.inDoubt() && !quorum;
     if (machine.waitedInVainMs() >= (awaitsRoom ? LONGEST_MS : PATIENT_MS)) {
       // Just long enough to see whether like work has begun to get on.
       return failure.outlastMs() + 2 * BRIEF_MS;

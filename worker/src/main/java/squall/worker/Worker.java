@@ -256,14 +256,13 @@ public final class Worker {
   }
 
   private WorkerStatus status() {
-    return WorkerStatus.newBuilder()
+    WorkerStatus.Builder status = WorkerStatus.newBuilder();
+    claims.blame.restraint.describe(status);
+    return status
         .setBusySlots(claims.room.busySlots())
         .putAllBusyResources(claims.room.busyResources())
         .setQuarantine(claims.quarantine())
-        .setInDoubt(claims.blame.isInDoubt())
         .setProvisionalFailures(claims.blame.provisionalFailures())
-        .setOnlySecondRuns(claims.blame.takesOnlySecondRuns())
-        .addAllBarredSweeps(claims.blame.barredSweeps())
         .setLeaving(draining || departure.isAnnounced())
         .setIdleExit(idleExit)
         .addAllFailedSetups(claims.failedSetups.all())
@@ -271,7 +270,7 @@ public final class Worker {
         .addAllPassedSetups(claims.setups.passed())
         .setMovable(claims.movable())
         .addAllPreemptible(
-            claims.throttle.slots() < settings.slots() || claims.blame.takesOnlySecondRuns()
+            claims.throttle.slots() < settings.slots() || status.getOnlySecondRuns()
                 ? List.of()
                 : claims.evictions.preemptible())
         .setEmptied(

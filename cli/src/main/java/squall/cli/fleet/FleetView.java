@@ -1,5 +1,7 @@
 package squall.cli.fleet;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -140,9 +142,13 @@ final class FleetView {
         + busyResources(machine)
         + failedSetups
         + provisionalFailures(status)
-        + (status.getBarredSweepsCount() == 0
-            ? ""
-            : ", no new work of " + String.join(" or ", status.getBarredSweepsList()));
+        + bars(status);
+  }
+
+  private static String bars(WorkerStatus status) {
+    List<String> barred = new ArrayList<>(status.getBarredSweepsList());
+    status.getBarredQueuesList().forEach(queue -> barred.add("queue " + queue));
+    return barred.isEmpty() ? "" : ", no new work of " + String.join(" or ", barred);
   }
 
   private static String provisionalFailures(WorkerStatus status) {

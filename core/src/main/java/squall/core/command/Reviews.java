@@ -279,6 +279,8 @@ final class Reviews {
     Optional<OpenFailure> open = find(job, asked);
     if (open.isPresent()) {
       status.setStage(stage(job)).setRefuted(open.get().getRefuted());
+      int retriesLeft = job.batch.spec().getRetries() - job.failures();
+      status.setRetriesSuffice(retriesLeft >= of(job).getFailuresCount());
       of(job).getFailuresList().forEach(failure -> status.addFailedOn(failure.getWorker()));
     } else if (job.isRunning() && job.epoch() == inquiry.getEpoch() && !isLastRepeat(job)) {
       String machine = MachineIds.of(job.worker(), inquiry.getInstance());

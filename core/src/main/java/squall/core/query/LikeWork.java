@@ -2,11 +2,15 @@ package squall.core.query;
 
 import squall.core.model.BatchIds;
 import squall.core.proto.LikeWorkQuery;
+import squall.core.proto.QueryReply;
 import squall.core.state.Batch;
 import squall.core.state.PartitionView;
 import squall.core.state.Started;
 
-/** Looks for a job like one that failed, which has run for much longer and has not failed. */
+/**
+ * Says how work like a failed job is going: how much of it has passed and failed, and whether some
+ * has run for much longer and has not failed.
+ */
 final class LikeWork {
   /** Jobs outside sweeps are sampled, since each command must be read. */
   private static final int MOST_BATCHES = 4_096;
@@ -23,18 +27,23 @@ final class LikeWork {
     this.query = query;
   }
 
-  static boolean getsOn(PartitionView state, LikeWorkQuery query) {
+  /** Only a sweep keeps counts. A flaky job has had a failure that stood, and a pass. */
+  static void answer(PartitionView state, LikeWorkQuery query, QueryReply.Builder reply) {
+    reply.setGetsOn(getsOn(state, query));
+    Batch sweep = query.getSweep() == 0 ? null : state.batch(query.getSweep());
+    if (sweep != null) {
+      reply
+          .setLikePasses(sweep.passes())
+          .setLikeFailures(sweep.failed().getLongCardinality() + sweep.flaky().getLongCardinality());
+    }
+  }
+
+  private static boolean getsOn(PartitionView state, LikeWorkQuery query) {
     if (query.getSweep() != 0) {
       Batch sweep = state.runsAny(query.getSweep()) ? state.batch(query.getSweep()) : null;
       return sweep != null && state.runningFor(sweep, query.getForMs(), _ -> true) != null;
     }
     return new LikeWork(state, query).search();
-  }
-
-  /** Only a sweep keeps such a count. */
-  static long passes(PartitionView state, LikeWorkQuery query) {
-    Batch sweep = query.getSweep() == 0 ? null : state.batch(query.getSweep());
-    return sweep == null ? 0 : sweep.passes();
   }
 
   private boolean search() {

@@ -84,10 +84,7 @@ public final class Queries {
       case WEBHOOK_EVENTS ->
           reply.addAllWebhookEvents(state.webhookEvents(query.getWebhookEvents()));
       case PLACE -> place(query.getPlace(), reply);
-      case LIKE_WORK ->
-          reply
-              .setGetsOn(LikeWork.getsOn(state, query.getLikeWork()))
-              .setLikePasses(LikeWork.passes(state, query.getLikeWork()));
+      case LIKE_WORK -> LikeWork.answer(state, query.getLikeWork(), reply);
       case BROKEN_MACHINES -> reply.putAllBrokenAtMs(state.brokenMachines());
       case OBJECTS ->
           reply.setObjects(new ObjectReads(state, rowFilters).answer(query.getObjects()));

@@ -39,6 +39,7 @@ final class Eligibility implements Predicate<Line> {
   private boolean onlySecondRuns;
   private boolean quarantined;
   private List<String> barredSweeps = List.of();
+  private List<String> barredQueues = List.of();
   private long heardMs;
 
   Eligibility(Hello machine, boolean oneOff) {
@@ -53,12 +54,13 @@ final class Eligibility implements Predicate<Line> {
     inDoubt = status.getInDoubt();
     onlySecondRuns = status.getOnlySecondRuns();
     quarantined = !status.getQuarantine().isEmpty();
-    barredSweeps =
-        List.copyOf(
-            status
-                .getBarredSweepsList()
-                .subList(0, Math.min(status.getBarredSweepsCount(), Limits.BARRED_SWEEPS)));
+    barredSweeps = firstFew(status.getBarredSweepsList());
+    barredQueues = firstFew(status.getBarredQueuesList());
     heardMs = nowMs;
+  }
+
+  private static List<String> firstFew(List<String> names) {
+    return List.copyOf(names.subList(0, Math.min(names.size(), Limits.BARRED_SWEEPS)));
   }
 
   List<String> barredSweeps() {
@@ -104,9 +106,10 @@ final class Eligibility implements Predicate<Line> {
   }
 
   private boolean hasBarred(Line line) {
-    return !barredSweeps.isEmpty()
-        && !line.key().getShape().hasPlacement()
-        && barredSweeps.contains(BatchIds.sweepText(line.key().getSweep()));
+    return !line.key().getShape().hasPlacement()
+        && ((!barredQueues.isEmpty() && barredQueues.contains(line.key().getQueue()))
+            || (!barredSweeps.isEmpty()
+                && barredSweeps.contains(BatchIds.sweepText(line.key().getSweep()))));
   }
 
   /** The only second runs of a quarantined machine are those that return to it. */
@@ -116,7 +119,9 @@ final class Eligibility implements Predicate<Line> {
 
   private boolean defers(Line line) {
     Shape shape = line.key().getShape();
-    if (shape.getPlacement().getNotOnCount() > 0) {
+    Placement placement = shape.getPlacement();
+    // That includes the last repeat of a try, whose save the retry will resume from.
+    if (shape.hasPlacement() && !placement.getRecords() && placement.getOnlyOn().isEmpty()) {
       return heardMs < line.offeredMs() + SECOND_RUN_DEFERRED_MS;
     }
     return !shape.hasPlacement()

@@ -88,6 +88,7 @@ public final class Inquiries {
     finding
         .setStage(status.getStage())
         .setRefuted(status.getRefuted())
+        .setRetriesSuffice(status.getRetriesSuffice())
         .setLikeWorkPassed(status.getLikeWorkPassed())
         .setFailedOn(Math.max(status.getFailedOnCount(), status.getSkipped() ? ENOUGH_TRIES : 0));
     if (status.getStage() != Stage.STAGE_HELD && status.getStage() != Stage.STAGE_WAITING) {
@@ -111,10 +112,10 @@ public final class Inquiries {
                 finding
                     .setOthers(others.getFitting())
                     .setOthersInDoubt(others.getInDoubt())
-                    .setOlderWorkers(others.getOlderWorkers())
                     .setMayMissOthers(others.getIncomplete())
                     .setLikeWorkGetsOn(replies.stream().anyMatch(QueryReply::getGetsOn))
                     .setLikePasses(replies.stream().mapToLong(QueryReply::getLikePasses).sum())
+                    .setLikeFailures(replies.stream().mapToLong(QueryReply::getLikeFailures).sum())
                     .build());
   }
 

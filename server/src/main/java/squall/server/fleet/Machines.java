@@ -15,7 +15,7 @@ public interface Machines {
    * How many have room for such a job, and leave it to others because of what they have failed.
    * Outside sweeps, {@code sweep} is empty.
    */
-  CompletableFuture<Integer> abstaining(Shape shape, String sweep);
+  CompletableFuture<Integer> abstaining(Shape shape, String sweep, String queue);
 
   /** The end of a running job's output; empty if its worker cannot be asked. */
   CompletableFuture<Optional<Tail>> tail(String worker, String jobId);

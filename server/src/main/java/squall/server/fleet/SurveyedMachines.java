@@ -14,6 +14,7 @@ import squall.api.CountedThings;
 import squall.api.FitReply;
 import squall.api.SetupFailure;
 import squall.api.Tail;
+import squall.api.Limits;
 import squall.api.WorkerStatus;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
@@ -49,12 +50,12 @@ public final class SurveyedMachines implements Machines {
   }
 
   @Override
-  public CompletableFuture<Integer> abstaining(Shape shape, String sweep) {
+  public CompletableFuture<Integer> abstaining(Shape shape, String sweep, String queue) {
     return fits.ask(shape)
         .thenApply(
             results ->
                 results.answers().values().stream()
-                    .mapToInt(it -> it.getAbstaining() + it.getBarredOrDefault(sweep, 0))
+                    .mapToInt(it -> it.getAbstaining() + it.getBarredOrDefault(sweep, 0) + it.getBarredQueuesOrDefault(queue, 0))
                     .sum());
   }
 
@@ -68,7 +69,6 @@ public final class SurveyedMachines implements Machines {
               return FitCount.newBuilder()
                   .setFitting(sum.getFitting())
                   .setInDoubt(sum.getInDoubt())
-                  .setOlderWorkers(parts.stream().anyMatch(FitCount::getOlderWorkers))
                   .setIncomplete(
                       !results.silent().isEmpty()
                           || parts.stream().anyMatch(FitCount::getIncomplete))
@@ -112,8 +112,6 @@ public final class SurveyedMachines implements Machines {
       countIfAbstaining(session, shape, count);
       if (lack == null) {
         count.setFitting(count.getFitting() + 1);
-        // Secrets came after 0.4.0.
-        count.setOlderWorkers(count.getOlderWorkers() || session.pull().secret == 0);
         count.setInDoubt(count.getInDoubt() + (session.status().getInDoubt() ? 1 : 0));
         count.setShortOfMemory(
             count.getShortOfMemory() + (isShortOfMemory(session.pull(), shape) ? 1 : 0));
@@ -139,6 +137,9 @@ public final class SurveyedMachines implements Machines {
           .pull()
           .barredSweeps()
           .forEach(it -> count.putBarred(it, count.getBarredOrDefault(it, 0) + 1));
+      status.getBarredQueuesList().stream()
+          .limit(Limits.BARRED_SWEEPS)
+          .forEach(it -> count.putBarredQueues(it, count.getBarredQueuesOrDefault(it, 0) + 1));
     }
   }
 

@@ -265,7 +265,7 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
       String sweep, String queue, int priority, Shape shape, String note) {
     return waitsForItsTurn(queue, priority, shape, note)
         .thenCombine(
-            obstacles.abstaining(shape, sweep),
+            obstacles.abstaining(shape, sweep, queue),
             (turn, machines) ->
                 machines == 0
                     ? turn

@@ -299,8 +299,8 @@ public record Obstacles(FrontParts parts, Machines machines) {
     return soon(machines.fit(shape), FitReply.getDefaultInstance());
   }
 
-  CompletableFuture<Integer> abstaining(Shape shape, String sweep) {
-    return soon(machines.abstaining(shape.toBuilder().clearPlacement().build(), sweep), 0);
+  CompletableFuture<Integer> abstaining(Shape shape, String sweep, String queue) {
+    return soon(machines.abstaining(shape.toBuilder().clearPlacement().build(), sweep, queue), 0);
   }
 
   private <T> CompletableFuture<T> soon(CompletableFuture<T> count, T otherwise) {

@@ -1,0 +1,78 @@
+package squall.simulation;
+
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.JobState;
+import squall.api.Lease;
+import squall.simulation.client.SimWorker;
+
+/** Much of a sweep fails everywhere. A machine is in doubt only if it fails far more than that. */
+final class BadBuildsTest {
+  @ParameterizedTest
+  @CsvSource({"40, 1200, 4000, 4000", "40, 1200, 4000, 10", "20, 200, 120000, 3000"})
+  void fewFailuresRunAgainAndTheVerdictIsNotLate(int machines, int tests, int passMs, int failMs) {
+    JudgedFleet fleet = new JudgedFleet(1);
+    fleet.fails = JudgedFleet.percent(33);
+    fleet.passMs = passMs;
+    fleet.failMs = failMs;
+    List<SimWorker> workers = Stream.generate(() -> fleet.sound(16)).limit(machines).toList();
+    fleet.submit(tests);
+
+    long ms = fleet.awaitVerdicts(600_000);
+
+    assertThat(fleet.misjudged()).isEmpty();
+    assertThat(ms).isLessThan(Math.ceilDiv(tests, 16L * machines) * passMs * 3 / 2 + 10_000);
+    Set<String> ranAgain =
+        workers.stream()
+            .flatMap(it -> it.started().stream())
+            .filter(Lease::getSecondRun)
+            .map(Lease::getJobId)
+            .collect(toSet());
+    long failures = fleet.jobs().stream().filter(it -> it.getState() == JobState.JOB_STATE_FAILED).count();
+    assertThat(20 * ranAgain.size()).as("twenty times the failures that ran again").isLessThan((int) failures);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3, 4, 200, 10", "1, 3, 4, 200, 4000", "6, 2, 4, 200, 10", "4, 16, 16, 200, 4000"})
+  void brokenMachinesStillFailNoSoundJob(int broken, int sound, int slots, int tests, int failMs) {
+    JudgedFleet fleet = new JudgedFleet(1);
+    fleet.fails = JudgedFleet.percent(33);
+    fleet.failMs = failMs;
+    IntStream.range(0, broken).forEach(_ -> fleet.broken(slots));
+    IntStream.range(0, sound).forEach(_ -> fleet.sound(slots));
+    fleet.submit(tests);
+
+    var _ = fleet.awaitVerdicts(600_000);
+
+    assertThat(fleet.misjudged()).isEmpty();
+  }
+
+  /** Any share of the tests fails, and any number of machines break, at the start or midway. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void everyMixGetsTheRightVerdicts(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    JudgedFleet fleet = new JudgedFleet(seed);
+    fleet.fails = JudgedFleet.percent(new int[] {0, 2, 10, 33, 50, 75}[random.nextInt(6)]);
+    fleet.failMs = new int[] {10, 500, 4_000}[random.nextInt(3)];
+    int slots = 4 << random.nextInt(2);
+    var spoilt = IntStream.range(0, random.nextInt(5)).mapToObj(_ -> fleet.sound(slots)).toList();
+    IntStream.rangeClosed(0, random.nextInt(4)).forEach(_ -> fleet.sound(slots));
+    fleet.submit(60 * slots);
+    fleet.lab.sim.runFor(random.nextBoolean() ? 0 : 12_000);
+    spoilt.forEach(fleet::spoil);
+
+    var _ = fleet.awaitVerdicts(900_000);
+
+    assertThat(fleet.misjudged()).isEmpty();
+  }
+}
