@@ -1,6 +1,6 @@
 # Other machines judge a machine
 
-This replaces the judge of `bad-machines.md`. The rule itself is in `docs/workers.md`.
+This replaces the judge of `bad-machines.md`. The rule itself is in `docs/workers.md`. Its counts of failures in a row [now go by the fleet's rate](compare-with-the-fleet.md).
 
 ## The problem
 

@@ -61,3 +61,22 @@ With `after_each`, each part asks about all its indexes in one set, and keeps th
 
 A batch that is freed or released while a server has no memory for its lane waits in the same way, for room.
 Nothing polls, so a waiting job costs only its disk. A spread sweep's failure limit works alike: each part sends its count to the home.
+
+## Both at once
+
+A sweep with `--after` and `--after-each` [missed a rerun of the first](bugs/each-pass-is-frozen.md). We had set a fix aside, believing that it needed a round to every partition at each index. But only a rerun can undo a pass, and every rerun has its original's home.
+
+| Option | |
+|---|---|
+| A round to all partitions before each release | With 12 partitions, 144 questions at a time for as long as the tests run |
+| Look at the part's own copy of the sweep | Free, but a rerun may have failed elsewhere before its notice arrives |
+| **Ask the home for the newest run, with one question in flight** | Built, in `MixedWaits`. One more round trip for each release, and a full round only for the first, and after a rerun |
+
+A failed rerun cancels only the jobs that were ready. To cancel all would make the outcome depend on which part happened to ask, and a second rerun may yet mend it for the rest.
+A part judges for itself the first time, so it needs nothing from its home, and a sweep from before the upgrade is covered too.
+
+## A delete changes no answer
+
+A merge's input was checked only while its source existed, so after a delete it could get two builds of three. To refuse every deleted source would break `delete --queue`, and to count folders fails on skips and waivers.
+Now a live source is first turned into the record that a delete stores, and one function judges that. In 60 random histories across an upgrade, 8 had got a refusal before, and none does now.
+A source with reruns that 0.5.0 deleted has no verdicts in its record, so a loss before that delete still goes unseen.

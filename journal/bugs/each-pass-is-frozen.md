@@ -12,6 +12,4 @@ Suspected by a model that read [the fix for `--after`](first-prerequisite-is-fro
 
 **Cost.** One more question from each part. An index that 0.4.0 had already judged stays so.
 
-**Still open** is the mirror: the `--after` passes and fails a rerun while jobs wait only for their own indexes. They run, with the files of the run that passed.
-We did not build a fix, for this reason. `--after` is judged for a whole sweep, and takes a round of questions to every partition. To judge it at each index's end, every part would need such rounds all the time,
-and a new stored state for the jobs that await one. Blocking the sweep again instead would stop, and perhaps cancel, jobs that were rightly freed. `aRerunCountsWhileOnlyTheJobWithItsIndexRuns` is expected to fail.
+The mirror, in which the `--after` fails a rerun while jobs wait only for their own indexes, was [mended later](../pipelines.md#both-at-once).

@@ -23,4 +23,4 @@ Found in the simulation by a model that tried each way to fail, with and without
 **It caused assayer-7,** which a model found that tested this fix. Sixty single jobs with a misspelt `--output` quarantined the only machine with room, and sound work waited behind them.
 Such failures now at most bar their sweep. Where no bar can help, a quarantine needs like work that gets on elsewhere, and ends without it. The test is `singleJobsThatAllFailSoKeepNoOtherWorkFromASoundMachine`.
 
-**Still open.** So beside a full fleet, a broken machine keeps taking such single jobs, and those of a fifth sweep. Left to try: lanes for a kind of single job, so that it too could be barred. `singleJobsLeaveItWhileTheFleetIsFullToo` is expected to fail.
+Beside a full fleet, a broken machine then kept taking such single jobs, and those of a fifth sweep. It is now [barred from their queue](../compare-with-the-fleet.md#single-jobs-beside-a-full-fleet).

@@ -25,4 +25,4 @@ Until another machine runs one of those jobs, the two give the same record, so a
 The wait ends after an hour, as every job must end. That is longer than the jobs for which Squall is built, so a slot comes free first. `explain` names the machines that abstain.
 
 `aFailingSweepEndsThoughAnotherMachineStaysFull` therefore cannot have its minute back for one or two free machines. `theyTakeFewJobsAndFailNoneWhileOtherWorkFillsTheFleet` is its twin, and demands the opposite.
-The old limit stays in `aFailingSweepEndsWithinAMinuteOnMachinesThatHavePassedOtherWork`, which is expected to fail, as are `otherWorkRunsBehindManyFailingSweepsToo` and `BarredSweepsTest.oneThatMayRunOnlyOnceEndsWhereOtherWorkPasses`.
+The old limit stays in `aFailingSweepEndsWithinAMinuteOnMachinesThatHavePassedOtherWork`, which is expected to fail, as are `soDoesOtherWorkOfTheirOwnQueue` and `BarredSweepsTest.oneThatMayRunOnlyOnceEndsWhereOtherWorkPasses`.

@@ -1,0 +1,85 @@
+# A machine is compared with the fleet
+
+This changes when [other machines judge a machine](other-machines-judge.md). What convicts one, 16 relapses, is as before.
+
+## The problem
+
+`scenarios/bad-build.toml` sends four sweeps of 6,000 jobs of 1 to 8 s, of which a third fail, to 600 sound machines. Each verdict took over 90 s, against 8 s with none failing, and there were 5,500 second runs.
+
+A sweep that starts all at once leaves every third machine with a failure that no later pass follows. Each such failure went to other machines. There it failed with no pass after it either, so five of them put that machine in doubt too.
+The counts of failures in a row took no notice of how the sweep did elsewhere.
+
+## The rule
+
+A sound machine fails k jobs in a row with a chance of p^k, where p is the fleet's rate. `TrackRecord.explained` is the largest k for which that chance is at least 1 in 50. Those failures stand.
+The old thresholds of 1, 5 and 32 failures now count from there. So on a good build, where none is explained, the protection is what it was.
+
+| Choice | Why |
+|---|---|
+| Only failures that have stood count for p | Broken machines are always free, so they take most jobs. By provisional failures, many broken machines would excuse one another |
+| p is taken two standard deviations low | Four failures or fewer give 0. One true failure among ten must not excuse a machine |
+| p is at most a half | After a block of failing tests p is near 1, which would excuse any machine for the rest of the sweep |
+| 1 in 50 | At worst it repeats p^3, or 3.7%, of a third's failures. 1 in 20 would repeat up to 11% |
+| 3,600 times less if the failures began within a second of a pass | The machine must then have broken in that second |
+| A failure waits while like work runs on its machine, for up to a minute and twice its length | That is free, and the sweep is not ending meanwhile. Before, only jobs that began later were awaited, so p was asked for before it was known |
+| The second machine's failure settles it only if that machine has passed such work | Otherwise two broken machines could agree. It then takes three, as before |
+
+## What was tried
+
+The rig, with all on 4 cores of a busy machine. Times are from each sweep's start to its last result. With none failing they were 8.8, 8.3, 8.3 and 8.1 s.
+
+| Version | The four sweeps, s | Second runs, for about 7,900 failures |
+|---|---|---|
+| 0.5.0, three runs | 94, 96, 94, 96; 100, 100, 99, 96; 103, 99, 96, 94 | 5,536 in the first |
+| 1 in 2,500 on any machine that has ever passed that work | 17, 8, 16, 8 | 14 |
+| 1 in 2,500 only within a second of a pass, four runs | **33**, 9, 16, 8; 16, 8, **32**, 8; 16, 8, 16, 8; 17, 8, 16, 15 | 25 and 26 in the first two |
+
+We had guessed that a machine with seven failures at the end would be rare enough. But p is about 0.28 when it is asked for, as the last failures have yet to stand, and a sweep meets 375 machines.
+If the second run then went to an idle machine that had passed nothing, a third followed, and the bound of 10 s was missed. One second run of the longest job only just fits that bound, so it holds by being rare.
+
+Protection, on 200 simulated mixes with 27,903 jobs: 1 to 10 broken machines beside 1 to 20 sound ones, of 1 to 16 slots, broken from the start or after 6 s, with 0 to 75% failing, caps and retries.
+
+| Version | Sound jobs failed | Mixes with any |
+|---|---|---|
+| 0.5.0 | 41 | 7 |
+| 1 in 2,500 after any pass, and only first runs count toward doubt | 84 | 15 |
+| 1 in 2,500 only within a second of a pass, and second runs count toward doubt | 46 | 12 |
+
+Both mistakes of the first version showed only here. Ten machines that broke together near a bad sweep's end each had its last failures explained. And broken machines that met only second runs never came into doubt, so three of them agreed.
+
+Forty simulated sound machines of 16 slots, and 1,200 jobs of 2 to 6 s, which fail after 4 s. One seed, with the first version:
+
+| Failing | Seconds, before and after | Extra runs, before and after |
+|---|---|---|
+| 0% | 12, 12 | 0, 0 |
+| 2% | 21, 12 | 2, 0 |
+| 33% | 46, 12 | 226, 0 |
+| 50% | 54, 14 | 305, 9 |
+| 75% | 53, 15 | 467, 69 |
+| 95% | 60, 29 | 1,480, 1,030 |
+| 100% | 76, 82 | 2,909, 2,908 |
+
+## What it costs, and leaves
+
+- On a bad build, a broken machine that meets no more jobs than chance explains fails them. No rule that meets the bound can tell it from the sound machines that do the same.
+- A sweep that fails everywhere gains nothing. With no pass anywhere, it looks like a fleet of broken machines, so each job still runs on three.
+- Single jobs and small sweeps have no rate to go by. Many small sweeps with 2% failing still miss the aim of 0.2% of slot time.
+- The code did not shrink. Three counts became one record, and the limits on intake moved to `Restraint`. But conviction, the waits and the bars each answer a case that a test pins, and a rate replaces none of them.
+
+## A flaky test's one retry
+
+The audit saw a flaky test fail beside a broken machine. Under a cap, that machine failed too few jobs to be in doubt, so each failure stood at once and used the retry. The test's own failure then ended it.
+
+| Option | |
+|---|---|
+| Give the retry back at the conviction | That comes long after the retry has failed |
+| A second run first, judged like any other | A long flaky job would pass, go back to its machine, and run once more: twice the time |
+| **A second run first. If it passes, and the retries cover the job's open failures, the failure stands** | Built. It costs the one run that the retry would have. Only a job that also fails by itself has its first machine judged |
+
+A machine that has passed that work still gives a job's last save straight to its retry. Without that, a sound fleet passed a suite whose saved failure should have failed the retry.
+The trace also showed the broken machine taking the last repeat of a try, whose save the retry gets. A machine in doubt now defers those as it defers second runs.
+
+## Single jobs beside a full fleet
+
+Only a sweep could be barred, so a machine kept failing single jobs that get no second run. A quarantine had been tried, and stopped all other work for one misspelt `--output`. Lanes for each kind of single job would cost the hot path.
+Every lane already has a queue, so such work is barred by its queue, as is a fifth sweep. That replaces the quarantine for jobs with no second run. Other jobs of that queue wait for a trial, and the first of them to pass lifts the bar.
