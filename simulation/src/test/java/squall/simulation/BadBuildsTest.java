@@ -37,8 +37,11 @@ final class BadBuildsTest {
             .filter(Lease::getSecondRun)
             .map(Lease::getJobId)
             .collect(toSet());
-    long failures = fleet.jobs().stream().filter(it -> it.getState() == JobState.JOB_STATE_FAILED).count();
-    assertThat(20 * ranAgain.size()).as("twenty times the failures that ran again").isLessThan((int) failures);
+    long failures =
+        fleet.jobs().stream().filter(it -> it.getState() == JobState.JOB_STATE_FAILED).count();
+    assertThat(20 * ranAgain.size())
+        .as("twenty times the failures that ran again")
+        .isLessThan((int) failures);
   }
 
   @ParameterizedTest

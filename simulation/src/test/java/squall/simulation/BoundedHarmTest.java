@@ -154,7 +154,8 @@ final class BoundedHarmTest {
   void soDoThoseOfAFifthSweep() {
     fleet.full(Integer.MAX_VALUE);
     SimWorker machine = fleet.broken(4, new Fate(10, EXCUSED));
-    IntStream.range(0, 6).forEach(_ -> fleet.submit(200, it -> it.getJobBuilder().addRetryOn(EXCUSED)));
+    IntStream.range(0, 6)
+        .forEach(_ -> fleet.submit(200, it -> it.getJobBuilder().addRetryOn(EXCUSED)));
 
     lab.sim.runFor(25_000);
 

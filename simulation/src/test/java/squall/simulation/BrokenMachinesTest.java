@@ -459,7 +459,9 @@ final class BrokenMachinesTest {
     IntStream.range(0, 2).forEach(_ -> fleet.sound(3));
 
     var _ = fleet.awaitVerdicts(900_000);
-    assertThat(fleet.jobs()).filteredOn(it -> it.getState() != JobState.JOB_STATE_SUCCEEDED).isEmpty();
+    assertThat(fleet.jobs())
+        .filteredOn(it -> it.getState() != JobState.JOB_STATE_SUCCEEDED)
+        .isEmpty();
   }
 
   @Test

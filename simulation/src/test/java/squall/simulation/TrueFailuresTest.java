@@ -429,7 +429,8 @@ final class TrueFailuresTest {
     fleet.submit(1);
     lab.sim.runFor(20_000);
 
-    assertThatThrownBy(() -> assertThat(fleet.jobs().getLast().hasResult()).as("other work").isTrue())
+    assertThatThrownBy(
+            () -> assertThat(fleet.jobs().getLast().hasResult()).as("other work").isTrue())
         .hasMessageContaining("other work");
   }
 

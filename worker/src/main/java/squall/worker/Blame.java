@@ -154,7 +154,9 @@ final class Blame {
   /** Some job of that kind has spoken for the machine, and the failures before it have stood. */
   private void clearRecords(WorkKind kind) {
     records.allWork.clear(0);
-    records.of(kind).clear(byJob.isEmpty() ? 0 : (int) open().filter(it -> it.lease.kind.equals(kind)).count());
+    records
+        .of(kind)
+        .clear(byJob.isEmpty() ? 0 : (int) open().filter(it -> it.lease.kind.equals(kind)).count());
   }
 
   /** A run that resumed from a save, and soon passed, may have had nothing left to fail. */
@@ -194,9 +196,7 @@ final class Blame {
    */
   private boolean isDoubtful(ProvisionalFailure failure) {
     failure.doubtful |=
-        quarantine.isOn()
-            || failure.isCheapToRepeat()
-            || records.isInDoubt(failure.lease.kind);
+        quarantine.isOn() || failure.isCheapToRepeat() || records.isInDoubt(failure.lease.kind);
     return failure.doubtful;
   }
 
@@ -210,7 +210,9 @@ final class Blame {
         && !records.isInDoubt(failure.lease.kind)
         && !quarantine.isOn()
         && !isRefuted()
-        && (failedOn == 1 || failedOn >= SecondRuns.QUORUM || records.of(failure.lease.kind).hasPassed());
+        && (failedOn == 1
+            || failedOn >= SecondRuns.QUORUM
+            || records.of(failure.lease.kind).hasPassed());
   }
 
   void onFinding(Finding finding) {
@@ -276,7 +278,10 @@ final class Blame {
     SecondRuns.Machine machine =
         new SecondRuns.Machine(
             record.hasPassed(),
-            isAlone && !failure.referred && failure.rounds == 0 && (record.passedLast || running.outlast(failure)),
+            isAlone
+                && !failure.referred
+                && failure.rounds == 0
+                && (record.passedLast || running.outlast(failure)),
             isRefuted(),
             records.isInDoubt(kind),
             !isAlone || restraint.hasBars(),
@@ -339,14 +344,16 @@ final class Blame {
   }
 
   private boolean cannotRunAgain(ProvisionalFailure failure, long nowMs) {
-    return failure.mayReturn() && (draining || nowMs - failure.waitsSinceMs > SecondRuns.LONGEST_MS);
+    return failure.mayReturn()
+        && (draining || nowMs - failure.waitsSinceMs > SecondRuns.LONGEST_MS);
   }
 
   /** Once there are enough, or too few to come, the jobs that passed elsewhere run here again. */
   private void weighRefutations() {
     List<ProvisionalFailure> refuted =
         open()
-            .filter(it -> it.refutations() > 0 && !isExcused(it) && !running.any(it::isVouchedForBy))
+            .filter(
+                it -> it.refutations() > 0 && !isExcused(it) && !running.any(it::isVouchedForBy))
             .toList();
     int enough = quarantine.isProven() ? Evidence.ENOUGH_ONCE_BROKEN : Evidence.ENOUGH;
     List<ProvisionalFailure> relapsed = Evidence.strongest(refuted, it -> it.rounds);
@@ -461,7 +468,9 @@ final class Blame {
     // With idle slots, a second run gives a lone failure its verdict sooner, and harms nothing.
     boolean isDue =
         ageMs >= COMPANY_MS && room.spare().covers(failure.lease) && !hasOthersLike(failure);
-    return !isDoubtful(failure) || relapsesMayCome || ((likeWorkMayTell || likeWorkMayCome) && !isDue);
+    return !isDoubtful(failure)
+        || relapsesMayCome
+        || ((likeWorkMayTell || likeWorkMayCome) && !isDue);
   }
 
   private boolean isRefuted() {

@@ -65,7 +65,11 @@ final class MachineQuarantine {
         "%s. The last exited with %d%s"
             .formatted(why, last.ending.exitCode(), said.isEmpty() ? "." : ": " + said);
     trialSlots = open.stream().mapToInt(it -> it.lease.slots).max().orElse(last.lease.slots);
-    trialMs = open.stream().mapToLong(ProvisionalFailure::surelyOutlastMs).max().orElse(last.surelyOutlastMs());
+    trialMs =
+        open.stream()
+            .mapToLong(ProvisionalFailure::surelyOutlastMs)
+            .max()
+            .orElse(last.surelyOutlastMs());
     sinceMs = scheduler.nowMs();
     waitMs = firstWaitMs;
     nextTrial.setIn(waitMs);

@@ -66,7 +66,9 @@ final class Restraint {
   }
 
   boolean takesOnlySecondRuns() {
-    return hasFailedEnough() || bars.keepOutAllWork() || (quarantine.isOn() && returningSlots() > 0);
+    return hasFailedEnough()
+        || bars.keepOutAllWork()
+        || (quarantine.isOn() && returningSlots() > 0);
   }
 
   /** To be judged by. Failures that stand earn it more, unless they have led to a bar. */
@@ -74,7 +76,8 @@ final class Restraint {
     int earned = bars.isEmpty() ? Math.min(records.allWork.stood, MOST_OPEN) : 0;
     int enough = Evidence.ENOUGH + room.busySlots() + earned;
     return failures.size() >= enough
-        && failures.stream().filter(it -> !it.isPaused() && !bars.cover(it.lease)).count() >= enough;
+        && failures.stream().filter(it -> !it.isPaused() && !bars.cover(it.lease)).count()
+            >= enough;
   }
 
   private int returningSlots() {
@@ -163,14 +166,17 @@ final class Restraint {
     }
     // Other ways to fail are mostly a job's own mistake, and so say nothing of other work.
     if (failsAllWork && othersPass && failure.mayComeOfMachine) {
-      String why = "%d jobs in a row failed here, while like work passed elsewhere";
-      beginQuarantine(why.formatted(records.allWork.failures), failure);
+      beginQuarantine(
+          records.allWork.failures + " jobs in a row failed here, while like work passed elsewhere",
+          failure);
       suspectedFor = lease.kind;
       ask.accept(failure.inquiry(true));
     }
   }
 
-  /** Such a failure is never erased, so it is enough that other machines have yet to fail theirs. */
+  /**
+   * Such a failure is never erased, so it is enough that other machines have yet to fail theirs.
+   */
   private boolean isLeftToOthers(ProvisionalFailure failure) {
     return failure.getsNoSecondRun()
         && !failure.goesOn
@@ -194,7 +200,8 @@ final class Restraint {
     bars.liftIf(
         Reason.AWAITS_ROOM,
         cause ->
-            failures.stream().noneMatch(it -> it.isOpen() && it.isWaiting() && cause.isLike(it.lease)));
+            failures.stream()
+                .noneMatch(it -> it.isOpen() && it.isWaiting() && cause.isLike(it.lease)));
     bars.review(running, ask);
     return !bars.isEmpty() || (quarantine.isOn() && room.busySlots() > 0);
   }

@@ -11,7 +11,8 @@ record RunningJobs(Collection<HeldLease> leases, Scheduler scheduler) {
 
   boolean anyHasRun(long ms, Predicate<HeldLease> test) {
     long nowMs = scheduler.nowMs();
-    return leases.stream().anyMatch(it -> it.isUnfailed() && test.test(it) && it.ranMs(nowMs) >= ms);
+    return leases.stream()
+        .anyMatch(it -> it.isUnfailed() && test.test(it) && it.ranMs(nowMs) >= ms);
   }
 
   /** Whether like work has got past the point at which that job failed. */

@@ -92,10 +92,7 @@ final class SecondRuns {
     if (machine.refuted() || (machine.broken() && !quorum)) {
       return LONGEST_MS;
     }
-    if (quorum
-        && (lone || !machine.inDoubt())
-        && !found.getLikeWorkPassed()
-        && !failure.referred) {
+    if (quorum && (lone || !machine.inDoubt()) && !found.getLikeWorkPassed() && !failure.referred) {
       return 0;
     }
     if (lone) {

@@ -83,7 +83,8 @@ final class TrackRecord {
   void hear(Finding found, long nowMs) {
     double failed = Math.max(0, found.getLikeFailures() - stood);
     double atLeast = failed - 2 * Math.sqrt(failed);
-    fleetRate = atLeast <= 0 ? 0 : Math.min(HIGHEST_RATE, atLeast / (failed + found.getLikePasses()));
+    fleetRate =
+        atLeast <= 0 ? 0 : Math.min(HIGHEST_RATE, atLeast / (failed + found.getLikePasses()));
     if (found.getLikeWorkGetsOn() || found.getLikePasses() > fleetPasses) {
       gotOnElsewhereAtMs = nowMs;
     }
@@ -96,7 +97,8 @@ final class TrackRecord {
 
   /** So many failures with no pass may come by chance: none on a good build, and at most 17. */
   int explained() {
-    double chance = lastFailureBeganMs - lastPassBeganMs < TOGETHER_MS ? CHANCE_BESIDE_A_PASS : CHANCE;
+    double chance =
+        lastFailureBeganMs - lastPassBeganMs < TOGETHER_MS ? CHANCE_BESIDE_A_PASS : CHANCE;
     return fleetRate == 0 ? 0 : (int) (Math.log(chance) / Math.log(fleetRate));
   }
 

@@ -34,7 +34,8 @@ final class LikeWork {
     if (sweep != null) {
       reply
           .setLikePasses(sweep.passes())
-          .setLikeFailures(sweep.failed().getLongCardinality() + sweep.flaky().getLongCardinality());
+          .setLikeFailures(
+              sweep.failed().getLongCardinality() + sweep.flaky().getLongCardinality());
     }
   }
 

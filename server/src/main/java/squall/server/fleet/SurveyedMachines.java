@@ -12,9 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import squall.api.CountedThings;
 import squall.api.FitReply;
+import squall.api.Limits;
 import squall.api.SetupFailure;
 import squall.api.Tail;
-import squall.api.Limits;
 import squall.api.WorkerStatus;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
@@ -55,7 +55,11 @@ public final class SurveyedMachines implements Machines {
         .thenApply(
             results ->
                 results.answers().values().stream()
-                    .mapToInt(it -> it.getAbstaining() + it.getBarredOrDefault(sweep, 0) + it.getBarredQueuesOrDefault(queue, 0))
+                    .mapToInt(
+                        it ->
+                            it.getAbstaining()
+                                + it.getBarredOrDefault(sweep, 0)
+                                + it.getBarredQueuesOrDefault(queue, 0))
                     .sum());
   }
 
