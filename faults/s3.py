@@ -50,7 +50,12 @@ def refusal(method: str, target: str, headers: Message, body: bytes) -> tuple[in
 
 
 class S3:
-    """`requests` has each request's method, the names in its query, and the gateway's refusal."""
+    """A store for one test.
+
+    Attributes:
+        requests: Each request's method, the names in its query, and the gateway's refusal.
+        forbids_addresses: Only servers get in, as if a bucket's policy left out a worker's network.
+    """
 
     def __init__(self, host: Host) -> None:
         if not shutil.which("minio"):
@@ -66,7 +71,8 @@ class S3:
         }
         options = (f"--address=127.0.0.1:{_MINIO_PORT}", f"--certs-dir={host.new_folder('certs')}")
         host.spawn("minio", "server", *options, data, env=settings, name="minio")
-        requests = self.requests
+        self.forbids_addresses = False
+        s3 = self
 
         class Gateway(BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
@@ -74,8 +80,10 @@ class S3:
             def relay(self) -> None:
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 refused = refusal(self.command, self.path, self.headers, body)
+                if "X-Amz-Signature" in self.path and s3.forbids_addresses:
+                    refused = 403, "AccessDenied"
                 names = frozenset(parse_qs(urlsplit(self.path).query, keep_blank_values=True))
-                requests.append((self.command, names, refused[1] if refused else ""))
+                s3.requests.append((self.command, names, refused[1] if refused else ""))
                 if refused:
                     page = f"<Error><Code>{refused[1]}</Code></Error>".encode()
                     self.answer(refused[0], {"Content-Length": str(len(page))}, page)

@@ -53,7 +53,21 @@ class StrictStoreTest(FaultTest):
         until(lambda: any("delete" in it[1] for it in self.s3.requests), 120, "files are deleted")
         self.assertEqual(["PUT AccessDenied"], self.s3.refused())
 
-    def test_so_does_the_python_client(self) -> None:
+    def test_a_machine_that_the_store_forbids_hands_its_job_back_until_it_is_let_in(self) -> None:
+        script = self.host.script("await go; echo built > out")
+        job = self.one.submitted("--output=out", "--", *script)
+        self.one.await_state(job, "running")
+
+        self.s3.forbids_addresses = True
+        (self.host.folder / "go").touch()
+
+        self.one.await_state(job, "queued")
+        why = "cannot reach the store"
+        until(lambda: why in self.one.squall("explain", job).stdout, 20, "its worker says so")
+        self.s3.forbids_addresses = False
+        self.one.await_state(job, "succeeded", 30)
+
+    def test_the_python_client_stores_files(self) -> None:
         env = {**self.one.env(), "PYTHONPATH": str(PROJECT / "clients/python/src")}
         program = (sys.executable, "-c", FROM_PYTHON, self.large, self.small, COPY)
 

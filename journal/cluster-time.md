@@ -43,7 +43,9 @@ monotonic clock for each shipment, and two numbers in each pulse. No entry of th
   delay never makes a clock look fast.
 - **A server that has just started has heard nobody,** and its first calls waited for a leader with their dates already on them. It now sends none until it has heard a peer.
 - **Two servers may start alone and disagree.** Nothing tells which is right. Remembering the last agreed time would not help: a machine with no battery starts at just
-  that time. They take the later clock, since work that is dated too late is only kept too long, and refuse whatever goes by age.
+  that time. They take the later clock, since work that is dated too late is only kept too long, and refuse a user's delete by age.
+- **Expiring nothing in such a dispute kept garbage for ever.** Two of 150 fresh seeds, which set several clocks wrong and then cut the power, left checkpoints in the store.
+  Holds now expire by the earliest clock.
 
 ## What stays
 

@@ -72,6 +72,14 @@ public interface Bucket extends Closeable {
   /** Parts count from 1. With no ID, the address is for the whole object. The MD5 may be empty. */
   String uploadAddress(String name, String multipartId, int part, long bytes, byte[] md5);
 
+  /**
+   * An address that lasts an hour, for an object that anyone may read. Empty unless the bucket can
+   * refuse a machine that reaches it.
+   */
+  default String probeAddress(String name) {
+    return "";
+  }
+
   /** {@code saveAs} may be empty. */
   String downloadAddress(String name, String saveAs);
 }

@@ -61,6 +61,11 @@ public interface Cluster {
     return TimeStanding.AGREED;
   }
 
+  /** By how much that time may be ahead of the true one. Take it off any age that expires. */
+  default long timeDoubtMs() {
+    return 0;
+  }
+
   /** Whether this server was shown to lack acknowledged work, and waits for an operator. */
   boolean hasGoneBack();
 

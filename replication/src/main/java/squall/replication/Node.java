@@ -185,6 +185,11 @@ public final class Node implements Cluster {
     return gossip.clock().standing();
   }
 
+  @Override
+  public long timeDoubtMs() {
+    return gossip.clock().doubtMs();
+  }
+
   /** Whether this server's replicas have caught up and it can serve. */
   public boolean caughtUp() {
     return caughtUp;

@@ -7,7 +7,7 @@ public enum TimeStanding {
 
   /**
    * The servers that it hears have disagreed ever since they started. The time is the latest of
-   * their clocks, so nothing may expire by it.
+   * their clocks, so it may be ahead.
    */
   DISPUTED,
 

@@ -59,6 +59,7 @@ class ClusterTimeTest {
     for (Box box : List.of(a, b)) {
       assertThat(box.node().timeStanding()).isEqualTo(TimeStanding.DISPUTED);
       assertThat(errorMs(box) - Math.max(0, sign * FORTY_DAYS_MS)).isBetween(-100L, 100L);
+      assertThat(box.node().timeDoubtMs() - FORTY_DAYS_MS).isBetween(-100L, 100L);
       assertThat(box.view().problems()).anyMatch(it -> it.contains("clocks disagree"));
     }
 

@@ -138,6 +138,15 @@ record HttpAddress(URI uri) implements Address {
     }
   }
 
+  /** Whether the store gives this machine the object at this address. */
+  boolean isReadable() {
+    try (InputStream first = get(0, 1)) {
+      return first.read() >= 0;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private HttpURLConnection open() throws IOException {
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
     connection.setConnectTimeout(SILENCE_MS);
@@ -159,6 +168,7 @@ record HttpAddress(URI uri) implements Address {
 
   private StoreUnavailableException refusal(int status, String code) {
     return new StoreUnavailableException(
-        (uri.getHost() + " answered " + status + " " + code).strip());
+        (uri.getHost() + " answered " + status + " " + code).strip(),
+        status == HttpURLConnection.HTTP_FORBIDDEN);
   }
 }

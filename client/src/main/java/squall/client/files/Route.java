@@ -2,6 +2,8 @@ package squall.client.files;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import squall.client.SquallException;
 
@@ -15,10 +17,11 @@ record Route(Address address, boolean writes, Supplier<Reached> check) implement
    * What a server has found at the end of this way.
    *
    * @param earlierStore empty unless it is another store than the one to which new objects go
+   * @param probeUrl as in an UploadReply
    */
-  record Reached(boolean works, String earlierStore) {
-    static final Reached NOTHING = new Reached(false, "");
-    static final Reached THE_STORE = new Reached(true, "");
+  record Reached(boolean works, String earlierStore, String probeUrl) {
+    static final Reached NOTHING = new Reached(false, "", "");
+    static final Reached THE_STORE = new Reached(true, "", "");
   }
 
   /** Has a transfer that takes this way watch it, if it can hang. */
@@ -52,12 +55,21 @@ record Route(Address address, boolean writes, Supplier<Reached> check) implement
     return address.isReachable(toWrite);
   }
 
-  /** It looks before and after a server does, since the store may come or go at any time. */
-  void requireNotCutOff(String why) throws CutOffException {
+  /**
+   * It looks before and after a server does, since the store may come or go at any time. A store
+   * that forbids one machine is reachable from it, and only a signed address shows the difference.
+   */
+  void requireNotCutOff(StoreUnavailableException failure) throws CutOffException {
     try {
-      Reached reached = isReachable(writes) ? Reached.NOTHING : check.get();
-      if (reached.works() && !isReachable(writes)) {
-        throw new CutOffException(why, reached.earlierStore(), () -> isReachable(writes));
+      BooleanSupplier serves = () -> isReachable(writes);
+      String probeUrl = failure.forbidden ? check.get().probeUrl() : "";
+      if (!probeUrl.isEmpty()) {
+        serves = new HttpAddress(URI.create(probeUrl))::isReadable;
+      }
+      Reached reached = serves.getAsBoolean() ? Reached.NOTHING : check.get();
+      if (reached.works() && !serves.getAsBoolean()) {
+        throw new CutOffException(
+            String.valueOf(failure.getMessage()), reached.earlierStore(), serves);
       }
     } catch (SquallException e) {
       // They cannot reach it either, or cannot be asked.

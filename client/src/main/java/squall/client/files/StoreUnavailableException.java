@@ -8,8 +8,16 @@ public final class StoreUnavailableException extends IOException {
   /** Set if the failure came from the way to the store. */
   transient @Nullable Route route;
 
+  /** The answer was 403, which may be meant for this machine alone. */
+  final boolean forbidden;
+
   StoreUnavailableException(String why) {
+    this(why, false);
+  }
+
+  StoreUnavailableException(String why, boolean forbidden) {
     super(why);
+    this.forbidden = forbidden;
   }
 
   StoreUnavailableException on(Route failed) {

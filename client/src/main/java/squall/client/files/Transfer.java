@@ -173,7 +173,7 @@ public final class Transfer {
         if (e.route != null
             && successes.get() == before
             && hasPassed(cutOffPatience.get(), sinceNanos)) {
-          requireNotCutOff(e.route);
+          requireNotCutOff(e.route, e);
         }
       } catch (SquallException e) {
         if (!e.isTemporary()) {
@@ -192,9 +192,10 @@ public final class Transfer {
     }
   }
 
-  private void requireNotCutOff(Route route) throws CutOffException {
+  private void requireNotCutOff(Route route, StoreUnavailableException failure)
+      throws CutOffException {
     try {
-      route.requireNotCutOff(waitsFor);
+      route.requireNotCutOff(failure);
     } catch (CutOffException e) {
       Consumer<CutOffException> told = insistence;
       if (told == null) {

@@ -207,9 +207,8 @@ public final class Uploads {
 
   private Route.Reached checkStore() {
     UploadRequest request = UploadRequest.newBuilder().setUploader(uploader).setCheck(true).build();
-    return calls.call(ObjectsGrpc.getUploadMethod(), request).getChecked()
-        ? Route.Reached.THE_STORE
-        : Route.Reached.NOTHING;
+    UploadReply reply = calls.call(ObjectsGrpc.getUploadMethod(), request);
+    return new Route.Reached(reply.getChecked(), "", reply.getProbeUrl());
   }
 
   private NewObject.Builder nextLabel() {

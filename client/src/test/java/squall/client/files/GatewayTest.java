@@ -51,7 +51,8 @@ class GatewayTest {
               false,
               () -> serversReach ? Route.Reached.THE_STORE : Route.Reached.NOTHING);
 
-      Throwable thrown = catchThrowable(() -> route.requireNotCutOff("it fails"));
+      Throwable thrown =
+          catchThrowable(() -> route.requireNotCutOff(new StoreUnavailableException("it fails")));
 
       return thrown instanceof CutOffException;
     } finally {

@@ -16,7 +16,7 @@ final class ClockAdvice {
     List<String> heard = roster.names().stream().filter(roster::reachable).toList();
     if (heard.size() > 1 && heard.stream().map(roster::pulse).noneMatch(Pulse::hasClockFastMs)) {
       return List.of(
-          "The servers' clocks disagree, and there is no majority to say which is right: %s. Set the wrong one. Until then work is dated by the latest, and nothing is deleted for its age."
+          "The servers' clocks disagree, and there is no majority to say which is right: %s. Set the wrong one. Until then work is dated by the latest, and `delete --older-than` is refused."
               .formatted(
                   heard.stream()
                       .map(name -> name + " shows " + shown(roster.pulse(name)))

@@ -37,6 +37,7 @@ public final class ClusterClock {
   private final Map<String, Heard> peers = new HashMap<>();
   private volatile long leadMs;
   private volatile TimeStanding standing = TimeStanding.UNCHECKED;
+  private volatile long disputedByMs;
   private long outvotedSinceMs = Long.MAX_VALUE;
 
   public ClusterClock(Loop control, Roster roster) {
@@ -47,6 +48,15 @@ public final class ClusterClock {
 
   public TimeStanding standing() {
     return standing;
+  }
+
+  /** By how much the time may be ahead, if any of the clocks that were compared is right. */
+  public long doubtMs() {
+    return switch (standing) {
+      case UNCHECKED -> Long.MAX_VALUE / 4;
+      case DISPUTED -> disputedByMs;
+      case AGREED -> 0;
+    };
   }
 
   public long timeMs() {
@@ -128,6 +138,7 @@ public final class ClusterClock {
       leadMs = latest.getAsLong();
       standing = TimeStanding.AGREED;
     } else if (!peers.isEmpty()) {
+      disputedByMs = Collections.max(clocks) - Collections.min(clocks);
       leadMs = Collections.max(clocks);
       standing = TimeStanding.DISPUTED;
     }

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import squall.core.model.ObjectName;
 import squall.core.proto.ObjectsQuery;
 import squall.platform.Bucket.Item;
-import squall.replication.TimeStanding;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.proto.Place;
@@ -44,12 +43,12 @@ final class BranchMarkers {
 
   /**
    * A trace of another history holds nothing if it is this old. For a copy of the cluster none ever
-   * is, since the real one may lie idle for any time. Nor is any while the time is in doubt.
+   * is, since the real one may lie idle for any time.
    */
   static long expiredMs(FrontParts parts) {
-    return parts.cluster().mayBeCopy() || parts.cluster().timeStanding() != TimeStanding.AGREED
+    return parts.cluster().mayBeCopy()
         ? Long.MIN_VALUE
-        : parts.loop().wallMs() - HOLD.toMillis();
+        : parts.loop().wallMs() - parts.cluster().timeDoubtMs() - HOLD.toMillis();
   }
 
   /** The later that a marker comes, the more it holds that it need not. */

@@ -211,7 +211,13 @@ record Downloads(FrontParts parts, Privacy privacy, RelayRoom room) {
             byPlace.entrySet().stream()
                 .map(each -> fill(reply, request, each.getKey(), each.getValue()))
                 .toList())
-        .thenApply(_ -> reply.build());
+        .thenCompose(
+            _ ->
+                request.getCheck() && !places.isEmpty()
+                    ? Presence.probeAddress(
+                        parts.store().link(places.getFirst()), places.getFirst())
+                    : completedFuture(""))
+        .thenApply(url -> reply.setProbeUrl(url).build());
   }
 
   private boolean isInEarlierStore(Place place) {

@@ -5,6 +5,7 @@ import static squall.server.call.Refusal.Kind.NOT_FOUND;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletableFuture;
 import squall.platform.Bucket;
 import squall.server.proto.Place;
 
@@ -65,6 +66,11 @@ final class Presence {
     }
     require(bucket, place);
     return bucket.takesUnsignedMd5(marker(place.getFolder()), MARKER);
+  }
+
+  /** An address of the marker, by which a machine can tell whether S3 admits it. */
+  static CompletableFuture<String> probeAddress(BucketLink link, Place place) {
+    return link.sign(1, bucket -> bucket.probeAddress(marker(place.getAnchor())));
   }
 
   /** What other machines look for. Empty unless the store is a folder. */

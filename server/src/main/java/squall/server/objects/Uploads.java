@@ -83,11 +83,15 @@ final class Uploads {
                       .thenCompose(admitted -> addresses(place, admitted, request))
                       .thenCompose(
                           reply ->
-                              request.getCheck()
-                                  ? StoreHealth.probe(store.link(place), place, true)
-                                      .thenApply(_ -> reply.toBuilder().setChecked(true).build())
-                                  : completedFuture(reply));
+                              request.getCheck() ? checked(reply, place) : completedFuture(reply));
                 });
+  }
+
+  private CompletableFuture<UploadReply> checked(UploadReply reply, Place place) {
+    BucketLink link = store.link(place);
+    return StoreHealth.probe(link, place, true)
+        .thenCompose(_ -> Presence.probeAddress(link, place))
+        .thenApply(url -> reply.toBuilder().setChecked(true).setProbeUrl(url).build());
   }
 
   Supplier<CompletableFuture<Done>> finish(FinishUploadRequest request, Token token) {

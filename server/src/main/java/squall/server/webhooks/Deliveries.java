@@ -24,7 +24,6 @@ import squall.core.model.JobId;
 import squall.core.proto.WebhookEvent;
 import squall.core.proto.WebhookEvent.Kind;
 import squall.core.proto.WebhookStep;
-import squall.replication.TimeStanding;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
@@ -103,7 +102,7 @@ public record Deliveries(
   private Optional<WebhookEvent> afterFailure(WebhookEvent event, String problem) {
     long nowMs = parts.loop().wallMs();
     long ageMs = nowMs - event.getAtMs();
-    if (ageMs > GIVE_UP_MS && parts.cluster().timeStanding() == TimeStanding.AGREED) {
+    if (ageMs - parts.cluster().timeDoubtMs() > GIVE_UP_MS) {
       LOG.warn("Webhook {} never took {}: {}", event.getWebhook(), eventId(event), problem);
       return Optional.empty();
     }

@@ -326,7 +326,7 @@ final class S3Bucket implements Bucket {
           .putRawQueryParameter("partNumber", Integer.toString(part))
           .putRawQueryParameter("uploadId", multipartId);
     }
-    return signed(request);
+    return signed(request, ADDRESS_LIFE);
   }
 
   @Override
@@ -337,7 +337,12 @@ final class S3Bucket implements Bucket {
       request.putRawQueryParameter(
           "response-content-disposition", "attachment; filename*=UTF-8''" + file);
     }
-    return signed(request);
+    return signed(request, ADDRESS_LIFE);
+  }
+
+  @Override
+  public String probeAddress(String name) {
+    return signed(request(name), Duration.ofHours(1));
   }
 
   @Override
@@ -352,7 +357,7 @@ final class S3Bucket implements Bucket {
   }
 
   /** The library's S3Presigner takes twice as long: see journal/object-store.md. */
-  private String signed(SdkHttpRequest.Builder request) {
+  private String signed(SdkHttpRequest.Builder request, Duration life) {
     return SIGNER
         .sign(
             it ->
@@ -364,7 +369,7 @@ final class S3Bucket implements Bucket {
                     .putProperty(
                         AwsV4HttpSigner.AUTH_LOCATION,
                         AwsV4FamilyHttpSigner.AuthLocation.QUERY_STRING)
-                    .putProperty(AwsV4HttpSigner.EXPIRATION_DURATION, ADDRESS_LIFE)
+                    .putProperty(AwsV4HttpSigner.EXPIRATION_DURATION, life)
                     .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
                     .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
                     .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
