@@ -35,6 +35,8 @@ The old limits all had one shape. Strong evidence ended a job after five or six 
 
 **A hole that reading found.** A job's history lists its last twenty attempts. Harmless hand-backs between the strikes pushed those out, so the twelfth never came, and chance excused the job for ever. The last twelve strikes now stay listed, and the model test mixes such hand-backs in.
 
+**A wrong guess.** At first only progress reset the count. An earlier trial then failed: a job that loses six machines, with a healthy hand-back between each two, had always been spared. Such a hand-back resets the count again, until the twelfth strike.
+
 ### Losses that the worker outlived
 
 A worker that hears that its lease ran out now says so, and the loss is struck off. That costs one refused report for each lost lease, and none if the attempt had saved. The other option was to have the partition notice that a whole fleet's leases expire together. But a sweep whose every job reboots its machine looks the same, and so does one poison job on a fleet of one.

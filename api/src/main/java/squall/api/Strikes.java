@@ -73,11 +73,14 @@ public final class Strikes {
 
   /** It was handed back for trouble on its machine that it may have caused. */
   public static boolean isTrouble(Attempt attempt) {
-    Cause cause = attempt.getCause();
-    return attempt.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT
-        && (cause == Cause.CAUSE_SHORTAGE
-            || cause == Cause.CAUSE_FILES_LOST
-            || cause == Cause.CAUSE_SETUP_LOST);
+    return attempt.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT && isTrouble(attempt.getCause());
+  }
+
+  /** Whether an attempt with this cause met trouble, whoever caused that. */
+  public static boolean isTrouble(Cause cause) {
+    return cause == Cause.CAUSE_SHORTAGE
+        || cause == Cause.CAUSE_FILES_LOST
+        || cause == Cause.CAUSE_SETUP_LOST;
   }
 
   /** TERM went to all of its worker's processes, and no shutdown followed. */

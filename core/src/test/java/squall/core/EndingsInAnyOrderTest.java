@@ -114,7 +114,7 @@ class EndingsInAnyOrderTest {
     for (int i = 0; i < 18 + test.getRetries() && model.end == null; i++) {
       attempt(job, any(habits), 0);
       for (int others = seed % 4; others > 0 && model.end == null; others--) {
-        attempt(job, Event.SETUP, 0);
+        attempt(job, any(List.of(Event.SETUP, Event.RECLAIM)), 0);
       }
     }
 

@@ -40,10 +40,11 @@ class StrikesTest {
     "lost:a outlived:b lost:c, 2",
     "lost:a lost:b lost+:c, 0",
     "lost:a lost:b released+:c, 0",
-    "lost:a released:b sliced:b setup:b room:b lost:c, 2",
+    "lost:a sliced:b setup:b room:b full:b lost:c, 2",
+"lost:a lost:b released:c lost:d, 1",
     "lost:a:60 lost:b:60 lost:c:60 lost:d:65, 4",
     "lost:a:60 lost:b:60 lost:c:60 lost:d:75, 1",
-    "lost:a:60 lost:b:60 lost:c:60 released:d:75, 0",
+    "lost:a:60 lost:b:60 lost:c:60 full:d:75, 0",
     "lost:a:10 lost:b:100, 2",
     "shutdown:a:20 shutdown:b:22 shutdown:c:19 shutdown:d:23, 4",
     "shutdown:a:20 shutdown:b:22 shutdown:c:9, 1",
@@ -147,6 +148,7 @@ class StrikesTest {
         shard.send(report.setOutlived(true));
       }
       case "released" -> shard.send(report.setReleased(said));
+      case "full" -> shard.send(report.setReleased(said.setCause(Cause.CAUSE_SHORTAGE)));
       case "sliced" -> shard.send(report.setSliced(said));
       case "setup" ->
           shard.send(report.setSetupFailed(said.setOutcome(Outcome.OUTCOME_SETUP_FAILED)));

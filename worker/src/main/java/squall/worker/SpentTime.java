@@ -1,5 +1,6 @@
 package squall.worker;
 
+import squall.api.Strikes;
 import squall.api.Attempt;
 import squall.api.JobSpec;
 import squall.api.Lease;
@@ -31,7 +32,7 @@ public final class SpentTime {
     long spentMs = 0;
     long retriesLeft = Integer.toUnsignedLong(spec.getRetries());
     for (Attempt attempt : lease.getAttemptsList()) {
-      boolean isProvisional = attempt.getFailedInDoubt() && !Trouble.isBehind(attempt.getCause());
+      boolean isProvisional = attempt.getFailedInDoubt() && !Strikes.isTrouble(attempt.getCause());
       retriesLeft -= isProvisional || Retries.usesOne(attempt, spec) ? 1 : 0;
       boolean nextServesAsRetry = isProvisional && retriesLeft >= 0;
       spentMs =

@@ -14,11 +14,4 @@ public record Trouble(Cause cause, String what, boolean mayBeJobsDoing, boolean 
   public Trouble(String what, boolean mayBeJobsDoing) {
     this(Cause.CAUSE_SHORTAGE, what, mayBeJobsDoing, false);
   }
-
-  /** Whether an attempt with this cause met trouble. */
-  static boolean isBehind(Cause cause) {
-    return cause == Cause.CAUSE_SHORTAGE
-        || cause == Cause.CAUSE_FILES_LOST
-        || cause == Cause.CAUSE_SETUP_LOST;
-  }
 }

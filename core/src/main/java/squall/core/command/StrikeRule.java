@@ -1,5 +1,6 @@
 package squall.core.command;
 
+import squall.core.proto.Verdict;
 import java.util.List;
 import java.util.Optional;
 import squall.api.Attempt;
@@ -27,8 +28,7 @@ final class StrikeRule {
 
   static Count count(Ending ending, History job) {
     return switch (weigh(ending, job)) {
-      case NONE ->
-          new Count(job.current().progressed() || isCleared(job) ? 0 : job.strikes(), false);
+      case NONE -> new Count(speaksForIt(ending, job) ? 0 : job.strikes(), false);
       case CHANCE ->
           new Count(Strikes.areBeyondChance(job.earlier()) ? job.strikes() + 1 : 1, true);
       case AGAINST -> new Count(job.strikes() + 1, true);
@@ -44,6 +44,19 @@ final class StrikeRule {
     return grants <= MOST_OUTLIVED
         || earlier.stream().anyMatch(it -> it.getOutcome() != Outcome.OUTCOME_LOST)
         || earlier.stream().anyMatch(it -> !it.getStrike() && !it.getOutlived());
+  }
+
+  private static boolean speaksForIt(Ending ending, History job) {
+    return job.current().progressed() || isCleared(job) || leftItsMachineWell(ending, job);
+  }
+
+  /** A machine ran it and handed it back, with no sign of harm. */
+  private static boolean leftItsMachineWell(Ending ending, History job) {
+    return ending instanceof Ending.Released(Verdict report)
+        && job.current().renewed()
+        && !report.getUnstarted()
+        && !Strikes.isTrouble(report.getCause())
+        && !Strikes.areBeyondChance(job.earlier());
   }
 
   private static Evidence weigh(Ending ending, History job) {
