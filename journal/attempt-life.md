@@ -35,6 +35,8 @@ The old limits all had one shape. Strong evidence ended a job after five or six 
 
 **A hole that reading found.** A job's history lists its last twenty attempts. Harmless hand-backs between the strikes pushed those out, so the twelfth never came, and chance excused the job for ever. The last twelve strikes now stay listed, and the model test mixes such hand-backs in.
 
+**What is progress.** Any accepted save was, at first. A model that tried it as a user wrote a job that saves the step it has resumed at, and then kills its worker: it still ran after 36 dead workers, as it had in 0.5.0. A save with the same bytes as the last is now no progress. A job that puts a timestamp in such a save and then kills its machine still never ends, since it looks like one that works on a churning fleet.
+
 **A wrong guess.** At first only progress reset the count. An earlier trial then failed: a job that loses six machines, with a healthy hand-back between each two, had always been spared. Such a hand-back resets the count again, until the twelfth strike.
 
 ### Losses that the worker outlived
@@ -74,7 +76,7 @@ A job is starved if it lost a third of its time, and at least a second. Those tw
 
 ## A retry avoids its last machine
 
-A hard bar would strand a retry on a fleet of one, and second runs' placements bring priorities that a retry should not have. So the job waits in a lane that names the machine, and that machine leaves the lane to others for 10 s. It takes other work meanwhile. A queue with 128 lanes gets no more of these, which bounds the memory when a bad build fails everywhere.
+A hard bar would strand a retry on a fleet of one, and second runs' placements bring priorities that a retry should not have. So the job waits in a lane that names the machine, and that machine leaves the lane to others for half a second, or for 10 s after measured trouble. It takes other work meanwhile. At first every retry waited 10 s, and three tests of jobs that retry beside a full machine missed their limits. A queue with 128 lanes gets no more of these, which bounds the memory when a bad build fails everywhere.
 
 ## No room for inputs
 

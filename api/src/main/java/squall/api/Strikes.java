@@ -73,7 +73,8 @@ public final class Strikes {
 
   /** It was handed back for trouble on its machine that it may have caused. */
   public static boolean isTrouble(Attempt attempt) {
-    return attempt.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT && isTrouble(attempt.getCause());
+    return attempt.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT
+        && isTrouble(attempt.getCause());
   }
 
   /** Whether an attempt with this cause met trouble, whoever caused that. */

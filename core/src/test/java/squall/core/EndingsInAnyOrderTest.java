@@ -179,7 +179,7 @@ class EndingsInAnyOrderTest {
     shard.advance(1_000 * seconds);
     assertThat(shard.renew(lease)).isTrue();
     if (saves) {
-      ByteString data = ByteString.copyFromUtf8("step");
+      ByteString data = ByteString.copyFromUtf8("step " + model.sequence);
       Commands.Builder save = Commands.newBuilder().addSavers(shard.secret);
       shard.apply(save.addSaves(shard.save(lease, ++model.sequence, data)), data);
       model.causableInARow = 0;

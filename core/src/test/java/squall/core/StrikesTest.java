@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Attempt;
 import squall.api.Cause;
 import squall.api.Lease;
+import squall.api.ObjectRef;
 import squall.api.Outcome;
 import squall.api.Strikes;
 import squall.core.model.JobId;
@@ -31,7 +32,10 @@ class StrikesTest {
     shard.secret = 7;
   }
 
-  /** Each attempt is an ending, then "+" if it saved, then its machine, then how long it ran. */
+  /**
+   * Each attempt is an ending, then "+" if it saved or "=" if always the same, then its machine,
+   * then how long it ran.
+   */
   @ParameterizedTest
   @CsvSource({
     "lost:a lost:b lost:c lost:d lost:e lost:f, 6",
@@ -39,9 +43,10 @@ class StrikesTest {
     "outlived:a outlived:a outlived:b outlived:a outlived:a outlived:b outlived:a, 0",
     "lost:a outlived:b lost:c, 2",
     "lost:a lost:b lost+:c, 0",
+    "lost=:a lost=:b lost=:c lost=:d, 3",
     "lost:a lost:b released+:c, 0",
     "lost:a sliced:b setup:b room:b full:b lost:c, 2",
-"lost:a lost:b released:c lost:d, 1",
+    "lost:a lost:b released:c lost:d, 1",
     "lost:a:60 lost:b:60 lost:c:60 lost:d:65, 4",
     "lost:a:60 lost:b:60 lost:c:60 lost:d:75, 1",
     "lost:a:60 lost:b:60 lost:c:60 full:d:75, 0",
@@ -80,6 +85,26 @@ class StrikesTest {
     for (int i = 0; i < 40; i++) {
       assertThat(run(attempt).getLosses()).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 1", "b, 0"})
+  void aSaveInTheStoreIsProgressOnlyIfItsDigestIsNew(String secondDigest, int strikes) {
+    shard.secret = 0;
+    for (String digest : List.of("a", secondDigest)) {
+      Lease lease = shard.lease();
+      shard.renew(lease);
+      ObjectRef.Builder object = ObjectRef.newBuilder().setName("of " + lease.getEpoch());
+      ByteString data = object.setSha256(digest).build().toByteString();
+      int sizeByReference = data.size() | Integer.MIN_VALUE;
+      shard.apply(
+          Commands.newBuilder()
+              .addSaves(shard.save(lease, lease.getEpoch(), data).setSize(sizeByReference)),
+          data);
+      shard.letLeasesLapse();
+    }
+
+    assertThat(shard.lease().getLosses()).isEqualTo(strikes);
   }
 
   @Test
@@ -125,15 +150,17 @@ class StrikesTest {
       shard.advance(1_000 * Math.min(5, left));
       shard.renew(lease);
     }
-    if (words.getFirst().endsWith("+")) {
-      ByteString data = ByteString.copyFromUtf8("step");
+    if (words.getFirst().matches(".*[+=]")) {
+      ByteString data =
+          ByteString.copyFromUtf8(
+              words.getFirst().endsWith("+") ? "step " + lease.getEpoch() : "the same");
       shard.apply(
           Commands.newBuilder()
               .addSaves(shard.save(lease, lease.getEpoch(), data))
               .addSavers(shard.secret),
           data);
     }
-    end(lease, words.getFirst().replace("+", ""), seconds);
+    end(lease, words.getFirst().replaceAll("[+=]", ""), seconds);
     return lease;
   }
 

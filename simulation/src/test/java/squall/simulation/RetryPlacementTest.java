@@ -38,11 +38,11 @@ final class RetryPlacementTest {
   }
 
   @Test
-  void itsMachineTakesItAfterAWhileIfTheOthersAreFull() {
+  void itsMachineSoonTakesItIfTheOthersAreFull() {
     lab.busyWorkers(1, 1);
     failFirstTries(lab.workers(1, JOBS));
 
-    assertThat(runSweep()).allMatch(job -> waitedMs(job) < 20_000);
+    assertThat(runSweep()).allMatch(job -> waitedMs(job) < 2_500);
   }
 
   private void failFirstTries(List<SimWorker> workers) {

@@ -100,7 +100,8 @@ final class LeaseReports {
 
   /**
    * For a lease that has run out: that this worker has outlived it, and any failure of its command
-   * through no fault of the machine. A loss after a save was no strike, so that needs no word.
+   * through no fault of the machine. A loss after a job's first save was no strike, so that needs
+   * no word.
    */
   static Optional<Report> afterLoss(HeldLease lease) {
     Report refused = lease.last();
@@ -118,7 +119,9 @@ final class LeaseReports {
       release.setFailedUnheard(true).setExitCode(end.exitCode());
       return Optional.of(report(release.setDetail(Texts.detail(end.output()))));
     }
-    return lease.saves.anyAccepted() ? Optional.empty() : Optional.of(report(release));
+    return lease.saves.anyAccepted() && !lease.resumed
+        ? Optional.empty()
+        : Optional.of(report(release));
   }
 
   private static ReleaseRequest.Builder release(HeldLease lease) {

@@ -171,7 +171,7 @@ final class RunningAttempt implements Runner.Events {
   /** It has made progress, or as a suspect has run past its strikes. */
   private boolean hasGotOn() {
     long ranMs = claim.ranMs(scheduler.nowMs());
-    return claim.madeProgress() || clearedAfterMs.stream().anyMatch(ms -> ranMs >= ms);
+    return claim.saves.anyIsNew() || clearedAfterMs.stream().anyMatch(ms -> ranMs >= ms);
   }
 
   @Override

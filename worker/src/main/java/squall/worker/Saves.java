@@ -19,6 +19,9 @@ final class Saves {
   private long sequence;
   private int made;
 
+  /** A digest of the lease's checkpoint, until the attempt has saved something else. */
+  private @Nullable String resumedFrom;
+
   /** The newest, if it stays on this machine for now. Only a retry may have it after a doubt. */
   private @Nullable Checkpoint withheld;
 
@@ -35,12 +38,25 @@ final class Saves {
     this.ref = ref;
     spent = new SpentTime(lease);
     sequence = lease.getCheckpoint().getSequence();
+    resumedFrom = sequence > 0 ? digest(lease.getCheckpoint()) : null;
+  }
+
+  private static String digest(Checkpoint save) {
+    return save.getObject().getSha256() + save.getData().size() + ":" + save.getData().hashCode();
+  }
+
+  /** Whether the attempt has saved anything but what it resumed from. */
+  boolean anyIsNew() {
+    return made > 0 && resumedFrom == null;
   }
 
   /** It is withheld until it is passed on. {@code ranMs} is how long the command had run. */
   void add(Checkpoint save, long ranMs) {
     withheld = save;
     made++;
+    if (resumedFrom != null && !resumedFrom.equals(digest(save))) {
+      resumedFrom = null;
+    }
     spent.onSave(ranMs);
   }
 

@@ -1,10 +1,10 @@
 package squall.worker;
 
-import squall.api.Strikes;
 import squall.api.Attempt;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Retries;
+import squall.api.Strikes;
 
 /**
  * How much of its time limit a job has used. The time goes with the save that holds its work, so a

@@ -26,7 +26,7 @@ record History(
    *
    * @param singleCalls its holder has no stream, and so never says that it has outlived a lease
    * @param renewed its holder has renewed its lease
-   * @param progressed a checkpoint of it was accepted
+   * @param progressed a checkpoint of it was accepted, other than the one that it resumed from
    * @param ranMs for how long it is known to have run
    */
   record Current(

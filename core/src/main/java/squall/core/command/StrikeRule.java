@@ -1,6 +1,5 @@
 package squall.core.command;
 
-import squall.core.proto.Verdict;
 import java.util.List;
 import java.util.Optional;
 import squall.api.Attempt;
@@ -8,6 +7,7 @@ import squall.api.Outcome;
 import squall.api.RunTime;
 import squall.api.Strikes;
 import squall.core.command.Transition.Count;
+import squall.core.proto.Verdict;
 
 /** Says which endings are {@link Strikes}. See journal/attempt-life.md. */
 final class StrikeRule {

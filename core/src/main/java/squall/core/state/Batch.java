@@ -268,6 +268,9 @@ public final class Batch {
       if (bucket.kind().placement() != null) {
         stored.setPlacement(bucket.kind().placement());
       }
+      if (!bucket.kind().avoids().getWorker().isEmpty()) {
+        stored.setAvoids(bucket.kind().avoids());
+      }
       progress.addBuckets(
           stored
               .setPriority(bucket.kind().priority())
@@ -276,7 +279,6 @@ public final class Batch {
               .setAwaiting(bucket.kind().awaiting())
               .setStoredCheckpoint(bucket.kind().storedCheckpoint())
               .setSetupKey(bucket.kind().setupKey())
-              .setAvoids(bucket.kind().avoids())
               .setSlots(bucket.kind().slots())
               .setMemoryMib(bucket.kind().memoryMib())
               .setJobs(Codecs.encode(bucket.jobs())));
@@ -415,7 +417,7 @@ public final class Batch {
     if (!kind.setupKey().isEmpty()) {
       shape = shape.toBuilder().setSetupKey(kind.setupKey()).build();
     }
-    if (!kind.avoids().isEmpty()) {
+    if (!kind.avoids().getWorker().isEmpty()) {
       shape = shape.toBuilder().setAvoids(kind.avoids()).build();
     }
     if (kind.storedCheckpoint()) {

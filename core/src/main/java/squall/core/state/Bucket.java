@@ -5,6 +5,7 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpecOrBuilder;
+import squall.core.proto.Avoidance;
 import squall.core.proto.Placement;
 
 /** The queued jobs of one batch that are alike in where they wait. */
@@ -17,7 +18,7 @@ public final class Bucket {
    * @param placement only for jobs with a provisional failure
    * @param storedCheckpoint each has its checkpoint in the cluster's store
    * @param setupKey only for jobs that have their own setups: see {@link SetupLanes}
-   * @param avoids the machine on which the last attempt of each went wrong, or ""
+   * @param avoids the machine on which the last attempt of each went wrong, or an empty one
    */
   public record Kind(
       int priority,
@@ -29,7 +30,7 @@ public final class Bucket {
       @Nullable Placement placement,
       boolean storedCheckpoint,
       String setupKey,
-      String avoids) {
+      Avoidance avoids) {
     /** Those of one size are neighbours. */
     static final Comparator<Kind> ORDER =
         Comparator.comparingInt(Kind::slots)
@@ -40,12 +41,23 @@ public final class Bucket {
             .thenComparing(Kind::awaiting)
             .thenComparing(Kind::storedCheckpoint)
             .thenComparing(Kind::setupKey)
-            .thenComparing(Kind::avoids)
+            .thenComparing(kind -> kind.avoids.getWorker())
+            .thenComparing(kind -> kind.avoids.getAfterTrouble())
             .thenComparing(kind -> kind.placement != null)
             .thenComparing(Kind::placementBytes, ByteString.unsignedLexicographicalComparator());
 
     public Kind(int priority, boolean held, boolean suspect, int slots, int memoryMib) {
-      this(priority, held, suspect, slots, memoryMib, false, null, false, "", "");
+      this(
+          priority,
+          held,
+          suspect,
+          slots,
+          memoryMib,
+          false,
+          null,
+          false,
+          "",
+          Avoidance.getDefaultInstance());
     }
 
     /** Of a new job that has the settings of its row. */
@@ -135,7 +147,7 @@ public final class Bucket {
               avoids);
     }
 
-    Kind withAvoids(String other) {
+    Kind withAvoids(Avoidance other) {
       return other.equals(avoids)
           ? this
           : new Kind(

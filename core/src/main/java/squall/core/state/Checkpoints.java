@@ -14,6 +14,7 @@ import squall.api.ObjectRef;
 import squall.api.SavedFailures;
 import squall.core.model.Codecs;
 import squall.core.model.EntryLayout;
+import squall.core.model.FlatCheckpoints;
 import squall.core.model.Store;
 import squall.core.proto.WithheldSave;
 
@@ -64,6 +65,24 @@ public final class Checkpoints {
     return byReference
         ? Checkpoint.newBuilder().setObject(Codecs.parse(ObjectRef.parser(), sent))
         : Checkpoint.newBuilder().setData(sent);
+  }
+
+  /** Whether a new save holds what the job's checkpoint does. Its data is at this offset. */
+  boolean hasSame(Started job, FlatCheckpoints saves, int place, int offset) {
+    if (job.checkpointSequence() == 0) {
+      return false;
+    }
+    boolean byReference = saves.byReference(place);
+    boolean sameBytes =
+        saves.crc32c(place) == job.checkpointCrc() && saves.size(place) == job.checkpointSize();
+    if (sameBytes || !(byReference || saves.wrapped(place) || job.checkpointWrapped())) {
+      return sameBytes;
+    }
+    ByteString sent = now.entry.substring(offset, offset + saves.size(place));
+    Checkpoint.Builder next = decode(sent, byReference, saves.wrapped(place));
+    Checkpoint last = read(job);
+    return next.getData().equals(last.getData())
+        && next.getObject().getSha256().equals(last.getObject().getSha256());
   }
 
   CheckpointInfo info(Started job) {

@@ -271,6 +271,10 @@ public final class JobTransitions {
   /** The data is at this offset of the entry that is being applied. */
   public void acceptCheckpoint(Started job, FlatCheckpoints saves, int place, int offset) {
     Preconditions.checkState(job.isRunning() && saves.sequence(place) > job.checkpointSequence());
+    if (!job.progressed()
+        && (now.format <= 10 || !checkpoints.hasSame(job, saves, place, offset))) {
+      job.noteProgress();
+    }
     job.acceptCheckpoint(saves, place, now, offset);
     if (now.format <= 10) {
       job.setLosses(0);

@@ -6,6 +6,7 @@ import squall.api.Attempt;
 import squall.api.CheckpointInfo;
 import squall.api.Strikes;
 import squall.core.model.FlatCheckpoints;
+import squall.core.proto.Avoidance;
 import squall.core.proto.Grant;
 import squall.core.proto.OpenFailure;
 import squall.core.proto.Phase;
@@ -114,6 +115,9 @@ public final class Started {
         now);
     set(Column.CHECKPOINT_ENTRY, now.index);
     set(Column.CHECKPOINT_OFFSET, offset);
+  }
+
+  void noteProgress() {
     set(Column.PROGRESSED, true);
   }
 
@@ -211,6 +215,7 @@ public final class Started {
     return get(Column.CONFIRMED) != 0;
   }
 
+  /** The attempt in hand has saved something other than what it resumed from. */
   public boolean progressed() {
     return get(Column.PROGRESSED) != 0;
   }
@@ -313,13 +318,20 @@ public final class Started {
     return new Bucket.Kind(
             priority(), held(), isSuspect(), (int) get(Column.SLOTS), (int) get(Column.MEMORY_MIB))
         .withPlacement(placement())
-        .withAvoids(avoidsWorker() && review() == null ? worker() : "")
+        .withAvoids(avoidance())
         .withStoredCheckpoint(checkpointByReference());
   }
 
   /** It waits after an attempt that went wrong, and would rather run on another machine. */
   boolean avoidsWorker() {
     return get(Column.AVOIDS_WORKER) != 0;
+  }
+
+  /** A retry has no strikes, and trouble is one. */
+  private Avoidance avoidance() {
+    return avoidsWorker() && review() == null
+        ? Avoidance.newBuilder().setWorker(worker()).setAfterTrouble(losses() > 0).build()
+        : Avoidance.getDefaultInstance();
   }
 
   /** Null unless it has a provisional failure. */

@@ -78,7 +78,7 @@ public final class Line extends Ranking.Member<Line> {
 
   private long leaseBytes;
   private long unfitUntilMs = Long.MIN_VALUE;
-  private long avoidsUntilMs = Long.MIN_VALUE;
+  private boolean awaitsOthers;
   private long offeredMs;
   private boolean permitsFarOff;
 
@@ -238,13 +238,13 @@ public final class Line extends Ranking.Member<Line> {
     }
   }
 
-  /** Until then the machine that its jobs avoid leaves them to others. */
-  public long avoidsUntilMs() {
-    return avoidsUntilMs;
+  /** Whether the machine that its jobs avoid is still to leave them to others. */
+  public boolean awaitsOthers() {
+    return awaitsOthers;
   }
 
-  public void avoidUntil(long untilMs) {
-    avoidsUntilMs = untilMs;
+  public void setAwaitsOthers(boolean awaits) {
+    awaitsOthers = awaits;
   }
 
   /** As {@link #offeredMs}, for any second run of its queue. */

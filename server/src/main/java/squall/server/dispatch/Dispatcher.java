@@ -58,8 +58,10 @@ public final class Dispatcher {
 
   private static final int PARTS_WHILE_SLOW = 8;
 
-  /** For so long a job waits for another machine than the one on which it went wrong. */
-  private static final long AVOIDED_MS = 10_000;
+  /** A retry waits for another machine just long enough for every idle one to hear of it. */
+  private static final long RETRY_AVOIDS_MS = 500;
+
+  private static final long TROUBLE_AVOIDS_MS = 10_000;
 
   private final Loop loop;
   private final Board board;
@@ -126,9 +128,9 @@ public final class Dispatcher {
     board.onNewWork(
         line -> {
           line.noteOffered(loop.nowMs());
-          if (!line.key().getShape().getAvoids().isEmpty()
+          if (line.key().getShape().hasAvoids()
               && Math.max(fleetSize.getAsLong(), machines.getAsInt()) > 1) {
-            line.avoidUntil(loop.nowMs() + AVOIDED_MS);
+            letOthersGoFirst(line);
           }
           if (store.holdsBack(line.key().getShape())) {
             holdBack(line);
@@ -196,6 +198,22 @@ public final class Dispatcher {
   /** Whether a machine waits here with room for such a job. */
   public boolean hasIdleRoomFor(Shape shape) {
     return !parking.find(shape, pull -> couldTake(pull, shape), 1).isEmpty();
+  }
+
+  private void letOthersGoFirst(Line line) {
+    if (line.awaitsOthers()) {
+      return;
+    }
+    line.setAwaitsOthers(true);
+    loop.schedule(
+        line.key().getShape().getAvoids().getAfterTrouble() ? TROUBLE_AVOIDS_MS : RETRY_AVOIDS_MS,
+        () -> {
+          line.setAwaitsOthers(false);
+          if (line.hasAvailable()) {
+            newWork.add(line);
+            queueRound();
+          }
+        });
   }
 
   private void holdBack(Line line) {

@@ -98,11 +98,9 @@ final class Eligibility implements Predicate<Line> {
         && !(inDoubt && defers(line));
   }
 
-  /** The last attempt of these jobs went wrong here. A single call cannot wait and look again. */
+  /** The last attempt of these jobs went wrong here. */
   private boolean leavesToOthers(Line line) {
-    return heardMs < line.avoidsUntilMs()
-        && !oneOff
-        && line.key().getShape().getAvoids().equals(name);
+    return line.awaitsOthers() && line.key().getShape().getAvoids().getWorker().equals(name);
   }
 
   private boolean hasBarred(Line line) {
