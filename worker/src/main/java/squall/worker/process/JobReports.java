@@ -9,8 +9,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.CaseReport;
 import squall.api.CaseReports;
+import squall.api.FileTimes;
 import squall.api.Lease;
 import squall.api.OwedCase;
 import squall.api.ReportSource;
@@ -71,7 +70,7 @@ final class JobReports {
   record SoFar(List<OwedCase> news, Optional<SavedFailures> carried) {}
 
   /** Shows a shipped file under any name, since no write of the job's can leave its time. */
-  private record Stamp(long bytes, Instant written) {}
+  private record Stamp(long bytes, long writtenNs) {}
 
   private record Findings(
       CaseReport report, String failedCases, @Nullable ByteString longList, List<OwedCase> news) {}
@@ -90,10 +89,10 @@ final class JobReports {
       Set<Stamp> stamps = new HashSet<>();
       for (squall.api.File file : files.getFilesList()) {
         Path path = Path.of(file.getPath()).normalize();
-        Instant time = Files.getLastModifiedTime(site.folder.work().resolve(path)).toInstant();
-        stamps.add(new Stamp(file.getData().size(), time));
+        long ns = FileTimes.toNs(Files.getLastModifiedTime(site.folder.work().resolve(path)));
+        stamps.add(new Stamp(file.getData().size(), ns));
         // As tar would copy it.
-        stamps.add(new Stamp(file.getData().size(), time.truncatedTo(ChronoUnit.SECONDS)));
+        stamps.add(new Stamp(file.getData().size(), ns - ns % 1_000_000_000));
       }
       shipped = stamps;
       given =
@@ -241,7 +240,7 @@ final class JobReports {
 
   private boolean wasGiven(LocalFile file) {
     return copies.contains(file.path())
-        || shipped.contains(new Stamp(file.bytes(), file.written().toInstant()));
+        || shipped.contains(new Stamp(file.bytes(), FileTimes.toNs(file.written())));
   }
 
   /** A checkpoint may hold reports of the job's own earlier attempts. */
