@@ -23,7 +23,7 @@ import squall.api.OwedCase.Standing;
 import squall.api.OwedCases;
 import squall.api.Verb;
 import squall.core.model.EntryLayout;
-import squall.core.proto.Commands;
+import squall.core.proto.Order;
 import squall.core.proto.Inquire;
 import squall.core.proto.SweepDefinition;
 import squall.core.proto.Verdict;
@@ -161,7 +161,7 @@ class OwedTest {
             .setBatch(first)
             .setIndex(1)
             .setEpoch(lease.getEpoch());
-    assertThat(shard.apply(Commands.newBuilder().addInquiries(inquiry)).getInquiries(0).getRefuted())
+    assertThat(shard.order(Order.newBuilder().setInquire(inquiry)).getReview().getRefuted())
         .isEqualTo(!hasNewSkip);
   }
 

@@ -1,0 +1,156 @@
+"""A failed case is owed until it passes, with the reports that pytest, bats and GoogleTest write."""
+
+import itertools
+import json
+import signal
+
+from faults.workers import WorkerTest
+
+# Each suite has a case that passes, one that does as $DO says, and one that is always skipped.
+PYTEST = """
+import os, pathlib, time, pytest
+do = os.environ["DO"]
+if do == "setup": raise ImportError("no driver")
+def test_host(): pass
+def test_crc():
+    if do == "skip": pytest.skip("no board")
+    if do == "crash": os.abort()
+    if do == "wait": pathlib.Path(os.environ["MARK"]).touch(); time.sleep(300)
+    assert do == "pass"
+@pytest.mark.skip
+def test_radio(): pass
+"""
+BATS = """
+setup_file() { [ "$DO" != setup ]; }
+@test host { :; }
+@test crc {
+  case $DO in
+    skip) skip "no board" ;;
+    crash) kill -KILL $$ ;;
+    wait) touch "$MARK"; sleep 300 ;;
+    *) [ "$DO" = pass ] ;;
+  esac
+}
+@test radio { skip; }
+"""
+GOOGLETEST = """
+#include <gtest/gtest.h>
+static const std::string what = getenv("DO");
+struct Board : testing::Test { static void SetUpTestSuite() { ASSERT_NE(what, "setup"); } };
+TEST(Host, host) {}
+TEST_F(Board, crc) {
+  if (what == "skip") GTEST_SKIP();
+  if (what == "crash") abort();
+  if (what == "wait") { fclose(fopen(getenv("MARK"), "w")); sleep(300); }
+  ASSERT_EQ(what, "pass");
+}
+TEST(Radio, radio) { GTEST_SKIP(); }
+"""
+FIRST_OR_LATER = """
+    export MARK="$T/waits-$SQUALL_PARAM_TOOL" DO=$SQUALL_PARAM_THEN
+    mkdir "$T/$SQUALL_PARAM_TOOL-$SQUALL_PARAM_FIRST-$DO" 2>/dev/null && DO=$SQUALL_PARAM_FIRST
+"""
+TOOLS = {
+    "pytest": (
+        "junit:r.xml",
+        "/usr/bin/python3 -B -m pytest -q -p no:cacheprovider --junitxml=r.xml $T/test_board.py",
+    ),
+    "bats": ("tap:-", "bats --tap $T/board.bats"),
+    "gtest": ("junit:r.xml", "$T/board --gtest_output=xml:r.xml"),
+}
+
+
+class OwedCasesTest(WorkerTest):
+    def write_suites(self) -> None:
+        self.host.write("test_board.py", PYTEST)
+        self.host.write("board.bats", BATS)
+        source = self.host.write("board.cc", GOOGLETEST)
+        self.host.run("g++", source, "-o", self.host.folder / "board", "-lgtest_main", "-lgtest")
+
+    def sweep(self, tool: str, first: str, then: str, *options: object) -> str:
+        report, command = TOOLS[tool]
+        columns = (f"tool={tool}", f"first={first}", f"then={then}")
+        products = itertools.chain.from_iterable(("--product", it) for it in columns)
+        return self.script(FIRST_OR_LATER + command, "--report", report, *products, *options)
+
+    def ends(self, sweep: str) -> dict[tuple[str, str], tuple[str, bool]]:
+        """By what its first run and the later ones did: each job's state, and whether it is flaky."""
+        self.one.squall("wait", sweep, "--with-reruns", "--timeout", "100s", check=False)
+        jobs = self.one.ok("/v1/query/list", {"selector": {"id": sweep, "withReruns": True}})
+        return {
+            (job["params"]["first"], job["params"]["then"]): (job["state"], job["flaky"])
+            for job in jobs["jobs"]
+        }
+
+    def test_a_retry_passes_only_if_it_runs_what_failed(self) -> None:
+        self.write_suites()
+        self.worker("--slots", 4)
+        options = ("--retries", 1, "--may-skip", "*radio")
+        sweeps = {it: self.sweep(it, "fail,crash,setup", "pass,skip", *options) for it in TOOLS}
+
+        for tool, sweep in sweeps.items():
+            for (first, then), end in self.ends(sweep).items():
+                with self.subTest(tool=tool, first=first, then=then):
+                    passes = then == "pass" or (tool, first) == ("pytest", "setup")
+                    self.assertEqual(
+                        end, ("JOB_STATE_SUCCEEDED", True) if passes else ("JOB_STATE_FAILED", False)
+                    )
+
+    def test_after_a_crash_a_rerun_is_told_which_skip_to_declare(self) -> None:
+        self.write_suites()
+        self.worker()
+        sweep = self.sweep("pytest", "crash", "pass")
+        self.output(f"{sweep}:1", "failed")
+
+        plain = self.one.squall("rerun", sweep).stdout.strip()
+        self.assertRegex(self.output(f"{plain}:1", "failed"), "test_radio.*--may-skip")
+        declared = self.one.squall("rerun", sweep, "--may-skip", "*.test_radio").stdout.strip()
+        self.output(f"{declared}:1")
+
+    def test_a_reclaim_neither_fails_nor_marks_a_sound_suite(self) -> None:
+        self.write_suites()
+        worker = self.worker("--slots", 3)
+        sweeps = [self.sweep(tool, "wait", "pass") for tool in TOOLS]
+        for tool in TOOLS:
+            self.await_file(f"waits-{tool}")
+
+        worker.send(signal.SIGTERM)
+        worker.wait()
+        self.worker("--slots", 3)
+
+        for sweep in sweeps:
+            self.assertEqual(self.ends(sweep), {("wait", "pass"): ("JOB_STATE_SUCCEEDED", False)})
+
+    def test_a_standing_skip_lets_no_broken_machine_fail_a_sound_job(self) -> None:
+        self.worker("--slots", 2, "--pass-env", "BROKEN", env={"BROKEN": "yes"})
+        self.worker("--slots", 2)
+        self.worker("--slots", 2)
+        suite = """
+            [ -z "$BROKEN" ] || kill -ILL $$
+            sleep 1; printf '1..2\\nok - crc\\nok - radio # SKIP\\n'"""
+
+        sweep = self.script(suite, "--array=1-24", "--report=tap:-", "--may-skip=radio")
+
+        self.one.squall("wait", sweep, "--timeout", "100s")
+
+    def test_an_export_has_the_stored_cases_of_a_failed_attempt(self) -> None:
+        self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
+        self.worker()
+        suite = """
+            echo 1..1002; seq -f 'ok - block %g' 1000; echo not ok - known
+            if [ "$SQUALL_ATTEMPT" = 1 ]; then echo "$CRC - crc"; else echo 'ok - crc # SKIP'; fi"""
+        options = ("--array=1-1", "--report=tap:-", "--retries=1")
+        good = self.script(suite, *options, "--env=CRC=ok")
+        bad = self.script(suite, *options, "--env=CRC=not ok")
+        record = self.host.folder / "good.jsonl"
+        self.output(f"{good}:1", "failed")
+        self.output(f"{bad}:1", "failed")
+        self.one.squall("export", good, "--out", record)
+
+        self.one.squall("compare", record, good)
+        for old in (record, good):
+            said = json.loads(self.one.squall("compare", old, bad, "--json", check=False).stdout)
+            self.assertEqual(
+                [(it["name"], it["old"], it["new"]) for it in said["newFailures"]],
+                [("crc", "passed", "failed")],
+            )
