@@ -62,8 +62,8 @@ TOOLS = {
 
 class OwedCasesTest(WorkerTest):
     def write_suites(self) -> None:
-        self.host.write("test_board.py", PYTEST)
-        self.host.write("board.bats", BATS)
+        (self.host.folder / "test_board.py").write_text(PYTEST)
+        (self.host.folder / "board.bats").write_text(BATS)
         source = self.host.write("board.cc", GOOGLETEST)
         self.host.run("g++", source, "-o", self.host.folder / "board", "-lgtest_main", "-lgtest")
 
@@ -90,11 +90,10 @@ class OwedCasesTest(WorkerTest):
 
         for tool, sweep in sweeps.items():
             for (first, then), end in self.ends(sweep).items():
-                with self.subTest(tool=tool, first=first, then=then):
-                    passes = then == "pass" or (tool, first) == ("pytest", "setup")
-                    self.assertEqual(
-                        end, ("JOB_STATE_SUCCEEDED", True) if passes else ("JOB_STATE_FAILED", False)
-                    )
+                # A module that could not be imported is cleared by any pass in it.
+                passes = then == "pass" or (tool, first) == ("pytest", "setup")
+                state = "JOB_STATE_SUCCEEDED" if passes else "JOB_STATE_FAILED"
+                self.assertEqual(end, (state, passes), (tool, first, then))
 
     def test_after_a_crash_a_rerun_is_told_which_skip_to_declare(self) -> None:
         self.write_suites()
