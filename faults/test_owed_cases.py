@@ -132,6 +132,36 @@ class OwedCasesTest(WorkerTest):
 
         self.one.squall("wait", sweep, "--timeout", "100s")
 
+    def test_jobs_with_no_skip_convict_the_machine_for_those_with_an_undeclared_one(self) -> None:
+        self.worker("--slots", 2, "--pass-env", "BROKEN", env={"BROKEN": "yes"})
+        self.worker("--slots", 2)
+        self.worker("--slots", 2)
+        suite = """
+            [ -z "$BROKEN" ] || kill -ILL $$
+            sleep 1; printf '1..2\\nok - crc\\n'
+            [ $((SQUALL_INDEX % 3)) = 0 ] && echo 'ok - radio # SKIP' || echo ok - radio"""
+
+        sweep = self.script(suite, "--array=1-36", "--report=tap:-")
+
+        self.one.squall("wait", sweep, "--timeout", "100s")
+
+    def test_a_reclaim_fails_no_suite_that_writes_a_placeholder(self) -> None:
+        worker = self.worker()
+        suite = """
+            echo '<testsuite><testcase name="no result"><error/></testcase></testsuite>' > r.xml
+            [ -e "$T/began" ] || { touch "$T/began"; sleep 300; }
+            sleep 1
+            echo '<testsuite><testcase name="crc"/></testsuite>' > r.xml"""
+        job = self.script(suite, "--report=junit:r.xml")
+        self.await_file("began")
+
+        worker.send(signal.SIGTERM)
+        worker.wait()
+        self.worker()
+
+        self.output(job)
+        self.assertFalse(self.one.job(job)["flaky"])
+
     def test_an_export_has_the_stored_cases_of_a_failed_attempt(self) -> None:
         self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
         self.worker()

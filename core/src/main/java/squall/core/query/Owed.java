@@ -41,7 +41,10 @@ public final class Owed {
 
   public static OwedCases of(PartitionView state, Started job) {
     Owed owed = new Owed(state, job);
-    owed.addOwn();
+    // A worker knows what its own attempt has shown, so a first attempt reads nothing here.
+    if (job.attemptCount() > 0) {
+      owed.addOwn();
+    }
     owed.addOtherRuns();
     return OwedLists.bounded(owed.byKey.values()).addAllRuns(owed.runs).build();
   }

@@ -26,8 +26,11 @@ final class ReportReadings {
 
   private static final long EVERY_MS = 3_000;
 
-  /** A job that owes something is read soon, as it may show a placeholder only briefly. */
-  private static final long SOON_MS = 25;
+  /** A job that owes a placeholder clears it only if it is seen again, and it may not last long. */
+  private static final long FOR_PLACEHOLDER_MS = 50;
+
+  /** By then a tool has written its placeholder. */
+  private static final int READINGS_FOR_PLACEHOLDER = 400;
 
   /** Large reports and wide globs are read less often. */
   private static final int RESTS_PER_READING = 9;
@@ -98,7 +101,7 @@ final class ReportReadings {
       ask(tree);
     }
     if (reports.areUnread()) {
-      watch(tree, site.lease.getOwed().getCasesCount() > 0 ? SOON_MS : EVERY_MS);
+      watch(tree, site.lease.getOwed().getCasesList().stream().anyMatch(OwedCase::getAlone));
     }
   }
 
@@ -145,7 +148,8 @@ final class ReportReadings {
     advance();
   }
 
-  private void watch(ProcessTree tree, long inMs) {
+  private void watch(ProcessTree tree, boolean owesPlaceholder) {
+    long inMs = owesPlaceholder && begun < READINGS_FOR_PLACEHOLDER ? FOR_PLACEHOLDER_MS : EVERY_MS;
     loop.schedule(
         Math.max(inMs, RESTS_PER_READING * tookMs),
         () -> {
@@ -153,7 +157,7 @@ final class ReportReadings {
             if (latest.isDone()) {
               ask(tree);
             }
-            watch(tree, Math.min(EVERY_MS, 2 * inMs));
+            watch(tree, owesPlaceholder);
           }
         });
   }

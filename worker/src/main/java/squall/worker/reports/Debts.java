@@ -1,6 +1,7 @@
 package squall.worker.reports;
 
 import static squall.api.CaseState.CASE_STATE_PASSED;
+import static squall.api.CaseState.CASE_STATE_SKIPPED;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -163,7 +164,7 @@ public final class Debts {
       return clearing.failsAgain(gone);
     }
     return gone.getAlone()
-        && !reading.cases.isEmpty()
+        && !reading.cases.stream().allMatch(it -> it.is(CASE_STATE_SKIPPED))
         && reading.cutShort().isEmpty()
         && clearing.same(gone).filter(it -> !clearing.is(it, CASE_STATE_PASSED)).isEmpty();
   }

@@ -337,6 +337,7 @@ class ReportWatchTest {
   @ParameterizedTest
   @CsvSource({
     "1..1;not ok crc;, 1..2;ok crc # SKIP;ok adc;, false",
+    "1..1;not ok crc;, 1..0 # SKIP;, false",
     "1..2;not ok crc;ok bus;, 1..1;ok adc;, false",
     "1..2;not ok crc;ok bus;, 1..1;ok crc;, true"
   })
