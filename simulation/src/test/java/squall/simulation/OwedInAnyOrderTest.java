@@ -36,6 +36,7 @@ import squall.api.RerunRequest;
 import squall.api.Selector;
 import squall.api.SubmitSweepReply;
 import squall.api.Verb;
+import squall.simulation.cluster.Setup;
 import squall.simulation.cluster.Wire;
 import squall.worker.reports.CaseList;
 import squall.worker.reports.Debts;
@@ -51,7 +52,7 @@ import squall.worker.reports.ReportWatch;
 final class OwedInAnyOrderTest {
   private static final List<String> CASES = List.of("adc", "bus", "crc", "radio", "dma");
   private static final String ALWAYS_SKIPPED = "radio";
-  private static final int SUITES = 25;
+  private static final int SUITES = 60;
   private static final int MOST_ATTEMPTS = 12;
   private static final int ABORT = 134;
 
@@ -63,7 +64,7 @@ final class OwedInAnyOrderTest {
 
   private record Event(String name, Did did, int time) {}
 
-  private final Lab lab = new Lab(1);
+  private final Lab lab = new Lab(Setup.standard(1).withServers(1).withLeaseMs(5_000));
   private final Path root;
   private Random random = new Random(0);
   private int time;
@@ -100,7 +101,7 @@ final class OwedInAnyOrderTest {
 
   private final class Suite {
     /** JUnit is written only at the end, or once TERM has come. */
-    final boolean isTap = random.nextBoolean();
+    final boolean isTap = chance(70);
 
     final boolean hasStandingSkip = chance(60);
     final boolean declaresIt = random.nextBoolean();
@@ -186,19 +187,19 @@ final class OwedInAnyOrderTest {
       }
 
       void run() throws IOException {
-        boolean isSound = chance(40);
+        // Most later attempts fail nothing themselves, so that only the list can fail them.
+        boolean isFaulty = story.isEmpty() || chance(25);
+        int skips = chance(35) ? 0 : 25;
         for (String name : CASES.subList(before.size(), CASES.size())) {
           boolean isStanding = hasStandingSkip && name.equals(ALWAYS_SKIPPED);
-          if (!isSound && !isStanding && chance(6)) {
+          if (isFaulty && !isStanding && chance(8)) {
             story.add("crash in " + name);
             crashed.put(name, ++time);
             complete(chance(50) ? ABORT : 1, isTap);
             return;
           }
           Did did =
-              isStanding
-                  ? Did.SKIP
-                  : isSound || chance(70) ? Did.PASS : chance(50) ? Did.FAIL : Did.SKIP;
+              isStanding || chance(skips) ? Did.SKIP : isFaulty && chance(30) ? Did.FAIL : Did.PASS;
           own.add(new Event(name, did, ++time));
           story.add(did + " " + name);
           if (!name.equals(CASES.getLast()) && !goesOn()) {
@@ -213,16 +214,16 @@ final class OwedInAnyOrderTest {
         if (isTap && chance(40)) {
           read(Standing.STANDING_SHOWN, failed);
         }
-        if (isTap && chance(15)) {
+        if (isTap && chance(20)) {
           save();
         }
-        switch (random.nextInt(30)) {
+        switch (random.nextInt(22)) {
           case 0, 1 -> {
             story.add("TERM");
             signal();
             send(Lab.release(lease));
           }
-          case 2 -> {
+          case 2, 4 -> {
             story.add("cancel");
             lab.act(Verb.VERB_CANCEL, Selector.newBuilder().setId(lease.getJobId()), 0);
             signal();
