@@ -106,6 +106,7 @@ final class JobSite {
   /** After a failed attempt, a code of `skip_on` is one more failure. */
   boolean isSkip(int exitCode) {
     return spec.getSkipOnList().contains(exitCode)
-        && lease.getAttemptsList().stream().noneMatch(it -> Retries.isFailure(it, spec));
+        && lease.getAttemptsList().stream().noneMatch(it -> Retries.isFailure(it, spec))
+        && lease.getOwed().getCasesList().stream().noneMatch(it -> it.getRun().isEmpty());
   }
 }
