@@ -23,8 +23,8 @@ import squall.api.OwedCase.Standing;
 import squall.api.OwedCases;
 import squall.api.Verb;
 import squall.core.model.EntryLayout;
-import squall.core.proto.Order;
 import squall.core.proto.Inquire;
+import squall.core.proto.Order;
 import squall.core.proto.SweepDefinition;
 import squall.core.proto.Verdict;
 
@@ -65,7 +65,8 @@ class OwedTest {
     complete(early, 0);
 
     assertThat(job(lease).hasFailureBeforeCancel()).isTrue();
-    assertThat(job(early).getResult().getOutput()).contains("failed meanwhile in " + lease.getJobId());
+    assertThat(job(early).getResult().getOutput())
+        .contains("failed meanwhile in " + lease.getJobId());
     assertThat(names(run())).containsExactly("crc");
   }
 
@@ -82,7 +83,9 @@ class OwedTest {
     assertThat(names(rerun)).containsExactly("killed");
     Runnable back = shard.copy();
     complete(shard.lease(), 0);
-    assertThat(job(rerun)).returns(JOB_STATE_SUCCEEDED, Job::getState).returns(false, Job::getFlaky);
+    assertThat(job(rerun))
+        .returns(JOB_STATE_SUCCEEDED, Job::getState)
+        .returns(false, Job::getFlaky);
     back.run();
     complete(shard.lease(), SKIP);
     assertThat(job(rerun).getState()).isEqualTo(JOB_STATE_FAILED);
@@ -115,7 +118,11 @@ class OwedTest {
     OwedCase.Builder placeholder = shown("missing").setAlone(true).setReading(1);
     owe(lease, placeholder, shown("crc").setReading(1).clearStanding());
     owe(lease, withdrawal("missing").setReading(2), shown("crc").setReading(3).setIds(0, 7));
-    owe(lease, placeholder, shown("crc").setReading(1).clearStanding(), withdrawal("crc").setReading(4));
+    owe(
+        lease,
+        placeholder,
+        shown("crc").setReading(1).clearStanding(),
+        withdrawal("crc").setReading(4));
     shard.release(lease);
 
     assertThat(shard.lease().getOwed().getCasesList())
@@ -129,7 +136,9 @@ class OwedTest {
     Lease lease = run();
     owe(lease, shown("crc"), crash());
     shard.send(
-        shard.report(lease).setErased(Verdict.newBuilder().setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT)));
+        shard
+            .report(lease)
+            .setErased(Verdict.newBuilder().setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT)));
     shard.worker = "sound";
     Runnable back = shard.copy();
     Lease next = shard.lease();
@@ -151,16 +160,17 @@ class OwedTest {
     shard.worker = "other";
     Lease second = shard.lease();
     Verdict.Builder pass = verdict(second, 0);
-    pass.getStoredBuilder().getReportBuilder().setSkippedAfterCrash(hasNewSkip).getCountsBuilder().setTotal(2).setSkipped(1);
+    pass.getStoredBuilder()
+        .getReportBuilder()
+        .setSkippedAfterCrash(hasNewSkip)
+        .getCountsBuilder()
+        .setTotal(2)
+        .setSkipped(1);
 
     shard.send(shard.forReview(second, pass));
 
     assertThat(names(second)).containsExactly("(crash)");
-    var inquiry =
-        Inquire.newBuilder()
-            .setBatch(first)
-            .setIndex(1)
-            .setEpoch(lease.getEpoch());
+    var inquiry = Inquire.newBuilder().setBatch(first).setIndex(1).setEpoch(lease.getEpoch());
     assertThat(shard.order(Order.newBuilder().setInquire(inquiry)).getReview().getRefuted())
         .isEqualTo(!hasNewSkip);
   }
@@ -190,7 +200,9 @@ class OwedTest {
     }
 
     assertThat(names(lease)).hasSize(150).allMatch(it -> it.startsWith("case "));
-    assertThat(job(lease).getAttemptsList()).hasSizeLessThan(22).anyMatch(it -> it.getUnlistedReports());
+    assertThat(job(lease).getAttemptsList())
+        .hasSizeLessThan(22)
+        .anyMatch(it -> it.getUnlistedReports());
     complete(lease, 0);
     assertThat(job(lease)).returns(JOB_STATE_SUCCEEDED, Job::getState).returns(true, Job::getFlaky);
   }
@@ -223,9 +235,17 @@ class OwedTest {
     shard.format = 10;
     Lease lease = run();
     FailedCases.Builder failed = FailedCases.newBuilder().addNames("boot { > uart");
-    failed.setWhole(fullyNamed && digested == 0).setRan(digested).addAllKeys(List.of(7).subList(0, keys));
+    failed
+        .setWhole(fullyNamed && digested == 0)
+        .setRan(digested)
+        .addAllKeys(List.of(7).subList(0, keys));
     Verdict.Builder result = verdict(lease, 1);
-    result.getStoredBuilder().getReportBuilder().clearEpoch().setFullyNamed(fullyNamed).setFailedCases(failed);
+    result
+        .getStoredBuilder()
+        .getReportBuilder()
+        .clearEpoch()
+        .setFullyNamed(fullyNamed)
+        .setFailedCases(failed);
     shard.send(shard.finish(lease, result));
     shard.format = EntryLayout.FORMAT;
 
@@ -258,7 +278,11 @@ class OwedTest {
     Verdict.Builder verdict = Verdict.newBuilder().setExitCode(exitCode);
     var report = verdict.getStoredBuilder().getReportBuilder().setEpoch(lease.getEpoch());
     report.addAllHeldTo(lease.getOwed().getRunsList());
-    report.getCountsBuilder().setTotal(1).setPassed(exitCode == 1 ? 0 : 1).setFailed(exitCode == 1 ? 1 : 0);
+    report
+        .getCountsBuilder()
+        .setTotal(1)
+        .setPassed(exitCode == 1 ? 0 : 1)
+        .setFailed(exitCode == 1 ? 1 : 0);
     return verdict.setOutcome(exitCode == 0 ? Outcome.OUTCOME_SUCCEEDED : Outcome.OUTCOME_FAILED);
   }
 

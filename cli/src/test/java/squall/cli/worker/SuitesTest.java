@@ -271,7 +271,7 @@ class SuitesTest extends OnACluster {
 
     assertThat(state).as("the verdict").isEqualTo(JobState.JOB_STATE_FAILED);
     assertThat(cluster.squall("logs", job).ok())
-        .contains("failed before, and did not run now: crc");
+        .contains("failed: crc. It was skipped or left out, so its earlier failure stands");
     assertThat(
             yard.client
                 .call(JobsGrpc.getGetCheckpointMethod(), JobRequest.newBuilder().setId(job).build())
