@@ -1,4 +1,4 @@
-"""A failed case is owed until it passes, with the reports that pytest, bats and GoogleTest write."""
+"""A failed case is owed until it passes, with the reports of pytest, bats and GoogleTest."""
 
 import itertools
 import json
@@ -74,7 +74,7 @@ class OwedCasesTest(WorkerTest):
         return self.script(FIRST_OR_LATER + command, "--report", report, *products, *options)
 
     def ends(self, sweep: str) -> dict[tuple[str, str], tuple[str, bool]]:
-        """By what its first run and the later ones did: each job's state, and whether it is flaky."""
+        """Each job's state and flakiness, by what its first run and the later ones did."""
         self.one.squall("wait", sweep, "--with-reruns", "--timeout", "100s", check=False)
         jobs = self.one.ok("/v1/query/list", {"selector": {"id": sweep, "withReruns": True}})
         return {

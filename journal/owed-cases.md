@@ -96,6 +96,11 @@ after a crash, which it allows.
 pass. Most later attempts now fail nothing themselves, so that only the list can fail them. It then caught a cancel that drops late
 failures and a save that forgets its skips. It still misses IDs that do not change with each sighting, which `ReportWatchTest` catches.
 
+**A tester then found three false passes that the model could not,** as it had no deletes, removed reports or nameless cases. A rerun
+that failed did not keep what it had inherited, so deleting the original freed the next rerun; that one was new. A report that the job
+removed lost its name, so another board's pass cleared it. And a nameless case was cleared by the next one, if it was left out. All are
+mended, each with a test.
+
 ## Comparisons
 
 A failed attempt now keeps its report, with its long list in the store, and `LatestCases` folds it like any run. The collector keeps

@@ -23,6 +23,7 @@ import squall.api.OwedCase.Standing;
 import squall.api.OwedCases;
 import squall.api.Verb;
 import squall.core.model.EntryLayout;
+import squall.core.proto.Act;
 import squall.core.proto.Inquire;
 import squall.core.proto.Order;
 import squall.core.proto.SweepDefinition;
@@ -53,6 +54,25 @@ class OwedTest {
     Lease next = List.of("cancel", "failure").contains(ending) ? run() : shard.lease();
 
     assertThat(names(next)).containsExactly("crc");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRerunThatFailedKeepsWhatItInheritedUnlessAPassHasAnswered(boolean isAnswered) {
+    Lease original = run();
+    owe(original, shown("crc"));
+    complete(original, 1);
+    Lease rerun = run();
+    complete(rerun, 1);
+    long eldest = first;
+    first = shard.id(rerun).batch();
+    if (isAnswered) {
+      complete(run(), 0);
+    }
+
+    shard.act(eldest, Act.newBuilder().setVerb(Verb.VERB_DELETE));
+
+    assertThat(names(run())).isEqualTo(isAnswered ? List.of() : List.of("crc"));
   }
 
   @Test

@@ -48,6 +48,7 @@ final class CaseVerdicts {
       return "it has had " + OwedLists.TOO_MANY.getFailed().getName();
     }
     if (skipped) {
+      own = own.stream().filter(it -> it.getRun().isEmpty()).toList();
       return own.isEmpty()
           ? ""
           : "it skipped itself, and the failure of %s stands"

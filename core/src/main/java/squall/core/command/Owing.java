@@ -5,20 +5,24 @@ import squall.api.OwedCases;
 import squall.core.model.BatchIds;
 import squall.core.proto.Ended;
 import squall.core.proto.Verdict;
+import squall.core.query.Owed;
 import squall.core.state.Batch;
 import squall.core.state.Batches;
 import squall.core.state.JobTransitions;
+import squall.core.state.PartitionView;
 import squall.core.state.Records;
 import squall.core.state.Started;
 import squall.core.state.State;
 
 /** Keeps what a job with reports owes in step with its workers' reports and its attempts' ends. */
 final class Owing {
+  private final PartitionView view;
   private final Batches batches;
   private final Records records;
   private final JobTransitions ledger;
 
   Owing(State state) {
+    view = new PartitionView(state);
     batches = state.batches;
     records = state.records;
     ledger = state.ledger;
@@ -55,8 +59,8 @@ final class Owing {
     }
     switch (ending) {
       case Ending.Completed(Verdict result) when result.getOutcome() != Outcome.OUTCOME_SUCCEEDED ->
-          ledger.recordFailure(job, result, /* countsCrash= */ true);
-      case Ending.Referred it -> ledger.recordFailure(job, it.failure(), /* countsCrash= */ true);
+          onFailure(job, result);
+      case Ending.Referred it -> onFailure(job, it.failure());
       case Ending.Troubled it when it.exited() ->
           ledger.recordFailure(job, it.report(), /* countsCrash= */ false);
       case Ending.Erased it -> {
@@ -65,5 +69,10 @@ final class Owing {
       }
       default -> {}
     }
+  }
+
+  private void onFailure(Started job, Verdict failure) {
+    ledger.recordFailure(job, failure, /* countsCrash= */ true);
+    records.owed.inherit(job, Owed.of(view, job).getCasesList());
   }
 }

@@ -31,12 +31,16 @@ import squall.core.state.Started;
 public final class Owed {
   private final PartitionView state;
   private final Started job;
+  private final List<Batch> others;
+  private final Set<String> presentRuns = new HashSet<>();
   private final Map<Long, OwedCase> byKey = new LinkedHashMap<>();
   private final List<String> runs = new ArrayList<>();
 
   private Owed(PartitionView state, Started job) {
     this.state = state;
     this.job = job;
+    others = sameTests(state, job, state.endedAt(job.batch, job.index));
+    others.forEach(it -> presentRuns.add(id(it)));
   }
 
   public static OwedCases of(PartitionView state, Started job) {
@@ -50,7 +54,7 @@ public final class Owed {
   }
 
   private void addOwn() {
-    state.owed(job.batch.id, job.index).forEach(this::add);
+    listOf(job.batch).forEach(this::add);
     SavedFailures saved = state.savedFailures(job);
     OldFailures old = new OldFailures(id(job.batch), job.batch.spec());
     old.ofSave(saved).forEach(this::add);
@@ -58,7 +62,6 @@ public final class Owed {
   }
 
   private void addOtherRuns() {
-    List<Batch> others = sameTests(state, job, state.endedAt(job.batch, job.index));
     Set<String> answered = new HashSet<>();
     List<Batch> unpassed = new ArrayList<>();
     for (Batch other : others) {
@@ -80,14 +83,22 @@ public final class Owed {
 
   private void addRun(Batch run, Ended record, Set<String> answered) {
     String id = id(run);
-    List<OwedCase> all = new ArrayList<>(state.owed(run.id, job.index));
+    List<OwedCase> all = new ArrayList<>(listOf(run));
     // A cancelled run's worker may add to its list later.
-    String version = all.isEmpty() ? id : id + " " + digest(all);
+    List<OwedCase> stored = state.owed(run.id, job.index);
+    String version = stored.isEmpty() ? id : id + " " + digest(stored);
     all.addAll(new OldFailures(id, run.spec()).ofEnded(record, report(run, record)));
-    if (!all.isEmpty() && !answered.contains(version)) {
+    if (!(all.isEmpty() && stored.isEmpty()) && !answered.contains(version)) {
       runs.add(version);
-      all.forEach(it -> add(it.toBuilder().setRun(id).build()));
+      all.forEach(it -> add(it.getRun().isEmpty() ? it.toBuilder().setRun(id).build() : it));
     }
+  }
+
+  /** What it has inherited counts only if that other run is gone, and cannot speak for itself. */
+  private List<OwedCase> listOf(Batch run) {
+    return state.owed(run.id, job.index).stream()
+        .filter(it -> !presentRuns.contains(it.getRun()))
+        .toList();
   }
 
   private static String digest(List<OwedCase> all) {

@@ -48,7 +48,23 @@ public final class OwedLists {
   /** Whether its list makes a pass flaky. */
   public boolean showsFailure(long batch, int index) {
     return of(batch, index).stream()
+        .filter(it -> it.getRun().isEmpty())
         .anyMatch(it -> it.getStanding() != Standing.STANDING_UNSPECIFIED && !it.getErased());
+  }
+
+  /** A rerun that fails keeps what it owes for other runs, since those may be deleted before it. */
+  public void inherit(Started job, List<OwedCase> owed) {
+    List<OwedCase> ofOthers = owed.stream().filter(it -> !it.getRun().isEmpty()).toList();
+    if (!ofOthers.isEmpty()) {
+      change(
+          job.batch.id,
+          job.index,
+          all ->
+              ofOthers.forEach(
+                  it ->
+                      all.putIfAbsent(
+                          it.getKey(), it.toBuilder().clearEpoch().clearWorker().build())));
+    }
   }
 
   /** Its attempt has not ended as a failure, so a signal of ours or a shutdown may be its cause. */

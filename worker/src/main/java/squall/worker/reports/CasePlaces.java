@@ -75,6 +75,11 @@ final class CasePlaces {
       return CasePlaces.hash(report.name + "\n" + name);
     }
 
+    /** The same for the cases of one report that have one parent. */
+    List<Object> level() {
+      return List.of(report, name.substring(0, name.lastIndexOf(CaseNames.SUBTEST) + 1));
+    }
+
     List<Object> spot() {
       return spotOf(name);
     }

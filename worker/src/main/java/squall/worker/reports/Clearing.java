@@ -37,6 +37,7 @@ import squall.worker.reports.CasePlaces.Found;
  */
 final class Clearing {
   private final Lease lease;
+  private final Reading reading;
   private final List<Found> cases;
   private final Set<String> reports;
   private final LaterCases byId = new LaterCases();
@@ -49,6 +50,7 @@ final class Clearing {
   /** It can answer only for these owed cases. */
   Clearing(Lease lease, Reading reading, Collection<OwedCase> owed) {
     this.lease = lease;
+    this.reading = reading;
     cases = reading.cases;
     reports = reading.namesOfReports();
     Set<String> stems = new HashSet<>();
@@ -211,12 +213,16 @@ final class Clearing {
         && (!wasPassedOver || beganAnew);
   }
 
-  /** A resumed program may count its nameless cases from 1 again. */
+  /**
+   * A nameless case gets another's number if one before it is left out, or if a resumed program
+   * counts from 1 again.
+   */
   private boolean isCountedAlike(OwedCase owed, Found found) {
     String path = found.report().path();
     return (!lease.hasCheckpoint()
             || owed.getPlans().isEmpty()
             || owed.getPlans().equals(Failures.plans(found, lease)))
+        && (owed.getSiblings() == 0 || reading.siblingsOf(found) >= owed.getSiblings())
         && (owed.getPathHash() == 0
             || path.isEmpty()
             || owed.getPathHash() == CasePlaces.hash(path));

@@ -5,6 +5,7 @@ import static squall.api.CaseState.CASE_STATE_SKIPPED;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Case;
+import squall.api.CaseNames;
 import squall.api.CaseReport;
 import squall.api.Crashes;
 import squall.api.Lease;
@@ -84,15 +86,7 @@ public final class Debts {
         show(shown, news);
       }
     }
-    Set<String> reports = reading.namesOfReports();
-    for (OwedCase gone : noLongerShown()) {
-      if (!isCleared(gone) && !reports.containsAll(gone.getReportsList())) {
-        // Its report may have been renamed.
-        OwedCase.Builder anywhere = gone.toBuilder().clearReports();
-        anywhere.getFailedBuilder().clearPlaces();
-        show(anywhere.build(), news);
-      }
-    }
+    followRenames(reading, news);
     Clearing clearing = new Clearing(lease, reading, all());
     for (OwedCase gone : noLongerShown()) {
       if (isTakenBack(gone, reading, clearing)) {
@@ -110,6 +104,19 @@ public final class Debts {
       savedSkips.removeIf(it -> ofSkips.clears(it, false));
     }
     return clearing;
+  }
+
+  /** A report has been renamed if it has gone, and its failure has appeared in another. */
+  private void followRenames(Reading reading, List<OwedCase> news) {
+    Set<String> reports = reading.namesOfReports();
+    Map<String, OwedCase> appeared = new HashMap<>();
+    news.forEach(it -> appeared.put(CaseNames.stem(it.getFailed().getName()), it));
+    for (OwedCase gone : noLongerShown()) {
+      OwedCase moved = appeared.get(CaseNames.stem(gone.getFailed().getName()));
+      if (moved != null && !reports.containsAll(gone.getReportsList())) {
+        show(moved.toBuilder().setKey(gone.getKey()).build(), news);
+      }
+    }
   }
 
   private List<OwedCase> noLongerShown() {
@@ -164,6 +171,7 @@ public final class Debts {
       return clearing.failsAgain(gone);
     }
     return gone.getAlone()
+        && clearing.missingReport(gone).isEmpty()
         && !reading.cases.stream().allMatch(it -> it.is(CASE_STATE_SKIPPED))
         && reading.cutShort().isEmpty()
         && clearing.same(gone).filter(it -> !clearing.is(it, CASE_STATE_PASSED)).isEmpty();

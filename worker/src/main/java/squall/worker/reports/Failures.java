@@ -117,6 +117,10 @@ final class Failures {
             .setKind(kind)
             .setPlans(plans(found, lease))
             .setProgram(reading.programs.getOrDefault(found.report(), ""));
+    // What prove says between its programs would count as cases.
+    if (!owed.getPlans().isEmpty() && owed.getProgram().isEmpty()) {
+      owed.setSiblings(reading.siblingsOf(found));
+    }
     // unittest may write its stand-ins to a report of their own.
     if (found.origin().isPlaced() && !found.report().name().isEmpty()) {
       owed.addReports(found.report().name());

@@ -1,6 +1,8 @@
 package squall.worker.reports;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +36,8 @@ public final class Reading {
   /** For reports that may turn out to be prove's: the program that it would be running. */
   final Map<Report, String> programs;
 
+  private final Multiset<List<Object>> levels = HashMultiset.create();
+
   Reading(
       List<Found> cases,
       List<Found> brokenOff,
@@ -47,6 +51,14 @@ public final class Reading {
     this.salvaged = salvaged;
     this.reports = reports;
     this.programs = programs;
+  }
+
+  /** How many cases have the same report and parent, itself included. */
+  int siblingsOf(Found one) {
+    if (levels.isEmpty()) {
+      cases.forEach(it -> levels.add(it.level()));
+    }
+    return levels.count(one.level());
   }
 
   Set<String> namesOfReports() {

@@ -51,6 +51,7 @@ class ClearingTest {
           a.tap=1..2;not ok r;ok r | a.tap=1..1;ok r | a.tap=1..2;ok r;ok r
           x.tap=1..1;not ok r | x.tap=1..1;ok r # SKIP & y.tap=1..1;ok r | x.tap=1..1;ok r
           x.tap=1..1;not ok r | y.tap=1..1;ok r | x.tap=1..1;ok r
+          a.tap=ok 1;not ok 2;ok 3;1..3 | a.tap=ok 1;ok 2;1..2 | a.tap=ok 1;ok 2;ok 3;1..3
           x.xml=-C/r | y.xml=+C/r | x.xml=+C/r
           r-0cc175b9c0f1b6a831c399e269772661.xml=-C/r | s.xml=+C/r | r-92eb5ffee6ae2fec3ad71c777531578f.xml=+C/r
           a.xml=+B/b()[1];-B/executionError | a.xml=+B/b()[1] | a.xml=+B/b()[1];+B/b()[2]

@@ -393,6 +393,14 @@ class ReportWatchTest {
   }
 
   @Test
+  void aFailureInAReportThatTheJobRemovesIsClearedByNoOtherReport() throws IOException {
+    read("a.tap", "1..1\nnot ok - crc\n");
+    Files.delete(dir.resolve("a.tap"));
+
+    assertThat(end("b.tap", "1..1\nok - crc\n")).hasSize(1);
+  }
+
+  @Test
   void aPassThatNoSaveCarriesClearsNothing() throws IOException {
     save("a.tap", "not ok - crc\n");
     resume();
