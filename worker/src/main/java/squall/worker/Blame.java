@@ -459,7 +459,8 @@ final class Blame {
             && Evidence.weigh(open().toList(), ProvisionalFailure::refutations) >= Evidence.ENOUGH;
     boolean likeWorkMayTell =
         running.any(failure.lease.isSecondRun ? failure::isVouchedForBy : failure::isLike)
-            && ageMs < failure.surelyOutlastMs();
+            && ageMs < failure.surelyOutlastMs()
+            && !records.hasFailedTooMany(failure.lease.kind);
     boolean likeWorkMayCome =
         room.busySlots() > 0
             && !failure.lease.isSecondRun

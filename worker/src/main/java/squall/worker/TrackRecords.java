@@ -40,9 +40,18 @@ final class TrackRecords {
     return Math.max(record.failedRuns, allWork.failedRuns) - record.explained() >= IN_DOUBT;
   }
 
+  /** Then no pass is worth waiting for. */
+  boolean hasFailedTooMany(WorkKind kind) {
+    return isTooMany(of(kind), kind) || isTooMany(allWork, kind);
+  }
+
+  private boolean isTooMany(TrackRecord record, WorkKind kind) {
+    return record.failures - of(kind).explained() >= TOO_MANY;
+  }
+
   /** For that kind's record, or that of all work. */
   boolean callsForAStop(TrackRecord record, WorkKind kind) {
-    return record.failures - of(kind).explained() >= TOO_MANY && record.stood >= Evidence.ENOUGH;
+    return isTooMany(record, kind) && record.stood >= Evidence.ENOUGH;
   }
 
   long waitedInVainMs(WorkKind kind) {
