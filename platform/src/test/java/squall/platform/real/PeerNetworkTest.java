@@ -16,6 +16,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -32,6 +33,7 @@ import squall.platform.Inbox;
 import squall.platform.Network;
 import squall.platform.Network.Traffic;
 import squall.platform.PeerGuard;
+import squall.platform.PeerRefusal;
 
 class PeerNetworkTest {
   private final String here = Loopback.freeAddress();
@@ -94,6 +96,21 @@ class PeerNetworkTest {
     RealPlatform member = start(settings(here, here, issue(authority, authority)));
     sendUntil(member, there, () -> !inbox.messages.isEmpty());
     assertThat(inbox.senders).containsOnly(here);
+  }
+
+  @Test
+  void aCertificateThatIsNotValidByThisClockIsToldFromAStrangers() throws Exception {
+    X509Bundle authority = newAuthority();
+    Instant tomorrow = Instant.now().plusSeconds(86_400);
+    CertificateBuilder early =
+        new CertificateBuilder().notBefore(tomorrow).notAfter(tomorrow.plusSeconds(60));
+    Inbox.on(start(settings(there, there, issue(early, authority, authority))));
+    RealPlatform caller = start(settings(here, here, issue(authority, authority)));
+
+    sendUntil(caller, there, () -> caller.network().refusal(there).isPresent());
+
+    assertThat(caller.network().refusal(there))
+        .containsInstanceOf(PeerRefusal.CertificateDates.class);
   }
 
   @Test
@@ -264,11 +281,13 @@ class PeerNetworkTest {
 
   /** For server use only, as public authorities issue them. */
   private PeerSettings.Tls issue(X509Bundle issuer, X509Bundle trusted) throws Exception {
+    return issue(new CertificateBuilder(), issuer, trusted);
+  }
+
+  private PeerSettings.Tls issue(CertificateBuilder draft, X509Bundle issuer, X509Bundle trusted)
+      throws Exception {
     X509Bundle own =
-        new CertificateBuilder()
-            .subject("CN=server")
-            .addExtendedKeyUsageServerAuth()
-            .buildIssuedBy(issuer);
+        draft.subject("CN=server").addExtendedKeyUsageServerAuth().buildIssuedBy(issuer);
     return new PeerSettings.Tls(
         save(own.getCertificatePathPEM()),
         save(own.getPrivateKeyPEM()),

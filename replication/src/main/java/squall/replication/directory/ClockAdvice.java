@@ -3,6 +3,7 @@ package squall.replication.directory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.Collectors;
 import squall.replication.peers.ClusterClock;
 import squall.replication.peers.Roster;
@@ -14,7 +15,11 @@ final class ClockAdvice {
 
   static List<String> problems(Roster roster) {
     List<String> heard = roster.names().stream().filter(roster::reachable).toList();
-    if (heard.size() > 1 && heard.stream().map(roster::pulse).noneMatch(Pulse::hasClockFastMs)) {
+    LongSummaryStatistics clocks =
+        heard.stream().map(roster::pulse).mapToLong(Pulse::getClockMs).summaryStatistics();
+    if (heard.size() > 1
+        && clocks.getMax() - clocks.getMin() > ClusterClock.TOLERANCE_MS
+        && heard.stream().map(roster::pulse).noneMatch(Pulse::hasClockFastMs)) {
       return List.of(
           "The servers' clocks disagree, and there is no majority to say which is right: %s. Set the wrong one. Until then work is dated by the latest, and `delete --older-than` is refused."
               .formatted(
