@@ -43,7 +43,7 @@ test("a sweep that has ended leads to its slowest job", async () => {
   const sweep = cluster.run("[ {index} != 7 ] || sleep 3", "--array=1-30");
   await signIn(sweep);
 
-  await sees(card("What finished jobs took"), `The slowest was ${sweep}:7.`);
+  await sees(card("What finished jobs took"), `Slowest: ${sweep}:7`);
   assert.match(cluster.squall("status", sweep), new RegExp(`Slowest +${sweep}:7\\n`));
 });
 

@@ -38,6 +38,13 @@ test("a sweep leads to what newly fails, and that to the job's cases", async () 
   assert.equal(await card("Cases").locator("tbody tr").count(), 1);
 });
 
+test("cases that fail with one message are one cause, which names them", async () => {
+  const script = "echo 1..1; echo not ok - {test}; echo '# no licence'";
+  await signIn(cluster.run(script, "--report=tap:-", "--product=test=adc,bus"));
+
+  await sees(row("Failures, by cause", "no licence"), "in adc, bus");
+});
+
 test("a sweep that has not ended gets no verdict", async () => {
   const waiting = cluster.submit("true", "--array=1", "--require=rack=none");
   await signIn(`compare?new=${waiting}`);

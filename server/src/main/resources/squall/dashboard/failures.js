@@ -67,10 +67,21 @@ export class Failures {
   }
 }
 
+/** A group of one case has its name in its message. @param {FailureGroup} group */
+const cases = ({ caseName, caseNames, moreCaseNames }) =>
+  caseNames?.length && !caseName
+    ? muted(`in ${caseNames.join(", ")}${moreCaseNames ? " and others" : ""}`)
+    : "";
+
 /** @param {FailureGroup[]} groups */
 const failureTable = (groups) =>
   table(groups, "None.", {
-    Cause: (group) => (group.message ? element("code", group.message) : muted("no output")),
+    Cause: (group) =>
+      element(
+        "span.row",
+        group.message ? element("code", group.message) : muted("no output"),
+        cases(group),
+      ),
     ">Jobs": (group) => count(group.count),
     "<How": ({ outcome, exitCode, waived }) =>
       element(

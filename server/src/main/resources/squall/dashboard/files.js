@@ -27,7 +27,12 @@ export function filesCard() {
 
   /** @param {Job} job */
   function show(job) {
-    const { files: outputs = [], fileCount, log, lacksFiles } = job.result ?? job.leftAtCancel ?? {};
+    const {
+      files: outputs = [],
+      fileCount,
+      log,
+      lacksFiles,
+    } = job.result ?? job.leftAtCancel ?? {};
     id = job.id;
     files = outputs.filter(({ path }) => !path.endsWith("/")).slice(0, SHOWN);
     const more = number(fileCount) - Math.min(outputs.length, SHOWN);

@@ -146,7 +146,7 @@ const oldestTable = ({ jobs }) =>
 
 /** @param {Sweep} sweep */
 const slowest = ({ usage }) =>
-  usage?.slowest ? element("p.muted", "The slowest was ", link(usage.slowest), ".") : "";
+  usage?.slowest ? element("div.row.pager", muted("Slowest: "), link(usage.slowest)) : "";
 
 /** @param {Sweep} sweep */
 function usageTable({ usage }) {

@@ -156,6 +156,9 @@ export interface Comparison extends Partial<Record<ChangeList, Change[]>> {
 }
 
 export interface FailureGroup extends Numbers<"count" | "exitCode" | "waived"> {
+  caseName?: string;
+  caseNames?: string[];
+  moreCaseNames?: boolean;
   example: string;
   outcome?: string;
   message?: string;
