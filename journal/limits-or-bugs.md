@@ -27,13 +27,13 @@ reading the test and looking for evidence that would tell the twins apart. Nothi
 | An exact clone deletes files | Delete only after a week | The clone would then delete them after a week |
 
 The other arguments were read and no attack was found: a copied report, a share that is full for a moment, a private
-`$TMPDIR`, an optional module, a suite that resumes and reports nothing, a false checkpoint, Docker's root, a moved
+`$TMPDIR`, an optional module, a suite that resumes and reports nothing, an entry that is listed only when it fails, a false checkpoint, Docker's root, a moved
 cluster, a dead server's claim, a very old disk, a starved handshake, hung disks in an election, and a flood of reads.
 
 ## The decision
 
 The rows that stand are in [the limits](../docs/limits.md), each with a test of what Squall does there. That mends nothing.
-Twelve rows of the first table and seven of the second moved whole, and three more in part.
+Twelve rows of the first table and seven of the second moved whole, and five more in part.
 
-Most take the safe side: they wait, refuse or fail by name. Five can still end in a pass, and the page lists them first. In
+Most take the safe side: they wait, refuse or fail by name. A few can still end in a pass, and the page lists them first. In
 each of those, the safe side would fail every job of a common and sound kind.
