@@ -94,6 +94,15 @@ class Release:
             finally:
                 worker.terminate()
 
+    @contextmanager
+    def holding(self, *queues: str) -> Iterator[None]:
+        """Keeps a real worker from taking their jobs."""
+        for queue in queues:
+            self.act("HOLD", queue)
+        yield
+        for queue in queues:
+            self.act("RELEASE", queue)
+
     def squall(self, words: str, *more: str) -> str:
         command = [self.launcher, *words.split(), *more]
         return subprocess.check_output(command, text=True, env=self._environment()).strip()
@@ -355,8 +364,9 @@ def main(launcher: str, port: str, archive: str) -> None:
             unfinished += leave_unfinished(release, "saved")
             leases = [hold_a_suite(release, "saved")]
             sweep = work(release)
-            unfinished += leave_unfinished(release, "logged")
-            leases.append(hold_a_suite(release, "logged"))
+            with release.holding("nightly", "default", "singles"):
+                unfinished += leave_unfinished(release, "logged")
+                leases.append(hold_a_suite(release, "logged"))
         kept = Path(shutil.copytree(release.home, Path(scratch, "kept")))
         with release.serving():
             for name in unfinished:
