@@ -177,6 +177,16 @@ class SavesTest(WorkerTest):
         self.worker()
         self.assertEqual(self.output(job), "saved\n")
 
+    def test_a_job_whose_step_outlasts_its_slice_still_ends(self) -> None:
+        self.worker("--slots", 1)
+        text = """
+            trap 'echo step 1 > n; mv n "$SQUALL_CHECKPOINT"; exit' USR1
+            sleep 12 & wait"""
+        sweep = self.script(text, "--array", "1-2", "--checkpoint-signal=USR1", "--slice=5s")
+        for index in (1, 2):
+            self.output(f"{sweep}:{index}")
+            self.assertLessEqual(len(self.one.job(f"{sweep}:{index}")["attempts"]), 3)
+
     def test_a_save_that_a_full_disk_cut_short_is_not_kept(self) -> None:
         disk = self.host.new_folder("disk")
         self.host.run("mount", "-t", "tmpfs", "-o", "size=32m", "none", disk)

@@ -35,7 +35,7 @@ The old limits all had one shape. Strong evidence ended a job after five or six 
 
 **A hole that reading found.** A job's history lists its last twenty attempts. Harmless hand-backs between the strikes pushed those out, so the twelfth never came, and chance excused the job for ever. The last twelve strikes now stay listed, and the model test mixes such hand-backs in.
 
-**What is progress.** Any accepted save was, at first. A model that tried it as a user wrote a job that saves the step it has resumed at, and then kills its worker: it still ran after 36 dead workers, as it had in 0.5.0. A save with the same bytes as the last is now no progress. A job that puts a timestamp in such a save and then kills its machine still never ends, since it looks like one that works on a churning fleet.
+**What is progress.** Any accepted save was, at first. A model that tried it as a user wrote a job that saves the step it has resumed at, and then kills its worker: it still ran after 36 dead workers, as it had in 0.5.0. A save with the same bytes as the last is now no progress. Nor does it earn another slice: a job whose step outlasted its slice used to begin that step for ever. A job that puts a timestamp in such a save and then kills its machine still never ends, since it looks like one that works on a churning fleet.
 
 **A wrong guess.** At first only progress reset the count. An earlier trial then failed: a job that loses six machines, with a healthy hand-back between each two, had always been spared. Such a hand-back resets the count again, until the twelfth strike.
 

@@ -19,7 +19,11 @@ final class RetryPlacementTest {
 
   @Test
   void noRetryGoesBackToItsMachineWhileAnotherIsFree() {
-    failFirstTries(lab.workers(2, 2 * JOBS));
+    // With no backlog, new work goes to the fullest machine, which all the first tries then meet.
+    SimWorker fullest = lab.worker(2 * JOBS);
+    lab.submit(4, Lab.ENDLESS);
+    lab.sim.await("four jobs", () -> fullest.running() == 4);
+    failFirstTries(List.of(fullest, lab.worker(2 * JOBS)));
 
     assertThat(runSweep())
         .allSatisfy(

@@ -43,7 +43,8 @@ sealed interface HandBackReason {
           case FailureStands _ -> "an earlier failure stands";
         });
     if (this instanceof SliceOver(int savesBefore)) {
-      if (lease.saves.made() == savesBefore) {
+      // One that saves only what it resumed from would begin the same step again in every slice.
+      if (lease.saves.made() == savesBefore || !lease.saves.anyIsNew()) {
         release.setCause(Cause.CAUSE_SIGNAL_UNANSWERED);
       }
       release.setSliced(release.getCause() != Cause.CAUSE_SIGNAL_UNANSWERED);

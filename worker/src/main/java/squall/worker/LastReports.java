@@ -43,7 +43,7 @@ final class LastReports {
     ReleaseRequest.Builder release = report.getReleaseBuilder();
     reason.mark(release, claim);
     claim.signals.mark(release);
-    String why = warning(release.getCause()) + release.getDetail();
+    String why = warning(release.getCause(), claim) + release.getDetail();
     String output = usage.output().stripTrailing();
     release.setDetail(Texts.detail(output.isEmpty() ? why : output + "\nsquall: " + why));
     finish(claim, report.build());
@@ -54,9 +54,12 @@ final class LastReports {
     release(claim, pass, new HandBackReason.PassUnstored());
   }
 
-  private static String warning(Cause cause) {
+  private static String warning(Cause cause, HeldLease claim) {
     return switch (cause) {
-      case CAUSE_SIGNAL_UNANSWERED -> "no save on its checkpoint signal; ";
+      case CAUSE_SIGNAL_UNANSWERED ->
+          claim.madeProgress() && !claim.saves.anyIsNew()
+              ? "it saved only what it had resumed from; "
+              : "no save on its checkpoint signal; ";
       case CAUSE_SIGNAL_UNDECLARED -> "its last save needs --checkpoint-signal; ";
       default -> "";
     };
