@@ -19,6 +19,8 @@ A stress test found the worst result. After the workers' link to the servers had
 | Log | Translate old entries into the new cases | Not built. A worker could send any mix of the old flags, and replay must be exact for all of them |
 | | **A new message with a oneof, and the old code kept whole in `OldEndings`** | Chosen. It costs about 220 lines that never change, and the new rule checks no format |
 
+To check the replay, 0.5.0's own code wrote 400 random logs of formats 3, 4, 8, 9 and 10, with the old flags mixed at random. Both releases replayed them, and all 44,067 grants and final jobs were the same. Those jobs had no reports or files.
+
 The public `ReleaseRequest` keeps its flags, since workers of 0.5.0 send them. The front is the one place that turns them into a case.
 
 ## One count
