@@ -12,7 +12,7 @@ reading the test and looking for evidence that would tell the twins apart. Nothi
 
 | Row | The attack | Outcome |
 |---|---|---|
-| A job that reserves the disk outside its folder never ends | Promise 1 wants an end, and the twin (a stranger fills the disk during every attempt) can be failed by name | **It fell.** Such attempts are hand-backs that the job may have caused |
+| A job that reserves the disk outside its folder never ends | Promise 1 wants an end, and the twin (a stranger fills the disk during every attempt) can be failed by name | **It fell in part.** Such attempts now count against the job, which fails at the fifth. While every disk stays full it still waits, as its twin must |
 | A resumed suite forgets a failure that no report showed | Count no save until a report exists | That takes checkpoints from every long test that reports at its end, and misses a second program that crashes with no report. It stands, as a fault of the job |
 | The same | Fail a resumed attempt that skips a case which no report has passed | A suite can omit the case instead, so sound suites would fail and the faulty one would still pass |
 | A container loses result data | Put the file inside the job's folder | [That breaks `git clone URL .`](job-folders.md), and a container that mounts nothing still loses it |
