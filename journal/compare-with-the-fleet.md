@@ -30,9 +30,10 @@ The rig, with all on 4 cores of a busy machine. Times are from each sweep's star
 
 | Version | The four sweeps, s | Second runs, for about 7,900 failures |
 |---|---|---|
-| 0.5.0, three runs | 94, 96, 94, 96; 100, 100, 99, 96; 103, 99, 96, 94 | 5,536 in the first |
+| 0.5.0, three runs | 94, 96, 94, 96; 100, 100, 99, 96; 103, 99, 96, 94 | 5,536; 5,504; 5,648 |
 | 1 in 2,500 on any machine that has ever passed that work | 17, 8, 16, 8 | 14 |
-| 1 in 2,500 only within a second of a pass, four runs | **33**, 9, 16, 8; 16, 8, **32**, 8; 16, 8, 16, 8; 17, 8, 16, 15 | 25 and 26 in the first two |
+| 1 in 2,500 only within a second of a pass, four runs | **33**, 9, 16, 8; 16, 8, **32**, 8; 16, 8, 16, 8; 17, 8, 16, 15 | 25; 26; 21; not counted |
+| **1 in 180,000 within a second of a pass**, three runs | 8.8, 8.4, 8.2, 8.2; 9.0, 8.5, 8.2, 8.3; 8.7, 8.2, 8.2, 8.1 | 0; 0; 0 |
 
 We had guessed that a machine with seven failures at the end would be rare enough. But p is about 0.28 when it is asked for, as the last failures have yet to stand, and a sweep meets 375 machines.
 If the second run then went to an idle machine that had passed nothing, a third followed, and the bound of 10 s was missed. One second run of the longest job only just fits that bound, so it holds by being rare.
@@ -44,8 +45,12 @@ Protection, on 200 simulated mixes with 27,903 jobs: 1 to 10 broken machines bes
 | 0.5.0 | 41 | 7 |
 | 1 in 2,500 after any pass, and only first runs count toward doubt | 84 | 15 |
 | 1 in 2,500 only within a second of a pass, and second runs count toward doubt | 46 | 12 |
+| **As built** | 57 | 12 |
 
 Both mistakes of the first version showed only here. Ten machines that broke together near a bad sweep's end each had its last failures explained. And broken machines that met only second runs never came into doubt, so three of them agreed.
+Of the 57, 50 are in five mixes with ten broken machines beside one to three sound ones, on a build of which a third or more fails. There 0.5.0 failed 37. With up to 2% failing, it is 4 against 3.
+
+The wait for like work at first had no way out. A machine whose jobs save false findings always has some running, so real workers took 104 to 116 s to quarantine it, against about 55. It now stops waiting at 32 failures, and takes 55 to 67 s.
 
 Forty simulated sound machines of 16 slots, and 1,200 jobs of 2 to 6 s, which fail after 4 s. One seed, with the first version:
 
