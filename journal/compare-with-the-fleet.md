@@ -69,7 +69,7 @@ Forty simulated sound machines of 16 slots, and 1,200 jobs of 2 to 6 s, which fa
 - On a bad build, a broken machine that meets no more jobs than chance explains fails them. No rule that meets the bound can tell it from the sound machines that do the same.
 - A sweep that fails everywhere gains nothing. With no pass anywhere, it looks like a fleet of broken machines, so each job still runs on three.
 - Single jobs and small sweeps have no rate to go by. Many small sweeps with 2% failing still miss the aim of 0.2% of slot time.
-- The code did not shrink. Three counts became one record, and the limits on intake moved to `Restraint`. But conviction, the waits and the bars each answer a case that a test pins, and a rate replaces none of them.
+- The code did not shrink: the worker's part went from about 1,340 lines to 1,520. Three counts became one record, and the limits on intake moved to `Restraint`. But conviction, the waits and the bars each answer a case that a test pins, and a rate replaces none of them.
 
 ## A flaky test's one retry
 
