@@ -1,5 +1,8 @@
-"""What Slurm scripts find on a worker."""
+"""What Slurm scripts and make find on a worker."""
 
+import os
+
+from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 
@@ -21,3 +24,21 @@ class SubmittersTest(WorkerTest):
 
     def test_a_module_that_cannot_load_fails_a_script_that_would_go_on(self) -> None:
         self.assertEqual(self.sbatch("module load gcc || true"), "failed")
+
+    @KnownIssue("kept-times-mislead-make", "make tests the sources that it was given")
+    def test_make_builds_the_sources_of_an_input_again(self) -> None:
+        self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")
+        self.worker()
+        build = self.host.new_folder("build")
+        (build / "Makefile").write_text(
+            "test: built\n\tsh built\nbuilt: $(SQUALL_JOB_DIR)/source\n\tcat $< > $@\n"
+        )
+        source = self.host.folder / "source"
+
+        def tested(text: str) -> str:
+            source.write_text(text)
+            os.utime(source, (1_700_000_000, 1_700_000_000))
+            return self.verdict(f"--input=source={source}", f"--cwd={build}", "make")
+
+        self.assertEqual(tested("true"), "succeeded")
+        self.assertEqual(tested("false"), "failed", "make tests the sources that it was given")

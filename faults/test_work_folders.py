@@ -34,6 +34,11 @@ class DefaultsTest(WorkerTest):
         self.plain_worker()
         self.assertRegex(self.output(self.script("pwd")), "^/var/lib/squall-worker/")
 
+    def test_an_operator_who_vouches_for_a_folder_is_not_warned_of_cleaners(self) -> None:
+        worker = self.worker()
+        self.output(self.script("true"))
+        self.assertNotIn("a cleaner of", worker.log)
+
     def test_a_user_who_cannot_write_there_works_at_home(self) -> None:
         self.host.run("mount", "-o", "remount,ro", "/var/lib")
         self.plain_worker(*ORDINARY_USER)

@@ -20,7 +20,8 @@ a compiled program, a name that comes from data, a script that a wildcard names,
 
 The choice is Slurm's own `--export` and `SBATCH_EXPORT`, with Slurm's precedence, so there is nothing new to learn. One point differs.
 In Slurm the variable replaces a script's `#SBATCH --export=FW=candidate` whole. We tell users to set it for good, so that would drop
-`FW` in silence, and the directive's names are kept.
+`FW` in silence, and the directive's names are kept. At first a directive's `ALL` was still dropped, and a tester's script passed on its default build.
+Obeying it would store keys that the user chose to keep back, so that disagreement is refused.
 
 Snakemake's `--envvars` does not count as a choice. A Snakefile may declare one token that way, and still read others.
 
@@ -38,6 +39,7 @@ They must stay out of a key's digest, since a shell's variables differ from one 
 | **A shipped file with a mark, which the connector's own wrapper reads** | Chosen. It is stored once for each submission, any worker runs it, and it takes the path that files' times already had past the digest |
 
 The cost is that `FW=b` under the key of `FW=a` gets the first ID. A named variable is in the digest, so the manual says to name what is tested.
+The choice itself was at first in no digest either, so `ALL` under the key of `NONE` got the ID of a job that had tested the default. The wrapper's command now states it.
 
 ## Slurm's own variables
 
@@ -45,3 +47,16 @@ Helpers on a shared disk are no longer read, so the wrapper now sets every varia
 
 `SLURM_JOB_ID` had 52 bits. `numpy.random.seed` refuses more than 32, and `atoi` wraps. It now has 31. Squall's IDs do not fit in that, so it is still a
 hash, and two jobs share it once in 2^31 pairs. Slurm's own numbers repeat after 2^26 jobs.
+
+## Slurm's default output file
+
+`slurm-%j.out` was written only if some text that we had read named it. Once helpers on a shared disk were no longer read, one that ran
+`! grep FAIL slurm-$SLURM_JOB_ID.out` found no file, and passed. The file is now always written, and that search is deleted.
+
+| Option | Result |
+|---|---|
+| Send the output through `tee` | The file lags behind the script, so a `grep` just after an `echo` may miss the line |
+| Write to the file, and show it at the end, as for `--output` | No Slurm job would have live output, and a killed one would have none |
+| **Write to the file, and follow it with `tail`** | Chosen. It costs two idle processes, and up to 0.2 s at a job's end |
+
+A script can truncate the file, as `echo x >/dev/stderr` does. So `--report tap:-` is now refused beside the default file too.

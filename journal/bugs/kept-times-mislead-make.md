@@ -12,7 +12,7 @@ That takes only plain use, so it is the worse bug, and its fix stays.
 Moving all times by one amount would have mended only the newest source.
 
 **What is left.** Inputs keep their times, since jobs share one cached copy. A shipped file that is no newer than some input keeps its time too, or a stale build that is
-shipped beside an input's sources would look current. So both forms remain for sources that come as an `--input`.
+shipped beside an input's sources would look current. So both forms remain for sources that come as an `--input`. `test_make_builds_the_sources_of_an_input_again` in `test_submitters` is expected to fail.
 
 **Cost.** A tool that keeps only whole seconds, such as plain `tar`, no longer sees the order of shipped files. A shipped build now looks newer than sources that are already on the worker.
 A shipped report that is copied with its time is no longer old, so the worker now knows it by its size and time.

@@ -98,7 +98,7 @@ class SbatchTest(unittest.TestCase):
             "no-such-tool; [ $? = 127 ]": True,
             '[ "$(simulator)" = candidate ]': True,
             'cd build; PATH=/usr/bin:/bin; [ "$(srun simulator)" = candidate ]': True,
-            "echo FAIL; ! grep -q FAIL slurm-$SLURM_JOB_ID.out": False,
+            "echo FAIL; ! grep -q FAIL slurm-${SLURM_ARRAY_JOB_ID}_7.out": False,
             '[ "$(printenv FW)" = "it\'s new" ] && [ "$TMPDIR" != /var/tmp ]': True,
             "((SLURM_JOB_ID > 0 && SLURM_JOB_ID < 2**31))": True,
             'set -u; : "$SLURM_SUBMIT_HOST $SLURM_JOB_PARTITION $SLURM_TOPOLOGY_ADDR"': True,
@@ -129,6 +129,39 @@ class SbatchTest(unittest.TestCase):
             passed = [job.state is State.SUCCEEDED for job in client.results(sweep)]
             self.assertEqual(list(scripts.values()), passed)
             self.assertIn("--sbatch-ignore module", client.logs(f"{sweep}:0"))
+
+    def test_a_helper_finds_the_output_where_slurm_writes_it(self) -> None:
+        with (
+            tempfile.TemporaryDirectory() as name,
+            local_cluster("--server-count=1", "--workers=1", "--slots=6") as cluster,
+            cluster.client() as client,
+        ):
+            Path(name, "helper").write_text('grep -q "$1" "$(eval echo "$LOG")"')
+
+            def submit(header: str, log: str, text: str, *options: str) -> str:
+                Path(name, "job").write_text(f"#!/bin/sh\n#SBATCH {header}\n{text}\n")
+                command = [str(SQUALL), "submit", f"--cluster={cluster.folder}", *options]
+                command += ["--export=NONE", f"--env=LOG={log}", f"--sbatch={name}/job"]
+                return subprocess.check_output(command, text=True).strip()
+
+            text = f"echo FAIL; sh {name}/helper FAIL"
+            for header, log, *options in (
+                ("", "slurm-$SLURM_JOB_ID.out"),
+                ("", "slurm-$SLURM_JOB_ID.out", f"--cwd={name}"),
+                ("-e errors", "slurm-$SLURM_JOB_ID.out", "--product=x=1"),
+                ("-a 3", 'slurm-"$SLURM_ARRAY_JOB_ID"_3.out', f"--cwd={name}"),
+                ("-o logs/own", "logs/own"),
+            ):
+                submitted = submit(header, log, text, *options)
+                client.wait(submitted)
+                (job,) = client.results(submitted)
+                self.assertEqual((State.SUCCEEDED, "FAIL\n"), (job.state, client.logs(job.id)))
+
+            running = submit("", "", "echo begun; sleep 600")
+            deadline = time.monotonic() + 60
+            while "begun" not in client.logs(running):
+                self.assertLess(time.monotonic(), deadline, "a running job shows no output")
+                time.sleep(0.2)
 
     def test_no_directive_for_files_changes_a_verdict(self) -> None:
         scripts = {

@@ -354,7 +354,8 @@ class ExecutorTest(unittest.TestCase):
             ("", "ALL", ["new", "b2"], ["newer", "b2"]),
             ("", "BOARD", ["b2"], ["b2"]),
             ("env=os.environ", "NONE", ["new", "b2"], ["newer", "b2"]),
-            ("env={**os.environ, 'BOARD': 'b3'}", "", ["new", "b3"], ["newer", "b3"]),
+            ("env={**os.environ, 'BOARD': 'b3'}", "", ["new", "b3"], ["new", "b3"]),
+            ("env=os.environ.copy()", "", ["new", "b2"], ["new", "b2"]),
             ("env={'BOARD': 'b3'}", "ALL", ["b3"], ["b3"]),
         ):
             script = GATE.replace("ENV", env)

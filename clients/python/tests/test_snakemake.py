@@ -72,7 +72,7 @@ class SnakemakeTest(unittest.TestCase):
 
     def test_no_step_is_submitted_until_the_user_has_chosen_its_variables(self) -> None:
         with self.assertRaisesRegex(SystemExit, "(?s)export SBATCH_EXPORT=ALL.*pass on: FW$"):
-            self.run_step(FW="4.2", SQUALL_TOKEN="token")
+            self.run_step(FW="4.2", SQUALL_TOKEN="token", SLURM_ARRAY_TASK_ID="3")
         with self.assertRaisesRegex(SystemExit, "names BOARD, which is not set"):
             self.run_step(SBATCH_EXPORT="BOARD")
 

@@ -126,6 +126,13 @@ class WithoutClusterTest(unittest.TestCase):
         named = csv.DictReader(io.StringIO("crc\nboot\n"), fieldnames=["test"])
         self.assertEqual(2, len(list(_rows.checked(JOB, named))))
 
+    def test_a_value_with_windows_line_ends_is_refused(self) -> None:
+        text = 'test,script\r\nboot,"set -e\r\nfalse"\r\n'
+        with self.assertRaisesRegex(ValueError, "Windows line ends"):
+            list(_rows.checked(JOB, csv.DictReader(io.StringIO(text, newline=""))))
+        converted = csv.DictReader(io.StringIO(text, newline=None), strict=True)
+        self.assertEqual("set -e\nfalse", next(_rows.checked(JOB, converted))["script"])
+
     def test_other_values_of_several_lines_are_taken(self) -> None:
         rows = csv.DictReader(io.StringIO('test,note,fw\nboot,"slow,\nand loud",1\n'))
         expected = [{"test": "boot", "note": "slow,\nand loud", "fw": "1"}]

@@ -72,6 +72,13 @@ def _of_csv(reader: "csv.DictReader[str]", guard: Guard) -> Iterator[Row]:
     row: Row = {}
     for row in reader:
         check_quotes(row.values(), delimiters_in_row)
+        if any("\r\n" in str(cell) for cell in row.values()):
+            with guard():
+                raise ValueError(
+                    f"A value that ends in line {reader.reader.line_num} has Windows line ends, so"
+                    ' a shell would not run it as written. Open the file without newline="", or'
+                    " pass list(reader) if it is meant to be so. Nothing was submitted."
+                )
         if len(row) == 1 or "".join(map(str, row.values())).strip():
             yield row
     if not reader.reader.dialect.strict:

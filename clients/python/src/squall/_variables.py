@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 # These describe a machine, a process or a job, so the worker's own must stand.
 _NEVER_PASSED = re.compile(
-    r"SQUALL_.*|BASH_FUNC_.*|HOME|USER|LOGNAME|HOSTNAME|TMPDIR|TMP|TEMP"
+    r"SQUALL_.*|SLURMD?_.*|BASH_FUNC_.*|HOME|USER|LOGNAME|HOSTNAME|TMPDIR|TMP|TEMP"
     r"|XDG_RUNTIME_DIR|\w*VISIBLE_DEVICES|GPU_DEVICE_ORDINAL|ZE_AFFINITY_MASK"
     r"|(OLD)?PWD|SHLVL|_|IFS|OPTIND|SHELLOPTS|BASHOPTS|BASH_VERSINFO|E?UID|PPID"
 )
@@ -30,13 +30,16 @@ class Choice(NamedTuple):
     inherits_all: bool
     named: dict[str, str]
     """The jobs' own `env`."""
+    source: Mapping[str, str] = os.environ
+    """Where inherited values come from. Only `os.environ` itself shows later changes."""
 
 
 def from_mapping(env: Mapping[str, str]) -> Choice:
     """One that has all of this program's variables, as {**os.environ, "A": "1"} does, means all."""
     if not all(name in env for name in _passable()):
         return Choice(False, dict(env))
-    return Choice(True, {name: it for name, it in env.items() if os.environ.get(name) != it})
+    named = {name: it for name, it in env.items() if os.environ.get(name) != it}
+    return Choice(True, named, env if env is os.environ else dict(env))
 
 
 def from_sbatch_export(other_ways: str) -> Choice:
@@ -66,7 +69,7 @@ def inherited(choice: Choice, own: Container[str]) -> dict[str, str]:
     """
     return {
         name: value
-        for name, value in sorted(os.environ.items())
+        for name, value in sorted(choice.source.items())
         if (is_search_path(name) or (choice.inherits_all and not _NEVER_PASSED.fullmatch(name)))
         and name not in own
         and name not in choice.named

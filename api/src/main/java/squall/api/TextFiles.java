@@ -47,7 +47,7 @@ public final class TextFiles {
           + " UTF-8, as dos2unix does.";
   static final String HAS_RETURNS =
       "has carriage returns at its line ends (Windows, CRLF), so a shell would not run it as"
-          + " written. Convert it, as dos2unix does.";
+          + " written. If it is a script, convert it, as dos2unix does.";
   static final String HAS_CUT_VARIABLE =
       "reads a $SQUALL_PARAM_ variable whose name is not ASCII, and a shell would take only its"
           + " start. Pass that column as --env 'NAME={column}', and read \"$NAME\".";

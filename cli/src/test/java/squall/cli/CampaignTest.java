@@ -251,6 +251,7 @@ class CampaignTest {
     assertThat(new Desk(Map.of("SBATCH_EXPORT", "ALL", "PATH", "/a")).run(words).out().strip())
         .isEqualTo(first);
     assertThat(new Desk(Map.of()).run(words).out().strip()).isEqualTo(first);
+    assertThat(new Desk(Map.of("SBATCH_EXPORT", "NONE")).run(words).err()).contains("used before");
     assertThat(new Desk(Map.of("SBATCH_EXPORT", "FW=old")).run(words).err())
         .contains("used before");
     cluster.squall("wait", first).ok();

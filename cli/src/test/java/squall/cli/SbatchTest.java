@@ -189,7 +189,7 @@ class SbatchTest {
                |      | FW      | false | new
                |      | ALL,FW=x| true  | x
                | ALL  | NONE    | true  | ''
-               | NONE | ALL     | false | ''
+          NONE | NONE | ALL     | false | ''
                | ALL  | FW=x    | true  | x
                | FW=y | FW=x    | false | y
           NONE | ALL  | FW=x    | false | ''
@@ -307,13 +307,27 @@ class SbatchTest {
   }
 
   @Test
-  void aFileThatTheScriptReadsIsWrittenEvenInAFreshFolder() throws IOException {
-    for (String use : List.of("grep FAIL", "echo see")) {
-      submit("#SBATCH -o run-%j.log\n" + use + " run-$SLURM_JOB_ID.log");
+  void aReportOnTheOutputIsRefusedBesideSlurmsDefaultFileToo() throws IOException {
+    assertThat(submit("true", "--report=tap:-").err()).contains("--sbatch-ignore output");
+    assertThat(submit("true", "--report=tap:-", "--sbatch-ignore=output").exitCode()).isZero();
+  }
 
-      String start = cluster.received(SubmitRequest.class).getLast().getJobs(0).getCommand(2);
-      assertThat(start.contains("run-")).isEqualTo(use.startsWith("grep"));
-    }
+  @ParameterizedTest
+  @ValueSource(strings = {"NONE", "A=1"})
+  void aLastingChoiceDoesNotDropWhatTheScriptAsksFor(String lasting) throws IOException {
+    here.put("SBATCH_EXPORT", lasting);
+
+    assertThat(submit("#SBATCH --export=ALL").err()).contains("SBATCH_EXPORT", "--export=ALL");
+    assertThat(cluster.received(SubmitRequest.class)).isEmpty();
+  }
+
+  @Test
+  void aChosenVariableThatIsNotSetIsBlamedOnTheChoice() throws IOException {
+    assertThat(submit("true", "--export=FW").err()).contains("--export names FW");
+    assertThat(submit("#SBATCH --export=FW").err()).contains("#SBATCH --export names FW");
+    assertThat(submit("#SBATCH --export=FW", "--env=FW=1").exitCode()).isZero();
+    here.put("SBATCH_EXPORT", "FW");
+    assertThat(submit("true").err()).contains("SBATCH_EXPORT names FW");
   }
 
   @Test

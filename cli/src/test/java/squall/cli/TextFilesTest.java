@@ -49,6 +49,25 @@ class TextFilesTest {
   }
 
   @Test
+  void aCellWithWindowsLineEndsIsRefusedAsAFileWouldBe() throws IOException {
+    Path table = folder.resolve("cases.csv");
+    String[] words = {"--each=" + table, "bash", "-c", "{cmd}"};
+
+    Files.writeString(table, "cmd\r\n\"set -e\nfalse\necho done\"\r\n");
+    assertThat(dryRun(words).exitCode()).isZero();
+    Files.writeString(table, "cmd\r\n\"set -e\r\nfalse\r\necho done\"\r\n");
+    assertThat(dryRun(words).err()).contains("Windows line ends", "--as-is");
+    assertThat(dryRun(ObjectArrays.concat("--as-is", words)).exitCode()).isZero();
+  }
+
+  @Test
+  void onlyAScriptsOwnerIsToldToConvertIt() throws IOException {
+    Files.writeString(folder.resolve("fw.hex"), ":00000001FF\r\n");
+
+    assertThat(runAll("--input").err()).contains("If it is a script, convert it", "--input-as-is");
+  }
+
+  @Test
   void aPathThatIsToGoAsItIsGetsShippedAndAGlobMustMatch() throws IOException {
     Path table = Files.writeString(folder.resolve("cases.csv"), "a,b\r\n");
 

@@ -122,6 +122,7 @@ final class CsvRows implements RowSource {
     }
     checkSpareCells(cells);
     if (!asIs) {
+      checkLineEnds(cells);
       checkQuotes(cells);
     }
     if (!asIs && repeatsHeader(values)) {
@@ -171,6 +172,20 @@ final class CsvRows implements RowSource {
             "A quote in column %d makes the next lines part of one value, though they look like"
                 + " rows. Write a quote that stands for itself as \"\"\"\", or add --as-is if that"
                 + " is one value.",
+            column + 1);
+      }
+    }
+  }
+
+  /** A value may be a script, whose "set -e" would then fail unseen. */
+  private void checkLineEnds(String[] cells) {
+    for (int column = 0; column < cells.length; column++) {
+      if (cells[column].contains("\r\n")) {
+        throw new BadRow(
+            line,
+            "The value in column %d has Windows line ends (CRLF), so a shell would not run it as"
+                + " written. Convert the table, as dos2unix does, or add --as-is if the value is"
+                + " meant to be so.",
             column + 1);
       }
     }

@@ -43,9 +43,8 @@ public record FirstWrapper(SlurmScript script, Set<String> ownVariables) {
       First first = read(client, id).orElseThrow(() -> refusal);
       Set<File> wrapper = wrapperIn(first.files);
       if (wrapper.isEmpty()
-          || wrapper.equals(wrapperIn(files))
           || first.job.getCommandCount() <= START
-          || !first.job.getCommand(START).endsWith(script.streamsAndArguments())) {
+          || !script.agreesWith(first.job.getCommand(START))) {
         throw refusal;
       }
       Files.Builder asBefore = files.toBuilder().clearFiles().addAllFiles(wrapper);

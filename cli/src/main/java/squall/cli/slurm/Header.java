@@ -66,6 +66,10 @@ final class Header {
         .or(() -> Optional.ofNullable(passedOver.get(name)));
   }
 
+  boolean ignores(Directive directive) {
+    return ignored.contains(directive.word());
+  }
+
   private static String longName(String typed) {
     String name = LONG_NAMES.getOrDefault(typed, typed);
     return name.length() == 1 ? name : Directive.named(name).map(Directive::word).orElse(name);

@@ -85,12 +85,27 @@ public final class SbatchOption {
     options.putAll(script.options());
     for (var option : options.entries()) {
       if (given.add(setting(submit.findOption(option.getKey()), option.getValue()))) {
+        if (option.getKey().equals("--env")) {
+          requireSet(option.getValue(), chosen, here);
+        }
         arguments.add(option.getKey() + "=" + option.getValue());
       }
     }
     arguments.addAll(typed.originalArgs());
     parser.parseArgs(arguments.toArray(String[]::new));
     return Optional.of(script);
+  }
+
+  /** {@code variable} is an item of {@code chosen}, or else of the script's directive. */
+  private void requireSet(String variable, String chosen, Map<String, String> here) {
+    if (variable.contains("=") || here.containsKey(variable)) {
+      return;
+    }
+    String giver = export == null ? "SBATCH_EXPORT" : "--export";
+    throw CliException.usage(
+        "%s names %s, which is not set here. Export it, or write %2$s=VALUE there.",
+        SlurmValues.namedVariables(chosen).contains(variable) ? giver : "#SBATCH --export",
+        variable);
   }
 
   /** What a value sets: its option, or one name of an option such as --env. */

@@ -30,6 +30,9 @@ public final class SlurmScript {
   private static final Pattern ONLY_ECHOES = Pattern.compile("\\s*+echo [^;&|`(]*+");
   private static final String OWN_FOLDER = ".slurm/";
 
+  /** The command states the choice of variables, so that a key's digest covers it. */
+  private static final String CHOICE_MARK = "_export=";
+
   private final List<String> ignored;
   private final Path file;
   private final String name;
@@ -129,13 +132,12 @@ public final class SlurmScript {
             .flatMap(Script::statements)
             .filter(ONLY_ECHOES.asMatchPredicate().negate())
             .collect(Collectors.joining("\n"));
-    if (!ignored.contains("output")) {
-      translation.writeFilesNamedIn(code);
-    }
+    translation.writeDefaultOutput(indexes != null);
     if (isSweep) {
       variables.setSweep(indexes);
     }
-    String start = "_limit_s=%d; ".formatted(job.getTimeoutMs() / 1_000);
+    String start = CHOICE_MARK + choice + "; _limit_s=%d; ".formatted(job.getTimeoutMs() / 1_000);
+    start += translation.isOutputLive ? "_live=1; " : "_live=; ";
     start += ". \"$SQUALL_JOB_DIR/.slurm/job.sh\"; ";
     if (changesFolder) {
       variables.setSubmitDir();
@@ -152,7 +154,17 @@ public final class SlurmScript {
         .build();
   }
 
-  String streamsAndArguments() {
+  /**
+   * Whether this submission agrees with the choices in an earlier one's shell text. That of 0.5.0
+   * states none. A repeat that makes no choice of variables agrees with any.
+   */
+  boolean agreesWith(String start) {
+    return !start.startsWith(CHOICE_MARK)
+        || (start.endsWith(streamsAndArguments())
+            && (choice == Choice.UNMADE || start.startsWith(CHOICE_MARK + choice + ";")));
+  }
+
+  private String streamsAndArguments() {
     return " " + translation.streams() + " \"$@\"";
   }
 
@@ -168,6 +180,13 @@ public final class SlurmScript {
     SlurmCommands.refuseLacked(script, ignored);
     for (Script text : withScriptsAmong(others).filter(it -> !isAsIs(it, others)).toList()) {
       SlurmVariables.check(text, header, job, standIns());
+    }
+    if (choice != Choice.ALL
+        && Choice.of(header.values.getOrDefault(Directive.EXPORT, "")) == Choice.ALL) {
+      throw CliException.usage(
+          "%s asks for all your variables, but SBATCH_EXPORT does not allow that. Without them it"
+              + " may test a default build. Add --export=ALL or --export=NONE to this command.",
+          name);
     }
     new SubmittersVariables(choice, job, here).check();
   }
@@ -196,9 +215,9 @@ public final class SlurmScript {
   private void checkOutputFiles(JobSpec job) {
     if (translation.writesFiles && job.getReportsList().contains(ReportSource.OUTPUT)) {
       throw CliException.usage(
-          "%s has its output go to a file, and other jobs or the script itself may overwrite such a"
-              + " file, so --report tap:- could miss a failed case. Have it write the report to a"
-              + " file of its own, or add --sbatch-ignore output,error --keep-log always.",
+          "As under Slurm, the output of %s goes to a file. Other jobs or the script itself may"
+              + " overwrite that, so --report tap:- could miss a failed case. Have it write the report to a"
+              + " file of its own, or add --sbatch-ignore output,error.",
           name);
     }
     if (translation.mayShareFiles && job.getSecretsCount() > 0) {

@@ -1,7 +1,6 @@
 package squall.cli.slurm;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.MatchResult;
@@ -64,18 +63,6 @@ final class SlurmValues {
   /** The shell's word for a pattern such as "logs/%x-%A_%a.out". */
   static String fileWord(String pattern) {
     return FILE_PART.matcher(pattern).replaceAll(part -> Matcher.quoteReplacement(filePart(part)));
-  }
-
-  /** Whether some code has the fixed parts of such a pattern, or a glob with its ending. */
-  static boolean isNamedIn(String code, String pattern) {
-    List<String> fixed =
-        Splitter.onPattern("[-_]?%\\d*.[-_]?").omitEmptyStrings().splitToList(pattern);
-    return !fixed.isEmpty()
-        && !pattern.startsWith("/dev/")
-        && (code.contains("*" + fixed.getLast())
-            || Pattern.compile(String.join(".{0,80}", Lists.transform(fixed, Pattern::quote)))
-                .matcher(code)
-                .find());
   }
 
   private static String filePart(MatchResult part) {

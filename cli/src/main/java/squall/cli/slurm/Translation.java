@@ -32,6 +32,9 @@ final class Translation {
   /** Whether another submission's jobs may write to such a file too. */
   boolean mayShareFiles;
 
+  /** Whether the output's file is sure to be the job's own, and so is shown as it grows. */
+  boolean isOutputLive;
+
   private final Header header;
   private final boolean sharesFolder;
   private final String slots;
@@ -61,17 +64,12 @@ final class Translation {
     return String.join(" ", openMode, output, error == null ? output : error);
   }
 
-  /** Has each file written that this code names: Slurm's default, or one in a fresh folder. */
-  void writeFilesNamedIn(String code) {
-    String pattern = header.values.getOrDefault(Directive.OUTPUT, "slurm-%j.out");
-    if (output.equals(NO_FILE) && SlurmValues.isNamedIn(code, pattern)) {
+  /** Any helper may read the file that Slurm writes where no directive names one. */
+  void writeDefaultOutput(boolean isArray) {
+    if (!header.values.containsKey(Directive.OUTPUT) && !header.ignores(Directive.OUTPUT)) {
       writesFiles = true;
-      output = SlurmValues.fileWord(pattern);
-    }
-    pattern = header.values.getOrDefault(Directive.ERROR, "");
-    if (NO_FILE.equals(error) && SlurmValues.isNamedIn(code, pattern)) {
-      writesFiles = true;
-      error = SlurmValues.fileWord(pattern);
+      isOutputLive = true;
+      output = SlurmValues.fileWord(isArray ? "slurm-%A_%a.out" : "slurm-%j.out");
     }
   }
 
@@ -123,7 +121,10 @@ final class Translation {
       case GPUS_PER_TASK -> addResource("gpu:" + value, tasks);
       case LICENSES ->
           options.put("--pool", match("([^:,|]+)(:1)?", value, "a job takes one licence").group(1));
-      case OUTPUT -> output = file(value);
+      case OUTPUT -> {
+        output = file(value);
+        isOutputLive = isInFreshFolder(value);
+      }
       case ERROR -> error = file(value);
       case OPEN_MODE ->
           openMode =
@@ -195,19 +196,23 @@ final class Translation {
     }
   }
 
-  /** A file in a fresh folder would go with that folder, so the store keeps the output instead. */
+  /** A file in a fresh folder goes with that folder, so the store keeps the output too. */
   private String file(String pattern) {
     if (pattern.matches("/dev/(null|stdout|stderr)")) {
       return pattern.endsWith("null") ? pattern : NO_FILE;
     }
-    if (sharesFolder || pattern.startsWith("/")) {
-      writesFiles = true;
+    writesFiles = true;
+    if (isInFreshFolder(pattern)) {
+      options.put("--keep-log", "always");
+      header.warnings.add(
+          "with no --cwd, %s is not kept. 'squall logs --full' has it.".formatted(pattern));
+    } else {
       mayShareFiles |= !pattern.replace("%%", "").matches(".*%\\d*[AjJ].*");
-      return SlurmValues.fileWord(pattern);
     }
-    options.put("--keep-log", "always");
-    header.warnings.add(
-        "with no --cwd, %s is not kept. 'squall logs --full' has it.".formatted(pattern));
-    return NO_FILE;
+    return SlurmValues.fileWord(pattern);
+  }
+
+  private boolean isInFreshFolder(String pattern) {
+    return !sharesFolder && !pattern.startsWith("/");
   }
 }

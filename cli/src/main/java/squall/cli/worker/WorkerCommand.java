@@ -270,7 +270,7 @@ public final class WorkerCommand implements Callable<Integer> {
         worker,
         workDir != null
             ? new WorkFolders(terminal.environment()).named(workDir, noCleaner)
-            : new WorkDir.NotCleaned(standardWorkDir()),
+            : new WorkDir.Standard(standardWorkDir()),
         inherited,
         variables("--secret", secrets),
         jobUser != null ? JobUser.named(jobUser) : JobUser.SAME,

@@ -135,16 +135,19 @@ final class WorkerProcess implements Observer {
           onNote(
               "Its folder in %s is read-only to cleaners. Jobs reach it through a mount in %s."
                   .formatted(path, standard));
+      case WorkDir.Standard(Path path) ->
+          new WorkFolders(terminal.environment()).objection(path).ifPresent(this::objectToFolder);
       case WorkDir.NotCleaned(Path path) ->
-          new WorkFolders(terminal.environment())
-              .objection(path)
-              .ifPresent(
-                  why -> onNote("Choose another --work-dir than %s: %s.".formatted(path, why)));
+          WorkFolders.objectionToLength(path).ifPresent(this::objectToFolder);
     }
     if (running.user().isRoot()) {
       onNote(
           "Jobs will run as root, and can change any file here. Use --job-user to prevent that.");
     }
+  }
+
+  private void objectToFolder(String why) {
+    onNote("Choose another --work-dir than %s: %s.".formatted(running.workDir().path(), why));
   }
 
   private void onNotice(Worker worker, Duration left) {

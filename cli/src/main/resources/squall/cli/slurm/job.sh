@@ -67,15 +67,31 @@ show() {
   tail -c "+$(($2 + 1))" -- "$1" | if [ "$_shown" = all ]; then cat; else tail -c 32000; fi
 }
 
+# follow FILE BYTES_BEFORE. Shows what is added until the process $_following ends. It fails if this
+# tail cannot do that. Polling takes none of a user's few inotify instances.
+follow() {
+  [ -f "$1" ] && tail --pid=1 /dev/null 2>/dev/null || return
+  sleep 2147483647 &
+  _following=$!
+  { tail -c "+$(($2 + 1))" -f -s 0.2 --pid="$_following" <&8 2>/dev/null & } 8<"$1"
+}
+
 # run all|end OPEN_MODE OUTPUT ERROR SCRIPT [ARGUMENT...]. The script writes straight to its files,
-# which are shown as the job's output afterwards. A stream with no file stays the job's output.
+# which are shown as the job's output: afterwards, or with $_live as OUTPUT grows. A stream with no
+# file stays the job's output.
 run() {
   _shown=$1 _mode=$2 _out=$3 _err=$4 _script=$SQUALL_JOB_DIR/$5
   shift 5
   [ -n "$_out$_err" ] || start "$_script" "$@"
-  _before_out=$(prepare "$_out") && _before_err=$(prepare "$_err") || exit
+  if ! { _before_out=$(prepare "$_out") && _before_err=$(prepare "$_err"); }; then
+    echo "squall: the script's output file cannot be written. To do without it, submit with" \
+      "--sbatch-ignore output,error." >&2
+    exit 1
+  fi
   # Signals to the group are for the script. With a handler, this shell would be asked to save.
   trap '' HUP INT QUIT ABRT ALRM TERM USR1 USR2
+  _following=
+  [ -z "${_live:-}" ] || follow "$_out" "${_before_out:-0}"
   (
     trap - HUP INT QUIT ABRT ALRM TERM USR1 USR2
     [ -z "$_out" ] || exec >>"$_out" || exit
@@ -83,7 +99,11 @@ run() {
     start "$_script" "$@"
   )
   _status=$?
-  show "$_out" "${_before_out:-0}"
+  if [ -n "$_following" ]; then
+    { kill -KILL "$_following"; wait; } 2>/dev/null
+  else
+    show "$_out" "${_before_out:-0}"
+  fi
   [ "$_err" = "$_out" ] || show "$_err" "${_before_err:-0}"
   exit "$_status"
 }

@@ -9,7 +9,10 @@ import java.nio.file.Path;
 public sealed interface WorkDir {
   Path path();
 
-  /** Nothing cleans it: it is one of Squall's own, or the operator has said so. */
+  /** It is one of Squall's own, or lies in one. */
+  record Standard(Path path) implements WorkDir {}
+
+  /** The operator has said that nothing cleans it. */
   record NotCleaned(Path path) implements WorkDir {}
 
   /**

@@ -35,11 +35,13 @@ public final class WorkFolders {
    * @param noCleaner the operator says that nothing does
    */
   public WorkDir named(Path folder, boolean noCleaner) throws IOException {
-    for (Path own : candidates()) {
-      noCleaner |= real(folder).startsWith(real(own));
-    }
     if (noCleaner) {
       return new WorkDir.NotCleaned(folder);
+    }
+    for (Path own : candidates()) {
+      if (real(folder).startsWith(real(own))) {
+        return new WorkDir.Standard(folder);
+      }
     }
     if (Self.userId() != 0) {
       throw cannotProtect(folder, "it is not root");
@@ -72,7 +74,11 @@ public final class WorkFolders {
             "a cleaner of %s could take a job's tests, and so make it pass".formatted(temporary));
       }
     }
-    return real.toString().getBytes(UTF_8).length > PATH_BYTES
+    return objectionToLength(folder);
+  }
+
+  public static Optional<String> objectionToLength(Path folder) throws IOException {
+    return real(folder).toString().getBytes(UTF_8).length > PATH_BYTES
         ? Optional.of("so long a path leaves little room for the names of jobs' sockets")
         : Optional.empty();
   }

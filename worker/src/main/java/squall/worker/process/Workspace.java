@@ -93,6 +93,7 @@ final class Workspace {
     Path home =
         real(
             switch (workDir) {
+              case WorkDir.Standard it -> it.path();
               case WorkDir.NotCleaned it -> it.path();
               case WorkDir.Protected it -> it.standard();
             });
