@@ -60,6 +60,8 @@ class ProtectionTest(WorkerTest):
 
     def setUp(self) -> None:
         super().setUp()
+        # This namespace began with the mounts of any other worker on the machine.
+        self.others_mounts = Path("/proc/self/mounts").read_text().splitlines()
         self.disk = self.host.new_folder("a disk")
         for folder in ("/var/lib", self.disk):
             self.host.run("mount", "-t", "tmpfs", "none", folder)
@@ -73,7 +75,7 @@ class ProtectionTest(WorkerTest):
     def leftovers(self) -> list[object]:
         mounts = Path("/proc/self/mounts").read_text().splitlines()
         folders = (*self.disk.glob("*/*"), *Path("/var/lib/squall-worker").glob("*/*"))
-        return [*folders, *(line for line in mounts if "/sq-0/" in line)]
+        return [*folders, *(it for it in mounts if "/sq-0/" in it and it not in self.others_mounts)]
 
     def test_no_cleaner_takes_a_suites_tests_whatever_it_goes_by(self) -> None:
         # This one's namespace is older than the worker's mounts, as a service's is.

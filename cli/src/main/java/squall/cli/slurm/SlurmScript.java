@@ -216,8 +216,8 @@ public final class SlurmScript {
     if (translation.writesFiles && job.getReportsList().contains(ReportSource.OUTPUT)) {
       throw CliException.usage(
           "As under Slurm, the output of %s goes to a file. Other jobs or the script itself may"
-              + " overwrite that, so --report tap:- could miss a failed case. Have it write the report to a"
-              + " file of its own, or add --sbatch-ignore output,error.",
+              + " overwrite that, so --report tap:- could miss a failed case. Have it write the"
+              + " report to a file of its own, or add --sbatch-ignore output,error.",
           name);
     }
     if (translation.mayShareFiles && job.getSecretsCount() > 0) {
