@@ -148,7 +148,8 @@ class OwedCasesTest(WorkerTest):
     def test_a_reclaim_fails_no_suite_that_writes_a_placeholder(self) -> None:
         worker = self.worker()
         suite = """
-            echo '<testsuite><testcase name="no result"><error/></testcase></testsuite>' > r.xml
+            echo '<testsuite><testcase name="a.missing_result"><error/></testcase>' > r.xml
+            echo '</testsuite>' >> r.xml
             [ -e "$T/began" ] || { touch "$T/began"; sleep 300; }
             sleep 1
             echo '<testsuite><testcase name="crc"/></testsuite>' > r.xml"""
@@ -161,6 +162,24 @@ class OwedCasesTest(WorkerTest):
 
         self.output(job)
         self.assertFalse(self.one.job(job)["flaky"])
+
+    def test_a_skip_clears_no_failure_that_a_full_disk_hid(self) -> None:
+        disk = self.host.new_folder("disk")
+        self.host.run("mount", "-t", "tmpfs", "-o", "size=600m", "none", disk)
+        worker = self.worker("--work-dir", disk)
+        suite = """
+            echo 1..2
+            if [ -e "$T/failed" ]; then echo 'ok 1 - crc # SKIP'; echo ok 2 - adc; exit; fi
+            cat /dev/zero > ballast
+            seq -f '# noise %g' 50000; echo not ok 1 - crc; touch "$T/failed"; sleep 300"""
+        job = self.script(suite, "--report=tap:-")
+        self.await_file("failed")
+
+        worker.send(signal.SIGTERM)
+        worker.wait()
+        self.worker()
+
+        self.assertIn("lost output", self.output(job, "failed"))
 
     def test_an_export_has_the_stored_cases_of_a_failed_attempt(self) -> None:
         self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")

@@ -59,9 +59,9 @@ other jobs judge the machine. A conviction drops that machine's crashes, and kee
 ### Placeholders
 
 Holding an attempt to its own earlier readings would fail every suite whose tool writes a failing report at its start and replaces it
-at its end, as ROS's `ament` does. Such jobs passed in 0.5.0. So a report's only case is taken back if the same attempt replaces that
-report with other results. This is the one place where we let a look-alike pass: a script that overwrites one single-case report
-with another looks the same. It passed in 0.5.0 too, and would pass anyway between two readings.
+at its end, as ROS's `ament` does. Such jobs passed in 0.5.0. We first took back any report's only case if the same attempt replaced
+that report. But a tester showed that `pytest -x`, followed by another run with the same report, looks the same, and passed. Now the
+name must be `ament`'s, or match `--may-skip`. Other placeholders fail their jobs, and the message gives that remedy.
 
 After a hand-back, the next attempt must be seen to show and replace the placeholder. It is read every 50 ms for its first 20 s.
 A placeholder that lasts less than that still fails its job.
@@ -99,7 +99,8 @@ failures and a save that forgets its skips. It still misses IDs that do not chan
 **A tester then found three false passes that the model could not,** as it had no deletes, removed reports or nameless cases. A rerun
 that failed did not keep what it had inherited, so deleting the original freed the next rerun; that one was new. A report that the job
 removed lost its name, so another board's pass cleared it. And a nameless case was cleared by the next one, if it was left out. All are
-mended, each with a test.
+mended, each with a test. So is a `tap:-` report that lost a failure to a full disk, which is now owed like a crash. A failure that a
+stalled worker sends after its lease has run out is still refused as stale.
 
 ## Comparisons
 

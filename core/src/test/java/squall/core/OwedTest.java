@@ -75,6 +75,17 @@ class OwedTest {
     assertThat(names(run())).isEqualTo(isAnswered ? List.of() : List.of("crc"));
   }
 
+  /** Its report is stale like any other, and the stall or the cut may have caused the failure. */
+  @Test
+  void aFailureThatComesAfterItsLeaseHasRunOutIsNotOwed() {
+    Lease lease = run();
+    shard.letLeasesLapse();
+
+    owe(lease, shown("crc"));
+
+    assertThat(names(shard.lease())).isEmpty();
+  }
+
   @Test
   void aFailureThatComesAfterTheCancelStillCounts() {
     Lease lease = run();

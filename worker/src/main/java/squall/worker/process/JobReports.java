@@ -57,6 +57,7 @@ final class JobReports {
   private Iterable<CopiedReports.Given> given = List.of();
   private volatile Set<String> copies = Set.of();
   private long madeMs;
+  private boolean owesLostOutput;
   private @Nullable CaseReport report;
   private @Nullable ByteString longList;
   private @Nullable Trouble trouble;
@@ -162,11 +163,24 @@ final class JobReports {
             keep,
             e -> {
               String why = "its reports could not be read: " + StoreNotes.reason(e);
+              oweLostOutput();
               trouble = new Trouble(why, true);
               CaseList none = new CaseList(site.output.secrets()::mask);
               none.fail(why);
               keep.accept(new Findings(none.report(), "", null, List.of()));
             });
+  }
+
+  /** What could not be kept of a report may have shown any failure, however the attempt ends. */
+  void oweLostOutput() {
+    if (!owesLostOutput && isOutputLost()) {
+      owesLostOutput = true;
+      failures.sendNow(Debts.forLostOutput(site.lease));
+    }
+  }
+
+  private boolean isOutputLost() {
+    return site.spec.getReportsList().contains(ReportSource.OUTPUT) && !site.output.isCopiedWhole();
   }
 
   /** On another thread, like all below. */
@@ -214,7 +228,7 @@ final class JobReports {
   }
 
   private synchronized <T> T inTurn(Transfers.Task<T> reading) throws IOException {
-    if (site.spec.getReportsList().contains(ReportSource.OUTPUT) && !site.output.isCopiedWhole()) {
+    if (isOutputLost()) {
       throw new IOException("the output passed 1 GiB, or did not fit on the disk");
     }
     READERS.acquireUninterruptibly();

@@ -201,6 +201,7 @@ final class ReportReadings {
             },
             e -> {
               obstacle = StoreNotes.reason(e);
+              reports.oweLostOutput();
               onRead(beganMs, () -> result.complete(Optional.empty()));
             });
   }

@@ -61,6 +61,11 @@ final class ShownFailures {
     unconfirmed.replaceAll((_, it) -> new Finding(it.owed, it.reading, true));
   }
 
+  /** For one that no signal can have caused. */
+  void sendNow(OwedCase owed) {
+    send(List.of(owed.toBuilder().setStanding(Standing.STANDING_SHOWN).build()));
+  }
+
   private void send(Collection<OwedCase> all) {
     OwedCases.Builder part = OwedCases.newBuilder();
     int bytes = 0;

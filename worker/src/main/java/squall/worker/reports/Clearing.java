@@ -168,6 +168,15 @@ final class Clearing {
         .toList();
   }
 
+  /**
+   * A true failure that another program's report overwrites looks the same, so its name decides.
+   */
+  boolean isPlaceholder(OwedCase owed) {
+    String name = owed.getFailed().getName();
+    return StandIns.isPlaceholder(name)
+        || lease.getSpec().getMaySkipList().stream().anyMatch(it -> NameGlob.matches(it, name));
+  }
+
   boolean hasUndeclaredSkip() {
     return cases.stream().anyMatch(it -> it.is(CASE_STATE_SKIPPED) && !maySkip(it));
   }

@@ -68,6 +68,14 @@ public final class Debts {
     savedSkips = new LinkedHashSet<>(saved.getSkippedList());
   }
 
+  /** An attempt whose output is its report owes this, like a crash, if some of that was lost. */
+  public static OwedCase forLostOutput(Lease lease) {
+    long key = Failures.hash("lost output " + lease.getJobId() + " " + lease.getEpoch());
+    OwedCase.Builder owed = Crashes.owed(Outcome.OUTCOME_FAILED).setKey(key).addIds(key);
+    owed.getFailedBuilder().setName("(lost output)");
+    return owed.build();
+  }
+
   /** Returns the failures that are new or have changed, and those that were taken back. */
   List<OwedCase> take(Reading reading) {
     List<OwedCase> news = new ArrayList<>();
@@ -174,7 +182,10 @@ public final class Debts {
         && clearing.missingReport(gone).isEmpty()
         && !reading.cases.stream().allMatch(it -> it.is(CASE_STATE_SKIPPED))
         && reading.cutShort().isEmpty()
-        && clearing.same(gone).filter(it -> !clearing.is(it, CASE_STATE_PASSED)).isEmpty();
+        && clearing
+            .same(gone)
+            .map(it -> clearing.is(it, CASE_STATE_PASSED))
+            .orElseGet(() -> clearing.isPlaceholder(gone));
   }
 
   private void withdraw(OwedCase owed, List<OwedCase> news) {

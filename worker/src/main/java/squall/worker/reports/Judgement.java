@@ -194,6 +194,10 @@ final class Judgement {
           + report.get()
           + ", which this run has not written. Give a report the same name in each run";
     }
+    if (owed.getAlone() && owed.getEpoch() == 0 && clearing.same(owed).isEmpty()) {
+      return "It failed in a report that was then overwritten. If it is only a placeholder, name it"
+          + " with --may-skip";
+    }
     return owed.getFailed().hasScope()
         ? "The cases that it stood for have not passed, so its earlier failure stands"
         : "It was skipped or left out, so its earlier failure stands";

@@ -214,11 +214,15 @@ public final class JunitReader {
       cases.onUnstarted(className);
     }
     String output = "";
+    boolean isToDo = false;
     while (nextChild()) {
       switch (xml.getLocalName()) {
         case "failure", "error", "rerunFailure", "rerunError" ->
             readMark(found, CaseState.CASE_STATE_FAILED);
-        case "skipped" -> readMark(found, CaseState.CASE_STATE_SKIPPED);
+        case "skipped" -> {
+          isToDo |= attribute("type").equals("todo");
+          readMark(found, CaseState.CASE_STATE_SKIPPED);
+        }
         case "flakyFailure", "flakyError" -> readMark(found.setFlaky(true), found.getState());
         case "testcase" -> readCase(with(suites, ownName), members);
         case "system-out" -> output = readText();
@@ -226,6 +230,11 @@ public final class JunitReader {
       }
     }
     found.setState(withStatus(found, status));
+    // Node marks a failing todo both ways, and may count it among its suite's failures.
+    if (isToDo && found.getState() == CaseState.CASE_STATE_FAILED) {
+      failures++;
+      found.setState(CaseState.CASE_STATE_SKIPPED).clearDetail();
+    }
     boolean failed = found.getState() == CaseState.CASE_STATE_FAILED;
     if (failed && found.getDetail().isBlank()) {
       found.setDetail(output);

@@ -98,6 +98,11 @@ final class StandIns {
     return program.isEmpty() ? unplaced : isSetUp ? origin.hidingCases() : origin;
   }
 
+  /** ROS's ament writes this case before a test, and replaces it afterwards. */
+  static boolean isPlaceholder(String name) {
+    return name.endsWith(".missing_result");
+  }
+
   static boolean tellsOfLateError(String comment) {
     return comment.contains("generated asynchronous activity after the test ended");
   }

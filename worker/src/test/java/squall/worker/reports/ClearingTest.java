@@ -311,6 +311,25 @@ class ClearingTest {
   }
 
   @Test
+  void aFailingTodoOfNodesIsSkipped() throws IOException {
+    String todo = "<testcase name='t'><skipped type='todo'/><failure/></testcase>";
+
+    assertThat(
+            run("a.xml=<testsuite failures='1'><testcase name='a'/>" + todo + "</testsuite>", null))
+        .matches(it -> !CaseReports.fails(it) && it.getCounts().getSkipped() == 1);
+  }
+
+  @Test
+  void skipsPastThoseThatACrashCanRememberMustBeDeclared() throws IOException {
+    String skips = IntStream.range(0, 4_097).mapToObj(i -> "~C/v" + i).collect(joining(";"));
+    OwedCases owed = owedBy("a.xml=" + skips, 139);
+
+    assertThat(run("a.xml=+C/a;" + skips, owed).getCounts().getFailed()).isOne();
+    settings.getSpecBuilder().addMaySkip("C.v*");
+    assertThat(run("a.xml=+C/a;" + skips, owed)).matches(it -> !CaseReports.fails(it));
+  }
+
+  @Test
   void aSkipAfterACrashIsNamedWithItsRemedy() throws IOException {
     CaseReport rerun = run("a.xml=+C/a;~C/b", owedBy("a.xml=", 134));
 

@@ -322,7 +322,8 @@ class ReportWatchTest {
   @CsvSource({"false, false, true", "true, false, true", "true, true, false"})
   void aPlaceholderThatItsToolReplacesIsTakenBack(boolean again, boolean wasResult, boolean passes)
       throws IOException {
-    String placeholder = "<testsuite><testcase name='missing'><error/></testcase></testsuite>";
+    String placeholder =
+        "<testsuite><testcase name='a.missing_result'><error/></testcase></testsuite>";
     if (again) {
       failed = wasResult;
       handBack("a.xml", placeholder);
@@ -398,6 +399,17 @@ class ReportWatchTest {
     Files.delete(dir.resolve("a.tap"));
 
     assertThat(end("b.tap", "1..1\nok - crc\n")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneFailureThatIsOverwrittenStandsUnlessTheJobDeclaresIt(boolean isDeclared)
+      throws IOException {
+    lease.getSpecBuilder().addMaySkip(isDeclared ? "crc" : "radio");
+    resume();
+    read("a.tap", "1..1\nnot ok - crc\n");
+
+    assertThat(end("a.tap", "1..1\nok - adc\n").isEmpty()).isEqualTo(isDeclared);
   }
 
   @Test
