@@ -25,6 +25,16 @@ class SubmittersTest(WorkerTest):
     def test_a_module_that_cannot_load_fails_a_script_that_would_go_on(self) -> None:
         self.assertEqual(self.sbatch("module load gcc || true"), "failed")
 
+    def test_a_script_gets_its_checkpoint_signal_while_its_output_is_followed(self) -> None:
+        self.worker("--slots=1")
+        (self.host.folder / "job").write_text("""#!/bin/bash
+            [ -s "$SQUALL_CHECKPOINT" ] && exec cat "$SQUALL_CHECKPOINT"
+            trap 'echo saved > n; mv n "$SQUALL_CHECKPOINT"; exit' USR1
+            sleep 20 & wait""")
+        options = ("--array=1-2", "--checkpoint-signal=USR1", "--slice=5s", "--export=NONE")
+        sweep = self.one.submitted(*options, f"--sbatch={self.host.folder}/job")
+        self.assertIn("saved\n", [self.output(f"{sweep}:{index}") for index in (1, 2)])
+
     @KnownIssue("kept-times-mislead-make", "make tests the sources that it was given")
     def test_make_builds_the_sources_of_an_input_again(self) -> None:
         self.one.squall("store", "set", f"file://{self.host.new_folder('store')}")

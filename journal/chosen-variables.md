@@ -57,6 +57,8 @@ hash, and two jobs share it once in 2^31 pairs. Slurm's own numbers repeat after
 |---|---|
 | Send the output through `tee` | The file lags behind the script, so a `grep` just after an `echo` may miss the line |
 | Write to the file, and show it at the end, as for `--output` | No Slurm job would have live output, and a killed one would have none |
-| **Write to the file, and follow it with `tail`** | Chosen. It costs two idle processes, and up to 0.2 s at a job's end |
+| **Write to the file, and follow it with `tail`** | Chosen. It costs three idle processes, and up to 0.2 s at a job's end |
+
+The followers were at first the wrapper's children. The worker then found no saver, since it walks down only through processes with one child. They are now orphans.
 
 A script can truncate the file, as `echo x >/dev/stderr` does. So `--report tap:-` is now refused beside the default file too.

@@ -67,13 +67,27 @@ show() {
   tail -c "+$(($2 + 1))" -- "$1" | if [ "$_shown" = all ]; then cat; else tail -c 32000; fi
 }
 
-# follow FILE BYTES_BEFORE. Shows what is added until the process $_following ends. It fails if this
-# tail cannot do that. Polling takes none of a user's few inotify instances.
+# follow FILE BYTES_BEFORE. Shows what is added until the process $_following ends, and then closes
+# the pipe that descriptor 8 reads. It fails if this tail cannot do that. The followers are orphans,
+# since the worker looks for a saver only below a shell with one child. Polling takes none of a
+# user's few inotify instances.
 follow() {
-  [ -f "$1" ] && tail --pid=1 /dev/null 2>/dev/null || return
-  sleep 2147483647 &
-  _following=$!
-  { tail -c "+$(($2 + 1))" -f -s 0.2 --pid="$_following" <&8 2>/dev/null & } 8<"$1"
+  _pipe=$SQUALL_JOB_DIR/.slurm/followed
+  [ -f "$1" ] && { tail --pid=1 /dev/null && mkfifo "$_pipe"; } 2>/dev/null || return
+  exec 9<>"$_pipe"
+  exec 8<"$_pipe"
+  rm "$_pipe"
+  (
+    exec 8<"$1"
+    {
+      sleep 2147483647 &
+      echo $! >&9
+      tail -c "+$(($2 + 1))" -f -s 0.2 --pid=$! <&8 &
+      wait
+    } 2>/dev/null &
+  )
+  exec 9>&-
+  read -r _following <&8
 }
 
 # run all|end OPEN_MODE OUTPUT ERROR SCRIPT [ARGUMENT...]. The script writes straight to its files,
@@ -94,13 +108,15 @@ run() {
   [ -z "${_live:-}" ] || follow "$_out" "${_before_out:-0}"
   (
     trap - HUP INT QUIT ABRT ALRM TERM USR1 USR2
+    exec 8<&-
     [ -z "$_out" ] || exec >>"$_out" || exit
     [ -z "$_err" ] || exec 2>>"$_err" || exit
     start "$_script" "$@"
   )
   _status=$?
   if [ -n "$_following" ]; then
-    { kill -KILL "$_following"; wait; } 2>/dev/null
+    kill -KILL "$_following" 2>/dev/null
+    read -r _following <&8
   else
     show "$_out" "${_before_out:-0}"
   fi
