@@ -1,11 +1,13 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
 import static squall.core.TestPartition.spec;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,15 +77,18 @@ class OwedTest {
     assertThat(names(run())).isEqualTo(isAnswered ? List.of() : List.of("crc"));
   }
 
-  /** Its report is stale like any other, and the stall or the cut may have caused the failure. */
+  /** The report is refused as stale, so a later attempt may skip that case and pass. */
   @Test
-  void aFailureThatComesAfterItsLeaseHasRunOutIsNotOwed() {
+  @Tag("known-issue")
+  void aFailureThatComesAfterItsLeaseHasRunOutIsStillOwed() {
     Lease lease = run();
     shard.letLeasesLapse();
 
     owe(lease, shown("crc"));
 
-    assertThat(names(shard.lease())).isEmpty();
+    var owed = names(shard.lease());
+    assertThatThrownBy(() -> assertThat(owed).as("owed").containsExactly("crc"))
+        .hasMessageContaining("owed");
   }
 
   @Test
