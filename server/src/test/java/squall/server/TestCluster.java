@@ -206,6 +206,16 @@ public final class TestCluster {
     servers.get(server).deaf = deaf;
   }
 
+  /** A blind server can read no partition, though its entries still commit. */
+  public void setBlind(int server, boolean blind) {
+    servers.get(server).blind = blind;
+  }
+
+  /** How long this server's entries take to reach their partitions from now on. */
+  public void setEntryDelayMs(int server, long ms) {
+    servers.get(server).entryDelayMs = ms;
+  }
+
   /** No server can then refresh its settings. */
   public void setDirectoryDown(boolean down) {
     directoryDown = down;

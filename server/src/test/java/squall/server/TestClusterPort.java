@@ -30,6 +30,12 @@ final class TestClusterPort implements Cluster {
 
   boolean diskFull;
 
+  /** Its queries reach no partition. */
+  boolean blind;
+
+  /** How long each of its entries is on the way. */
+  long entryDelayMs;
+
   TestClusterPort(TestCluster all, int number) {
     this.all = all;
     this.number = number;
@@ -59,14 +65,21 @@ final class TestClusterPort implements Cluster {
   public void propose(
       int partition, ByteString command, long timeoutMs, Executor on, Consumer<Answer> callback) {
     Consumer<Answer> answer = once(timeoutMs, on, callback);
-    travel(() -> all.partition(partition).propose(command, answer));
+    Runnable send = () -> travel(() -> all.partition(partition).propose(command, answer));
+    if (entryDelayMs > 0) {
+      all.world().after(entryDelayMs, send);
+    } else {
+      send.run();
+    }
   }
 
   @Override
   public void query(
       int partition, ByteString query, long timeoutMs, Executor on, Consumer<Answer> callback) {
     Consumer<Answer> answer = once(timeoutMs, on, callback);
-    travel(() -> all.partition(partition).query(query, answer));
+    if (!blind) {
+      travel(() -> all.partition(partition).query(query, answer));
+    }
   }
 
   @Override

@@ -2,15 +2,19 @@ package squall.simulation;
 
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Lease;
 import squall.simulation.client.SimWorker;
@@ -57,6 +61,63 @@ final class BadBuildsTest {
     var _ = fleet.awaitVerdicts(600_000);
 
     assertThat(fleet.misjudged()).isEmpty();
+  }
+
+  /** A limit: where 40% fail, a sound machine may well fail its only three jobs too. */
+  @ParameterizedTest
+  @CsvSource({"40, 3, 3", "40, 4, 0", "0, 3, 0"})
+  void aBrokenMachineFailsOnlyAsManyJobsAsChanceExplains(int percent, int met, int misjudged) {
+    JudgedFleet fleet = new JudgedFleet(1);
+    fleet.fails = JudgedFleet.percent(percent).and(lease -> lease.getIndex() <= 200);
+    fleet.failMs = fleet.passMs;
+    IntStream.range(0, 4).forEach(_ -> fleet.sound(4));
+    fleet.submit(216 + met);
+    fleet.lab.sim.await("a rate of failure", () -> fleet.runs >= 200);
+    fleet.passMs = 20_000;
+    fleet.lab.sim.await("full machines", () -> fleet.runs >= 216);
+    fleet.lab.worker(met).breakFor(JudgedFleet::isTest, 10);
+
+    var _ = fleet.awaitVerdicts(600_000);
+
+    assertThat(fleet.misjudged())
+        .hasSize(misjudged)
+        .allMatch(it -> it.getState() == JobState.JOB_STATE_FAILED);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void tenThatBreakBesideThreeSoundOnesFailNoSoundJob() {
+    JudgedFleet fleet = new JudgedFleet(1);
+    fleet.fails = JudgedFleet.percent(33);
+    List<SimWorker> spoilt = Stream.generate(() -> fleet.sound(4)).limit(10).toList();
+    IntStream.range(0, 3).forEach(_ -> fleet.sound(4));
+    fleet.submit(200);
+    fleet.lab.sim.runFor(6_000);
+    spoilt.forEach(fleet::spoil);
+
+    var _ = fleet.awaitVerdicts(600_000);
+
+    assertThat(fleet.jobs()).allMatch(Job::hasResult);
+    assertThatThrownBy(() -> assertThat(fleet.misjudged().size()).as("sound jobs failed").isZero())
+        .hasMessageContaining("sound jobs failed");
+  }
+
+  /** With hardly a pass anywhere, it looks like a fleet of broken machines. */
+  @ParameterizedTest
+  @ValueSource(ints = {95, 100})
+  @Tag("known-issue")
+  void fewFailuresRunAgainThoughNearlyAllFail(int percent) {
+    JudgedFleet fleet = new JudgedFleet(1);
+    fleet.fails = JudgedFleet.percent(percent);
+    fleet.failMs = fleet.passMs;
+    IntStream.range(0, 10).forEach(_ -> fleet.sound(16));
+    fleet.submit(300);
+
+    var _ = fleet.awaitVerdicts(600_000);
+
+    assertThat(fleet.misjudged()).isEmpty();
+    assertThatThrownBy(() -> assertThat(fleet.runs).as("runs of 300 jobs").isLessThan(450))
+        .hasMessageContaining("runs of 300 jobs");
   }
 
   /** Any share of the tests fails, and any number of machines break, at the start or midway. */

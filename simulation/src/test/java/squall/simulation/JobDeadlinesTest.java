@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Lease;
 import squall.simulation.check.SecondRunRules;
 import squall.simulation.client.Script;
@@ -43,14 +44,18 @@ final class JobDeadlinesTest {
     assertThat(fleet.misjudged()).isEmpty();
   }
 
-  @Test
-  void aJobThatGoesToAndFroForEverIsCaught() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJobThatGoesToAndFroForEverIsCaught(boolean exits) {
     SecondRunRules rules = lab.stage.audit().secondRuns();
     Lease again = Lease.newBuilder().setJobId("s1:1").setSecondRun(true).build();
 
     for (int run = 0; run <= 40; run++) {
       lab.stage.trace().throwIfBreached();
-      rules.exited(again, "machine " + run % 2, run % 2);
+      rules.started(again, 10);
+      if (exits) {
+        rules.exited(again, "machine " + run % 2, run % 2);
+      }
     }
 
     assertThatThrownBy(lab.stage.trace()::throwIfBreached).hasMessageContaining("41 second runs");

@@ -2,6 +2,7 @@ package squall.client.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpHandler;
@@ -9,6 +10,9 @@ import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,31 +32,63 @@ class GatewayTest {
   })
   void aMachineIsCutOffIfOnlyItsGatewayAnswersForAStoreThatTheServersReach(
       int status, String body, boolean serversReach, boolean isCutOff) throws Exception {
-    HttpHandler answer =
-        call -> {
-          call.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
-          call.getResponseBody().write(body.getBytes(UTF_8));
-          call.close();
-        };
+    Route.Reached reached = serversReach ? Route.Reached.THE_STORE : Route.Reached.NOTHING;
 
-    assertThat(isCutOff(answer, serversReach)).isEqualTo(isCutOff);
+    assertThat(
+            isCutOff(
+                answer(status, body),
+                uri -> new Route(new HttpAddress(uri), false, () -> reached),
+                new StoreUnavailableException("it fails")))
+        .isEqualTo(isCutOff);
   }
 
-  private static boolean isCutOff(HttpHandler answer, boolean serversReach) throws Exception {
+  @Test
+  void soIsOneWhoseUploadIsForbiddenIfItMayNotReadEither() throws Exception {
+    assertThat(isCutOffAfterAForbiddenUpload(false)).isTrue();
+  }
+
+  /** The probe is a read, so it finds nothing wrong. */
+  @Test
+  @Tag("known-issue")
+  void soIsOneThatMayReadButNotWrite() throws Exception {
+    boolean isCutOff = isCutOffAfterAForbiddenUpload(true);
+
+    assertThatThrownBy(() -> assertThat(isCutOff).as("cut off").isTrue())
+        .hasMessageContaining("cut off");
+  }
+
+  private static boolean isCutOffAfterAForbiddenUpload(boolean mayRead) throws Exception {
+    HttpHandler store =
+        call ->
+            (mayRead && call.getRequestMethod().equals("GET")
+                    ? answer(206, "x")
+                    : answer(403, "<Error><Code>AccessDenied</Code></Error>"))
+                .handle(call);
+    return isCutOff(
+        store,
+        uri -> new Route(new HttpAddress(uri), true, () -> new Route.Reached(true, "", uri + "2")),
+        new StoreUnavailableException("it answered 403 AccessDenied", true));
+  }
+
+  private static HttpHandler answer(int status, String body) {
+    return call -> {
+      call.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+      call.getResponseBody().write(body.getBytes(UTF_8));
+      call.close();
+    };
+  }
+
+  private static boolean isCutOff(
+      HttpHandler answer, Function<URI, Route> route, StoreUnavailableException failure)
+      throws Exception {
     HttpServer gateway =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     gateway.createContext("/", answer);
     gateway.start();
     try {
       URI uri = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort() + "/bucket/object");
-      Route route =
-          new Route(
-              new HttpAddress(uri),
-              false,
-              () -> serversReach ? Route.Reached.THE_STORE : Route.Reached.NOTHING);
 
-      Throwable thrown =
-          catchThrowable(() -> route.requireNotCutOff(new StoreUnavailableException("it fails")));
+      Throwable thrown = catchThrowable(() -> route.apply(uri).requireNotCutOff(failure));
 
       return thrown instanceof CutOffException;
     } finally {

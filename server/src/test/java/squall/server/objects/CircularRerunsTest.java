@@ -1,6 +1,7 @@
 package squall.server.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
@@ -8,6 +9,7 @@ import static squall.server.jobs.Desk.job;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +19,7 @@ import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.RerunRequest;
 import squall.api.SubmitSweepReply;
+import squall.server.TestCluster;
 import squall.server.jobs.Desk;
 import squall.server.jobs.JobsService;
 
@@ -39,6 +42,23 @@ class CircularRerunsTest {
     List<Job> jobs = reruns.stream().map(it -> desk.get(it + ":" + size)).toList();
     assertThat(jobs).noneMatch(job -> job.getState() == JobState.JOB_STATE_QUEUED);
     assertThat(jobs.toString()).contains("would have waited for itself");
+  }
+
+  @Test
+  void aRepeatedCallEndsACircleThatItsFirstServerCouldNotCheck() {
+    Circle circle = closeACircleUnchecked();
+
+    var _ = depot.cluster.call(depot.cluster.front(0).jobs()::rerun, circle.laterCall());
+
+    assertEnds(circle.earlier());
+  }
+
+  @Test
+  @Tag("known-issue")
+  void suchACircleEndsThoughTheCallIsNeverRepeated() {
+    Circle circle = closeACircleUnchecked();
+
+    assertThatThrownBy(() -> assertEnds(circle.earlier())).hasMessageContaining("JOB_STATE_QUEUED");
   }
 
   @Test
@@ -65,6 +85,38 @@ class CircularRerunsTest {
 
     assertRefused(400, () -> desk.call(JobsService::rerun, rerun(builds, ship)))
         .contains("wait for itself");
+  }
+
+  private record Circle(String earlier, RerunRequest laterCall) {}
+
+  /** The later rerun commits, but its server reads nothing more for that call, as if it died. */
+  private Circle closeACircleUnchecked() {
+    TestCluster cluster = depot.cluster;
+    String one = passedSweep(1);
+    // Its second job keeps the earlier rerun waiting until the circle is closed.
+    String other = desk.submit(array("1-2").setJob(build));
+    depot.finish(depot.leaseAll().getFirst(), 0);
+    RerunRequest request = rerun(other, one).toBuilder().setKey("later").build();
+    cluster.setEntryDelayMs(1, 1_000);
+    CompletableFuture<SubmitSweepReply> later =
+        cluster.start(cluster.front(1).jobs()::rerun, request);
+    cluster.advance(200);
+    cluster.setEntryDelayMs(1, 0);
+    String earlier = cluster.call(cluster.front(0).jobs()::rerun, rerun(one, other)).getId();
+    assertThat(later).isNotDone();
+    cluster.setBlind(1, true);
+    cluster.advance(60_000);
+    assertThat(later).isCompletedExceptionally();
+    cluster.setBlind(1, false);
+    return new Circle(earlier, request);
+  }
+
+  private void assertEnds(String rerun) {
+    depot.cluster.advance(Depot.TEN_MINUTES_MS);
+    passAll();
+    passAll();
+    passAll();
+    assertThat(desk.get(rerun + ":1").getState()).isNotEqualTo(JobState.JOB_STATE_QUEUED);
   }
 
   private String passedSweep(int size) {

@@ -33,10 +33,15 @@ public final class SecondRunRules {
     this.trace = trace;
   }
 
-  /** A worker holds each exit for a moment, in which the job keeps its place under any limit. */
+  /** A second run counts from its start, as its time does, even if it is then stopped or lost. */
   public void started(Lease lease, long lengthMs) {
+    if (!lease.getSecondRun()) {
+      return;
+    }
+    count(lease);
+    // A worker holds each exit for a moment, in which the job keeps its place under any limit.
     long untilMs = world.nowMs() + lengthMs + Runner.SHUTDOWN_RACE_MS;
-    if (lease.getSecondRun() && untilMs > busyUntilMs) {
+    if (untilMs > busyUntilMs) {
       takenMs += untilMs - Math.max(busyUntilMs, world.nowMs());
       busyUntilMs = untilMs;
     }
@@ -44,14 +49,14 @@ public final class SecondRunRules {
 
   /** In each try, the job may go to and fro for each machine that fails it. */
   public void exited(Lease lease, Object machine, int exitCode) {
-    if (exitCode == 0 && !lease.getSecondRun()) {
-      return;
-    }
-    Tally job = byJob.computeIfAbsent(lease.getJobId(), _ -> new Tally());
     if (exitCode != 0) {
-      job.failedOn.add(machine);
+      byJob.computeIfAbsent(lease.getJobId(), _ -> new Tally()).failedOn.add(machine);
     }
-    job.secondRuns += lease.getSecondRun() ? 1 : 0;
+  }
+
+  private void count(Lease lease) {
+    Tally job = byJob.computeIfAbsent(lease.getJobId(), _ -> new Tally());
+    job.secondRuns++;
     int tries = 1 + lease.getSpec().getRetries();
     trace.require(
         job.secondRuns <= 2 * MOST_ROUNDS * tries * Math.max(1, job.failedOn.size()),
