@@ -54,6 +54,9 @@ Now every part is split into pieces, and one queue starts them, the longest firs
 Those gains are computed from each piece's time. The crowded machine stretched the pieces to about 30,000 core-seconds in all,
 or 16 minutes. On an idle one they are shorter, and the floor is that 400 s test after the build.
 
+Measured afterwards in a fresh clone, `.ci/run` took 919 s at 359c91a9, of which 59 s were the build and the tools. Other programs
+were using some of the 32 cores. It had taken 1,556 s at 3c10139d.
+
 - **Every piece is bound, not only those that judge time.** Otherwise Java's tests would run on the cores that a timed
   test believes to be its own. Before, `smoke`, `conformance` and the timed tests of `cli` had no cores of their own at all.
 - **The marks are in one table, and list the exceptions.** A mark in each test would have touched every file. A mark on

@@ -2,6 +2,17 @@
 
 Checks of the promises on earlier versions, as they were written at the time. [Testing](../../docs/testing.md#results) has the newest results.
 
+## Version 0.5.0
+
+These are of f05b9d56, on a busy machine of 32 cores. **They were not repeated after the last fixes of 0.5.0.**
+
+| Check | Result |
+|---|---|
+| 23,032 [new seeds](seeds-of-0.5.0.md) | None lost a job. **Four failed, and are not mended:** in two a server halted on an error in replication, and in two some jobs did not end in time |
+| 22,640 recorded calls to real processes, under 16 faults of servers, workers and the store | All 74 checks held. Models wrote them. The run had no TLS, overload or broken machine |
+| 316 scripts that show earlier bugs on real processes | 308 held, three of them once `cluster remove --lost` was given `--config`. **Four show [known issues](../../README.md#known-issues).** Four more fail, which a model put down to the scripts. Those for overload were not run |
+| An upgrade of a busy cluster of 0.4.0, with TLS, S3 and four rounds of kills | Results were whole, 17 running jobs kept their leases, and backups from before, during and after it were restored whole |
+
 ## Version 0.3.0
 
 These are of `b4190d78`, unless they say otherwise. Since then the product has changed only in the worker's bait for links. They ran side by side on one machine of 32 AMD EPYC cores, at a load of up to 125.
