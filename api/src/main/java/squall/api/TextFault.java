@@ -3,7 +3,7 @@ package squall.api;
 import java.util.function.Predicate;
 
 /** What a text holds that could make a job pass without having tested. */
-sealed interface TextFault {
+public sealed interface TextFault {
   /** A file's path, or what messages call the text. */
   String where();
 

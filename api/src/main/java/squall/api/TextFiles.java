@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import squall.api.scripts.OtherSchedulers;
 
 /**
  * What the bytes of some files that travel with a job show: Windows line ends, or text for another
@@ -42,13 +43,13 @@ public final class TextFiles {
   private static final Pattern CUT_VARIABLE =
       Pattern.compile("\\$\\{?SQUALL_PARAM_\\w*+[\\xC3-\\xE1\\xE3-\\xED]");
 
-  static final String HAS_MARK =
+  public static final String HAS_MARK =
       "begins with a byte-order mark, so a shell would not run it as written. Save it as plain"
           + " UTF-8, as dos2unix does.";
-  static final String HAS_RETURNS =
+  public static final String HAS_RETURNS =
       "has carriage returns at its line ends (Windows, CRLF), so a shell would not run it as"
           + " written. If it is a script, convert it, as dos2unix does.";
-  static final String HAS_CUT_VARIABLE =
+  public static final String HAS_CUT_VARIABLE =
       "reads a $SQUALL_PARAM_ variable whose name is not ASCII, and a shell would take only its"
           + " start. Pass that column as --env 'NAME={column}', and read \"$NAME\".";
 
@@ -90,7 +91,7 @@ public final class TextFiles {
   }
 
   /** What is wrong with the way that such a text was saved. */
-  static Optional<String> savedOnWindows(String text) {
+  public static Optional<String> savedOnWindows(String text) {
     if (text.startsWith(UTF_8_MARK) || UTF_16.matcher(text).lookingAt()) {
       return Optional.of(text.contains("\r\n") ? HAS_RETURNS : HAS_MARK);
     }
@@ -134,7 +135,7 @@ public final class TextFiles {
     check(indexes, OtherSchedulers.givenTo(job, job.getCommandList(), job::containsEnv), remedy);
   }
 
-  void check(String indexes, Predicate<String> isGiven, String remedy) {
+  public void check(String indexes, Predicate<String> isGiven, String remedy) {
     if (faults.isEmpty()) {
       return;
     }

@@ -38,9 +38,9 @@ import squall.core.query.RowFilters;
 import squall.core.state.ApplyContext;
 import squall.core.state.Branches;
 import squall.core.state.PartitionView;
-import squall.core.state.Started;
 import squall.core.state.State;
 import squall.core.state.StateHashes;
+import squall.core.state.running.Started;
 
 /**
  * One shard of the queue, as a pure function of its log: the same entries give the same jobs on
@@ -68,7 +68,8 @@ public final class Partition {
     leases = new Leases(state);
     view = new PartitionView(state);
     RowFilters rowFilters = new RowFilters(view);
-    grants = new Grants(state.now, state.batches, state.queues, state.ledger, new JobViews(view));
+    grants =
+        new Grants(state.now, state.batches, state.queues, state.transitions, new JobViews(view));
     orders = new Orders(state, leases, rowFilters);
     queries = new Queries(view, rowFilters);
     hashes = new StateHashes(state);
@@ -112,7 +113,7 @@ public final class Partition {
     }
     if (commands.hasTickMs()) {
       overdue = leases.tick(commands.getTickMs(), commands.getGentleTick(), commands.getGraceMs());
-      state.meter.chargeRunning(state.ledger.running());
+      state.meter.chargeRunning(state.transitions.running());
       state.wholeQueues.rewriteSome();
       state.pruner.pruneSome();
       state.deletedKeys.clearSome();
@@ -285,9 +286,9 @@ public final class Partition {
 
   /** Whether any job is running or backing off, or ticks have other work to carry on. */
   public boolean hasTimers() {
-    return state.ledger.hasTimers()
+    return state.transitions.hasTimers()
         || state.meter.hasRecentUse()
-        || !state.decrees.pending().isEmpty()
+        || !state.queueActions.pending().isEmpty()
         || state.pruner.isBehind()
         || state.deletedKeys.isBehind()
         || state.repairs.isBehind()
@@ -314,12 +315,12 @@ public final class Partition {
   }
 
   public MemoryUse memory() {
-    int started = state.ledger.started();
+    int started = state.transitions.started();
     long bytes = (long) Footprints.STARTED_JOB * started + state.batches.activeBytes();
     return MemoryUse.newBuilder()
         .setStartedBytes(bytes)
         .setRequeuedBytes(
-            started == 0 ? bytes : bytes * (started - state.ledger.running()) / started)
+            started == 0 ? bytes : bytes * (started - state.transitions.running()) / started)
         .setLanesBytes(state.queues.bytes())
         .build();
   }

@@ -18,31 +18,31 @@ import squall.core.model.JobId;
 import squall.core.proto.Act;
 
 class AgeTest {
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
 
   @Test
   void aJobThatIsReleasedStartsBeforeYoungerOnes() {
-    JobId old = shard.submitOne(spec());
-    JobId young = shard.submitOne(spec());
-    JobId youngest = shard.submitOne(spec());
-    shard.act(old, Verb.VERB_HOLD);
-    assertThat(shard.id(shard.lease())).isEqualTo(young);
+    JobId old = partition.submitOne(spec());
+    JobId young = partition.submitOne(spec());
+    JobId youngest = partition.submitOne(spec());
+    partition.act(old, Verb.VERB_HOLD);
+    assertThat(partition.id(partition.lease())).isEqualTo(young);
 
-    shard.act(old, Verb.VERB_RELEASE);
+    partition.act(old, Verb.VERB_RELEASE);
 
     assertThat(leaseAll()).containsExactly(old, youngest);
   }
 
   @Test
   void soDoesOneThatWaitedForAnother() {
-    JobId first = shard.submitOne(spec());
-    JobId dependant = shard.submitOne(spec().setAfter(first.toString()));
+    JobId first = partition.submitOne(spec());
+    JobId dependant = partition.submitOne(spec().setAfter(first.toString()));
     List<JobId> younger = submit(40, () -> 0);
 
-    shard.complete(shard.lease(), 0, "");
+    partition.complete(partition.lease(), 0, "");
     for (int round = 0; round < 3; round++) {
-      shard.advance(1_000);
-      var _ = shard.deliverParcel(shard);
+      partition.advance(1_000);
+      var _ = partition.deliverParcel(partition);
     }
 
     assertThat(leaseAll()).startsWith(dependant).endsWith(younger.toArray(JobId[]::new));
@@ -51,11 +51,11 @@ class AgeTest {
   @Test
   void aRequeuedJobStillComesFirst() {
     List<JobId> jobs = submit(3, () -> 0);
-    shard.act(jobs.get(0), Verb.VERB_HOLD);
-    Lease lease = shard.lease();
-    shard.act(jobs.get(0), Verb.VERB_RELEASE);
+    partition.act(jobs.get(0), Verb.VERB_HOLD);
+    Lease lease = partition.lease();
+    partition.act(jobs.get(0), Verb.VERB_RELEASE);
 
-    shard.release(lease);
+    partition.release(lease);
 
     assertThat(leaseAll()).containsExactly(jobs.get(1), jobs.get(0), jobs.get(2));
   }
@@ -67,14 +67,14 @@ class AgeTest {
     List<JobId> jobs = submit(200, () -> random.nextInt(3));
     for (int i = 0; i < 300; i++) {
       Verb verb = random.nextBoolean() ? Verb.VERB_PRIORITIZE : Verb.VERB_HOLD;
-      shard.act(jobs.get(random.nextInt(jobs.size())).batch(), act(verb, random.nextInt(3)));
+      partition.act(jobs.get(random.nextInt(jobs.size())).batch(), act(verb, random.nextInt(3)));
     }
     List<JobId> shuffled = new ArrayList<>(jobs);
     Collections.shuffle(shuffled, random);
-    shuffled.forEach(job -> shard.act(job.batch(), act(Verb.VERB_RELEASE, 0)));
+    shuffled.forEach(job -> partition.act(job.batch(), act(Verb.VERB_RELEASE, 0)));
 
-    shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 1), 0);
-    shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 7), 0);
+    partition.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 1), 0);
+    partition.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 7), 0);
 
     assertThat(leaseAll()).isEqualTo(jobs);
   }
@@ -83,9 +83,9 @@ class AgeTest {
   void noJobIsLostAmongMoreLinesThanALaneMerges() {
     Random random = new Random(1);
     List<JobId> jobs = submit(400, () -> random.nextInt(40));
-    jobs.forEach(job -> shard.act(job.batch(), act(Verb.VERB_PRIORITIZE, random.nextInt(40))));
+    jobs.forEach(job -> partition.act(job.batch(), act(Verb.VERB_PRIORITIZE, random.nextInt(40))));
 
-    shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 1), 0);
+    partition.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 1), 0);
 
     assertThat(leaseAll()).containsExactlyInAnyOrderElementsOf(jobs);
   }
@@ -98,10 +98,10 @@ class AgeTest {
     for (int round = 0; round < 4; round++) {
       for (int i = 0; i < 30; i++) {
         var settings = spec().setRetries(random.nextInt(3)).setPriority(random.nextInt(2));
-        waiting.add(i % 5 == 0 ? shard.submitOne(settings) : shard.submitSingle(settings));
+        waiting.add(i % 5 == 0 ? partition.submitOne(settings) : partition.submitSingle(settings));
       }
-      shard.lease(3).forEach(lease -> waiting.remove(shard.id(lease)));
-      shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE, random.nextInt(3)), 0);
+      partition.lease(3).forEach(lease -> waiting.remove(partition.id(lease)));
+      partition.actAtOnce("default", act(Verb.VERB_PRIORITIZE, random.nextInt(3)), 0);
     }
 
     assertThat(leaseAll()).isEqualTo(waiting);
@@ -109,27 +109,27 @@ class AgeTest {
 
   @Test
   void aSingleJobThatMovedAndCameBackTakesNoOlderOnesPlace() {
-    JobId gone = shard.submitSingle(spec());
+    JobId gone = partition.submitSingle(spec());
     List<JobId> older = submit(5, () -> 0);
-    JobId young = shard.submitSingle(spec());
-    shard.act(gone.batch(), act(Verb.VERB_PRIORITIZE, 1));
-    shard.act(gone, Verb.VERB_CANCEL);
+    JobId young = partition.submitSingle(spec());
+    partition.act(gone.batch(), act(Verb.VERB_PRIORITIZE, 1));
+    partition.act(gone, Verb.VERB_CANCEL);
 
-    shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 1), 0);
+    partition.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 1), 0);
 
     assertThat(leaseAll()).startsWith(older.toArray(JobId[]::new)).endsWith(young);
   }
 
   @Test
   void aRequeuedJobHoldsUpNoOlderOnesWhenItsQueueGetsAPriority() {
-    JobId old = shard.submitOne(spec());
-    JobId middle = shard.submitOne(spec().setPriority(1));
-    JobId young = shard.submitOne(spec().setPriority(2));
-    Lease lease = shard.lease();
-    shard.act(young.batch(), act(Verb.VERB_PRIORITIZE, 0));
-    shard.release(lease);
+    JobId old = partition.submitOne(spec());
+    JobId middle = partition.submitOne(spec().setPriority(1));
+    JobId young = partition.submitOne(spec().setPriority(2));
+    Lease lease = partition.lease();
+    partition.act(young.batch(), act(Verb.VERB_PRIORITIZE, 0));
+    partition.release(lease);
 
-    shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 1), 0);
+    partition.actAtOnce("default", act(Verb.VERB_PRIORITIZE, 1), 0);
 
     assertThat(leaseAll()).containsExactly(young, old, middle);
   }
@@ -140,11 +140,11 @@ class AgeTest {
 
   private List<JobId> submit(int count, IntSupplier priority) {
     return IntStream.range(0, count)
-        .mapToObj(_ -> shard.submitOne(spec().setPriority(priority.getAsInt())))
+        .mapToObj(_ -> partition.submitOne(spec().setPriority(priority.getAsInt())))
         .toList();
   }
 
   private List<JobId> leaseAll() {
-    return shard.lease(1_000).stream().map(shard::id).toList();
+    return partition.lease(1_000).stream().map(partition::id).toList();
   }
 }

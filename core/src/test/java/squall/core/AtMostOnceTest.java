@@ -28,102 +28,103 @@ import squall.core.proto.RollCall;
 import squall.core.proto.Verdict;
 
 class AtMostOnceTest {
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
   private final JobSpec.Builder once = TestPartition.spec().setAtMostOnce(true);
 
   @Test
   void howeverAnAttemptIsCutShortTheNextLeaseOnlyFailsTheJob() {
     List<Consumer<Lease>> ways =
         List.of(
-            _ -> shard.letLeasesLapse(),
-            shard::release,
-            shard::endSlice,
-            lease -> send(shard.report(lease).setShutDown(verdict(OUTCOME_RELEASED))),
+            _ -> partition.letLeasesLapse(),
+            partition::release,
+            partition::endSlice,
+            lease -> send(partition.report(lease).setShutDown(verdict(OUTCOME_RELEASED))),
             lease -> send(ending(lease, OUTCOME_MACHINE_IN_DOUBT)),
-            lease -> send(shard.report(lease).setErased(verdict(OUTCOME_MACHINE_IN_DOUBT))));
+            lease -> send(partition.report(lease).setErased(verdict(OUTCOME_MACHINE_IN_DOUBT))));
     for (Consumer<Lease> cutShort : ways) {
-      shard.submitSingle(once);
-      cutShort.accept(shard.lease());
-      cutShort.accept(shard.lease());
-      assertInterrupted(shard.lease());
+      partition.submitSingle(once);
+      cutShort.accept(partition.lease());
+      cutShort.accept(partition.lease());
+      assertInterrupted(partition.lease());
     }
   }
 
   @Test
   void itsResultNamesTheMachineThatWasLostAndNotTheOneThatRecordedIt() {
-    JobId id = shard.submitOne(once);
+    JobId id = partition.submitOne(once);
     for (String machine : List.of("doomed", "recorder that was lost too")) {
-      shard.worker = machine;
-      shard.lease();
-      shard.letLeasesLapse();
+      partition.worker = machine;
+      partition.lease();
+      partition.letLeasesLapse();
     }
-    shard.worker = "healthy";
-    assertInterrupted(shard.lease());
+    partition.worker = "healthy";
+    assertInterrupted(partition.lease());
 
-    assertThat(JobRecords.machine(shard.job(id))).isEqualTo("doomed");
+    assertThat(JobRecords.machine(partition.job(id))).isEqualTo("doomed");
   }
 
   @Test
   void aRecalledGrantMayHaveStarted() {
-    shard.submitOne(once);
-    var grant = Grant.newBuilder().setLane(shard.hints().getLanes(0).getId()).setCount(1);
-    shard.apply(Commands.newBuilder().setShipment(7).addGrants(grant));
-    shard.order(Order.newBuilder().setRecall(7));
+    partition.submitOne(once);
+    var grant = Grant.newBuilder().setLane(partition.hints().getLanes(0).getId()).setCount(1);
+    partition.apply(Commands.newBuilder().setShipment(7).addGrants(grant));
+    partition.order(Order.newBuilder().setRecall(7));
 
-    assertInterrupted(shard.lease());
+    assertInterrupted(partition.lease());
   }
 
   @Test
   void afterALossEvenAQueuedJobMayHaveStartedButANewOneRuns() {
     RollCall.Builder call = RollCall.newBuilder().putVoters("a", 1).setSeed(1).setTerm(1);
-    shard.apply(Commands.newBuilder().setRollCall(call));
-    shard.submitSingle(once);
-    shard.apply(Commands.newBuilder().setRollCall(call.setSeed(2).setTerm(2).setLossTerm(2)));
-    assertInterrupted(shard.lease());
+    partition.apply(Commands.newBuilder().setRollCall(call));
+    partition.submitSingle(once);
+    partition.apply(Commands.newBuilder().setRollCall(call.setSeed(2).setTerm(2).setLossTerm(2)));
+    assertInterrupted(partition.lease());
 
-    shard.submitSingle(once);
-    assertThat(shard.lease().getCommandList()).containsExactly("run");
+    partition.submitSingle(once);
+    assertThat(partition.lease().getCommandList()).containsExactly("run");
   }
 
   @Test
   void aJobThatCannotHaveStartedRunsElsewhere() {
-    shard.submitOne(once);
-    send(ending(shard.lease(), OUTCOME_SETUP_FAILED));
-    send(shard.finish(shard.lease(), verdict(OUTCOME_RELEASED).setUnstarted(true)));
+    partition.submitOne(once);
+    send(ending(partition.lease(), OUTCOME_SETUP_FAILED));
+    send(partition.finish(partition.lease(), verdict(OUTCOME_RELEASED).setUnstarted(true)));
 
-    assertThat(shard.lease().getCommandList()).containsExactly("run", "0");
+    assertThat(partition.lease().getCommandList()).containsExactly("run", "0");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneWithASetupDoesOnlyIfNoRunnerHasIt(boolean neverRun) {
-    shard.submitOne(once.setSetupScript("fetch"));
+    partition.submitOne(once.setSetupScript("fetch"));
     send(
-        shard.finish(
-            shard.lease(), verdict(OUTCOME_RELEASED).setUnstarted(true).setNeverRun(neverRun)));
+        partition.finish(
+            partition.lease(), verdict(OUTCOME_RELEASED).setUnstarted(true).setNeverRun(neverRun)));
 
-    assertThat(shard.lease().getCommandList().contains("run")).isEqualTo(neverRun);
+    assertThat(partition.lease().getCommandList().contains("run")).isEqualTo(neverRun);
   }
 
   @Test
   void aPassOutlivesAMachineThatIsLostInItsFinallyScript() {
-    shard.submitOne(once);
-    send(shard.report(shard.lease()).setProvisional(verdict(OUTCOME_SUCCEEDED)));
-    shard.letLeasesLapse();
+    partition.submitOne(once);
+    send(partition.report(partition.lease()).setProvisional(verdict(OUTCOME_SUCCEEDED)));
+    partition.letLeasesLapse();
 
-    Lease next = shard.lease();
+    Lease next = partition.lease();
     assertThat(next.getCommandList()).doesNotContain("run");
-    shard.complete(next, next.getProvisional().getExitCode(), "");
-    assertThat(shard.job(shard.id(next)).getResult().getOutcome()).isEqualTo(OUTCOME_SUCCEEDED);
+    partition.complete(next, next.getProvisional().getExitCode(), "");
+    assertThat(partition.job(partition.id(next)).getResult().getOutcome())
+        .isEqualTo(OUTCOME_SUCCEEDED);
   }
 
   @Test
   void anOlderWorkerThatAsksForASecondRunHasItsFailureRecorded() {
-    shard.submitOne(once);
+    partition.submitOne(once);
     Verdict.Builder failure = verdict(OUTCOME_FAILED).setExitCode(3);
-    send(shard.forReview(shard.lease(), failure));
+    send(partition.forReview(partition.lease(), failure));
 
-    Lease next = shard.lease();
+    Lease next = partition.lease();
     assertThat(next.getSecondRun()).isFalse();
     assertThat(next.getProvisional().getExitCode()).isEqualTo(3);
   }
@@ -133,14 +134,14 @@ class AtMostOnceTest {
     assertThat(lease.getCommandList()).doesNotContain("run");
     assertThat(lease.getProvisional().getOutcome()).isEqualTo(OUTCOME_INTERRUPTED);
     assertThat(lease.getProvisional().getOutput()).contains("--at-most-once");
-    shard.complete(lease, 0, "");
-    Job job = shard.job(shard.id(lease));
+    partition.complete(lease, 0, "");
+    Job job = partition.job(partition.id(lease));
     assertThat(job.getState()).isEqualTo(JOB_STATE_FAILED);
     assertThat(job.getResult().getEpoch()).isEqualTo(lease.getEpoch());
   }
 
   private Finish.Builder ending(Lease lease, Outcome outcome) {
-    return shard.finish(lease, verdict(outcome));
+    return partition.finish(lease, verdict(outcome));
   }
 
   private static Verdict.Builder verdict(Outcome outcome) {
@@ -148,6 +149,6 @@ class AtMostOnceTest {
   }
 
   private void send(Finish.Builder finish) {
-    shard.apply(Commands.newBuilder().addFinishes(finish));
+    partition.apply(Commands.newBuilder().addFinishes(finish));
   }
 }

@@ -24,7 +24,7 @@ import squall.core.proto.SweepDefinition;
 
 class BranchesTest {
   private final Random random = new Random(1);
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition testPartition = new TestPartition();
 
   @ParameterizedTest
   @CsvSource({
@@ -36,35 +36,35 @@ class BranchesTest {
     "7,8,9,true"
   })
   void epochsSkipOnlyIfNoMajorityHasRunWithoutABreak(long a, long b, long c, boolean skips) {
-    elect(shard, 1, 2, 3);
-    shard.submitOne(spec());
+    elect(testPartition, 1, 2, 3);
+    testPartition.submitOne(spec());
 
-    elect(shard, a, b, c);
+    elect(testPartition, a, b, c);
 
-    assertThat(shard.lease().getEpoch() > 1).isEqualTo(skips);
+    assertThat(testPartition.lease().getEpoch() > 1).isEqualTo(skips);
   }
 
   @Test
   void aBackupFromBeforeTheFirstRollCallSharesNoEpochWithItsOriginal() {
     TestPartition restored = new TestPartition();
-    shard.submitOne(spec());
+    testPartition.submitOne(spec());
     restored.submitOne(spec());
     restored.restore();
-    elect(shard, 1, 2, 3);
+    elect(testPartition, 1, 2, 3);
     elect(restored, 7, 8, 9);
 
-    assertThat(restored.lease().getEpoch()).isNotEqualTo(shard.lease().getEpoch());
+    assertThat(restored.lease().getEpoch()).isNotEqualTo(testPartition.lease().getEpoch());
   }
 
   @Test
   void aRestartThatALeaderOutlivedIsNoBreakLaterOn() {
-    elect(shard, 1, 2, 3);
-    shard.submitOne(spec());
-    shard.apply(Commands.newBuilder().setRollCall(rollCall(1, 0, 9)));
+    elect(testPartition, 1, 2, 3);
+    testPartition.submitOne(spec());
+    testPartition.apply(Commands.newBuilder().setRollCall(rollCall(1, 0, 9)));
 
-    elect(shard, 0, 2, 9);
+    elect(testPartition, 0, 2, 9);
 
-    assertThat(shard.lease().getEpoch()).isEqualTo(1);
+    assertThat(testPartition.lease().getEpoch()).isEqualTo(1);
   }
 
   /** The leader of term 7 called the roll of four. That of term 9 hears two of the three left. */
@@ -72,28 +72,28 @@ class BranchesTest {
   @CsvSource({"5,7,2,false", "5,8,2,true", "5,7,9,true", "4,7,2,true"})
   void aRemovalCountsOnlyIfItsLeaderHadCalledTheRoll(
       byte format, int removedInTerm, long b, boolean skips) {
-    shard.format = format;
+    testPartition.format = format;
     RollCall.Builder four = rollCall(1, 2, 3).putVoters("d", 4).setSeed(random.nextLong());
-    shard.apply(Commands.newBuilder().setRollCall(four.setTerm(7)));
-    shard.submitOne(spec());
+    testPartition.apply(Commands.newBuilder().setRollCall(four.setTerm(7)));
+    testPartition.submitOne(spec());
 
     RollCall.Builder three = rollCall(1, b, 0).setSeed(random.nextLong()).setTerm(9);
-    shard.apply(Commands.newBuilder().setRollCall(three.setMembersTerm(removedInTerm)));
+    testPartition.apply(Commands.newBuilder().setRollCall(three.setMembersTerm(removedInTerm)));
 
-    assertThat(shard.lease().getEpoch() > 1).isEqualTo(skips);
+    assertThat(testPartition.lease().getEpoch() > 1).isEqualTo(skips);
   }
 
   @Test
   void aLeaseOutlivesABranchAndItsJobSkipsOnce() {
-    elect(shard, 1, 2, 3);
-    shard.submitOne(spec());
-    Lease first = shard.lease();
-    restartAll(shard);
+    elect(testPartition, 1, 2, 3);
+    testPartition.submitOne(spec());
+    Lease first = testPartition.lease();
+    restartAll(testPartition);
 
-    assertThat(shard.release(first)).isEqualTo(Ruling.RULING_ACCEPTED);
-    Lease second = shard.lease();
-    shard.release(second);
-    Lease third = shard.lease();
+    assertThat(testPartition.release(first)).isEqualTo(Ruling.RULING_ACCEPTED);
+    Lease second = testPartition.lease();
+    testPartition.release(second);
+    Lease third = testPartition.lease();
 
     assertThat(second.getEpoch()).isGreaterThan(1_000);
     assertThat(third.getEpoch()).isEqualTo(second.getEpoch() + 1);
@@ -102,17 +102,17 @@ class BranchesTest {
 
   @Test
   void idsAndEpochsKeepRisingAndStayShortThroughManyBranches() {
-    elect(shard, 1, 2, 3);
-    JobId last = shard.submitOne(spec().setPriority(1));
+    elect(testPartition, 1, 2, 3);
+    JobId last = testPartition.submitOne(spec().setPriority(1));
     int epoch = 0;
     for (int i = 0; i < 600; i++) {
-      restartAll(shard);
-      JobId id = shard.submitOne(spec().setPriority(-1));
+      restartAll(testPartition);
+      JobId id = testPartition.submitOne(spec().setPriority(-1));
       assertThat(id.batch()).isGreaterThan(last.batch() + (1L << 32));
       assertThat(JobId.parse(id.toString(), 1)).isEqualTo(id);
-      Lease lease = shard.lease();
+      Lease lease = testPartition.lease();
       assertThat(lease.getEpoch()).isBetween(epoch + 1, 1 << 30);
-      shard.release(lease);
+      testPartition.release(lease);
       last = id;
       epoch = lease.getEpoch();
     }
@@ -124,22 +124,22 @@ class BranchesTest {
   void twoLeadersWhoFollowOneHistoryUnbrokenShareNoId() {
     TestPartition twin = new TestPartition();
     Commands.Builder first = Commands.newBuilder().setRollCall(rollCall(1, 2, 3).setSeed(1));
-    shard.apply(first);
+    testPartition.apply(first);
     twin.apply(first);
 
-    elect(shard, 1, 2, 3);
+    elect(testPartition, 1, 2, 3);
     elect(twin, 1, 2, 3);
 
-    assertThat(Math.abs(shard.submitOne(spec()).batch() - twin.submitOne(spec()).batch()))
+    assertThat(Math.abs(testPartition.submitOne(spec()).batch() - twin.submitOne(spec()).batch()))
         .isGreaterThan(1L << 32);
   }
 
   @Test
   void jobsStoredBeforeTheFirstRollCallKeepTheirIdsAndEpochs() {
-    JobId old = shard.submitOne(spec());
-    elect(shard, 1, 2, 3);
+    JobId old = testPartition.submitOne(spec());
+    elect(testPartition, 1, 2, 3);
 
-    Lease lease = shard.lease();
+    Lease lease = testPartition.lease();
 
     assertThat(lease.getJobId()).isEqualTo(old.toString());
     assertThat(lease.getEpoch()).isEqualTo(1);
@@ -150,15 +150,15 @@ class BranchesTest {
   @CsvSource({"7, true", "6, false"})
   void aLossBeforeTheFirstRollCallCounts(byte format, boolean counts) {
     var sweep = SweepDefinition.newBuilder().setIndexes("1-3").setTotal(3);
-    long old = shard.submit(TestPartition.sweep(spec(), sweep));
-    shard.format = format;
+    long old = testPartition.submit(TestPartition.sweep(spec(), sweep));
+    testPartition.format = format;
 
     RollCall.Builder call = rollCall(1, 0, 0).setSeed(1).setTerm(100_002).setLossTerm(100_000);
-    shard.apply(Commands.newBuilder().setRollCall(call));
+    testPartition.apply(Commands.newBuilder().setRollCall(call));
 
-    long later = shard.submit(TestPartition.sweep(spec(), sweep));
+    long later = testPartition.submit(TestPartition.sweep(spec(), sweep));
     var both = PartsQuery.newBuilder().addBatches(old).addBatches(later);
-    assertThat(shard.query(Query.newBuilder().setParts(both)).getPartsList())
+    assertThat(testPartition.query(Query.newBuilder().setParts(both)).getPartsList())
         .map(Part::getMayLackRuns)
         .containsExactly(counts, false);
   }

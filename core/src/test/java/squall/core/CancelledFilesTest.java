@@ -19,17 +19,17 @@ import squall.core.proto.Verdict;
 
 /** What the holder of a cancelled lease may store, and for how long that is needed. */
 class CancelledFilesTest {
-  private final TestPartition shard = new TestPartition();
-  private final JobId job = shard.submitOne(spec().setKeepLog(KeepLog.KEEP_LOG_ALWAYS));
+  private final TestPartition partition = new TestPartition();
+  private final JobId job = partition.submitOne(spec().setKeepLog(KeepLog.KEEP_LOG_ALWAYS));
   private Lease lease = Lease.getDefaultInstance();
   private String log = "";
 
   @BeforeEach
   void cancel() {
-    shard.secret = 7;
-    lease = shard.lease();
+    partition.secret = 7;
+    lease = partition.lease();
     log = logOf(lease.getEpoch());
-    shard.act(job, Verb.VERB_CANCEL);
+    partition.act(job, Verb.VERB_CANCEL);
   }
 
   @Test
@@ -39,16 +39,16 @@ class CancelledFilesTest {
     assertThat(isNeeded(logOf(lease.getEpoch() + 1))).isFalse();
 
     name(log + "1", 8);
-    assertThat(shard.job(job).hasLeftAtCancel()).isFalse();
-    name(log, shard.secret);
-    name(log + "2", shard.secret);
+    assertThat(partition.job(job).hasLeftAtCancel()).isFalse();
+    name(log, partition.secret);
+    name(log + "2", partition.secret);
     passTwoHours();
 
-    assertThat(shard.job(job).getLeftAtCancel().getLog().getName()).isEqualTo(log);
-    assertThat(shard.job(job).hasResult()).isFalse();
+    assertThat(partition.job(job).getLeftAtCancel().getLog().getName()).isEqualTo(log);
+    assertThat(partition.job(job).hasResult()).isFalse();
     assertThat(mayUpload()).isFalse();
     assertThat(isNeeded(log)).isTrue();
-    shard.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_DELETE));
+    partition.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_DELETE));
     assertThat(isNeeded(log)).isFalse();
   }
 
@@ -58,9 +58,9 @@ class CancelledFilesTest {
     assertThat(mayUpload()).isFalse();
     assertThat(isNeeded(log)).isFalse();
 
-    name(log, shard.secret);
+    name(log, partition.secret);
 
-    assertThat(shard.job(job).hasLeftAtCancel()).isFalse();
+    assertThat(partition.job(job).hasLeftAtCancel()).isFalse();
     assertThat(isNeeded(log)).isFalse();
   }
 
@@ -69,13 +69,13 @@ class CancelledFilesTest {
   }
 
   private void passTwoHours() {
-    shard.apply(Commands.newBuilder().setTickMs(7_200_000));
+    partition.apply(Commands.newBuilder().setTickMs(7_200_000));
   }
 
   private void name(String object, int secret) {
     Verdict.Builder words = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED);
     words.getStoredBuilder().getLogBuilder().setName(object);
-    shard.send(shard.report(lease).setHolder(secret).setLastWords(words));
+    partition.send(partition.report(lease).setHolder(secret).setLastWords(words));
   }
 
   private boolean mayUpload() {
@@ -96,6 +96,6 @@ class CancelledFilesTest {
   }
 
   private boolean ask(ObjectsQuery.Builder query) {
-    return shard.query(Query.newBuilder().setObjects(query)).getObjects().getYes(0);
+    return partition.query(Query.newBuilder().setObjects(query)).getObjects().getYes(0);
   }
 }

@@ -80,7 +80,7 @@ class EndingsInAnyOrderTest {
     int causableInARow;
   }
 
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
   private final List<Lease> over = new ArrayList<>();
   private Random random = new Random(0);
   private JobSpec.Builder test = spec();
@@ -118,20 +118,21 @@ class EndingsInAnyOrderTest {
       }
     }
 
-    assertThat(shard.job(job).getResult().getOutcome()).isEqualTo(Outcome.OUTCOME_KILLS_MACHINES);
+    assertThat(partition.job(job).getResult().getOutcome())
+        .isEqualTo(Outcome.OUTCOME_KILLS_MACHINES);
   }
 
   private void begin(int seed) {
     random = new Random(seed * 7_919L);
-    shard.fidgets = seed % 10 == 0;
-    shard.secret = 7;
+    partition.fidgets = seed % 10 == 0;
+    partition.secret = 7;
     test = spec().addSkipOn(SKIP).addRetryOn(EXCUSED).setRetryOnLimit(2).setRetries(seed % 3);
   }
 
   private JobId submit(long original) {
     model = new Model();
     var one = SweepDefinition.newBuilder().setIndexes("1").setRerunOf(original);
-    return new JobId(shard.submit(TestPartition.sweep(test, one)), 1);
+    return new JobId(partition.submit(TestPartition.sweep(test, one)), 1);
   }
 
   /** It first saves one time in {@code saveOdds}, or with 0 never. */
@@ -146,49 +147,49 @@ class EndingsInAnyOrderTest {
       model.owesFailure = false;
       fail(lease, Outcome.OUTCOME_FAILED, lease.getProvisional().getExitCode());
     } else if (Strikes.areTooMany(lease)) {
-      accept(shard.report(lease).setCompleted(verdict(Outcome.OUTCOME_KILLS_MACHINES, -1)));
+      accept(partition.report(lease).setCompleted(verdict(Outcome.OUTCOME_KILLS_MACHINES, -1)));
       model.end = JOB_STATE_FAILED;
     } else {
       int seconds = run(lease, saveOdds > 0 && random.nextInt(saveOdds) == 0);
       end(job, lease, event, seconds);
     }
     over.add(lease);
-    Job now = shard.job(job);
+    Job now = partition.job(job);
     assertThat(now.getState()).isEqualTo(model.end == null ? JobState.JOB_STATE_QUEUED : model.end);
     assertThat(now.getFlaky()).isEqualTo(model.end == JOB_STATE_SUCCEEDED && model.hasFailed);
     assertThat(now.hasFailureBeforeCancel())
         .isEqualTo(model.end == JOB_STATE_CANCELLED && model.hasFailed);
     sendStaleEnding();
-    assertThat(shard.job(job)).isEqualTo(now);
+    assertThat(partition.job(job)).isEqualTo(now);
   }
 
   private Lease nextLease() {
-    shard.worker = "w" + random.nextInt(3);
+    partition.worker = "w" + random.nextInt(3);
     for (int waited = 0; waited <= 60; waited++) {
-      List<Lease> leases = shard.lease(1);
+      List<Lease> leases = partition.lease(1);
       if (!leases.isEmpty()) {
         return leases.getFirst();
       }
-      shard.advance(1_000);
+      partition.advance(1_000);
     }
     throw new AssertionError("The job was not offered for a minute.");
   }
 
   private int run(Lease lease, boolean saves) {
     int seconds = random.nextBoolean() ? 1 : random.nextInt(1, 25);
-    shard.advance(1_000 * seconds);
-    assertThat(shard.renew(lease)).isTrue();
+    partition.advance(1_000 * seconds);
+    assertThat(partition.renew(lease)).isTrue();
     if (saves) {
       ByteString data = ByteString.copyFromUtf8("step " + model.sequence);
-      Commands.Builder save = Commands.newBuilder().addSavers(shard.secret);
-      shard.apply(save.addSaves(shard.save(lease, ++model.sequence, data)), data);
+      Commands.Builder save = Commands.newBuilder().addSavers(partition.secret);
+      partition.apply(save.addSaves(partition.save(lease, ++model.sequence, data)), data);
       model.causableInARow = 0;
     }
     return seconds;
   }
 
   private void end(JobId job, Lease lease, Event event, int seconds) {
-    Finish.Builder report = shard.report(lease);
+    Finish.Builder report = partition.report(lease);
     Verdict.Builder back = verdict(Outcome.OUTCOME_RELEASED, 0).setRanMs(1_000L * seconds);
     if (CAUSABLE.contains(event) || event == Event.FAIL_THEN_VANISH) {
       model.causable++;
@@ -218,12 +219,12 @@ class EndingsInAnyOrderTest {
         }
       }
       case CANCEL -> {
-        shard.act(job, Verb.VERB_CANCEL);
+        partition.act(job, Verb.VERB_CANCEL);
         model.end = JOB_STATE_CANCELLED;
       }
       case FAIL_THEN_VANISH -> {
         accept(report.setProvisional(verdict(Outcome.OUTCOME_FAILED, 2)));
-        shard.letLeasesLapse();
+        partition.letLeasesLapse();
         model.owesFailure = true;
       }
       case RECLAIM -> accept(report.setReleased(back));
@@ -231,10 +232,10 @@ class EndingsInAnyOrderTest {
       case SETUP -> accept(report.setSetupFailed(back.setOutcome(Outcome.OUTCOME_SETUP_FAILED)));
       case NO_ROOM -> accept(report.setNoRoom(back.setCause(Cause.CAUSE_NO_ROOM)));
       case OUTLIVE -> {
-        shard.letLeasesLapse();
-        shard.send(report.setOutlived(true));
+        partition.letLeasesLapse();
+        partition.send(report.setOutlived(true));
       }
-      case VANISH -> shard.letLeasesLapse();
+      case VANISH -> partition.letLeasesLapse();
       case SHUT_DOWN -> accept(report.setShutDown(back));
       case TERM -> accept(report.setTermToAll(back.setCause(Cause.CAUSE_TERM_TO_ALL)));
       case STOP_WORKER ->
@@ -250,7 +251,7 @@ class EndingsInAnyOrderTest {
   }
 
   private void fail(Lease lease, Outcome outcome, int exitCode) {
-    accept(shard.report(lease).setCompleted(verdict(outcome, exitCode)));
+    accept(partition.report(lease).setCompleted(verdict(outcome, exitCode)));
     model.hasFailed = true;
     model.causableInARow = 0;
     model.end = model.failures++ < test.getRetries() ? null : JOB_STATE_FAILED;
@@ -259,8 +260,8 @@ class EndingsInAnyOrderTest {
   private void sendStaleEnding() {
     Verdict.Builder pass = verdict(Outcome.OUTCOME_SUCCEEDED, 0);
     Verdict.Builder back = verdict(Outcome.OUTCOME_RELEASED, 0);
-    Finish.Builder report = shard.report(any(over));
-    shard.send(
+    Finish.Builder report = partition.report(any(over));
+    partition.send(
         switch (random.nextInt(4)) {
           case 0 -> report.setCompleted(pass);
           case 1 -> report.setProvisional(pass);
@@ -270,7 +271,7 @@ class EndingsInAnyOrderTest {
   }
 
   private void accept(Finish.Builder report) {
-    assertThat(shard.send(report)).isEqualTo(Ruling.RULING_ACCEPTED);
+    assertThat(partition.send(report)).isEqualTo(Ruling.RULING_ACCEPTED);
   }
 
   private static Verdict.Builder verdict(Outcome outcome, int exitCode) {

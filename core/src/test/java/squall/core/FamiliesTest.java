@@ -16,37 +16,37 @@ import squall.core.proto.Scope;
 import squall.core.proto.SweepDefinition;
 
 class FamiliesTest {
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
 
   @Test
   void aFailureDoesNotReadTheRerunsOfOtherTests() {
-    shard.fidgets = false;
+    partition.fidgets = false;
     long sweep = submit("1-1000", 0);
-    shard.lease(1_000).forEach(lease -> shard.complete(lease, 1, ""));
+    partition.lease(1_000).forEach(lease -> partition.complete(lease, 1, ""));
     IntStream.rangeClosed(1, 1_000).forEach(index -> submit("" + index, sweep));
-    List<Lease> leases = shard.lease(11);
-    shard.complete(leases.removeLast(), 1, "");
-    long before = shard.steady.store.gets;
+    List<Lease> leases = partition.lease(11);
+    partition.complete(leases.removeLast(), 1, "");
+    long before = partition.steady.store.gets;
 
-    leases.forEach(lease -> shard.complete(lease, 1, ""));
+    leases.forEach(lease -> partition.complete(lease, 1, ""));
 
-    assertThat(shard.steady.store.gets - before).isLessThan(100);
+    assertThat(partition.steady.store.gets - before).isLessThan(100);
   }
 
   @Test
   void aFailureIsPlacedAfterARerunThatCameSinceTheLastOne() {
-    shard.fidgets = false;
+    partition.fidgets = false;
     long sweep = submit("1-3", 0);
-    shard.lease(3).forEach(lease -> shard.complete(lease, 1, ""));
+    partition.lease(3).forEach(lease -> partition.complete(lease, 1, ""));
     long slow = submit("1-3", sweep);
-    List<Lease> leases = shard.lease(3);
-    shard.complete(leases.getFirst(), 1, "");
+    List<Lease> leases = partition.lease(3);
+    partition.complete(leases.getFirst(), 1, "");
     long newer = submit("2-3", slow);
-    shard.lease(2).forEach(lease -> shard.complete(lease, 0, ""));
+    partition.lease(2).forEach(lease -> partition.complete(lease, 0, ""));
 
     for (Lease lease : leases.subList(1, 3)) {
-      shard.complete(lease, 1, "");
-      assertThat(shard.job(shard.id(lease)).getResult().getFailedAfterList())
+      partition.complete(lease, 1, "");
+      assertThat(partition.job(partition.id(lease)).getResult().getFailedAfterList())
           .containsExactly(BatchIds.sweepText(newer));
     }
   }
@@ -54,27 +54,27 @@ class FamiliesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRerunThatAnOlderReleaseCancelledStandsIfItHadFailed(boolean failed) {
-    shard.format = 9;
+    partition.format = 9;
     long sweep = submit("1", 0);
-    shard.complete(shard.lease(), 0, "");
+    partition.complete(partition.lease(), 0, "");
     var definition = SweepDefinition.newBuilder().setIndexes("1").setRerunOf(sweep);
-    long rerun = shard.submit(TestPartition.sweep(spec().setRetries(1), definition));
-    Lease lease = shard.lease();
-    var _ = failed ? shard.complete(lease, 3, "") : shard.release(lease);
-    shard.act(rerun, Act.newBuilder().setVerb(Verb.VERB_CANCEL));
-    shard.format = 10;
+    long rerun = partition.submit(TestPartition.sweep(spec().setRetries(1), definition));
+    Lease lease = partition.lease();
+    var _ = failed ? partition.complete(lease, 3, "") : partition.release(lease);
+    partition.act(rerun, Act.newBuilder().setVerb(Verb.VERB_CANCEL));
+    partition.format = 10;
 
     Scope.Builder gate = Scope.newBuilder().setBatch(sweep).addReruns(rerun);
-    assertThat(shard.count(gate).getSucceeded()).isEqualTo(failed ? 0 : 1);
-    assertThat(shard.job(shard.id(lease)).hasFailureBeforeCancel()).isEqualTo(failed);
+    assertThat(partition.count(gate).getSucceeded()).isEqualTo(failed ? 0 : 1);
+    assertThat(partition.job(partition.id(lease)).hasFailureBeforeCancel()).isEqualTo(failed);
 
     gate.addReruns(submit("1", sweep));
-    shard.complete(shard.lease(), 0, "");
-    assertThat(shard.count(gate).getSucceeded()).isOne();
+    partition.complete(partition.lease(), 0, "");
+    assertThat(partition.count(gate).getSucceeded()).isOne();
   }
 
   private long submit(String indexes, long original) {
     var sweep = SweepDefinition.newBuilder().setIndexes(indexes).setRerunOf(original);
-    return shard.submit(TestPartition.sweep(spec(), sweep));
+    return partition.submit(TestPartition.sweep(spec(), sweep));
   }
 }

@@ -15,35 +15,39 @@ import squall.core.proto.Order;
 
 /** A batch that is released while there is no room for one of its lanes. */
 class LaneRoomTest {
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
 
   @Test
   void itTakesNoOtherJobsPlaceInALaneThatItHadLeft() {
     List<JobId> later = releaseWithoutRoom();
 
-    assertThat(shard.lease(1_000)).map(shard::id).containsAll(later).hasSize(103);
-    shard.order(Order.newBuilder().setLaneRoom(LaneRoom.LANE_ROOM_FOR_ALL));
-    assertThat(shard.lease(1_000)).hasSize(4);
+    assertThat(partition.lease(1_000)).map(partition::id).containsAll(later).hasSize(103);
+    partition.order(Order.newBuilder().setLaneRoom(LaneRoom.LANE_ROOM_FOR_ALL));
+    assertThat(partition.lease(1_000)).hasSize(4);
   }
 
   @Test
   void anEntryOfFormat3GrantsWhatItDidThen() {
-    shard.format = 3;
+    partition.format = 3;
     List<JobId> later = releaseWithoutRoom();
 
-    assertThat(shard.lease(1_000)).map(shard::id).doesNotContainAnyElementsOf(later).hasSize(103);
+    assertThat(partition.lease(1_000))
+        .map(partition::id)
+        .doesNotContainAnyElementsOf(later)
+        .hasSize(103);
   }
 
   /** Returns the three jobs that wait behind three of its four. */
   private List<JobId> releaseWithoutRoom() {
-    IntStream.range(0, 100).forEach(lane -> shard.submitOne(spec().setPriority(-1 - lane)));
-    long batch = shard.submit(TestPartition.jobs(spec(), 4));
-    List<JobId> later = IntStream.range(0, 3).mapToObj(_ -> shard.submitOne(spec())).toList();
+    IntStream.range(0, 100).forEach(lane -> partition.submitOne(spec().setPriority(-1 - lane)));
+    long batch = partition.submit(TestPartition.jobs(spec(), 4));
+    List<JobId> later = IntStream.range(0, 3).mapToObj(_ -> partition.submitOne(spec())).toList();
     Filter.Builder one = Filter.newBuilder().setIndexes("0");
-    shard.act(batch, Act.newBuilder().setVerb(Verb.VERB_PRIORITIZE).setPriority(7).setFilter(one));
-    shard.act(batch, Act.newBuilder().setVerb(Verb.VERB_HOLD));
-    shard.order(Order.newBuilder().setLaneRoom(LaneRoom.LANE_ROOM_NONE));
-    shard.act(batch, Act.newBuilder().setVerb(Verb.VERB_RELEASE));
+    partition.act(
+        batch, Act.newBuilder().setVerb(Verb.VERB_PRIORITIZE).setPriority(7).setFilter(one));
+    partition.act(batch, Act.newBuilder().setVerb(Verb.VERB_HOLD));
+    partition.order(Order.newBuilder().setLaneRoom(LaneRoom.LANE_ROOM_NONE));
+    partition.act(batch, Act.newBuilder().setVerb(Verb.VERB_RELEASE));
     return later;
   }
 }

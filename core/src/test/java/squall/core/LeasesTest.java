@@ -39,88 +39,93 @@ import squall.core.proto.Troubled;
 import squall.core.proto.Verdict;
 
 class LeasesTest {
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition testPartition = new TestPartition();
 
   @Test
   void everyReportOfAReplacedHolderIsRefusedAndChangesNothing() {
-    JobId job = shard.submitOne(spec());
-    Lease paused = shard.lease();
-    shard.letLeasesLapse();
-    shard.complete(shard.lease(), 0, "from the second");
-    Job recorded = shard.job(job);
+    JobId job = testPartition.submitOne(spec());
+    Lease paused = testPartition.lease();
+    testPartition.letLeasesLapse();
+    testPartition.complete(testPartition.lease(), 0, "from the second");
+    Job recorded = testPartition.job(job);
 
-    assertThat(shard.complete(paused, 0, "from the first")).isEqualTo(RULING_STALE);
-    assertThat(shard.complete(paused, 1, "from the first")).isEqualTo(RULING_STALE);
-    assertThat(shard.release(paused)).isEqualTo(RULING_STALE);
-    assertThat(shard.checkpoint(paused, 1, "late")).isEqualTo(RULING_STALE);
-    assertThat(shard.renew(paused)).isFalse();
-    assertThat(shard.job(job)).isEqualTo(recorded);
+    assertThat(testPartition.complete(paused, 0, "from the first")).isEqualTo(RULING_STALE);
+    assertThat(testPartition.complete(paused, 1, "from the first")).isEqualTo(RULING_STALE);
+    assertThat(testPartition.release(paused)).isEqualTo(RULING_STALE);
+    assertThat(testPartition.checkpoint(paused, 1, "late")).isEqualTo(RULING_STALE);
+    assertThat(testPartition.renew(paused)).isFalse();
+    assertThat(testPartition.job(job)).isEqualTo(recorded);
     assertThat(recorded.getResult().getOutput()).isEqualTo("from the second");
     assertThat(recorded.getResult().getEpoch()).isEqualTo(2);
   }
 
   @Test
   void aProvisionalResultGoesToEachLaterHolderUntilOneRecordsIt() {
-    JobId job = shard.submitOne(spec().setRetries(1));
-    Lease lost = shard.lease();
+    JobId job = testPartition.submitOne(spec().setRetries(1));
+    Lease lost = testPartition.lease();
     assertThat(failProvisionally(lost)).isEqualTo(RULING_ACCEPTED);
-    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_RUNNING);
-    shard.letLeasesLapse();
-    assertThat(shard.job(job).hasResult()).isFalse();
+    assertThat(testPartition.job(job).getState()).isEqualTo(JOB_STATE_RUNNING);
+    testPartition.letLeasesLapse();
+    assertThat(testPartition.job(job).hasResult()).isFalse();
     assertThat(failProvisionally(lost)).isEqualTo(RULING_STALE);
 
-    shard.release(shard.lease());
-    Lease recorder = shard.lease();
+    testPartition.release(testPartition.lease());
+    Lease recorder = testPartition.lease();
     assertThat(recorder.getProvisional())
         .isEqualTo(CompleteRequest.newBuilder().setExitCode(3).setOutput("broken").build());
-    shard.complete(recorder, 3, "broken");
-    shard.advance(2_000);
-    Lease retry = shard.lease();
+    testPartition.complete(recorder, 3, "broken");
+    testPartition.advance(2_000);
+    Lease retry = testPartition.lease();
     assertThat(retry.hasProvisional()).isFalse();
-    shard.complete(retry, 0, "");
-    assertThat(shard.job(job).getFlaky()).isTrue();
+    testPartition.complete(retry, 0, "");
+    assertThat(testPartition.job(job).getFlaky()).isTrue();
   }
 
   @Test
   void aWorkerThatIgnoresAProvisionalFailureLeavesItInTheAttempts() {
-    JobId job = shard.submitOne(spec());
-    failProvisionally(shard.lease());
-    shard.letLeasesLapse();
-    shard.complete(shard.lease(), 0, "");
+    JobId job = testPartition.submitOne(spec());
+    failProvisionally(testPartition.lease());
+    testPartition.letLeasesLapse();
+    testPartition.complete(testPartition.lease(), 0, "");
 
-    assertThat(shard.job(job).getAttempts(0).getDetail()).contains("failed with exit code 3");
+    assertThat(testPartition.job(job).getAttempts(0).getDetail())
+        .contains("failed with exit code 3");
   }
 
   @Test
   void aMachineThatDoubtsItselfTakesBackItsProvisionalResult() {
-    shard.submitOne(spec());
-    Lease lease = shard.lease();
+    testPartition.submitOne(spec());
+    Lease lease = testPartition.lease();
     failProvisionally(lease);
     Verdict.Builder doubt = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT);
-    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, doubt)));
-    assertThat(shard.lease().hasProvisional()).isFalse();
+    testPartition.apply(Commands.newBuilder().addFinishes(testPartition.finish(lease, doubt)));
+    assertThat(testPartition.lease().hasProvisional()).isFalse();
   }
 
   @ParameterizedTest
   @CsvSource({"true", "false"})
   void aProvisionalPassThatAnotherHolderRecordsIsFlakyOnlyAfterAFailureInDoubt(boolean doubted) {
-    JobId job = shard.submitOne(spec());
+    JobId job = testPartition.submitOne(spec());
     Outcome first = doubted ? Outcome.OUTCOME_MACHINE_IN_DOUBT : Outcome.OUTCOME_RELEASED;
     Verdict.Builder handBack = Verdict.newBuilder().setOutcome(first).setExitCode(doubted ? 1 : 0);
-    shard.apply(
+    testPartition.apply(
         Commands.newBuilder()
             .addFinishes(
-                doubted ? troubled(handBack, true) : shard.finish(shard.lease(), handBack)));
+                doubted
+                    ? troubled(handBack, true)
+                    : testPartition.finish(testPartition.lease(), handBack)));
     Verdict.Builder pass = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED);
-    shard.apply(
-        Commands.newBuilder().addFinishes(shard.report(shard.lease()).setProvisional(pass)));
-    shard.letLeasesLapse();
-    Lease next = shard.lease();
+    testPartition.apply(
+        Commands.newBuilder()
+            .addFinishes(testPartition.report(testPartition.lease()).setProvisional(pass)));
+    testPartition.letLeasesLapse();
+    Lease next = testPartition.lease();
     assertThat(next.hasProvisional()).isTrue();
-    shard.complete(next, next.getProvisional().getExitCode(), "");
+    testPartition.complete(next, next.getProvisional().getExitCode(), "");
 
-    assertThat(shard.job(job).getResult().getOutcome()).isEqualTo(Outcome.OUTCOME_SUCCEEDED);
-    assertThat(shard.job(job).getFlaky()).isEqualTo(doubted);
+    assertThat(testPartition.job(job).getResult().getOutcome())
+        .isEqualTo(Outcome.OUTCOME_SUCCEEDED);
+    assertThat(testPartition.job(job).getFlaky()).isEqualTo(doubted);
   }
 
   @ParameterizedTest
@@ -134,20 +139,20 @@ class LeasesTest {
     "4, OUTCOME_FAILED, 1, 1, false"
   })
   void aSkipDoesNotEraseAFailure(byte format, Outcome first, int code, int retries, boolean fails) {
-    shard.format = format;
-    JobId job = shard.submitOne(spec().addSkipOn(77).addRetryOn(75).setRetries(retries));
+    testPartition.format = format;
+    JobId job = testPartition.submitOne(spec().addSkipOn(77).addRetryOn(75).setRetries(retries));
     Verdict.Builder failure =
         Verdict.newBuilder()
             .setOutcome(first)
             .setExitCode(code)
             .setOutput(ByteString.copyFromUtf8("bad CRC"));
-    shard.apply(Commands.newBuilder().addFinishes(troubled(failure, true)));
-    while (!shard.job(job).hasResult()) {
-      shard.advance(5_000);
-      shard.complete(shard.lease(), 77, "no board");
+    testPartition.apply(Commands.newBuilder().addFinishes(troubled(failure, true)));
+    while (!testPartition.job(job).hasResult()) {
+      testPartition.advance(5_000);
+      testPartition.complete(testPartition.lease(), 77, "no board");
     }
 
-    var result = shard.job(job).getResult();
+    var result = testPartition.job(job).getResult();
     assertThat(result.getOutcome() == Outcome.OUTCOME_FAILED).isEqualTo(fails);
     assertThat(result.getSkipped()).isEqualTo(!fails);
     assertThat(result.getOutput()).startsWith("no board").endsWith(fails ? "bad CRC" : "no board");
@@ -159,82 +164,82 @@ class LeasesTest {
             .setOutcome(Outcome.OUTCOME_FAILED)
             .setExitCode(3)
             .setOutput(ByteString.copyFromUtf8("broken"));
-    var finish = shard.report(lease).setProvisional(failure);
-    return shard.apply(Commands.newBuilder().addFinishes(finish)).getFinishes(0);
+    var finish = testPartition.report(lease).setProvisional(failure);
+    return testPartition.apply(Commands.newBuilder().addFinishes(finish)).getFinishes(0);
   }
 
   @Test
   void aReplacedHolderIsRefusedWhileTheNextOneRuns() {
-    JobId job = shard.submitOne(spec());
-    Lease paused = shard.lease();
-    shard.letLeasesLapse();
-    shard.lease();
+    JobId job = testPartition.submitOne(spec());
+    Lease paused = testPartition.lease();
+    testPartition.letLeasesLapse();
+    testPartition.lease();
 
-    assertThat(shard.complete(paused, 0, "")).isEqualTo(RULING_STALE);
-    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_RUNNING);
+    assertThat(testPartition.complete(paused, 0, "")).isEqualTo(RULING_STALE);
+    assertThat(testPartition.job(job).getState()).isEqualTo(JOB_STATE_RUNNING);
   }
 
   @Test
   void anExpiredLeaseIsStaleBeforeAnyNewGrant() {
-    JobId job = shard.submitOne(spec());
-    Lease lease = shard.lease();
-    shard.advance(TestPartition.LEASE_MS);
-    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_RUNNING);
-    shard.advance(Partition.TICK_MS);
+    JobId job = testPartition.submitOne(spec());
+    Lease lease = testPartition.lease();
+    testPartition.advance(TestPartition.LEASE_MS);
+    assertThat(testPartition.job(job).getState()).isEqualTo(JOB_STATE_RUNNING);
+    testPartition.advance(Partition.TICK_MS);
 
-    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_QUEUED);
-    assertThat(shard.job(job).getEpoch()).isEqualTo(1);
-    assertThat(shard.complete(lease, 0, "")).isEqualTo(RULING_STALE);
+    assertThat(testPartition.job(job).getState()).isEqualTo(JOB_STATE_QUEUED);
+    assertThat(testPartition.job(job).getEpoch()).isEqualTo(1);
+    assertThat(testPartition.complete(lease, 0, "")).isEqualTo(RULING_STALE);
   }
 
   @Test
   void aRenewedLeaseOutlastsManyLeaseLengths() {
-    shard.submitOne(spec());
-    Lease lease = shard.lease();
+    testPartition.submitOne(spec());
+    Lease lease = testPartition.lease();
     for (int i = 0; i < 40; i++) {
-      shard.advance(TestPartition.LEASE_MS - 1_000);
-      assertThat(shard.renew(lease)).isTrue();
+      testPartition.advance(TestPartition.LEASE_MS - 1_000);
+      assertThat(testPartition.renew(lease)).isTrue();
     }
-    assertThat(shard.complete(lease, 0, "")).isEqualTo(RULING_ACCEPTED);
+    assertThat(testPartition.complete(lease, 0, "")).isEqualTo(RULING_ACCEPTED);
   }
 
   @Test
   void theWinnerMayRepeatItsResultAndTheFirstStands() {
-    JobId job = shard.submitOne(spec());
-    Lease lease = shard.lease();
-    shard.complete(lease, 0, "first");
+    JobId job = testPartition.submitOne(spec());
+    Lease lease = testPartition.lease();
+    testPartition.complete(lease, 0, "first");
 
-    assertThat(shard.complete(lease, 7, "second")).isEqualTo(RULING_ACCEPTED);
-    assertThat(shard.release(lease)).isEqualTo(RULING_STALE);
-    assertThat(shard.job(job).getResult().getOutput()).isEqualTo("first");
+    assertThat(testPartition.complete(lease, 7, "second")).isEqualTo(RULING_ACCEPTED);
+    assertThat(testPartition.release(lease)).isEqualTo(RULING_STALE);
+    assertThat(testPartition.job(job).getResult().getOutput()).isEqualTo("first");
   }
 
   @Test
   void aRestartedJobResumesFromItsLatestAcceptedCheckpoint() {
-    shard.submitOne(spec());
-    Lease lease = shard.lease();
-    shard.checkpoint(lease, 1, "one");
-    shard.checkpoint(lease, 2, "two");
+    testPartition.submitOne(spec());
+    Lease lease = testPartition.lease();
+    testPartition.checkpoint(lease, 1, "one");
+    testPartition.checkpoint(lease, 2, "two");
 
-    assertThat(shard.checkpoint(lease, 1, "one")).isEqualTo(RULING_OLD_SEQUENCE);
-    assertThat(shard.checkpoint(lease, 2, "another two")).isEqualTo(RULING_OLD_SEQUENCE);
-    assertThat(shard.checkpoint(lease, 2, "two")).isEqualTo(RULING_ACCEPTED);
-    shard.letLeasesLapse();
-    Lease next = shard.lease();
+    assertThat(testPartition.checkpoint(lease, 1, "one")).isEqualTo(RULING_OLD_SEQUENCE);
+    assertThat(testPartition.checkpoint(lease, 2, "another two")).isEqualTo(RULING_OLD_SEQUENCE);
+    assertThat(testPartition.checkpoint(lease, 2, "two")).isEqualTo(RULING_ACCEPTED);
+    testPartition.letLeasesLapse();
+    Lease next = testPartition.lease();
     assertThat(next.getCheckpoint().getSequence()).isEqualTo(2);
     assertThat(next.getCheckpoint().getData().toStringUtf8()).isEqualTo("two");
   }
 
   @Test
   void aNewHolderIsToldIfItSavesOtherBytesUnderTheStoredSequence() {
-    shard.submitOne(spec());
-    shard.checkpoint(shard.lease(), 1, "step 7");
-    shard.letLeasesLapse();
-    Lease next = shard.lease();
+    testPartition.submitOne(spec());
+    testPartition.checkpoint(testPartition.lease(), 1, "step 7");
+    testPartition.letLeasesLapse();
+    Lease next = testPartition.lease();
 
-    assertThat(shard.checkpoint(next, 1, "step 8")).isEqualTo(RULING_OLD_SEQUENCE);
-    assertThat(shard.checkpoint(next, 1, "step 7")).isEqualTo(RULING_ACCEPTED);
-    assertThat(shard.checkpoint(next, 2, "step 8")).isEqualTo(RULING_ACCEPTED);
+    assertThat(testPartition.checkpoint(next, 1, "step 8")).isEqualTo(RULING_OLD_SEQUENCE);
+    assertThat(testPartition.checkpoint(next, 1, "step 7")).isEqualTo(RULING_ACCEPTED);
+    assertThat(testPartition.checkpoint(next, 2, "step 8")).isEqualTo(RULING_ACCEPTED);
   }
 
   @Test
@@ -242,69 +247,69 @@ class LeasesTest {
     MemoryStore store = new MemoryStore();
     Partition partition = Partition.open(0, 1, store);
     Lease lease =
-        Lease.newBuilder().setJobId(shard.submitOne(spec()).toString()).setEpoch(1).build();
+        Lease.newBuilder().setJobId(testPartition.submitOne(spec()).toString()).setEpoch(1).build();
     ByteString data = ByteString.copyFromUtf8("good");
     Commands.Builder start = Commands.newBuilder().addOrders(TestPartition.jobs(spec(), 1));
     start.addGrantsBuilder().setLane(1).setCount(1);
     partition.apply(1, EntryLayout.encode(start.build(), List.of()), false);
-    Commands save = Commands.newBuilder().addSaves(shard.save(lease, 1, data)).build();
+    Commands save = Commands.newBuilder().addSaves(testPartition.save(lease, 1, data)).build();
     partition.apply(2, EntryLayout.encode(save, List.of(data)), false);
     store.log.put(2L, EntryLayout.encode(save, List.of(ByteString.copyFromUtf8("gxod"))));
 
-    Query read = Query.newBuilder().setCheckpoint(shard.id(lease).toRef()).build();
+    Query read = Query.newBuilder().setCheckpoint(testPartition.id(lease).toRef()).build();
     assertThatThrownBy(() -> partition.query(read)).hasMessage("Entry 2 is damaged");
   }
 
   @Test
   void orphansGoAheadOfJobsThatNeverRan() {
-    shard.submit(TestPartition.jobs(spec(), 1));
-    Lease orphan = shard.lease();
-    shard.submit(TestPartition.jobs(spec(), 5));
-    shard.letLeasesLapse();
+    testPartition.submit(TestPartition.jobs(spec(), 1));
+    Lease orphan = testPartition.lease();
+    testPartition.submit(TestPartition.jobs(spec(), 5));
+    testPartition.letLeasesLapse();
 
-    assertThat(shard.lease().getJobId()).isEqualTo(orphan.getJobId());
+    assertThat(testPartition.lease().getJobId()).isEqualTo(orphan.getJobId());
   }
 
   @Test
   void aGentleTickExpiresAQuarterAsMany() {
-    long batch = shard.submit(TestPartition.jobs(spec(), 600));
-    assertThat(shard.lease(600)).hasSize(600);
-    shard.advance(TestPartition.LEASE_MS);
-    shard.apply(Commands.newBuilder().setTickMs(1_000).setGentleTick(true));
+    long batch = testPartition.submit(TestPartition.jobs(spec(), 600));
+    assertThat(testPartition.lease(600)).hasSize(600);
+    testPartition.advance(TestPartition.LEASE_MS);
+    testPartition.apply(Commands.newBuilder().setTickMs(1_000).setGentleTick(true));
 
-    assertThat(shard.counts(batch).getQueued()).isEqualTo(250);
+    assertThat(testPartition.counts(batch).getQueued()).isEqualTo(250);
   }
 
   @Test
   void aMassExpiryComesInSlices() {
-    long batch = shard.submit(TestPartition.jobs(spec(), 2_500));
-    assertThat(shard.lease(2_500)).hasSize(2_500);
-    shard.advance(TestPartition.LEASE_MS + 1_000);
-    assertThat(shard.counts(batch).getQueued()).isEqualTo(1_000);
+    long batch = testPartition.submit(TestPartition.jobs(spec(), 2_500));
+    assertThat(testPartition.lease(2_500)).hasSize(2_500);
+    testPartition.advance(TestPartition.LEASE_MS + 1_000);
+    assertThat(testPartition.counts(batch).getQueued()).isEqualTo(1_000);
 
-    shard.advance(2_000);
-    assertThat(shard.counts(batch).getQueued()).isEqualTo(2_500);
-    assertThat(shard.hints().getTotals().getRequeued()).isEqualTo(2_500);
+    testPartition.advance(2_000);
+    assertThat(testPartition.counts(batch).getQueued()).isEqualTo(2_500);
+    assertThat(testPartition.hints().getTotals().getRequeued()).isEqualTo(2_500);
   }
 
   @Test
   void lostAndReleasedLeasesUseNoRetriesWhileTheJobMakesProgress() {
-    JobId job = shard.submitOne(spec());
+    JobId job = testPartition.submitOne(spec());
     for (int step = 1; step <= 10; step++) {
-      Lease lease = shard.lease();
+      Lease lease = testPartition.lease();
       assertThat(lease.getLosses()).isZero();
-      shard.checkpoint(lease, step, "step " + step);
+      testPartition.checkpoint(lease, step, "step " + step);
       if (step % 2 == 0) {
-        shard.release(lease);
+        testPartition.release(lease);
       } else {
-        shard.letLeasesLapse();
+        testPartition.letLeasesLapse();
       }
     }
-    shard.complete(shard.lease(), 0, "");
+    testPartition.complete(testPartition.lease(), 0, "");
 
-    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_SUCCEEDED);
-    assertThat(shard.job(job).getFlaky()).isFalse();
-    assertThat(shard.job(job).getAttemptsList())
+    assertThat(testPartition.job(job).getState()).isEqualTo(JOB_STATE_SUCCEEDED);
+    assertThat(testPartition.job(job).getFlaky()).isFalse();
+    assertThat(testPartition.job(job).getAttemptsList())
         .extracting(Attempt::getOutcome)
         .hasSize(11)
         .containsOnly(Outcome.OUTCOME_LOST, Outcome.OUTCOME_RELEASED, Outcome.OUTCOME_SUCCEEDED);
@@ -312,56 +317,56 @@ class LeasesTest {
 
   @Test
   void aSuspectIsChargedOnlyForLeasesThatReachedItsWorker() {
-    shard.submitOne(spec());
+    testPartition.submitOne(spec());
     for (int i = 0; i < 5; i++) {
-      shard.worker = "w" + i;
-      shard.lease();
-      shard.letLeasesLapse();
+      testPartition.worker = "w" + i;
+      testPartition.lease();
+      testPartition.letLeasesLapse();
     }
-    assertThat(shard.hints().getLanes(0).getKey().getShape().getSuspect()).isTrue();
-    shard.worker = "another";
-    Lease confirmed = shard.lease();
+    assertThat(testPartition.hints().getLanes(0).getKey().getShape().getSuspect()).isTrue();
+    testPartition.worker = "another";
+    Lease confirmed = testPartition.lease();
     assertThat(confirmed.getLosses()).isEqualTo(Strikes.TO_SUSPECT);
 
-    shard.renew(confirmed);
-    shard.letLeasesLapse();
-    assertThat(shard.lease().getLosses()).isEqualTo(Strikes.TO_SUSPECT + 1);
+    testPartition.renew(confirmed);
+    testPartition.letLeasesLapse();
+    assertThat(testPartition.lease().getLosses()).isEqualTo(Strikes.TO_SUSPECT + 1);
   }
 
   @ParameterizedTest
   @CsvSource({"3, 3", "4, 1"})
   void grantsThatNeverReachOneWorkerMakeNoSuspect(byte format, int losses) {
-    shard.format = format;
-    shard.submitOne(spec());
+    testPartition.format = format;
+    testPartition.submitOne(spec());
     for (int i = 0; i < 5; i++) {
-      shard.lease();
-      shard.letLeasesLapse();
+      testPartition.lease();
+      testPartition.letLeasesLapse();
     }
-    Lease confirmed = shard.lease();
+    Lease confirmed = testPartition.lease();
     assertThat(confirmed.getLosses()).isEqualTo(losses);
 
-    shard.renew(confirmed);
-    shard.letLeasesLapse();
-    assertThat(shard.lease().getLosses()).isEqualTo(losses + 1);
+    testPartition.renew(confirmed);
+    testPartition.letLeasesLapse();
+    assertThat(testPartition.lease().getLosses()).isEqualTo(losses + 1);
   }
 
   @ParameterizedTest
   @CsvSource({"4, true, false, 0", "4, true, true, 1", "4, false, false, 1", "3, true, false, 1"})
   void onlyAMachineThatRanAJobEndsARowOfLossesByHandingItBack(
       byte format, boolean renewed, boolean unstarted, int losses) {
-    shard.format = format;
-    shard.submitOne(spec());
-    shard.lease();
-    shard.letLeasesLapse();
-    Lease lease = shard.lease();
+    testPartition.format = format;
+    testPartition.submitOne(spec());
+    testPartition.lease();
+    testPartition.letLeasesLapse();
+    Lease lease = testPartition.lease();
     if (renewed) {
-      shard.renew(lease);
+      testPartition.renew(lease);
     }
     Verdict.Builder release =
         Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED).setUnstarted(unstarted);
-    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, release)));
+    testPartition.apply(Commands.newBuilder().addFinishes(testPartition.finish(lease, release)));
 
-    assertThat(shard.lease().getLosses()).isEqualTo(losses);
+    assertThat(testPartition.lease().getLosses()).isEqualTo(losses);
   }
 
   @ParameterizedTest
@@ -375,19 +380,19 @@ class LeasesTest {
   })
   void aFailureInDoubtMakesAPassFlakyHoweverLongAgoItWas(
       byte format, boolean exited, int exitCode, boolean flaky) {
-    shard.format = format;
-    JobId job = shard.submitOne(spec().addRetryOn(75).addSkipOn(77));
+    testPartition.format = format;
+    JobId job = testPartition.submitOne(spec().addRetryOn(75).addSkipOn(77));
     Verdict.Builder doubt =
         Verdict.newBuilder().setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT).setExitCode(exitCode);
-    shard.apply(Commands.newBuilder().addFinishes(troubled(doubt, exited)));
+    testPartition.apply(Commands.newBuilder().addFinishes(troubled(doubt, exited)));
     for (int i = 0; i < 25; i++) {
-      shard.release(shard.lease());
+      testPartition.release(testPartition.lease());
     }
-    shard.complete(shard.lease(), 0, "");
+    testPartition.complete(testPartition.lease(), 0, "");
 
-    assertThat(shard.job(job).getFlaky()).isEqualTo(flaky);
-    assertThat(shard.job(job).getAttemptsList()).hasSize(20);
-    assertThat(shard.job(job).getAttempts(0).getFailedInDoubt()).isEqualTo(flaky);
+    assertThat(testPartition.job(job).getFlaky()).isEqualTo(flaky);
+    assertThat(testPartition.job(job).getAttemptsList()).hasSize(20);
+    assertThat(testPartition.job(job).getAttempts(0).getFailedInDoubt()).isEqualTo(flaky);
   }
 
   @ParameterizedTest
@@ -401,72 +406,72 @@ class LeasesTest {
   })
   void shutdownsCountAsLossesIfTheyComeAtOnePointOrWithoutEnd(
       byte format, boolean saves, String afterSeconds, int losses) {
-    shard.format = format;
-    shard.submitOne(spec());
+    testPartition.format = format;
+    testPartition.submitOne(spec());
     for (String seconds : Splitter.on(' ').split(afterSeconds)) {
-      Lease lease = shard.lease();
-      shard.advance(1_000 * Integer.parseInt(seconds));
+      Lease lease = testPartition.lease();
+      testPartition.advance(1_000 * Integer.parseInt(seconds));
       if (saves) {
-        shard.checkpoint(lease, lease.getEpoch(), "step");
+        testPartition.checkpoint(lease, lease.getEpoch(), "step");
       }
       shutDown(lease);
-      shard.advance(10_000);
+      testPartition.advance(10_000);
     }
 
-    assertThat(shard.lease().getLosses()).isEqualTo(losses);
+    assertThat(testPartition.lease().getLosses()).isEqualTo(losses);
   }
 
   @Test
   void aJobThatFleesFromShutdownToShutdownWaitsForTheWaveToPass() {
-    shard.submitOne(spec());
+    testPartition.submitOne(spec());
     for (int i = 0; i < 3; i++) {
-      shutDown(shard.lease());
+      shutDown(testPartition.lease());
     }
-    shard.advance(9_000);
-    assertThat(shard.lease(1)).isEmpty();
-    shard.advance(1_000);
-    assertThat(shard.lease(1)).hasSize(1);
+    testPartition.advance(9_000);
+    assertThat(testPartition.lease(1)).isEmpty();
+    testPartition.advance(1_000);
+    assertThat(testPartition.lease(1)).hasSize(1);
   }
 
   @Test
   void aCancelledAttemptKeepsTheFirstOutputThatItsHolderSendsUntilItIsDeleted() {
-    JobId job = shard.submitOne(spec());
-    Lease lost = shard.lease();
-    shard.letLeasesLapse();
-    Lease lease = shard.lease();
-    shard.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_CANCEL));
+    JobId job = testPartition.submitOne(spec());
+    Lease lost = testPartition.lease();
+    testPartition.letLeasesLapse();
+    Lease lease = testPartition.lease();
+    testPartition.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_CANCEL));
 
     sendLastWords(lost, "of another attempt");
     assertThat(sendLastWords(lease, "no board")).isEqualTo(Ruling.RULING_CANCELLED);
     sendLastWords(lease, "changed");
-    assertThat(shard.job(job).getAttemptsList())
+    assertThat(testPartition.job(job).getAttemptsList())
         .map(Attempt::getDetail)
         .containsExactly("", "no board");
-    assertThat(shard.job(job).hasResult()).isFalse();
+    assertThat(testPartition.job(job).hasResult()).isFalse();
 
-    shard.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_DELETE));
+    testPartition.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_DELETE));
     assertThat(sendLastWords(lease, "late")).isEqualTo(Ruling.RULING_NO_SUCH_JOB);
   }
 
   @Test
   void owedCasesAreTakenFromTheHolderEvenAfterACancelAndEndNothing() {
-    JobId job = shard.submitOne(spec());
-    Lease lost = shard.lease();
-    shard.letLeasesLapse();
-    Lease lease = shard.lease();
+    JobId job = testPartition.submitOne(spec());
+    Lease lost = testPartition.lease();
+    testPartition.letLeasesLapse();
+    Lease lease = testPartition.lease();
 
     assertThat(owe(lost)).isEqualTo(Ruling.RULING_STALE);
     assertThat(owe(lease)).isEqualTo(Ruling.RULING_ACCEPTED);
-    assertThat(shard.job(job).getState()).isEqualTo(JobState.JOB_STATE_RUNNING);
+    assertThat(testPartition.job(job).getState()).isEqualTo(JobState.JOB_STATE_RUNNING);
 
-    shard.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_CANCEL));
+    testPartition.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_CANCEL));
     assertThat(owe(lost)).isEqualTo(Ruling.RULING_CANCELLED);
     assertThat(owe(lease)).isEqualTo(Ruling.RULING_ACCEPTED);
   }
 
   private Ruling owe(Lease lease) {
-    Finish.Builder report = shard.report(lease).setOwed(OwedCases.getDefaultInstance());
-    return shard.apply(Commands.newBuilder().addFinishes(report)).getFinishes(0);
+    Finish.Builder report = testPartition.report(lease).setOwed(OwedCases.getDefaultInstance());
+    return testPartition.apply(Commands.newBuilder().addFinishes(report)).getFinishes(0);
   }
 
   private Ruling sendLastWords(Lease lease, String output) {
@@ -474,82 +479,84 @@ class LeasesTest {
         Verdict.newBuilder()
             .setOutcome(Outcome.OUTCOME_RELEASED)
             .setOutput(ByteString.copyFromUtf8(output));
-    return shard
-        .apply(Commands.newBuilder().addFinishes(shard.report(lease).setLastWords(release)))
+    return testPartition
+        .apply(Commands.newBuilder().addFinishes(testPartition.report(lease).setLastWords(release)))
         .getFinishes(0);
   }
 
   private Finish.Builder troubled(Verdict.Builder report, boolean exited) {
-    return shard
-        .report(shard.lease())
+    return testPartition
+        .report(testPartition.lease())
         .setTroubled(Troubled.newBuilder().setReport(report).setExited(exited));
   }
 
   private void shutDown(Lease lease) {
     Verdict.Builder release = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED);
-    shard.apply(Commands.newBuilder().addFinishes(shard.report(lease).setShutDown(release)));
+    testPartition.apply(
+        Commands.newBuilder().addFinishes(testPartition.report(lease).setShutDown(release)));
   }
 
   @Test
   void aFailureIsRetriedAfterAPauseAndALaterPassIsFlaky() {
-    JobId job = shard.submitOne(spec().setRetries(1));
-    Lease first = shard.lease();
-    shard.complete(first, 3, "boom");
+    JobId job = testPartition.submitOne(spec().setRetries(1));
+    Lease first = testPartition.lease();
+    testPartition.complete(first, 3, "boom");
 
-    assertThat(shard.complete(first, 3, "boom")).isEqualTo(RULING_STALE);
-    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_QUEUED);
-    assertThat(shard.lease(1)).isEmpty();
-    shard.advance(1_000);
-    shard.complete(shard.lease(), 0, "");
-    assertThat(shard.job(job).getFlaky()).isTrue();
-    assertThat(shard.job(job).getAttempts(0).getDetail()).isEqualTo("boom");
+    assertThat(testPartition.complete(first, 3, "boom")).isEqualTo(RULING_STALE);
+    assertThat(testPartition.job(job).getState()).isEqualTo(JOB_STATE_QUEUED);
+    assertThat(testPartition.lease(1)).isEmpty();
+    testPartition.advance(1_000);
+    testPartition.complete(testPartition.lease(), 0, "");
+    assertThat(testPartition.job(job).getFlaky()).isTrue();
+    assertThat(testPartition.job(job).getAttempts(0).getDetail()).isEqualTo("boom");
   }
 
   @Test
   void excusedExitCodesHaveTheirOwnBoundAndMakeNoJobFlaky() {
-    JobId passes = shard.submitOne(spec().addRetryOn(75).setRetryOnLimit(2));
-    shard.complete(shard.lease(), 75, "");
-    shard.advance(1_000);
-    shard.complete(shard.lease(), 0, "");
-    assertThat(shard.job(passes).getFlaky()).isFalse();
+    JobId passes = testPartition.submitOne(spec().addRetryOn(75).setRetryOnLimit(2));
+    testPartition.complete(testPartition.lease(), 75, "");
+    testPartition.advance(1_000);
+    testPartition.complete(testPartition.lease(), 0, "");
+    assertThat(testPartition.job(passes).getFlaky()).isFalse();
 
-    JobId fails = shard.submitOne(spec().addRetryOn(75).setRetryOnLimit(2));
+    JobId fails = testPartition.submitOne(spec().addRetryOn(75).setRetryOnLimit(2));
     for (int attempt = 0; attempt < 3; attempt++) {
-      shard.complete(shard.lease(), 75, "");
-      shard.advance(2_000);
+      testPartition.complete(testPartition.lease(), 75, "");
+      testPartition.advance(2_000);
     }
-    assertThat(shard.job(fails).getState()).isEqualTo(JOB_STATE_FAILED);
+    assertThat(testPartition.job(fails).getState()).isEqualTo(JOB_STATE_FAILED);
   }
 
   @Test
   void aCancelledJobsHolderIsToldSo() {
-    JobId job = shard.submitOne(spec());
-    Lease lease = shard.lease();
-    shard.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_CANCEL).setReason("by hand"));
+    JobId job = testPartition.submitOne(spec());
+    Lease lease = testPartition.lease();
+    testPartition.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_CANCEL).setReason("by hand"));
 
-    assertThat(shard.complete(lease, 0, "")).isEqualTo(RULING_CANCELLED);
-    assertThat(shard.job(job).hasResult()).isFalse();
-    assertThat(shard.job(job).getCancelReason()).isEqualTo("by hand");
+    assertThat(testPartition.complete(lease, 0, "")).isEqualTo(RULING_CANCELLED);
+    assertThat(testPartition.job(job).hasResult()).isFalse();
+    assertThat(testPartition.job(job).getCancelReason()).isEqualTo("by hand");
   }
 
   @Test
   void aReportOnAJobThatNeverWasSaysSo() {
-    JobId job = shard.submitOne(spec());
+    JobId job = testPartition.submitOne(spec());
     String beyond = new JobId(job.batch(), 1).toString();
 
-    assertThat(shard.complete(Lease.newBuilder().setJobId(beyond).setEpoch(1).build(), 0, ""))
+    assertThat(
+            testPartition.complete(Lease.newBuilder().setJobId(beyond).setEpoch(1).build(), 0, ""))
         .isEqualTo(RULING_NO_SUCH_JOB);
   }
 
   @Test
   void aFailedJobKeepsItsCheckpointOnlyOnRequest() {
     for (boolean keep : new boolean[] {true, false}) {
-      JobId job = shard.submitOne(spec().setKeepCheckpoint(keep));
-      Lease lease = shard.lease();
-      shard.checkpoint(lease, 1, "state");
-      shard.complete(lease, 1, "");
+      JobId job = testPartition.submitOne(spec().setKeepCheckpoint(keep));
+      Lease lease = testPartition.lease();
+      testPartition.checkpoint(lease, 1, "state");
+      testPartition.complete(lease, 1, "");
 
-      var kept = shard.query(Query.newBuilder().setCheckpoint(job.toRef())).getCheckpoint();
+      var kept = testPartition.query(Query.newBuilder().setCheckpoint(job.toRef())).getCheckpoint();
       assertThat(kept.getData().toStringUtf8()).isEqualTo(keep ? "state" : "");
     }
   }

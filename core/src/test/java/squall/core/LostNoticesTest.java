@@ -72,7 +72,7 @@ class LostNoticesTest {
 
   @Test
   void aDependantWaitsForARerunOnItsWayHoweverLateItComes() {
-    shards.forEach(shard -> shard.fidgets = false);
+    shards.forEach(partition -> partition.fidgets = false);
     long sweep = passed(SweepOptions.newBuilder());
     var again = SweepDefinition.newBuilder().setIndexes("129").setSpread(true).setRerunOf(sweep);
     first.submit(TestPartition.sweep(spec(), again));
@@ -147,7 +147,7 @@ class LostNoticesTest {
     call.setTerm(9).setOnTrust(onTrust).setLossTerm(onTrust ? 0 : 8);
     first.apply(Commands.newBuilder().setRollCall(call));
 
-    shards.forEach(shard -> shard.submit(TestPartition.jobs(spec(), 4)));
+    shards.forEach(partition -> partition.submit(TestPartition.jobs(spec(), 4)));
 
     assertThat(first.lease(9)).isEmpty();
     List<Lease> running = second.lease(9);
@@ -179,7 +179,7 @@ class LostNoticesTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20})
   void whatAnyPartitionStillHoldsOfActsAndSettingsBindsThemAll(int seed) {
     Random dice = new Random(seed * 7_919L);
-    shards.forEach(shard -> shard.fidgets = seed % 4 == 0);
+    shards.forEach(partition -> partition.fidgets = seed % 4 == 0);
     TestPartition home = shards.get(dice.nextInt(3));
     long sweep = spread(home);
     settle();
@@ -236,9 +236,9 @@ class LostNoticesTest {
     if (older) {
       first.submit(spreadSweep(spec().setAtMostOnce(true)));
     }
-    for (TestPartition shard : shards) {
-      shard.fidgets = false;
-      shard.restore(HOUR_MS);
+    for (TestPartition partition : shards) {
+      partition.fidgets = false;
+      partition.restore(HOUR_MS);
     }
     shards.forEach(this::reboot);
     if (!older) {
@@ -359,11 +359,13 @@ class LostNoticesTest {
 
     assertThat(shards.get(loser).counts(sweep).getCancelled()).isEqualTo(1);
     runAll();
-    assertThat(shards).allMatch(shard -> shard.counts(sweep).getTotal() == 1);
-    assertThat(shards).filteredOn(shard -> shard.counts(sweep).getSucceeded() == 1).hasSize(2);
+    assertThat(shards).allMatch(partition -> partition.counts(sweep).getTotal() == 1);
+    assertThat(shards)
+        .filteredOn(partition -> partition.counts(sweep).getSucceeded() == 1)
+        .hasSize(2);
     first.act(sweep, DELETE);
     settle();
-    assertThat(shards).allMatch(shard -> shard.jobs().isEmpty());
+    assertThat(shards).allMatch(partition -> partition.jobs().isEmpty());
   }
 
   @Test
@@ -388,7 +390,9 @@ class LostNoticesTest {
 
     Scope.Builder other = Scope.newBuilder().setBatch(sweep);
     other.getFilterBuilder().putWhere("fw", "4.2");
-    assertThat(shards).map(shard -> shard.count(other).getCancelled()).containsExactly(0L, 64L, 0L);
+    assertThat(shards)
+        .map(partition -> partition.count(other).getCancelled())
+        .containsExactly(0L, 64L, 0L);
   }
 
   @Test
@@ -402,7 +406,9 @@ class LostNoticesTest {
     reboot(second);
     goBack(first, firstBack);
 
-    assertThat(shards).map(shard -> shard.counts(sweep).getCancelled()).containsExactly(1L, 1L, 0L);
+    assertThat(shards)
+        .map(partition -> partition.counts(sweep).getCancelled())
+        .containsExactly(1L, 1L, 0L);
   }
 
   @ParameterizedTest
@@ -417,7 +423,7 @@ class LostNoticesTest {
 
     goBack(shards.get(loser), back);
 
-    assertThat(shards).allMatch(shard -> shard.jobs().isEmpty());
+    assertThat(shards).allMatch(partition -> partition.jobs().isEmpty());
   }
 
   @ParameterizedTest
@@ -478,7 +484,7 @@ class LostNoticesTest {
 
     goBack(first, back);
 
-    assertThat(shards).allMatch(shard -> shard.counts(lost).getCancelled() == 1);
+    assertThat(shards).allMatch(partition -> partition.counts(lost).getCancelled() == 1);
     assertThat(first.query(Query.newBuilder().setFiles(lost)).getMissing()).isTrue();
     var rerun = SweepDefinition.newBuilder().setIndexes("1").setSpread(true).setRerunOf(lost);
     assertThat(first.order(TestPartition.sweep(spec(), rerun)).getRuling())
@@ -491,12 +497,12 @@ class LostNoticesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aSpreadRerunOfAnEarlierReleaseIsWholeThoughAPartitionHadLostIt(int loser) {
-    shards.forEach(shard -> shard.format = 3);
+    shards.forEach(partition -> partition.format = 3);
     long sweep = passed(SweepOptions.newBuilder());
     Runnable back = shards.get(loser).copy();
     long rerun = rerunAll(sweep);
     runAll();
-    shards.forEach(shard -> shard.format = EntryLayout.FORMAT);
+    shards.forEach(partition -> partition.format = EntryLayout.FORMAT);
 
     goBack(shards.get(loser), back);
 
@@ -547,7 +553,7 @@ class LostNoticesTest {
   @ParameterizedTest
   @CsvSource({"5, 0, 0", "5, 1, 0", "5, 2, 0", "4, 2, 1"})
   void norDoesItStartADependantWhileTheLossIsRepaired(byte format, int number, int started) {
-    shards.forEach(shard -> shard.format = format);
+    shards.forEach(partition -> partition.format = format);
     TestPartition loser = shards.get(number);
     long sweep = passed(SweepOptions.newBuilder());
     Runnable back = loser.copy();
@@ -566,14 +572,14 @@ class LostNoticesTest {
 
   @Test
   void aDependantDoesNotWaitForEverForARerunThatAnEarlierReleaseLeftLost() {
-    shards.forEach(shard -> shard.format = 3);
+    shards.forEach(partition -> partition.format = 3);
     long sweep = passed(SweepOptions.newBuilder());
     Runnable back = second.copy();
     rerunAll(sweep);
     runAll();
-    shards.forEach(shard -> shard.format = 4);
+    shards.forEach(partition -> partition.format = 4);
     goBack(second, back);
-    shards.forEach(shard -> shard.format = EntryLayout.FORMAT);
+    shards.forEach(partition -> partition.format = EntryLayout.FORMAT);
 
     JobId deploy = dependant("sweep", sweep);
     settle();
@@ -584,13 +590,13 @@ class LostNoticesTest {
   @ParameterizedTest
   @CsvSource({"4, 1", "5, 0"})
   void anEntryOfAnEarlierFormatJudgesALostRunAsItDid(byte format, int started) {
-    shards.forEach(shard -> shard.format = 4);
+    shards.forEach(partition -> partition.format = 4);
     long sweep = passed(SweepOptions.newBuilder());
     Runnable back = second.copy();
     long rerun = rerunAll(sweep);
     runAll();
     goBack(second, back);
-    shards.forEach(shard -> shard.format = format);
+    shards.forEach(partition -> partition.format = format);
 
     dependant("sweep", sweep);
     settle();
@@ -631,7 +637,7 @@ class LostNoticesTest {
 
   private long passes(long sweep, Long... reruns) {
     Scope.Builder folded = Scope.newBuilder().setBatch(sweep).addAllReruns(List.of(reruns));
-    return shards.stream().mapToLong(shard -> shard.count(folded).getSucceeded()).sum();
+    return shards.stream().mapToLong(partition -> partition.count(folded).getSucceeded()).sum();
   }
 
   private List<String> endJobs(int count) {
@@ -672,20 +678,22 @@ class LostNoticesTest {
   }
 
   private List<QueueHint> queues() {
-    return shards.stream().flatMap(shard -> shard.hints().getQueuesList().stream()).toList();
+    return shards.stream()
+        .flatMap(partition -> partition.hints().getQueuesList().stream())
+        .toList();
   }
 
   /** Each job's state, hold and priority, and each partition's brake and cap. */
   private List<Object> steering() {
     List<Object> all = new ArrayList<>();
-    for (TestPartition shard : shards) {
-      for (Job job : shard.jobs()) {
+    for (TestPartition partition : shards) {
+      for (Job job : partition.jobs()) {
         boolean queued = job.getState() == JobState.JOB_STATE_QUEUED;
         all.add(List.of(job.getState(), job.getHeld(), queued ? job.getSpec().getPriority() : 0));
       }
-      all.add(shard.hints().getTotals().getBraked());
+      all.add(partition.hints().getTotals().getBraked());
       all.add(
-          shard.hints().getQueuesList().stream()
+          partition.hints().getQueuesList().stream()
               .mapToInt(it -> it.getPolicy().getMaxRunning())
               .sum());
     }
@@ -693,25 +701,26 @@ class LostNoticesTest {
   }
 
   private void runAll() {
-    shards.forEach(shard -> shard.lease(9).forEach(lease -> shard.complete(lease, 0, "")));
+    shards.forEach(
+        partition -> partition.lease(9).forEach(lease -> partition.complete(lease, 0, "")));
     settle();
   }
 
-  private void goBack(TestPartition shard, Runnable back) {
+  private void goBack(TestPartition partition, Runnable back) {
     back.run();
-    reboot(shard);
+    reboot(partition);
     settle();
   }
 
-  private void reboot(TestPartition shard) {
+  private void reboot(TestPartition partition) {
     RollCall.Builder call = RollCall.newBuilder().putAllVoters(Map.of("a", random.nextLong()));
-    shard.apply(Commands.newBuilder().setRollCall(call.setSeed(random.nextLong())));
+    partition.apply(Commands.newBuilder().setRollCall(call.setSeed(random.nextLong())));
   }
 
   private void settle() {
     do {
       shards.forEach(from -> shards.forEach(from::deliverParcel));
-      shards.forEach(shard -> shard.advance(1));
-    } while (shards.stream().anyMatch(shard -> shard.hints().getTotals().getOutbox() > 0));
+      shards.forEach(partition -> partition.advance(1));
+    } while (shards.stream().anyMatch(partition -> partition.hints().getTotals().getOutbox() > 0));
   }
 }

@@ -9,34 +9,34 @@ import squall.api.Lease;
 import squall.core.proto.SweepDefinition;
 
 class OldSetupsTest {
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
 
   @Test
   void onlyAJobFromBeforeTheUpgradeHasALenientSetup() {
     JobSpec.Builder job = spec().setSetupScript("rm stale.lock; make");
-    shard.format = 9;
-    shard.submitOne(job);
-    shard.submitSingle(job);
-    shard.format = 10;
-    assertThat(shard.lease(2)).map(Lease::getLenientSetup).containsExactly(true, true);
+    partition.format = 9;
+    partition.submitOne(job);
+    partition.submitSingle(job);
+    partition.format = 10;
+    assertThat(partition.lease(2)).map(Lease::getLenientSetup).containsExactly(true, true);
 
-    shard.submitOne(job);
-    shard.submitSingle(job);
-    assertThat(shard.lease(2)).map(Lease::getLenientSetup).containsExactly(false, false);
+    partition.submitOne(job);
+    partition.submitSingle(job);
+    assertThat(partition.lease(2)).map(Lease::getLenientSetup).containsExactly(false, false);
   }
 
   @Test
   void soHasItsRerunUnlessThatHasAnotherScript() {
     JobSpec.Builder job = spec().setSetupScript("rm stale.lock; make");
     var sweep = SweepDefinition.newBuilder().setIndexes("1");
-    shard.format = 9;
-    sweep.setRerunOf(shard.submit(TestPartition.sweep(job, sweep)));
-    shard.complete(shard.lease(), 1, "");
-    shard.format = 10;
+    partition.format = 9;
+    sweep.setRerunOf(partition.submit(TestPartition.sweep(job, sweep)));
+    partition.complete(partition.lease(), 1, "");
+    partition.format = 10;
 
-    shard.submit(TestPartition.sweep(job, sweep));
-    assertThat(shard.lease().getLenientSetup()).isTrue();
-    shard.submit(TestPartition.sweep(job.setSetupScript("make"), sweep));
-    assertThat(shard.lease().getLenientSetup()).isFalse();
+    partition.submit(TestPartition.sweep(job, sweep));
+    assertThat(partition.lease().getLenientSetup()).isTrue();
+    partition.submit(TestPartition.sweep(job.setSetupScript("make"), sweep));
+    assertThat(partition.lease().getLenientSetup()).isFalse();
   }
 }

@@ -35,7 +35,7 @@ import squall.core.proto.Verdict;
 class OwedTest {
   private static final int SKIP = 77;
 
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
   private final JobSpec.Builder suite = spec().addReports("tap:-").addSkipOn(SKIP);
   private long first;
 
@@ -47,13 +47,13 @@ class OwedTest {
     owe(lease, shown("crc"));
 
     switch (ending) {
-      case "release" -> shard.release(lease);
-      case "loss" -> shard.letLeasesLapse();
-      case "cancel" -> shard.act(shard.id(lease), Verb.VERB_CANCEL);
+      case "release" -> partition.release(lease);
+      case "loss" -> partition.letLeasesLapse();
+      case "cancel" -> partition.act(partition.id(lease), Verb.VERB_CANCEL);
       default -> complete(lease, 1);
     }
-    shard.advance(5_000);
-    Lease next = List.of("cancel", "failure").contains(ending) ? run() : shard.lease();
+    partition.advance(5_000);
+    Lease next = List.of("cancel", "failure").contains(ending) ? run() : partition.lease();
 
     assertThat(names(next)).containsExactly("crc");
   }
@@ -67,12 +67,12 @@ class OwedTest {
     Lease rerun = run();
     complete(rerun, 1);
     long eldest = first;
-    first = shard.id(rerun).batch();
+    first = partition.id(rerun).batch();
     if (isAnswered) {
       complete(run(), 0);
     }
 
-    shard.act(eldest, Act.newBuilder().setVerb(Verb.VERB_DELETE));
+    partition.act(eldest, Act.newBuilder().setVerb(Verb.VERB_DELETE));
 
     assertThat(names(run())).isEqualTo(isAnswered ? List.of() : List.of("crc"));
   }
@@ -82,11 +82,11 @@ class OwedTest {
   @Tag("known-issue")
   void aFailureThatComesAfterItsLeaseHasRunOutIsStillOwed() {
     Lease lease = run();
-    shard.letLeasesLapse();
+    partition.letLeasesLapse();
 
     owe(lease, shown("crc"));
 
-    var owed = names(shard.lease());
+    var owed = names(partition.lease());
     assertThatThrownBy(() -> assertThat(owed).as("owed").containsExactly("crc"))
         .hasMessageContaining("owed");
   }
@@ -94,7 +94,7 @@ class OwedTest {
   @Test
   void aFailureThatComesAfterTheCancelStillCounts() {
     Lease lease = run();
-    shard.act(shard.id(lease), Verb.VERB_CANCEL);
+    partition.act(partition.id(lease), Verb.VERB_CANCEL);
     Lease early = run();
 
     owe(lease, shown("crc"));
@@ -109,21 +109,21 @@ class OwedTest {
   @Test
   void whatFollowedASignalMarksNothingButForbidsASkip() {
     Lease lease = run();
-    shard.act(shard.id(lease), Verb.VERB_CANCEL);
+    partition.act(partition.id(lease), Verb.VERB_CANCEL);
     owe(lease, shown("killed").clearStanding());
     Lease rerun = run();
     owe(rerun, shown("killed").clearStanding());
-    shard.release(rerun);
+    partition.release(rerun);
 
     assertThat(job(lease).hasFailureBeforeCancel()).isFalse();
     assertThat(names(rerun)).containsExactly("killed");
-    Runnable back = shard.copy();
-    complete(shard.lease(), 0);
+    Runnable back = partition.copy();
+    complete(partition.lease(), 0);
     assertThat(job(rerun))
         .returns(JOB_STATE_SUCCEEDED, Job::getState)
         .returns(false, Job::getFlaky);
     back.run();
-    complete(shard.lease(), SKIP);
+    complete(partition.lease(), SKIP);
     assertThat(job(rerun).getState()).isEqualTo(JOB_STATE_FAILED);
   }
 
@@ -134,16 +134,19 @@ class OwedTest {
     Lease lease = run();
     owe(lease, crash());
 
-    var _ = fails ? shard.send(shard.finish(lease, verdict(lease, 139))) : shard.release(lease);
-    shard.advance(5_000);
+    var _ =
+        fails
+            ? partition.send(partition.finish(lease, verdict(lease, 139)))
+            : partition.release(lease);
+    partition.advance(5_000);
 
-    assertThat(names(shard.lease())).isEqualTo(fails ? List.of("(crash)") : List.of());
+    assertThat(names(partition.lease())).isEqualTo(fails ? List.of("(crash)") : List.of());
   }
 
   @ParameterizedTest
   @CsvSource({"139, true", "1, true", "127, false", "-1, false"})
   void aFailureWhoseReportsWereNeverReadIsACrash(int exitCode, boolean isOwed) {
-    shard.complete(run(), exitCode, "");
+    partition.complete(run(), exitCode, "");
 
     assertThat(names(run())).isEqualTo(isOwed ? List.of("(crash)") : List.of());
   }
@@ -159,9 +162,9 @@ class OwedTest {
         placeholder,
         shown("crc").setReading(1).clearStanding(),
         withdrawal("crc").setReading(4));
-    shard.release(lease);
+    partition.release(lease);
 
-    assertThat(shard.lease().getOwed().getCasesList())
+    assertThat(partition.lease().getOwed().getCasesList())
         .singleElement()
         .returns(List.of(7L), OwedCase::getIdsList)
         .returns(Standing.STANDING_SHOWN, OwedCase::getStanding);
@@ -171,19 +174,19 @@ class OwedTest {
   void aConvictionDropsTheCrashesOfItsMachineButNotItsFailedCases() {
     Lease lease = run();
     owe(lease, shown("crc"), crash());
-    shard.send(
-        shard
+    partition.send(
+        partition
             .report(lease)
             .setErased(Verdict.newBuilder().setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT)));
-    shard.worker = "sound";
-    Runnable back = shard.copy();
-    Lease next = shard.lease();
+    partition.worker = "sound";
+    Runnable back = partition.copy();
+    Lease next = partition.lease();
 
     assertThat(names(next)).containsExactly("crc");
     complete(next, 0);
     assertThat(job(next)).returns(JOB_STATE_SUCCEEDED, Job::getState).returns(false, Job::getFlaky);
     back.run();
-    complete(shard.lease(), SKIP);
+    complete(partition.lease(), SKIP);
     assertThat(job(next).getResult().getOutput()).contains("the failure of crc stands");
   }
 
@@ -192,9 +195,9 @@ class OwedTest {
   void aSecondRunRefutesACrashUnlessItHasANewSkip(boolean hasNewSkip) {
     Lease lease = run();
     owe(lease, crash());
-    shard.send(shard.forReview(lease, verdict(lease, 139)));
-    shard.worker = "other";
-    Lease second = shard.lease();
+    partition.send(partition.forReview(lease, verdict(lease, 139)));
+    partition.worker = "other";
+    Lease second = partition.lease();
     Verdict.Builder pass = verdict(second, 0);
     pass.getStoredBuilder()
         .getReportBuilder()
@@ -203,36 +206,36 @@ class OwedTest {
         .setTotal(2)
         .setSkipped(1);
 
-    shard.send(shard.forReview(second, pass));
+    partition.send(partition.forReview(second, pass));
 
     assertThat(names(second)).containsExactly("(crash)");
     var inquiry = Inquire.newBuilder().setBatch(first).setIndex(1).setEpoch(lease.getEpoch());
-    assertThat(shard.order(Order.newBuilder().setInquire(inquiry)).getReview().getRefuted())
+    assertThat(partition.order(Order.newBuilder().setInquire(inquiry)).getReview().getRefuted())
         .isEqualTo(!hasNewSkip);
   }
 
   @Test
   void aPassThatSkippedAfterACrashIsNoResult() {
-    shard.complete(run(), 139, "");
+    partition.complete(run(), 139, "");
     Lease rerun = run();
     Verdict.Builder pass = verdict(rerun, 0);
     pass.getStoredBuilder().getReportBuilder().setSkippedAfterCrash(true);
 
-    shard.send(shard.finish(rerun, pass));
+    partition.send(partition.finish(rerun, pass));
 
     assertThat(job(rerun).getResult().getOutput()).contains("--may-skip");
   }
 
   @Test
   void aRerunCanPassAfterHundredsOfDifferentFailures() {
-    shard.fidgets = false;
+    partition.fidgets = false;
     suite.setRetries(150);
     Lease lease = run();
     for (int i = 0; i < 150; i++) {
       owe(lease, shown("case " + i));
       complete(lease, 1);
-      shard.advance(61_000);
-      lease = shard.lease();
+      partition.advance(61_000);
+      lease = partition.lease();
     }
 
     assertThat(names(lease)).hasSize(150).allMatch(it -> it.startsWith("case "));
@@ -245,7 +248,7 @@ class OwedTest {
 
   @Test
   void pastItsBoundAListLetsNoRunPassAndSaysSo() {
-    shard.fidgets = false;
+    partition.fidgets = false;
     Lease lease = run();
     for (int i = 0; i < 40; i++) {
       owe(lease, shown(i + "x".repeat(60_000)));
@@ -268,7 +271,7 @@ class OwedTest {
   })
   void anEarlierReleasesFailuresAreOwedByNameOrRefused(
       boolean fullyNamed, int keys, int digested, String owed) {
-    shard.format = 10;
+    partition.format = 10;
     Lease lease = run();
     FailedCases.Builder failed = FailedCases.newBuilder().addNames("boot { > uart");
     failed
@@ -282,8 +285,8 @@ class OwedTest {
         .clearEpoch()
         .setFullyNamed(fullyNamed)
         .setFailedCases(failed);
-    shard.send(shard.finish(lease, result));
-    shard.format = EntryLayout.FORMAT;
+    partition.send(partition.finish(lease, result));
+    partition.format = EntryLayout.FORMAT;
 
     assertThat(String.join(";", names(run()))).isEqualTo(owed);
   }
@@ -291,23 +294,23 @@ class OwedTest {
   /** Submits the sweep, or a rerun of it, and leases its one job. */
   private Lease run() {
     var sweep = SweepDefinition.newBuilder().setIndexes("1").setRerunOf(first);
-    long id = shard.submit(TestPartition.sweep(suite, sweep));
+    long id = partition.submit(TestPartition.sweep(suite, sweep));
     first = first == 0 ? id : first;
-    return shard.lease();
+    return partition.lease();
   }
 
   private Job job(Lease lease) {
-    return shard.job(shard.id(lease));
+    return partition.job(partition.id(lease));
   }
 
   private void owe(Lease lease, OwedCase.Builder... cases) {
     OwedCases.Builder owed = OwedCases.newBuilder();
     List.of(cases).forEach(owed::addCases);
-    shard.send(shard.report(lease).setOwed(owed));
+    partition.send(partition.report(lease).setOwed(owed));
   }
 
   private void complete(Lease lease, int exitCode) {
-    shard.send(shard.finish(lease, verdict(lease, exitCode)));
+    partition.send(partition.finish(lease, verdict(lease, exitCode)));
   }
 
   private static Verdict.Builder verdict(Lease lease, int exitCode) {

@@ -15,16 +15,16 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
 import squall.core.state.ApplyContext;
-import squall.core.state.Batch;
-import squall.core.state.BatchSettings;
-import squall.core.state.Batches;
-import squall.core.state.Bucket;
-import squall.core.state.LengthIndex;
-import squall.core.state.ObjectRecords;
 import squall.core.state.PartitionView;
-import squall.core.state.RecentUse;
-import squall.core.state.SingleJob;
-import squall.core.state.Started;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.BatchSettings;
+import squall.core.state.batch.Batches;
+import squall.core.state.batch.LengthIndex;
+import squall.core.state.batch.SingleJob;
+import squall.core.state.files.ObjectRecords;
+import squall.core.state.queue.Bucket;
+import squall.core.state.running.Started;
+import squall.core.state.usage.RecentUse;
 
 /** Who may write what. */
 final class PackagesTest {

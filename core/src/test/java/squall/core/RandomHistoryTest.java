@@ -66,39 +66,39 @@ class RandomHistoryTest {
     }
     shards.forEach(this::deliverAll);
     setCap(0);
-    for (TestPartition shard : shards) {
+    for (TestPartition partition : shards) {
       batches.stream()
-          .filter(batch -> BatchIds.home(batch) == shards.indexOf(shard))
-          .forEach(batch -> shard.act(batch, Act.newBuilder().setUnblock(true)));
+          .filter(batch -> BatchIds.home(batch) == shards.indexOf(partition))
+          .forEach(batch -> partition.act(batch, Act.newBuilder().setUnblock(true)));
     }
     shards.forEach(this::deliverAll);
-    for (TestPartition shard : shards) {
-      actOnQueue(shard, "capped", Act.newBuilder().setVerb(Verb.VERB_RELEASE));
-      actOnQueue(shard, "free", Act.newBuilder().setVerb(Verb.VERB_RELEASE));
-      shard.advance(61_000);
-      for (var more = shard.lease(1_000); !more.isEmpty(); more = shard.lease(1_000)) {
-        more.forEach(lease -> shard.complete(lease, 0, ""));
+    for (TestPartition partition : shards) {
+      actOnQueue(partition, "capped", Act.newBuilder().setVerb(Verb.VERB_RELEASE));
+      actOnQueue(partition, "free", Act.newBuilder().setVerb(Verb.VERB_RELEASE));
+      partition.advance(61_000);
+      for (var more = partition.lease(1_000); !more.isEmpty(); more = partition.lease(1_000)) {
+        more.forEach(lease -> partition.complete(lease, 0, ""));
       }
-      assertThat(shard.hints().getLanesList()).isEmpty();
-      assertThat(shard.hints().getQueuesList()).isEmpty();
+      assertThat(partition.hints().getLanesList()).isEmpty();
+      assertThat(partition.hints().getQueuesList()).isEmpty();
     }
 
-    assertThat(shards.stream().flatMap(shard -> followAll(shard).stream()).map(Job::getId))
+    assertThat(shards.stream().flatMap(partition -> followAll(partition).stream()).map(Job::getId))
         .hasSize(submitted)
         .doesNotHaveDuplicates();
   }
 
-  private void step(TestPartition shard) {
+  private void step(TestPartition partition) {
     switch (random.nextInt(20)) {
-      case 17, 18 -> submitSingles(shard);
-      case 19 -> deleteSingle(shard);
-      case 13 -> actAtOnce(shard);
-      case 0, 14, 15 -> submit(shard);
-      case 1, 2, 3 -> lease(shard);
+      case 17, 18 -> submitSingles(partition);
+      case 19 -> deleteSingle(partition);
+      case 13 -> actAtOnce(partition);
+      case 0, 14, 15 -> submit(partition);
+      case 1, 2, 3 -> lease(partition);
       case 4, 5, 6, 7 -> report();
-      case 8 -> shard.advance(random.nextInt(random.nextBoolean() ? 1_000 : 12_000));
-      case 9 -> act(shard);
-      case 10 -> deliverAll(shard);
+      case 8 -> partition.advance(random.nextInt(random.nextBoolean() ? 1_000 : 12_000));
+      case 9 -> act(partition);
+      case 10 -> deliverAll(partition);
       case 11 -> {
         if (!oldDeliveries.isEmpty()) {
           any(oldDeliveries).run();
@@ -107,7 +107,7 @@ class RandomHistoryTest {
       case 12 -> {
         Order.Builder lend = Order.newBuilder();
         lend.getLendBuilder().setQueue("capped").setTo(random.nextInt(PARTITIONS)).setCount(3);
-        shard.order(lend);
+        partition.order(lend);
       }
       default -> {
         if (random.nextInt(4) == 0) {
@@ -118,20 +118,20 @@ class RandomHistoryTest {
     if (earlierReads && !batches.isEmpty() && random.nextInt(6) == 0) {
       Order.Builder read = Order.newBuilder();
       read.getEarlierReadBuilder().setBatch(any(batches)).setStore("store " + random.nextInt(3));
-      shard.order(read);
+      partition.order(read);
     }
-    assertThat(shard.check()).doesNotContain(false);
+    assertThat(partition.check()).doesNotContain(false);
     Counts counts =
-        shard.query(Query.newBuilder().setCount(ScanQuery.getDefaultInstance())).getCounts();
-    assertThat(counts).isEqualTo(shard.countByScan(""));
-    List<QueueHint> queues = shard.hints().getQueuesList();
+        partition.query(Query.newBuilder().setCount(ScanQuery.getDefaultInstance())).getCounts();
+    assertThat(counts).isEqualTo(partition.countByScan(""));
+    List<QueueHint> queues = partition.hints().getQueuesList();
     assertThat(queues.stream().mapToLong(QueueHint::getRunning).sum())
         .isEqualTo(counts.getRunning());
     assertThat(queues.stream().mapToLong(QueueHint::getUnfinished).sum())
         .isEqualTo(counts.getQueued() + counts.getRunning());
   }
 
-  private void submit(TestPartition shard) {
+  private void submit(TestPartition partition) {
     JobSpec.Builder spec =
         TestPartition.spec()
             .setQueue(random.nextBoolean() ? "capped" : "free")
@@ -141,7 +141,7 @@ class RandomHistoryTest {
     SweepDefinition.Builder sweep = SweepDefinition.newBuilder().setIndexes("1-" + count);
     JobSpec.Builder ofSweep = spec.clone().setSliceMs(slices ? 1_000 : 0);
     batches.add(
-        shard.submit(
+        partition.submit(
             switch (random.nextInt(3)) {
               case 0 -> TestPartition.jobs(spec, count);
               case 1 -> TestPartition.sweep(ofSweep, sweep.setSpread(true));
@@ -152,29 +152,29 @@ class RandomHistoryTest {
     submitted += count;
   }
 
-  private void submitSingles(TestPartition shard) {
+  private void submitSingles(TestPartition partition) {
     for (int left = random.nextInt(8); left > 0; left--) {
       String queue = random.nextBoolean() ? "capped" : "free";
-      JobId job = shard.submitSingle(TestPartition.spec().setQueue(queue).setRetries(left % 2));
+      JobId job = partition.submitSingle(TestPartition.spec().setQueue(queue).setRetries(left % 2));
       batches.add(job.batch());
       singles.add(job);
       submitted++;
     }
   }
 
-  private void deleteSingle(TestPartition shard) {
+  private void deleteSingle(TestPartition partition) {
     for (JobId job : singles) {
-      if (BatchIds.home(job.batch()) == shards.indexOf(shard) && random.nextInt(3) == 0) {
-        boolean ended = JobCounts.hasEnded(shard.job(job));
-        assertThat(shard.act(job, Verb.VERB_DELETE).getChanged()).isEqualTo(ended ? 1 : 0);
+      if (BatchIds.home(job.batch()) == shards.indexOf(partition) && random.nextInt(3) == 0) {
+        boolean ended = JobCounts.hasEnded(partition.job(job));
+        assertThat(partition.act(job, Verb.VERB_DELETE).getChanged()).isEqualTo(ended ? 1 : 0);
         submitted -= ended ? 1 : 0;
       }
     }
   }
 
-  private void lease(TestPartition shard) {
+  private void lease(TestPartition partition) {
     int before = runningUnderCap();
-    leases.addAll(shard.lease(1 + random.nextInt(6)));
+    leases.addAll(partition.lease(1 + random.nextInt(6)));
     if (cap > 0 && runningUnderCap() > before) {
       assertThat(runningUnderCap()).isLessThanOrEqualTo(cap);
     }
@@ -185,18 +185,19 @@ class RandomHistoryTest {
       return;
     }
     Lease lease = any(leases.subList(Math.max(0, leases.size() - 20), leases.size()));
-    TestPartition shard = shards.get(shards.getFirst().id(lease).partition(PARTITIONS));
+    TestPartition partition = shards.get(shards.getFirst().id(lease).partition(PARTITIONS));
     switch (random.nextInt(5)) {
-      case 0 -> shard.renew(lease);
+      case 0 -> partition.renew(lease);
       case 1 -> {
-        var _ = slices && random.nextInt(4) > 0 ? shard.endSlice(lease) : shard.release(lease);
+        var _ =
+            slices && random.nextInt(4) > 0 ? partition.endSlice(lease) : partition.release(lease);
       }
-      case 2 -> shard.checkpoint(lease, 1 + random.nextInt(5), "state " + random.nextInt());
-      default -> shard.complete(lease, random.nextInt(2), "output " + random.nextInt());
+      case 2 -> partition.checkpoint(lease, 1 + random.nextInt(5), "state " + random.nextInt());
+      default -> partition.complete(lease, random.nextInt(2), "output " + random.nextInt());
     }
   }
 
-  private void act(TestPartition shard) {
+  private void act(TestPartition partition) {
     Act.Builder act =
         Act.newBuilder()
             .setVerb(any(VERBS))
@@ -205,7 +206,7 @@ class RandomHistoryTest {
                 Filter.newBuilder()
                     .setIndexes(random.nextInt(4) + "-200:" + (1 + random.nextInt(3))));
     if (batches.isEmpty() || random.nextInt(4) == 0) {
-      actOnQueue(shard, "free", act);
+      actOnQueue(partition, "free", act);
     } else {
       long batch = any(batches);
       shards.get(BatchIds.home(batch)).act(batch, act.setUnblock(random.nextInt(4) == 0));
@@ -213,21 +214,21 @@ class RandomHistoryTest {
   }
 
   /** Each job must come out as the act on that job alone would leave it. */
-  private void actAtOnce(TestPartition shard) {
+  private void actAtOnce(TestPartition partition) {
     String queue = random.nextBoolean() ? "capped" : "free";
     Verb verb = any(List.of(Verb.VERB_CANCEL, Verb.VERB_RELEASE, Verb.VERB_PRIORITIZE));
     Act.Builder act = Act.newBuilder().setVerb(verb).setPriority(random.nextInt(3));
     act.setReason("reason " + random.nextInt(3));
-    List<Job> jobs = shard.jobs();
+    List<Job> jobs = partition.jobs();
     List<Job> before = jobs.stream().map(RandomHistoryTest::gist).toList();
     List<Job> expected =
         jobs.stream()
             .map(job -> gist(job.getSpec().getQueue().equals(queue) ? after(act, job) : job))
             .toList();
 
-    long changed = shard.actAtOnce(queue, act, random.nextInt(8)).getChanged();
+    long changed = partition.actAtOnce(queue, act, random.nextInt(8)).getChanged();
 
-    assertThat(shard.jobs()).map(RandomHistoryTest::gist).isEqualTo(expected);
+    assertThat(partition.jobs()).map(RandomHistoryTest::gist).isEqualTo(expected);
     long differing =
         IntStream.range(0, jobs.size()).filter(i -> !before.get(i).equals(expected.get(i))).count();
     // A running job's hold is not shown, but its release counts.
@@ -265,8 +266,8 @@ class RandomHistoryTest {
         .build();
   }
 
-  private static void actOnQueue(TestPartition shard, String queue, Act.Builder act) {
-    shard.order(
+  private static void actOnQueue(TestPartition partition, String queue, Act.Builder act) {
+    partition.order(
         Order.newBuilder().setActOnQueue(ActOnQueue.newBuilder().setQueue(queue).setAct(act)));
   }
 
@@ -291,19 +292,19 @@ class RandomHistoryTest {
 
   private int runningUnderCap() {
     return shards.stream()
-        .flatMap(shard -> shard.hints().getQueuesList().stream())
+        .flatMap(partition -> partition.hints().getQueuesList().stream())
         .filter(queue -> queue.getName().equals("capped"))
         .mapToInt(QueueHint::getRunning)
         .sum();
   }
 
-  private static List<Job> followAll(TestPartition shard) {
+  private static List<Job> followAll(TestPartition partition) {
     List<Job> ended = new ArrayList<>();
     QueryReply reply = QueryReply.getDefaultInstance();
     while (!reply.getCaughtUp()) {
       FollowQuery.Builder page =
           FollowQuery.newBuilder().setPosition(reply.getPosition()).setLimit(7);
-      reply = shard.query(Query.newBuilder().setFollow(page));
+      reply = partition.query(Query.newBuilder().setFollow(page));
       ended.addAll(reply.getJobsList());
     }
     return ended;

@@ -30,24 +30,25 @@ import squall.core.query.Read;
 
 /** A read may be stopped after any step, and entries may be applied between any two. */
 class ReadStepsTest {
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
   private final Random random = new Random(1);
   private long sweep;
 
   @BeforeEach
   void submit() {
-    shard.fidgets = false;
+    partition.fidgets = false;
     for (int i = 0; i < 40; i++) {
-      shard.submit(jobs(spec(), 1 + i % 3));
+      partition.submit(jobs(spec(), 1 + i % 3));
     }
-    sweep = shard.submit(sweep(spec(), SweepDefinition.newBuilder().setIndexes("1-20000,90000")));
-    shard.lease(100).forEach(lease -> shard.complete(lease, random.nextInt(2), ""));
+    sweep =
+        partition.submit(sweep(spec(), SweepDefinition.newBuilder().setIndexes("1-20000,90000")));
+    partition.lease(100).forEach(lease -> partition.complete(lease, random.nextInt(2), ""));
     cancel("3000-9000");
   }
 
   @Test
   void aScanOfManyJobsTakesManySteps() {
-    Read count = shard.read(Query.newBuilder().setCount(scan(sweep, "queued")));
+    Read count = partition.read(Query.newBuilder().setCount(scan(sweep, "queued")));
 
     assertThat(List.of(count.step(), count.step(), count.step())).containsOnly(true);
   }
@@ -56,7 +57,7 @@ class ReadStepsTest {
   void scansThatAreStoppedAndResumedGiveTheSameAnswers() {
     for (ScanQuery.Builder scan :
         List.of(scan(0, "failed,cancelled"), scan(sweep, "succeeded,queued"))) {
-      QueryReply whole = shard.query(Query.newBuilder().setList(scan));
+      QueryReply whole = partition.query(Query.newBuilder().setList(scan));
       assertThat(
               inPieces(scan, Query.newBuilder()::setList).stream()
                   .flatMap(r -> r.getJobsList().stream())
@@ -65,7 +66,7 @@ class ReadStepsTest {
 
       Counts.Builder sum = Counts.newBuilder();
       inPieces(scan, Query.newBuilder()::setCount).forEach(r -> JobCounts.add(sum, r.getCounts()));
-      assertThat(sum.build()).isEqualTo(shard.count(scan.getScopeBuilder()));
+      assertThat(sum.build()).isEqualTo(partition.count(scan.getScopeBuilder()));
       assertThat(sum.getTotal()).isEqualTo(whole.getJobsCount());
     }
     RoaringBitmap cancelled = new RoaringBitmap();
@@ -77,7 +78,7 @@ class ReadStepsTest {
   @Test
   void aFollowerThatIsStoppedAndResumedGetsTheSameJobs() {
     FollowQuery.Builder follow = FollowQuery.newBuilder();
-    List<Job> whole = shard.query(Query.newBuilder().setFollow(follow)).getJobsList();
+    List<Job> whole = partition.query(Query.newBuilder().setFollow(follow)).getJobsList();
     List<Job> pieces = new ArrayList<>();
 
     QueryReply reply;
@@ -92,14 +93,14 @@ class ReadStepsTest {
 
   @Test
   void aJobThatChangesDuringAListingIsListedOnlyIfItStillPasses() {
-    Read list = shard.read(Query.newBuilder().setList(scan(sweep, "queued")));
+    Read list = partition.read(Query.newBuilder().setList(scan(sweep, "queued")));
     assertThat(list.step()).isTrue();
 
     cancel("100-2999");
 
     List<Job> listed = list.finish().getJobsList();
     assertThat(listed).allMatch(job -> job.getState() == JobState.JOB_STATE_QUEUED);
-    assertThat(listed.size()).isEqualTo(shard.counts(sweep).getQueued());
+    assertThat(listed.size()).isEqualTo(partition.counts(sweep).getQueued());
   }
 
   private List<QueryReply> inPieces(
@@ -115,7 +116,7 @@ class ReadStepsTest {
   }
 
   private QueryReply stoppedEarly(Query.Builder query) {
-    Read read = shard.read(query);
+    Read read = partition.read(query);
     for (int steps = random.nextInt(4); steps > 0; steps--) {
       read.step();
     }
@@ -125,7 +126,7 @@ class ReadStepsTest {
 
   private void cancel(String indexes) {
     Filter.Builder filter = Filter.newBuilder().setIndexes(indexes);
-    shard.act(sweep, Act.newBuilder().setVerb(Verb.VERB_CANCEL).setFilter(filter));
+    partition.act(sweep, Act.newBuilder().setVerb(Verb.VERB_CANCEL).setFilter(filter));
   }
 
   private static ScanQuery.Builder scan(long batch, String states) {

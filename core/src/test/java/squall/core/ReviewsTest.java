@@ -38,21 +38,21 @@ import squall.core.proto.Verdict;
 import squall.core.proto.WithheldSave;
 
 class ReviewsTest {
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
 
   @Test
   void aPassCountsOnlyOnceEveryFailureIsErased() {
-    JobId job = shard.submitOne(spec());
+    JobId job = partition.submitOne(spec());
     Lease first = run("a", 1);
     Lease second = run("b", 2);
     run("c", 0);
     assertThat(inquire(first, Step.STEP_ERASE)).isEqualTo(Stage.STAGE_CLOSED);
     assertThat(inquire(second, Step.STEP_UNSPECIFIED)).isEqualTo(Stage.STAGE_PASSED);
-    assertThat(shard.lease(1)).isEmpty();
-    assertThat(shard.job(job).getProvisionalFailure()).isTrue();
+    assertThat(partition.lease(1)).isEmpty();
+    assertThat(partition.job(job).getProvisionalFailure()).isTrue();
 
     inquire(second, Step.STEP_ERASE);
-    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_QUEUED);
+    assertThat(partition.job(job).getState()).isEqualTo(JOB_STATE_QUEUED);
     Job ended = record();
     assertThat(ended.getState()).isEqualTo(JOB_STATE_SUCCEEDED);
     assertThat(ended.getResult().getOutput()).isEqualTo("on c");
@@ -61,7 +61,7 @@ class ReviewsTest {
 
   @Test
   void aSecondRunsFailureStandsThoughTheFirstIsErased() {
-    shard.submitOne(spec());
+    partition.submitOne(spec());
     Lease first = run("a", 1);
     Lease second = run("b", 2);
     run("c", 0);
@@ -73,7 +73,7 @@ class ReviewsTest {
 
   @Test
   void aPassOnTheMachineThatFailedAJobMakesTheFailureStand() {
-    shard.submitOne(spec());
+    partition.submitOne(spec());
     Lease first = run("a", 1);
     run("b", 0);
     assertThat(inquire(first, Step.STEP_RETURN)).isEqualTo(Stage.STAGE_RETURNING);
@@ -84,13 +84,13 @@ class ReviewsTest {
 
   @Test
   void aFailureStandsAMinuteAfterItsMachineLastAsked() {
-    shard.submitOne(spec());
+    partition.submitOne(spec());
     Lease first = run("a", 1);
     for (int i = 0; i < 3; i++) {
-      shard.advance(50_000);
+      partition.advance(50_000);
       assertThat(inquire(first, Step.STEP_UNSPECIFIED)).isEqualTo(Stage.STAGE_WAITING);
     }
-    shard.advance(61_000);
+    partition.advance(61_000);
 
     assertThat(inquire(first, Step.STEP_ERASE)).isEqualTo(Stage.STAGE_CLOSED);
     assertThat(record().getState()).isEqualTo(JOB_STATE_FAILED);
@@ -98,34 +98,34 @@ class ReviewsTest {
 
   @Test
   void aSecondRunThatPassesAndIsLostInItsFinallyScriptDecidesNothing() {
-    shard.submitOne(spec());
+    partition.submitOne(spec());
     run("a", 1);
-    shard.worker = "b";
-    send(shard.report(shard.lease()).setProvisional(verdict(0)));
-    shard.letLeasesLapse();
+    partition.worker = "b";
+    send(partition.report(partition.lease()).setProvisional(verdict(0)));
+    partition.letLeasesLapse();
 
-    assertThat(shard.lease().getSecondRun()).isTrue();
+    assertThat(partition.lease().getSecondRun()).isTrue();
   }
 
   @Test
   void aSecondRunThatRetryOnExcusesDoesNotEraseTheFailure() {
-    shard.submitOne(spec().addRetryOn(75));
+    partition.submitOne(spec().addRetryOn(75));
     run("a", 1);
-    shard.worker = "b";
-    shard.complete(shard.lease(), 75, "no licence");
-    shard.advance(2_000);
+    partition.worker = "b";
+    partition.complete(partition.lease(), 75, "no licence");
+    partition.advance(2_000);
 
-    assertThat(shard.lease().getSecondRun()).isTrue();
+    assertThat(partition.lease().getSecondRun()).isTrue();
   }
 
   @Test
   void aFailureThatStandsDuringASecondRunOutweighsItsPass() {
-    shard.submitOne(spec());
+    partition.submitOne(spec());
     Lease first = run("a", 1);
-    shard.worker = "b";
-    Lease second = shard.lease();
+    partition.worker = "b";
+    Lease second = partition.lease();
     inquire(first, Step.STEP_STAND);
-    assertThat(shard.renew(second)).isTrue();
+    assertThat(partition.renew(second)).isTrue();
     end(second, 0);
 
     assertThat(record().getState()).isEqualTo(JOB_STATE_FAILED);
@@ -133,11 +133,11 @@ class ReviewsTest {
 
   @Test
   void eachFailureThatStandsUsesARetry() {
-    shard.submitOne(spec().setRetries(1));
+    partition.submitOne(spec().setRetries(1));
     Lease first = run("a", 1);
-    shard.worker = "b";
-    shard.complete(shard.lease(), 2, "on b");
-    shard.advance(2_000);
+    partition.worker = "b";
+    partition.complete(partition.lease(), 2, "on b");
+    partition.advance(2_000);
     run("b", 0);
     inquire(first, Step.STEP_STAND);
 
@@ -146,7 +146,7 @@ class ReviewsTest {
 
   @Test
   void aRetryCoversAFailureThatStandsBesideOneThatIsErased() {
-    shard.submitOne(spec().setRetries(1));
+    partition.submitOne(spec().setRetries(1));
     Lease first = run("a", 1);
     Lease second = run("b", 2);
     run("c", 0);
@@ -160,11 +160,11 @@ class ReviewsTest {
 
   @Test
   void aSecondRunsFailureOutlivesItsLeaseThoughARetryWasLeft() {
-    shard.submitOne(spec().setRetries(1));
+    partition.submitOne(spec().setRetries(1));
     Lease first = run("a", 1);
     postFailure("b");
     inquire(first, Step.STEP_STAND);
-    shard.letLeasesLapse();
+    partition.letLeasesLapse();
 
     Job ended = record();
     assertThat(ended.getState()).isEqualTo(JOB_STATE_FAILED);
@@ -173,27 +173,27 @@ class ReviewsTest {
 
   @Test
   void aLostSecondRunsFailureUsesARetryAndLeavesTheFirstToBeJudged() {
-    JobId job = shard.submitOne(spec().setRetries(1));
+    JobId job = partition.submitOne(spec().setRetries(1));
     Lease first = run("a", 1);
     postFailure("b");
-    shard.letLeasesLapse();
+    partition.letLeasesLapse();
     assertThat(inquire(first, Step.STEP_UNSPECIFIED)).isEqualTo(Stage.STAGE_WAITING);
     assertThat(record().getState()).isEqualTo(JOB_STATE_QUEUED);
 
     inquire(first, Step.STEP_ERASE);
-    shard.advance(2_000);
-    shard.complete(shard.lease(), 3, "the retry");
-    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_FAILED);
+    partition.advance(2_000);
+    partition.complete(partition.lease(), 3, "the retry");
+    assertThat(partition.job(job).getState()).isEqualTo(JOB_STATE_FAILED);
   }
 
   @Test
   void anEarlierPassDoesNotOutweighAFailureThatWaitsToBeRecorded() {
-    shard.submitOne(spec().setRetries(1));
+    partition.submitOne(spec().setRetries(1));
     Lease first = run("a", 1);
     run("b", 0);
     inquire(first, Step.STEP_RETURN);
     postFailure("a");
-    shard.letLeasesLapse();
+    partition.letLeasesLapse();
     inquire(first, Step.STEP_STAND);
 
     assertThat(record().getState()).isEqualTo(JOB_STATE_FAILED);
@@ -202,8 +202,8 @@ class ReviewsTest {
   @Test
   void aSkipElsewhereRefutesNothingAndHoldsTheFailureForAtMostAnHour() {
     var two = SweepDefinition.newBuilder().setIndexes("1-2");
-    shard.submit(TestPartition.sweep(spec().addCommand("test").addSkipOn(77), two));
-    shard.complete(shard.lease(), 77, "no device");
+    partition.submit(TestPartition.sweep(spec().addCommand("test").addSkipOn(77), two));
+    partition.complete(partition.lease(), 77, "no device");
     Lease first = run("a", 1);
     run("b", 77);
 
@@ -211,10 +211,10 @@ class ReviewsTest {
         .returns(Stage.STAGE_WAITING, ReviewStatus::getStage)
         .returns(false, ReviewStatus::getRefuted)
         .returns(false, ReviewStatus::getLikeWorkPassed);
-    assertThat(shard.lease(1)).isEmpty();
+    assertThat(partition.lease(1)).isEmpty();
     for (int ms = 0; ms <= 3_600_000; ms += 50_000) {
       inquire(first, Step.STEP_UNSPECIFIED);
-      shard.advance(50_000);
+      partition.advance(50_000);
     }
     assertThat(record().getResult().getOutput()).isEqualTo("on a");
   }
@@ -223,9 +223,9 @@ class ReviewsTest {
   @CsvSource({"139, 0, 1, false", "139, 1, 1, false", "139, 0, 0, true", "1, 1, 1, true"})
   void aRunThatSkipsACaseRefutesOnlyAFailureThatNamesItsCases(
       int exitCode, int failed, int skipped, boolean refutes) {
-    shard.submitOne(spec().addReports("tap:-"));
-    shard.worker = "rig";
-    Lease first = shard.lease();
+    partition.submitOne(spec().addReports("tap:-"));
+    partition.worker = "rig";
+    Lease first = partition.lease();
     Verdict.Builder failure = verdict(exitCode);
     failure
         .getStoredBuilder()
@@ -235,7 +235,7 @@ class ReviewsTest {
         .setFailed(failed);
     end(first, failure);
 
-    shard.worker = "plain";
+    partition.worker = "plain";
     Verdict.Builder pass = verdict(0);
     pass.getStoredBuilder()
         .getReportBuilder()
@@ -243,7 +243,7 @@ class ReviewsTest {
         .setTotal(1L + skipped)
         .setPassed(1)
         .setSkipped(skipped);
-    end(shard.lease(), pass);
+    end(partition.lease(), pass);
 
     assertThat(status(first, Step.STEP_UNSPECIFIED).getRefuted()).isEqualTo(refutes);
   }
@@ -251,15 +251,16 @@ class ReviewsTest {
   @Test
   void itsMachineIsFreeToTryTheRestOfTheSweepFirst() {
     var two = SweepDefinition.newBuilder().setIndexes("1-2");
-    shard.submit(TestPartition.sweep(spec().addCommand("test").addSkipOn(77), two));
+    partition.submit(TestPartition.sweep(spec().addCommand("test").addSkipOn(77), two));
     Lease first = run("a", 1);
-    shard.worker = "b";
-    var both = shard.lease(2);
+    partition.worker = "b";
+    var both = partition.lease(2);
     both.stream().filter(Lease::getSecondRun).forEach(second -> end(second, 77));
     assertThat(inquire(first, Step.STEP_UNSPECIFIED)).isEqualTo(Stage.STAGE_WAITING);
 
-    long sweep = shard.submit(TestPartition.sweep(spec().addCommand("test").addSkipOn(77), two));
-    shard.act(new JobId(sweep, 2), Verb.VERB_HOLD);
+    long sweep =
+        partition.submit(TestPartition.sweep(spec().addCommand("test").addSkipOn(77), two));
+    partition.act(new JobId(sweep, 2), Verb.VERB_HOLD);
     Lease early = run("a", 1);
     run("b", 77);
 
@@ -268,52 +269,52 @@ class ReviewsTest {
 
   @Test
   void aSkipStandsAfterAnErasedFailure() {
-    JobId job = shard.submitOne(spec().addSkipOn(77));
+    JobId job = partition.submitOne(spec().addSkipOn(77));
     Lease first = run("a", 1);
     run("b", 77);
     inquire(first, Step.STEP_ERASE);
 
-    shard.complete(shard.lease(), 77, "no device");
+    partition.complete(partition.lease(), 77, "no device");
 
-    assertThat(shard.job(job).getResult().getSkipped()).isTrue();
+    assertThat(partition.job(job).getResult().getSkipped()).isTrue();
   }
 
   @Test
   void aSweepThatMayHaveReachedItsFailureLimitStartsOnlySecondRuns() {
     var limited = SweepDefinition.newBuilder().setIndexes("1-10");
     limited.setOptions(SweepOptions.newBuilder().setMaxFailures(1));
-    long sweep = shard.submit(TestPartition.sweep(spec().addCommand("test"), limited));
+    long sweep = partition.submit(TestPartition.sweep(spec().addCommand("test"), limited));
     run("a", 1);
-    assertThat(shard.counts(sweep).getProvisional()).isOne();
+    assertThat(partition.counts(sweep).getProvisional()).isOne();
 
-    shard.worker = "b";
-    var started = shard.lease(10);
+    partition.worker = "b";
+    var started = partition.lease(10);
     assertThat(started).singleElement().matches(Lease::getSecondRun);
     end(started.getFirst(), 0);
-    assertThat(shard.lease(10)).hasSize(9);
+    assertThat(partition.lease(10)).hasSize(9);
 
-    shard.act(sweep, Act.newBuilder().setVerb(Verb.VERB_CANCEL));
-    assertThat(shard.counts(sweep).getProvisional()).isZero();
+    partition.act(sweep, Act.newBuilder().setVerb(Verb.VERB_CANCEL));
+    assertThat(partition.counts(sweep).getProvisional()).isZero();
   }
 
   @Test
   void aSweepThatIsKeptApartLeavesItsLaneToTheWorkBehindIt() {
     var ten = SweepDefinition.newBuilder().setIndexes("1-10");
-    long barred = shard.submit(TestPartition.sweep(spec().addCommand("test"), ten));
-    long behind = shard.submit(TestPartition.sweep(spec().addCommand("test"), ten));
+    long barred = partition.submit(TestPartition.sweep(spec().addCommand("test"), ten));
+    long behind = partition.submit(TestPartition.sweep(spec().addCommand("test"), ten));
     Inquire.Builder apart = Inquire.newBuilder().setBatch(barred).setKeepApart(true);
     for (int i = 0; i < 20; i++) {
-      var _ = shard.order(Order.newBuilder().setInquire(apart));
+      var _ = partition.order(Order.newBuilder().setInquire(apart));
     }
 
-    assertThat(shard.lease(10)).hasSize(10).allMatch(it -> shard.id(it).batch() == behind);
-    assertThat(shard.lease(20)).hasSize(10).allMatch(it -> shard.id(it).batch() == barred);
+    assertThat(partition.lease(10)).hasSize(10).allMatch(it -> partition.id(it).batch() == behind);
+    assertThat(partition.lease(20)).hasSize(10).allMatch(it -> partition.id(it).batch() == barred);
   }
 
   @Test
   void inFormat9RepeatsOfATryUseOneRetryWhichHasTheSaveOfTheFailureThatStood() {
-    shard.format = 9;
-    shard.submitOne(spec().setRetries(1));
+    partition.format = 9;
+    partition.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");
     Lease second = saveAndFail("b");
     assertThat(second.hasCheckpoint()).isFalse();
@@ -325,8 +326,8 @@ class ReviewsTest {
 
   @Test
   void inFormat9ARepeatThatStandsWithNoSaveTakesNoneFromAnUnjudgedMachine() {
-    shard.format = 9;
-    shard.submitOne(spec().setRetries(1));
+    partition.format = 9;
+    partition.submitOne(spec().setRetries(1));
     saveAndFail("a");
     inquire(run("b", 2), Step.STEP_STAND);
 
@@ -335,18 +336,18 @@ class ReviewsTest {
 
   @Test
   void norDoesOneThatIsCompletedAtOnce() {
-    shard.submitOne(spec().setRetries(1));
+    partition.submitOne(spec().setRetries(1));
     saveAndFail("a");
-    shard.worker = "b";
-    shard.complete(shard.lease(), 2, "on b");
+    partition.worker = "b";
+    partition.complete(partition.lease(), 2, "on b");
 
     assertLastRetryResumes("");
   }
 
   @Test
   void inFormat9ARepeatsPassIsNoRetry() {
-    shard.format = 9;
-    shard.submitOne(spec().setRetries(1));
+    partition.format = 9;
+    partition.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");
     run("b", 0);
     inquire(first, Step.STEP_RETURN);
@@ -357,20 +358,20 @@ class ReviewsTest {
 
   @Test
   void inFormat9ARelapseWithNoSaveKeepsTheFirst() {
-    shard.format = 9;
-    shard.submitOne(spec().setRetries(1));
+    partition.format = 9;
+    partition.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");
     run("b", 0);
     inquire(first, Step.STEP_RETURN);
     run("a", 1);
-    shard.advance(61_000);
+    partition.advance(61_000);
 
     assertLastRetryResumes("a");
   }
 
   @Test
   void aSaveIsErasedWithItsFailure() {
-    shard.submitOne(spec().setRetries(1));
+    partition.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");
     Lease second = run("b", 2);
     inquire(first, Step.STEP_ERASE);
@@ -381,29 +382,29 @@ class ReviewsTest {
 
   @Test
   void inFormat9ARepeatThatFailsAfterTheFirstFailureStoodUsesNoSecondRetry() {
-    shard.format = 9;
-    shard.submitOne(spec().setRetries(1));
+    partition.format = 9;
+    partition.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");
-    shard.worker = "b";
-    Lease repeat = shard.lease();
+    partition.worker = "b";
+    Lease repeat = partition.lease();
     assertThat(inquire(first, Step.STEP_STAND)).isEqualTo(Stage.STAGE_CLOSED);
     inquire(first, Step.STEP_ERASE);
-    shard.complete(repeat, 2, "on b");
+    partition.complete(repeat, 2, "on b");
 
     assertLastRetryResumes("a");
   }
 
   @Test
   void inFormat9ARepeatWhoseCheckpointWasAcceptedRunsToItsEndBeforeTheRetry() {
-    shard.format = 9;
-    shard.submitOne(spec().setRetries(1));
+    partition.format = 9;
+    partition.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");
-    shard.worker = "b";
-    Lease repeat = shard.lease();
-    shard.checkpoint(repeat, 1, "half");
-    shard.release(repeat);
+    partition.worker = "b";
+    Lease repeat = partition.lease();
+    partition.checkpoint(repeat, 1, "half");
+    partition.release(repeat);
     inquire(first, Step.STEP_STAND);
-    shard.advance(61_000);
+    partition.advance(61_000);
     assertThat(saveAndFail("c").getCheckpoint().getData().toStringUtf8()).isEqualTo("half");
 
     assertLastRetryResumes("c");
@@ -411,14 +412,14 @@ class ReviewsTest {
 
   @Test
   void inFormat9AWithheldSaveNeverReplacesALaterCheckpoint() {
-    shard.format = 9;
-    shard.submitOne(spec().setRetries(1));
-    Lease first = shard.lease();
+    partition.format = 9;
+    partition.submitOne(spec().setRetries(1));
+    Lease first = partition.lease();
     end(first, verdict(1).setWithheldSave(save(first).setSequence(5)));
-    shard.worker = "b";
-    Lease repeat = shard.lease();
+    partition.worker = "b";
+    Lease repeat = partition.lease();
     inquire(first, Step.STEP_STAND);
-    shard.checkpoint(repeat, 1, "later");
+    partition.checkpoint(repeat, 1, "later");
     end(repeat, 0);
 
     assertLastRetryResumes("later");
@@ -426,8 +427,8 @@ class ReviewsTest {
 
   @Test
   void inFormat9AFailureFromBeforeARepeatedTryCanStillBeErased() {
-    shard.format = 9;
-    shard.submitOne(spec().setRetries(1));
+    partition.format = 9;
+    partition.submitOne(spec().setRetries(1));
     Lease broken = run("a", 127);
     Lease second = saveAndFail("b");
     run("c", 0);
@@ -440,11 +441,11 @@ class ReviewsTest {
 
   @Test
   void aWithheldSaveOutlivesItsMachine() {
-    shard.submitOne(spec().setRetries(1));
-    shard.worker = "a";
-    Lease lost = shard.lease();
-    send(shard.report(lost).setProvisional(verdict(1).setWithheldSave(save(lost))));
-    shard.letLeasesLapse();
+    partition.submitOne(spec().setRetries(1));
+    partition.worker = "a";
+    Lease lost = partition.lease();
+    send(partition.report(lost).setProvisional(verdict(1).setWithheldSave(save(lost))));
+    partition.letLeasesLapse();
     assertThat(record().getState()).isEqualTo(JOB_STATE_QUEUED);
 
     assertLastRetryResumes("a");
@@ -453,35 +454,36 @@ class ReviewsTest {
   @ParameterizedTest
   @EnumSource(names = {"STEP_STAND", "STEP_ERASE"})
   void inFormat9AWithheldSaveStaysInTheStoreUnlessItIsErased(Step step) {
-    shard.format = 9;
-    JobId job = shard.submitOne(spec().setRetries(1));
-    Lease first = shard.lease();
+    partition.format = 9;
+    JobId job = partition.submitOne(spec().setRetries(1));
+    Lease first = partition.lease();
     String name = new ObjectName.Saved("0123456789ab", job, first.getEpoch(), 1).toString();
     ByteString object = ObjectRef.newBuilder().setName(name).build().toByteString();
     end(first, verdict(1).setWithheldSave(save(first).setData(object).setByReference(true)));
     Query.Builder needed = Query.newBuilder();
     needed.getObjectsBuilder().getNeededBuilder().addNames(name);
-    assertThat(shard.query(needed).getObjects().getYes(0)).isTrue();
+    assertThat(partition.query(needed).getObjects().getYes(0)).isTrue();
 
     inquire(first, step);
     boolean stands = step == Step.STEP_STAND;
-    assertThat(shard.query(needed).getObjects().getYes(0)).isEqualTo(stands);
-    assertThat(shard.lease().getCheckpoint().getObject().getName()).isEqualTo(stands ? name : "");
+    assertThat(partition.query(needed).getObjects().getYes(0)).isEqualTo(stands);
+    assertThat(partition.lease().getCheckpoint().getObject().getName())
+        .isEqualTo(stands ? name : "");
   }
 
   @Test
   void aTryWhoseFailureStandsIsRepeatedUntilItsHolderSavesAndCompletes() {
-    JobId job = shard.submitOne(spec().setRetries(1));
+    JobId job = partition.submitOne(spec().setRetries(1));
     saveAndFail("a");
     inquire(saveAndFail("b"), Step.STEP_STAND);
-    shard.advance(130_000);
-    assertThat(shard.job(job).hasCheckpoint()).isFalse();
+    partition.advance(130_000);
+    assertThat(partition.job(job).hasCheckpoint()).isFalse();
 
-    shard.worker = "c";
-    Lease last = shard.lease();
+    partition.worker = "c";
+    Lease last = partition.lease();
     assertThat(inquire(last, Step.STEP_UNSPECIFIED)).isEqualTo(Stage.STAGE_CLOSED);
-    shard.checkpoint(last, 1, "c");
-    shard.complete(last, 1, "on c");
+    partition.checkpoint(last, 1, "c");
+    partition.complete(last, 1, "on c");
 
     assertLastRetryResumes("c");
   }
@@ -489,7 +491,7 @@ class ReviewsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRepeatThatPassesIsTheRetry(boolean stoodBefore) {
-    shard.submitOne(spec().setRetries(1));
+    partition.submitOne(spec().setRetries(1));
     Lease first = saveAndFail("a");
     inquire(first, stoodBefore ? Step.STEP_STAND : Step.STEP_UNSPECIFIED);
     run("b", 0);
@@ -504,65 +506,65 @@ class ReviewsTest {
     for (int seed = 0; seed < 300; seed++) {
       Random random = new Random(seed);
       int retries = random.nextInt(3);
-      JobId job = shard.submitOne(spec().setRetries(retries));
+      JobId job = partition.submitOne(spec().setRetries(retries));
       List<Lease> referred = new ArrayList<>();
       String resumable = "";
       String ofLastRun = "";
       boolean failed = false;
-      for (int step = 0; !shard.job(job).hasResult(); step++) {
+      for (int step = 0; !partition.job(job).hasResult(); step++) {
         assertThat(step).as("seed " + seed).isLessThan(200);
-        shard.worker = seed + "-" + step;
+        partition.worker = seed + "-" + step;
         if (!referred.isEmpty() && random.nextBoolean()) {
           inquire(referred.remove(random.nextInt(referred.size())), Step.STEP_STAND);
         }
-        for (Lease lease : shard.lease(1)) {
+        for (Lease lease : partition.lease(1)) {
           if (lease.hasProvisional()) {
-            shard.complete(lease, lease.getProvisional().getExitCode(), "");
+            partition.complete(lease, lease.getProvisional().getExitCode(), "");
             continue;
           }
           String given = lease.getCheckpoint().getData().toStringUtf8();
           assertThat(given).as("seed " + seed).isIn(resumable, ofLastRun);
           resumable = given;
-          ofLastRun = shard.worker;
+          ofLastRun = partition.worker;
           int fate = random.nextInt(6);
           failed |= fate != 0;
           if (fate == 0 && lease.getSecondRun()) {
             end(lease, 0);
           } else if (fate == 0) {
-            shard.complete(lease, 0, "");
+            partition.complete(lease, 0, "");
           } else if (fate == 1) {
-            send(shard.report(lease).setProvisional(verdict(1).setWithheldSave(save(lease))));
-            shard.letLeasesLapse();
+            send(partition.report(lease).setProvisional(verdict(1).setWithheldSave(save(lease))));
+            partition.letLeasesLapse();
           } else if (fate == 2 || inquire(lease, Step.STEP_UNSPECIFIED) == Stage.STAGE_CLOSED) {
-            shard.checkpoint(lease, lease.getCheckpoint().getSequence() + 1, shard.worker);
-            shard.complete(lease, 1, "");
-            resumable = shard.worker;
+            partition.checkpoint(lease, lease.getCheckpoint().getSequence() + 1, partition.worker);
+            partition.complete(lease, 1, "");
+            resumable = partition.worker;
           } else {
             end(lease, verdict(1).setWithheldSave(save(lease)));
             referred.add(lease);
             ofLastRun = resumable;
           }
         }
-        shard.advance(5_000);
+        partition.advance(5_000);
       }
-      if (shard.job(job).getState() == JOB_STATE_SUCCEEDED && failed) {
-        assertThat(retries > 0 && shard.job(job).getFlaky()).as("seed " + seed).isTrue();
+      if (partition.job(job).getState() == JOB_STATE_SUCCEEDED && failed) {
+        assertThat(retries > 0 && partition.job(job).getFlaky()).as("seed " + seed).isTrue();
       }
     }
   }
 
   private void assertLastRetryResumes(String save) {
-    shard.advance(2_000);
-    Lease retry = shard.lease();
+    partition.advance(2_000);
+    Lease retry = partition.lease();
     assertThat(retry.getSecondRun() || retry.hasProvisional()).isFalse();
     assertThat(retry.getCheckpoint().getData().toStringUtf8()).isEqualTo(save);
-    shard.complete(retry, 3, "the retry");
-    assertThat(shard.job(shard.id(retry)).getState()).isEqualTo(JOB_STATE_FAILED);
+    partition.complete(retry, 3, "the retry");
+    assertThat(partition.job(partition.id(retry)).getState()).isEqualTo(JOB_STATE_FAILED);
   }
 
   private Lease saveAndFail(String worker) {
-    shard.worker = worker;
-    Lease lease = shard.lease();
+    partition.worker = worker;
+    Lease lease = partition.lease();
     end(lease, verdict(1).setWithheldSave(save(lease)));
     return lease;
   }
@@ -570,20 +572,20 @@ class ReviewsTest {
   private WithheldSave.Builder save(Lease lease) {
     return WithheldSave.newBuilder()
         .setSequence(lease.getCheckpoint().getSequence() + 1)
-        .setData(ByteString.copyFromUtf8(shard.worker));
+        .setData(ByteString.copyFromUtf8(partition.worker));
   }
 
   private Lease run(String worker, int exitCode) {
-    shard.worker = worker;
-    Lease lease = shard.lease();
+    partition.worker = worker;
+    Lease lease = partition.lease();
     assertThat(lease.hasProvisional()).isFalse();
     end(lease, exitCode);
     return lease;
   }
 
   private void postFailure(String worker) {
-    shard.worker = worker;
-    send(shard.report(shard.lease()).setProvisional(verdict(2)));
+    partition.worker = worker;
+    send(partition.report(partition.lease()).setProvisional(verdict(2)));
   }
 
   private void end(Lease lease, int exitCode) {
@@ -591,18 +593,18 @@ class ReviewsTest {
   }
 
   private void end(Lease lease, Verdict.Builder verdict) {
-    send(shard.forReview(lease, verdict));
+    send(partition.forReview(lease, verdict));
   }
 
   private Verdict.Builder verdict(int exitCode) {
     return Verdict.newBuilder()
         .setOutcome(exitCode == 0 ? Outcome.OUTCOME_SUCCEEDED : Outcome.OUTCOME_FAILED)
         .setExitCode(exitCode)
-        .setOutput(ByteString.copyFromUtf8("on " + shard.worker));
+        .setOutput(ByteString.copyFromUtf8("on " + partition.worker));
   }
 
   private void send(Finish.Builder finish) {
-    assertThat(shard.apply(Commands.newBuilder().addFinishes(finish)).getFinishes(0))
+    assertThat(partition.apply(Commands.newBuilder().addFinishes(finish)).getFinishes(0))
         .isEqualTo(Ruling.RULING_ACCEPTED);
   }
 
@@ -611,16 +613,17 @@ class ReviewsTest {
   }
 
   private ReviewStatus status(Lease lease, Step step) {
-    JobId id = shard.id(lease);
+    JobId id = partition.id(lease);
     Inquire.Builder inquire = Inquire.newBuilder().setBatch(id.batch()).setIndex(id.index());
     inquire.setEpoch(lease.getEpoch()).setStep(step);
-    return shard.order(Order.newBuilder().setInquire(inquire)).getReview();
+    return partition.order(Order.newBuilder().setInquire(inquire)).getReview();
   }
 
   private Job record() {
-    Lease lease = shard.lease();
+    Lease lease = partition.lease();
     assertThat(lease.hasProvisional()).isTrue();
-    shard.complete(lease, lease.getProvisional().getExitCode(), lease.getProvisional().getOutput());
-    return shard.job(shard.id(lease));
+    partition.complete(
+        lease, lease.getProvisional().getExitCode(), lease.getProvisional().getOutput());
+    return partition.job(partition.id(lease));
   }
 }

@@ -15,21 +15,21 @@ import squall.core.proto.SweepDefinition;
 import squall.core.proto.Verdict;
 
 class RowImagesTest {
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
 
   private void submit(String archive) {
     JobSpec.Builder job =
         spec().setImage("oci-archive:" + archive).addInputs(Input.newBuilder().setName(archive));
-    shard.submit(sweep(job, SweepDefinition.newBuilder().setIndexes("1-3").setTotal(3)));
+    partition.submit(sweep(job, SweepDefinition.newBuilder().setIndexes("1-3").setTotal(3)));
   }
 
   private void failSetup(Lease lease) {
     var verdict = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SETUP_FAILED);
-    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, verdict)));
+    partition.apply(Commands.newBuilder().addFinishes(partition.finish(lease, verdict)));
   }
 
   private List<Long> waitingUnder(String setupKey) {
-    return shard.hints().getLanesList().stream()
+    return partition.hints().getLanesList().stream()
         .filter(lane -> lane.getKey().getShape().getSetupKey().equals(setupKey))
         .map(lane -> lane.getWaiting())
         .toList();
@@ -38,18 +38,18 @@ class RowImagesTest {
   @Test
   void aFailedSetupBarsOnlyTheRowsOfItsImage() {
     submit("{index}.tar");
-    Lease failed = shard.lease();
+    Lease failed = partition.lease();
 
     failSetup(failed);
 
     assertThat(waitingUnder(failed.getSetupKey())).containsExactly(1L);
-    assertThat(shard.lease(3)).map(Lease::getSetupKey).hasSize(3).doesNotHaveDuplicates();
+    assertThat(partition.lease(3)).map(Lease::getSetupKey).hasSize(3).doesNotHaveDuplicates();
   }
 
   @Test
   void withOneImageItBarsThemAll() {
     submit("fw.tar");
-    Lease failed = shard.lease();
+    Lease failed = partition.lease();
 
     failSetup(failed);
 

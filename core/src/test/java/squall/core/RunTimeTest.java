@@ -19,7 +19,7 @@ import squall.core.proto.Verdict;
 class RunTimeTest {
   private static final long HOUR_MS = 3_600_000;
 
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
   private JobId job = new JobId(0, 0);
 
   @ParameterizedTest
@@ -73,23 +73,23 @@ class RunTimeTest {
     RunTime soFar = new RunTime(6_000 - Partition.TICK_MS, true);
     assertThat(first()).isEqualTo(soFar);
 
-    shard.renew(lease);
-    shard.advance(60_000);
+    partition.renew(lease);
+    partition.advance(60_000);
 
-    assertThat(shard.job(job).getAttempts(0).getOutcome()).isEqualTo(Outcome.OUTCOME_LOST);
+    assertThat(partition.job(job).getAttempts(0).getOutcome()).isEqualTo(Outcome.OUTCOME_LOST);
     assertThat(first()).isEqualTo(soFar);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 19, 50})
   void aJobsTimeIsThatOfAllItsAttemptsListedOrNot(int releases) {
-    job = shard.submitOne(spec());
+    job = partition.submitOne(spec());
     for (int i = 0; i < releases; i++) {
-      report(shard.lease(), failure().setOutcome(Outcome.OUTCOME_RELEASED).setRanMs(1_000));
+      report(partition.lease(), failure().setOutcome(Outcome.OUTCOME_RELEASED).setRanMs(1_000));
     }
-    report(shard.lease(), failure().setRanMs(7));
+    report(partition.lease(), failure().setRanMs(7));
 
-    assertThat(RunTime.of(shard.job(job)).ms()).isEqualTo(releases * 1_000L + 7);
+    assertThat(RunTime.of(partition.job(job)).ms()).isEqualTo(releases * 1_000L + 7);
   }
 
   /** Replicas must make the same of an old log as the release that wrote it, faults and all. */
@@ -107,7 +107,7 @@ class RunTimeTest {
   })
   void anEntryOfFormat7IsTimedAsItWasThen(
       Outcome outcome, long stepMs, long ranMs, int withheldMs, long tookMs) {
-    shard.format = 7;
+    partition.format = 7;
     Verdict.Builder verdict =
         failure().setOutcome(outcome).setRanMs(ranMs).setWithheldMs(withheldMs);
     report(runAcrossAStepAndAnElection(0, 6_000 + stepMs), verdict);
@@ -118,12 +118,12 @@ class RunTimeTest {
   }
 
   private Lease runAcrossAStepAndAnElection(int retries, long stepMs) {
-    shard.stepWallClock(10 * HOUR_MS);
-    job = shard.submitOne(spec().setRetries(retries));
-    Lease lease = shard.lease();
-    shard.advance(6_000);
-    shard.stepWallClock(stepMs);
-    shard.apply(Commands.newBuilder().setRollCall(RollCall.newBuilder().setSeed(1)));
+    partition.stepWallClock(10 * HOUR_MS);
+    job = partition.submitOne(spec().setRetries(retries));
+    Lease lease = partition.lease();
+    partition.advance(6_000);
+    partition.stepWallClock(stepMs);
+    partition.apply(Commands.newBuilder().setRollCall(RollCall.newBuilder().setSeed(1)));
     return lease;
   }
 
@@ -132,10 +132,10 @@ class RunTimeTest {
   }
 
   private void report(Lease lease, Verdict.Builder verdict) {
-    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, verdict)));
+    partition.apply(Commands.newBuilder().addFinishes(partition.finish(lease, verdict)));
   }
 
   private RunTime first() {
-    return RunTime.of(shard.job(job).getAttempts(0));
+    return RunTime.of(partition.job(job).getAttempts(0));
   }
 }

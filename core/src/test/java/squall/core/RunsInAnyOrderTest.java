@@ -79,7 +79,7 @@ class RunsInAnyOrderTest {
 
   private record Dependant(JobId id, List<Integer> tests) {}
 
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
   private final List<Long> sweeps = new ArrayList<>();
   private final List<Run> runs = new ArrayList<>();
   private final List<Lease> leases = new ArrayList<>();
@@ -100,7 +100,7 @@ class RunsInAnyOrderTest {
   @MethodSource("seeds")
   void everyGateCountsTheRunThatTheModelDoes(int seed) {
     random = new Random(seed * 7_919L);
-    shard.fidgets = seed % 6 == 0;
+    partition.fidgets = seed % 6 == 0;
     suite = spec().addSkipOn(SKIP).addReports("tap:-").setRetries(seed % 2);
     submit(TESTS, 0);
     for (step = 1; step <= 70; step++) {
@@ -112,7 +112,7 @@ class RunsInAnyOrderTest {
         case 6 -> loseMachines();
         default -> report();
       }
-      while (shard.deliverParcel(shard) != null) {}
+      while (partition.deliverParcel(partition) != null) {}
       noteEnds();
       TESTS.forEach(this::checkFold);
       dependants.removeIf(this::isDecided);
@@ -125,7 +125,7 @@ class RunsInAnyOrderTest {
     if (!own.isEmpty()) {
       String indexes = String.join(",", own.stream().map(String::valueOf).toList());
       var definition = SweepDefinition.newBuilder().setIndexes(indexes).setRerunOf(original);
-      long sweep = shard.submit(TestPartition.sweep(suite, definition));
+      long sweep = partition.submit(TestPartition.sweep(suite, definition));
       sweeps.add(sweep);
       own.forEach(index -> runs.add(new Run(new JobId(sweep, index))));
     }
@@ -134,9 +134,9 @@ class RunsInAnyOrderTest {
   private void cancel() {
     Act.Builder cancel = Act.newBuilder().setVerb(Verb.VERB_CANCEL);
     switch (random.nextInt(4)) {
-      case 0 -> shard.actAtOnce("default", cancel, 100);
-      case 1 -> shard.act(any(sweeps), cancel);
-      default -> shard.act(any(runs).id, Verb.VERB_CANCEL);
+      case 0 -> partition.actAtOnce("default", cancel, 100);
+      case 1 -> partition.act(any(sweeps), cancel);
+      default -> partition.act(any(runs).id, Verb.VERB_CANCEL);
     }
   }
 
@@ -146,7 +146,7 @@ class RunsInAnyOrderTest {
     if (standing(test).end == End.FAILED) {
       runsOf(test).forEach(run -> run.waived = run.end == End.FAILED);
     }
-    shard.act(sweeps.getFirst(), waive.setFilter(only(test)));
+    partition.act(sweeps.getFirst(), waive.setFilter(only(test)));
   }
 
   private void addDependant() {
@@ -159,12 +159,12 @@ class RunsInAnyOrderTest {
       default -> job.setAfterEach(all);
     }
     var one = SweepDefinition.newBuilder().setIndexes("" + test);
-    JobId id = new JobId(shard.submit(TestPartition.sweep(job, one)), test);
+    JobId id = new JobId(partition.submit(TestPartition.sweep(job, one)), test);
     dependants.add(new Dependant(id, job.getAfter().equals(all) ? TESTS : List.of(test)));
   }
 
   private void loseMachines() {
-    shard.letLeasesLapse();
+    partition.letLeasesLapse();
     leases.clear();
   }
 
@@ -189,11 +189,11 @@ class RunsInAnyOrderTest {
         var one =
             owed.addCasesBuilder().setKey(step).addIds(step).setStanding(Standing.STANDING_SHOWN);
         one.getFailedBuilder().setName("case " + step);
-        shard.send(shard.report(lease).setOwed(owed));
+        partition.send(partition.report(lease).setOwed(owed));
       }
       run.hasFailed = true;
     }
-    Finish.Builder finish = shard.finish(lease, verdict);
+    Finish.Builder finish = partition.finish(lease, verdict);
     switch (before == null ? random.nextInt(6) : -1) {
       case 0, 1 -> {
         finish.setProvisional(verdict);
@@ -203,21 +203,23 @@ class RunsInAnyOrderTest {
       case 2 -> finish.setReleased(verdict.setOutcome(Outcome.OUTCOME_RELEASED).clearExitCode());
       default -> {}
     }
-    shard.apply(Commands.newBuilder().addFinishes(finish));
-    Job job = shard.job(run.id);
+    partition.apply(Commands.newBuilder().addFinishes(finish));
+    Job job = partition.job(run.id);
     if (job.getState() == JobState.JOB_STATE_QUEUED) {
       // A pass or a skip that the partition has refused for an earlier failure uses a retry.
       run.hasFailed |= job.getAttemptsList().getLast().getOutcome() == Outcome.OUTCOME_FAILED;
-      shard.advance(1_000);
+      partition.advance(1_000);
     }
   }
 
   private void lease() {
-    leases.removeIf(lease -> !shard.renew(lease));
-    for (Lease lease : shard.lease(100)) {
+    leases.removeIf(lease -> !partition.renew(lease));
+    for (Lease lease : partition.lease(100)) {
       if (lease.getSpec().getQueue().equals("later")) {
-        assertThat(dependants).as("those that wait").noneMatch(it -> it.id.equals(shard.id(lease)));
-        shard.complete(lease, 0, "");
+        assertThat(dependants)
+            .as("those that wait")
+            .noneMatch(it -> it.id.equals(partition.id(lease)));
+        partition.complete(lease, 0, "");
       } else {
         checkFailedCases(lease);
         leases.add(lease);
@@ -227,7 +229,7 @@ class RunsInAnyOrderTest {
 
   private void noteEnds() {
     for (Run run : runs.stream().filter(it -> it.end == End.OPEN).toList()) {
-      Job job = shard.job(run.id);
+      Job job = partition.job(run.id);
       run.endedAt = step;
       run.end =
           switch (job.getState()) {
@@ -267,11 +269,11 @@ class RunsInAnyOrderTest {
     Scope.Builder scope = Scope.newBuilder().setBatch(sweeps.getFirst()).setFilter(only(test));
     scope.addAllReruns(sweeps.subList(1, sweeps.size()));
     Query.Builder list = Query.newBuilder().setList(ScanQuery.newBuilder().setScope(scope));
-    assertThat(shard.query(list).getJobsList())
+    assertThat(partition.query(list).getJobsList())
         .as("test %d at step %d", test, step)
         .extracting(Job::getId)
         .containsExactly(standing.id.toString());
-    Counts counts = shard.count(scope);
+    Counts counts = partition.count(scope);
     boolean passes = counts.getSucceeded() + counts.getWaived() == 1;
     assertThat(passes).isEqualTo(standing.passesGate());
     Optional<Run> last =
@@ -311,9 +313,9 @@ class RunsInAnyOrderTest {
     boolean over = standing.stream().noneMatch(run -> run.end == End.OPEN);
     boolean cancelled = over && !standing.stream().allMatch(Run::passesGate);
     // After a cancel of the whole queue, it is a tick that tells the dependants.
-    shard.advance(1);
-    while (shard.deliverParcel(shard) != null) {}
-    assertThat(shard.job(dependant.id).getState())
+    partition.advance(1);
+    while (partition.deliverParcel(partition) != null) {}
+    assertThat(partition.job(dependant.id).getState())
         .isEqualTo(cancelled ? JobState.JOB_STATE_CANCELLED : JobState.JOB_STATE_QUEUED);
     return over;
   }
@@ -323,7 +325,7 @@ class RunsInAnyOrderTest {
   }
 
   private Run runOf(Lease lease) {
-    JobId id = shard.id(lease);
+    JobId id = partition.id(lease);
     return runs.stream().filter(run -> run.id.equals(id)).findAny().orElseThrow();
   }
 

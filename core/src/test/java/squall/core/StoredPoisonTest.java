@@ -37,10 +37,10 @@ final class StoredPoisonTest {
     LIST
   }
 
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
 
   StoredPoisonTest() {
-    shard.format = 2;
+    partition.format = 2;
   }
 
   @Test
@@ -67,9 +67,10 @@ final class StoredPoisonTest {
     SweepDefinition.Builder sweep =
         SweepDefinition.newBuilder().setIndexes("1").addColumns("limit");
     sweep.addProduct(Axis.newBuilder().setName("limit").addValues("999999999d".repeat(110)));
-    shard.submit(TestPartition.sweep(spec().addCommand("test").setTimeoutColumn("limit"), sweep));
+    partition.submit(
+        TestPartition.sweep(spec().addCommand("test").setTimeoutColumn("limit"), sweep));
 
-    assertThat(shard.lease().getSpec().getTimeoutMs()).isEqualTo(Durations.LONGEST.toMillis());
+    assertThat(partition.lease().getSpec().getTimeoutMs()).isEqualTo(Durations.LONGEST.toMillis());
   }
 
   @Test
@@ -80,12 +81,12 @@ final class StoredPoisonTest {
       unknown = UnknownFieldSet.newBuilder().addField(999, group).build();
     }
     Selector selector = Selector.newBuilder().setQueue("default").build();
-    shard.order(
+    partition.order(
         Order.newBuilder()
             .setAudit(
                 Action.newBuilder().setSelector(selector.toBuilder().setUnknownFields(unknown))));
 
-    assertThat(shard.query(Query.newBuilder().setActions(0)).getActions(0).getSelector())
+    assertThat(partition.query(Query.newBuilder().setActions(0)).getActions(0).getSelector())
         .isEqualTo(selector);
   }
 
@@ -96,23 +97,23 @@ final class StoredPoisonTest {
     rows.addAllPages(
         TestPartition.pages(List.of(Row.newBuilder().addValues("7").addValues("x").build())));
     rows.getGroupsBuilder().putByCombination(",,7", Codecs.encode(RoaringBitmap.bitmapOf(1)));
-    shard.order(Order.newBuilder().setStage(rows));
+    partition.order(Order.newBuilder().setStage(rows));
     SweepDefinition.Builder sweep = SweepDefinition.newBuilder().setIndexes("1").setRowsId(id);
     sweep.addColumns("\u0130").addColumns("i").getOptionsBuilder().setPriorityColumn("i");
-    shard.submit(TestPartition.sweep(spec().addCommand("test"), sweep));
+    partition.submit(TestPartition.sweep(spec().addCommand("test"), sweep));
 
-    assertThat(shard.jobs().getFirst().getSpec().getPriority()).isEqualTo(7);
-    assertThat(shard.lease().getSpec().getPriority()).isEqualTo(7);
+    assertThat(partition.jobs().getFirst().getSpec().getPriority()).isEqualTo(7);
+    assertThat(partition.lease().getSpec().getPriority()).isEqualTo(7);
   }
 
   /** As a stock client gets it. */
   private Struct readBack(Struct data) throws InvalidProtocolBufferException {
-    JobId job = shard.submitOne(spec());
-    Lease lease = shard.lease();
+    JobId job = partition.submitOne(spec());
+    Lease lease = partition.lease();
     Verdict.Builder verdict =
         Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED).setData(data.toByteString());
-    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, verdict)));
-    byte[] reply = FollowReply.newBuilder().addJobs(shard.job(job)).build().toByteArray();
+    partition.apply(Commands.newBuilder().addFinishes(partition.finish(lease, verdict)));
+    byte[] reply = FollowReply.newBuilder().addJobs(partition.job(job)).build().toByteArray();
     return FollowReply.parseFrom(reply).getJobs(0).getResult().getData();
   }
 

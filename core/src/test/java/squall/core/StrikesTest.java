@@ -24,12 +24,12 @@ import squall.core.proto.Verdict;
 
 /** Which endings count against a job. */
 class StrikesTest {
-  private final TestPartition shard = new TestPartition();
-  private final JobId job = shard.submitOne(spec());
+  private final TestPartition partition = new TestPartition();
+  private final JobId job = partition.submitOne(spec());
 
   @BeforeEach
   void useAStream() {
-    shard.secret = 7;
+    partition.secret = 7;
   }
 
   /**
@@ -65,7 +65,7 @@ class StrikesTest {
   void theCountAfterSomeAttempts(String attempts, int strikes) {
     Splitter.on(' ').split(attempts).forEach(this::run);
 
-    assertThat(shard.lease().getLosses()).isEqualTo(strikes);
+    assertThat(partition.lease().getLosses()).isEqualTo(strikes);
   }
 
   @ParameterizedTest
@@ -76,7 +76,7 @@ class StrikesTest {
     }
     run(attempt);
 
-    assertThat(Strikes.areTooMany(shard.lease())).isTrue();
+    assertThat(Strikes.areTooMany(partition.lease())).isTrue();
   }
 
   @ParameterizedTest
@@ -90,43 +90,45 @@ class StrikesTest {
   @ParameterizedTest
   @CsvSource({"a, 1", "b, 0"})
   void aSaveInTheStoreIsProgressOnlyIfItsDigestIsNew(String secondDigest, int strikes) {
-    shard.secret = 0;
+    partition.secret = 0;
     for (String digest : List.of("a", secondDigest)) {
-      Lease lease = shard.lease();
-      shard.renew(lease);
+      Lease lease = partition.lease();
+      partition.renew(lease);
       ObjectRef.Builder object = ObjectRef.newBuilder().setName("of " + lease.getEpoch());
       ByteString data = object.setSha256(digest).build().toByteString();
       int sizeByReference = data.size() | Integer.MIN_VALUE;
-      shard.apply(
+      partition.apply(
           Commands.newBuilder()
-              .addSaves(shard.save(lease, lease.getEpoch(), data).setSize(sizeByReference)),
+              .addSaves(partition.save(lease, lease.getEpoch(), data).setSize(sizeByReference)),
           data);
-      shard.letLeasesLapse();
+      partition.letLeasesLapse();
     }
 
-    assertThat(shard.lease().getLosses()).isEqualTo(strikes);
+    assertThat(partition.lease().getLosses()).isEqualTo(strikes);
   }
 
   @Test
   void aWorkerWithNoStreamCannotSayThatItLivesSoItsNameCountsOnce() {
-    shard.secret = 0;
+    partition.secret = 0;
     List.of("lost:a", "lost:a", "lost:a", "lost:b").forEach(this::run);
 
-    assertThat(shard.lease().getLosses()).isEqualTo(2);
+    assertThat(partition.lease().getLosses()).isEqualTo(2);
   }
 
   @Test
   void aSuspectLeavesItsLaneWhenALossTurnsOutToBeOutlivedThoughThatIsSaidTwice() {
     Lease first = run("lost:a");
     List.of("lost:b", "lost:c").forEach(this::run);
-    assertThat(shard.hints().getLanesList()).allMatch(it -> it.getKey().getShape().getSuspect());
+    assertThat(partition.hints().getLanesList())
+        .allMatch(it -> it.getKey().getShape().getSuspect());
 
-    shard.send(shard.report(first).setOutlived(true));
-    shard.send(shard.report(first).setOutlived(true));
+    partition.send(partition.report(first).setOutlived(true));
+    partition.send(partition.report(first).setOutlived(true));
 
-    assertThat(shard.hints().getLanesList()).noneMatch(it -> it.getKey().getShape().getSuspect());
-    assertThat(shard.lease().getLosses()).isEqualTo(2);
-    assertThat(shard.job(job).getAttemptsList())
+    assertThat(partition.hints().getLanesList())
+        .noneMatch(it -> it.getKey().getShape().getSuspect());
+    assertThat(partition.lease().getLosses()).isEqualTo(2);
+    assertThat(partition.job(job).getAttemptsList())
         .map(Attempt::getStrike)
         .containsExactly(false, true, true, false);
   }
@@ -136,28 +138,28 @@ class StrikesTest {
     Lease first = run("lost:a");
     List.of("released+:b", "lost:c").forEach(this::run);
 
-    shard.send(shard.report(first).setOutlived(true));
+    partition.send(partition.report(first).setOutlived(true));
 
-    assertThat(shard.lease().getLosses()).isEqualTo(1);
+    assertThat(partition.lease().getLosses()).isEqualTo(1);
   }
 
   private Lease run(String attempt) {
     List<String> words = Splitter.on(':').splitToList(attempt);
     int seconds = words.size() > 2 ? Integer.parseInt(words.get(2)) : 1;
-    shard.worker = words.get(1);
-    Lease lease = shard.lease();
+    partition.worker = words.get(1);
+    Lease lease = partition.lease();
     for (int left = seconds; left > 0; left -= 5) {
-      shard.advance(1_000 * Math.min(5, left));
-      shard.renew(lease);
+      partition.advance(1_000 * Math.min(5, left));
+      partition.renew(lease);
     }
     if (words.getFirst().matches(".*[+=]")) {
       ByteString data =
           ByteString.copyFromUtf8(
               words.getFirst().endsWith("+") ? "step " + lease.getEpoch() : "the same");
-      shard.apply(
+      partition.apply(
           Commands.newBuilder()
-              .addSaves(shard.save(lease, lease.getEpoch(), data))
-              .addSavers(shard.secret),
+              .addSaves(partition.save(lease, lease.getEpoch(), data))
+              .addSavers(partition.secret),
           data);
     }
     end(lease, words.getFirst().replaceAll("[+=]", ""), seconds);
@@ -167,32 +169,33 @@ class StrikesTest {
   private void end(Lease lease, String how, int seconds) {
     Verdict.Builder said =
         Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED).setRanMs(1_000L * seconds);
-    Finish.Builder report = shard.report(lease);
+    Finish.Builder report = partition.report(lease);
     switch (how) {
-      case "lost" -> shard.letLeasesLapse();
+      case "lost" -> partition.letLeasesLapse();
       case "outlived" -> {
-        shard.letLeasesLapse();
-        shard.send(report.setOutlived(true));
+        partition.letLeasesLapse();
+        partition.send(report.setOutlived(true));
       }
-      case "released" -> shard.send(report.setReleased(said));
-      case "full" -> shard.send(report.setReleased(said.setCause(Cause.CAUSE_SHORTAGE)));
-      case "sliced" -> shard.send(report.setSliced(said));
+      case "released" -> partition.send(report.setReleased(said));
+      case "full" -> partition.send(report.setReleased(said.setCause(Cause.CAUSE_SHORTAGE)));
+      case "sliced" -> partition.send(report.setSliced(said));
       case "setup" ->
-          shard.send(report.setSetupFailed(said.setOutcome(Outcome.OUTCOME_SETUP_FAILED)));
+          partition.send(report.setSetupFailed(said.setOutcome(Outcome.OUTCOME_SETUP_FAILED)));
       case "room" -> {
-        shard.send(report.setNoRoom(said.setCause(Cause.CAUSE_NO_ROOM)));
-        assertThat(shard.lease(1)).as("it pauses").isEmpty();
-        shard.advance(60_000);
+        partition.send(report.setNoRoom(said.setCause(Cause.CAUSE_NO_ROOM)));
+        assertThat(partition.lease(1)).as("it pauses").isEmpty();
+        partition.advance(60_000);
       }
-      case "term" -> shard.send(report.setTermToAll(said.setCause(Cause.CAUSE_TERM_TO_ALL)));
-      case "stop" -> shard.send(report.setStoppedWorker(said.setCause(Cause.CAUSE_STOPPED_WORKER)));
+      case "term" -> partition.send(report.setTermToAll(said.setCause(Cause.CAUSE_TERM_TO_ALL)));
+      case "stop" ->
+          partition.send(report.setStoppedWorker(said.setCause(Cause.CAUSE_STOPPED_WORKER)));
       case "shutdown" -> {
-        shard.send(report.setShutDown(said));
-        shard.advance(10_000);
+        partition.send(report.setShutDown(said));
+        partition.advance(10_000);
       }
       case "trouble" -> {
         said.setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT).setCause(Cause.CAUSE_SHORTAGE);
-        shard.send(report.setTroubled(Troubled.newBuilder().setReport(said)));
+        partition.send(report.setTroubled(Troubled.newBuilder().setReport(said)));
       }
       default -> throw new IllegalArgumentException(how);
     }

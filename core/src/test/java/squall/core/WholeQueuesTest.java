@@ -22,22 +22,22 @@ class WholeQueuesTest {
   private static final int BATCHES = 2_500;
   private static final int ALL = Integer.MAX_VALUE;
 
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
 
   @Test
   void aCancelShowsAtOnceAndReachesFollowersWithTheTicks() {
     List<Long> batches = submit(TestPartition.spec(), BATCHES);
-    Lease running = shard.lease();
+    Lease running = partition.lease();
 
-    assertDone(shard.actAtOnce("default", act(Verb.VERB_CANCEL), ALL), BATCHES);
-    long later = shard.submit(TestPartition.jobs(TestPartition.spec(), 1));
+    assertDone(partition.actAtOnce("default", act(Verb.VERB_CANCEL), ALL), BATCHES);
+    long later = partition.submit(TestPartition.jobs(TestPartition.spec(), 1));
 
-    assertThat(shard.count(Scope.newBuilder()).getCancelled()).isEqualTo(BATCHES);
-    assertThat(shard.counts(batches.getLast()).getCancelled()).isEqualTo(1);
-    assertThat(shard.renew(running)).isFalse();
+    assertThat(partition.count(Scope.newBuilder()).getCancelled()).isEqualTo(BATCHES);
+    assertThat(partition.counts(batches.getLast()).getCancelled()).isEqualTo(1);
+    assertThat(partition.renew(running)).isFalse();
     assertThat(leaseAll()).containsExactly(later);
     assertThat(follow(batches.getLast()).getCaughtUp()).isFalse();
-    shard.advance(11_000);
+    partition.advance(11_000);
     assertThat(follow(batches.getLast()).getJobsCount()).isEqualTo(1);
     assertThat(follow(0).getPosition()).isEqualTo(BATCHES);
     assertThat(follow(0).getCaughtUp()).isTrue();
@@ -48,12 +48,14 @@ class WholeQueuesTest {
     List<Long> ordinary = submit(TestPartition.spec(), BATCHES);
     List<Long> urgent = submit(TestPartition.spec().setPriority(9), 10);
 
-    assertDone(shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE).setPriority(3), ALL), 2_510);
+    assertDone(
+        partition.actAtOnce("default", act(Verb.VERB_PRIORITIZE).setPriority(3), ALL), 2_510);
     List<Long> later = submit(TestPartition.spec().setPriority(3), 10);
-    shard.advance(1_000);
-    assertDone(shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE).setPriority(5), ALL), 2_520);
+    partition.advance(1_000);
+    assertDone(
+        partition.actAtOnce("default", act(Verb.VERB_PRIORITIZE).setPriority(5), ALL), 2_520);
 
-    assertThat(shard.jobs()).allMatch(job -> job.getSpec().getPriority() == 5);
+    assertThat(partition.jobs()).allMatch(job -> job.getSpec().getPriority() == 5);
     assertThat(leaseAll())
         .isEqualTo(List.of(ordinary, urgent, later).stream().flatMap(List::stream).toList());
   }
@@ -61,23 +63,23 @@ class WholeQueuesTest {
   @Test
   void aReleaseFallsBackOnSlicesUnlessEveryHeldBatchIsNamed() {
     List<Long> batches = submit(TestPartition.spec(), BATCHES);
-    shard.act(batches.get(1_500), act(Verb.VERB_HOLD));
-    shard.act(batches.getLast(), act(Verb.VERB_HOLD));
+    partition.act(batches.get(1_500), act(Verb.VERB_HOLD));
+    partition.act(batches.getLast(), act(Verb.VERB_HOLD));
 
-    OrderReply slice = shard.actAtOnce("default", act(Verb.VERB_RELEASE), 1);
+    OrderReply slice = partition.actAtOnce("default", act(Verb.VERB_RELEASE), 1);
     assertThat(slice.getNextBatch()).isEqualTo(batches.get(1_000));
-    assertDone(shard.actAtOnce("default", act(Verb.VERB_RELEASE), 2), 2);
+    assertDone(partition.actAtOnce("default", act(Verb.VERB_RELEASE), 2), 2);
     assertThat(leaseAll()).hasSize(BATCHES);
   }
 
   @Test
   void aSmallQueueIsNotKeptWaitingBehindALargeOne() {
     submit(TestPartition.spec(), BATCHES);
-    long small = shard.submit(TestPartition.jobs(TestPartition.spec().setQueue("small"), 1));
-    shard.actAtOnce("default", act(Verb.VERB_CANCEL), ALL);
-    shard.actAtOnce("small", act(Verb.VERB_CANCEL), ALL);
+    long small = partition.submit(TestPartition.jobs(TestPartition.spec().setQueue("small"), 1));
+    partition.actAtOnce("default", act(Verb.VERB_CANCEL), ALL);
+    partition.actAtOnce("small", act(Verb.VERB_CANCEL), ALL);
 
-    shard.advance(2_000);
+    partition.advance(2_000);
 
     assertThat(follow(small).getJobsCount()).isEqualTo(1);
   }
@@ -86,16 +88,16 @@ class WholeQueuesTest {
   private List<Long> submit(JobSpec.Builder spec, int count) {
     Submit.Builder all = Submit.newBuilder();
     IntStream.range(0, count).forEach(_ -> all.mergeFrom(TestPartition.jobs(spec, 1).getSubmit()));
-    return shard.order(Order.newBuilder().setSubmit(all)).getBatchesList();
+    return partition.order(Order.newBuilder().setSubmit(all)).getBatchesList();
   }
 
   private List<Long> leaseAll() {
-    return shard.lease(10_000).stream().map(lease -> shard.id(lease).batch()).toList();
+    return partition.lease(10_000).stream().map(lease -> partition.id(lease).batch()).toList();
   }
 
   private QueryReply follow(long batch) {
     FollowQuery.Builder query = FollowQuery.newBuilder().setLimit(10_000).setBrief(true);
-    return shard.query(
+    return partition.query(
         Query.newBuilder().setFollow(query.setScope(Scope.newBuilder().setBatch(batch))));
   }
 

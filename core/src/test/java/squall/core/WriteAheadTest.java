@@ -25,27 +25,27 @@ import squall.core.proto.Verdict;
 final class WriteAheadTest {
   private static final int BATCHES = 3_000;
 
-  private final TestPartition shard = new TestPartition();
+  private final TestPartition partition = new TestPartition();
 
   @Test
   void checkpointsLeaveTheLogInSlicesWhileJobsGoOn() {
-    shard.submit(TestPartition.jobs(spec(), 2_000));
-    List<Lease> leases = shard.lease(2_000);
+    partition.submit(TestPartition.jobs(spec(), 2_000));
+    List<Lease> leases = partition.lease(2_000);
     ByteString old = ByteString.copyFromUtf8("old");
     Commands.Builder saves = Commands.newBuilder();
-    leases.forEach(lease -> saves.addSaves(shard.save(lease, 1, old)));
-    shard.apply(saves, Collections.nCopies(2_000, old).toArray(ByteString[]::new));
-    long through = shard.steady.store.log.lastKey();
+    leases.forEach(lease -> saves.addSaves(partition.save(lease, 1, old)));
+    partition.apply(saves, Collections.nCopies(2_000, old).toArray(ByteString[]::new));
+    long through = partition.steady.store.log.lastKey();
 
-    assertThat(shard.steady.prepareSave(through)).isFalse();
-    shard.checkpoint(leases.getFirst(), 2, "new");
-    shard.checkpoint(leases.getLast(), 2, "new");
-    shard.complete(leases.get(1), 0, "");
-    while (!shard.steady.prepareSave(through)) {}
-    shard.steady.restart(through);
+    assertThat(partition.steady.prepareSave(through)).isFalse();
+    partition.checkpoint(leases.getFirst(), 2, "new");
+    partition.checkpoint(leases.getLast(), 2, "new");
+    partition.complete(leases.get(1), 0, "");
+    while (!partition.steady.prepareSave(through)) {}
+    partition.steady.restart(through);
 
-    shard.advance(TestPartition.LEASE_MS + 3_000);
-    assertThat(shard.lease(2_000))
+    partition.advance(TestPartition.LEASE_MS + 3_000);
+    assertThat(partition.lease(2_000))
         .hasSize(1_999)
         .map(lease -> lease.getCheckpoint().getData().toStringUtf8())
         .filteredOn(data -> !data.equals("old"))
@@ -56,24 +56,24 @@ final class WriteAheadTest {
   void aSaveWritesFewKeysHoweverManyJobsHaveEndedSinceTheLast() {
     Commands.Builder submit = Commands.newBuilder();
     IntStream.range(0, BATCHES).forEach(_ -> submit.addOrders(TestPartition.jobs(spec(), 2)));
-    shard.apply(submit);
-    List<Lease> leases = new ArrayList<>(shard.lease(2 * BATCHES));
+    partition.apply(submit);
+    List<Lease> leases = new ArrayList<>(partition.lease(2 * BATCHES));
     Collections.shuffle(leases, new Random(1));
     Verdict.Builder success = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED);
     for (List<Lease> some : Lists.partition(leases.subList(0, 5_000), 500)) {
       Commands.Builder results = Commands.newBuilder();
-      some.forEach(lease -> results.addFinishes(shard.finish(lease, success)));
-      shard.apply(results);
+      some.forEach(lease -> results.addFinishes(partition.finish(lease, success)));
+      partition.apply(results);
     }
-    assertThat(shard.count(Scope.newBuilder()).getSucceeded()).isEqualTo(5_000);
-    Map<byte[], byte[]> before = new TreeMap<>(shard.steady.store.keys);
+    assertThat(partition.count(Scope.newBuilder()).getSucceeded()).isEqualTo(5_000);
+    Map<byte[], byte[]> before = new TreeMap<>(partition.steady.store.keys);
 
-    shard.steady.restart(0);
+    partition.steady.restart(0);
 
-    assertThat(shard.steady.store.keys.entrySet())
+    assertThat(partition.steady.store.keys.entrySet())
         .filteredOn(key -> !Arrays.equals(key.getValue(), before.get(key.getKey())))
         .hasSizeLessThan(1_300);
-    assertThat(shard.jobs())
+    assertThat(partition.jobs())
         .filteredOn(job -> job.getState() == JobState.JOB_STATE_SUCCEEDED)
         .hasSize(5_000);
   }

@@ -68,7 +68,7 @@ public final class Node implements Cluster {
   private final Network network;
   private final Gossip gossip;
   private final SyncWatermarks marks;
-  private final NodeContext site;
+  private final NodeContext nodeContext;
   private final ReplicaGroups groups;
   private final Services services;
   private final Backups backups;
@@ -97,7 +97,7 @@ public final class Node implements Cluster {
     // The control loop has run nothing yet, so its generator is free.
     marks = new SyncWatermarks(platform, storage, config.partitions() + 1, control.random());
     Loop reader = platform.newBackgroundLoop("snapshots");
-    site =
+    nodeContext =
         new NodeContext(
             config.tuning(),
             roster,
@@ -107,12 +107,13 @@ public final class Node implements Cluster {
             marks,
             reader,
             withDirectory(machines));
-    groups = new ReplicaGroups(platform, roster, site, storage.takeGroups(), gossip::pulseSoon);
+    groups =
+        new ReplicaGroups(platform, roster, nodeContext, storage.takeGroups(), gossip::pulseSoon);
     Loop calls = platform.newLoop("services");
     services = new Services(calls, network, roster);
     Shares.serve(services, calls, groups.replicas().subList(0, partitions()), config.tuning());
     backups = new Backups(this, config.clusterId(), services, calls);
-    retention = new Retention(site, platform.disk(), upkeep, groups.replicas());
+    retention = new Retention(nodeContext, platform.disk(), upkeep, groups.replicas());
     directory = new DirectoryClient(control, roster, gossip, groups);
     trust = new Trust(control, roster, services, groups, marks);
     health = new ClusterHealth(config.clusterId(), roster);
@@ -202,12 +203,13 @@ public final class Node implements Cluster {
 
   /** Whether a write has failed, usually for lack of room, and is being tried again. */
   public boolean diskFull() {
-    return site.diskFull();
+    return nodeContext.diskFull();
   }
 
   /** What keeps the disk from working, unless that is only a lack of room. */
   public Optional<String> diskFault() {
-    return site.diskFault()
+    return nodeContext
+        .diskFault()
         .or(
             () ->
                 groups.anyHung()
@@ -220,7 +222,7 @@ public final class Node implements Cluster {
   /** With less free disk than this, it takes no new replica, and leaves leading to others. */
   public void setDiskReserve(long bytes) {
     reserveBytes = bytes;
-    site.snapshotRoom.setReserve(bytes);
+    nodeContext.snapshotRoom.setReserve(bytes);
   }
 
   /** How many members it has not heard from lately. */
@@ -244,10 +246,10 @@ public final class Node implements Cluster {
         log.bytes(),
         log.bytesWritten(),
         log.syncs(),
-        site.elections.sum(),
-        site.saves.sum(),
-        site.snapshotBytesSent.sum(),
-        site.snapshotsInstalled.sum());
+        nodeContext.elections.sum(),
+        nodeContext.saves.sum(),
+        nodeContext.snapshotBytesSent.sum(),
+        nodeContext.snapshotsInstalled.sum());
   }
 
   public void status(Executor on, Consumer<ClusterView> callback) {
@@ -369,7 +371,7 @@ public final class Node implements Cluster {
 
   /** Passes all leadership to other servers, for good. Calls still work until the process ends. */
   public void handOver(long timeoutMs, Executor on, Runnable done) {
-    site.stopping.set(true);
+    nodeContext.stopping.set(true);
     gossip.pulseSoon();
     long deadlineMs = control.nowMs() + timeoutMs;
     control.execute(() -> awaitHandover(deadlineMs, () -> on.execute(done)));
@@ -578,10 +580,10 @@ public final class Node implements Cluster {
       }
       if (control.nowMs() >= roomDueMs) {
         roomDueMs = control.nowMs() + ROOM_EVERY_MS;
-        site.sizesInQuestion = health.shortOfRoom();
+        nodeContext.sizesInQuestion = health.shortOfRoom();
       }
       Pulse.Builder pulse = Pulse.newBuilder();
-      site.snapshotRoom.describe(pulse);
+      nodeContext.snapshotRoom.describe(pulse);
       boolean needsRoom =
           diskFull() || pulse.getLackingBytes() > 0 || freeDiskBytes() < reserveBytes;
       if (storage.holdsSetAside() && copies.mayHaveGivenUp()) {
@@ -591,13 +593,13 @@ public final class Node implements Cluster {
       }
       return pulse
           .addAllReports(groups.reports())
-          .setFit(site.fitToTakeOver(control.nowMs()))
+          .setFit(nodeContext.fitToTakeOver(control.nowMs()))
           .setCaughtUp(caughtUp)
           .setMoved(marks.moved())
           .setMayBeCopy(mayBeCopy())
           // An idle server has no write to fail.
           .setDiskFull(diskFull() || freeDiskBytes() < config.tuning().saveBytes())
-          .setLogFailing(site.logFailing())
+          .setLogFailing(nodeContext.logFailing())
           .setLogHangs(storage.log().hangs())
           .setDiskFault(diskFault().orElse(""))
           .setBelowReserve(freeDiskBytes() < reserveBytes)

@@ -15,14 +15,9 @@ import squall.replication.backup.BackupReader;
 import squall.replication.backup.Restore;
 import squall.server.chores.OutboxRelay;
 import squall.server.chores.PermitBroker;
-import squall.server.fleet.Disks;
 import squall.server.fleet.FleetsService;
-import squall.server.fleet.Heaps;
 import squall.server.fleet.Inquiries;
-import squall.server.fleet.Preemptions;
-import squall.server.fleet.QueueSettings;
 import squall.server.fleet.SurveyedMachines;
-import squall.server.fleet.WideFits;
 import squall.server.jobs.JobsService;
 import squall.server.lease.LeasesService;
 import squall.server.lease.Sessions;
@@ -31,7 +26,12 @@ import squall.server.objects.ObjectsService;
 import squall.server.objects.StoreAccess;
 import squall.server.partition.Comparisons;
 import squall.server.partition.PartitionMachine;
+import squall.server.resources.Disks;
+import squall.server.resources.Heaps;
 import squall.server.route.Partitions;
+import squall.server.sharing.Preemptions;
+import squall.server.sharing.QueueSettings;
+import squall.server.sharing.WideFits;
 import squall.server.suites.SuitesService;
 import squall.server.webhooks.Poster;
 import squall.server.webhooks.WebhooksService;
@@ -56,10 +56,10 @@ public final class Front {
     this.loop = loop;
     FrontParts parts = FrontParts.start(loop, cluster, config, stores);
     partitions = parts.partitions();
-    OutboxRelay courier = new OutboxRelay(parts);
+    OutboxRelay relay = new OutboxRelay(parts);
     sessions = new Sessions(parts);
     SurveyedMachines machines = new SurveyedMachines(parts, sessions);
-    new PermitBroker(parts, courier, sessions.dispatcher(), new WideFits(parts, sessions)).start();
+    new PermitBroker(parts, relay, sessions.dispatcher(), new WideFits(parts, sessions)).start();
     webhooks = new WebhooksService(parts);
     new WorkerRedirector(parts, sessions).start();
     new Heaps(parts).start();
@@ -67,11 +67,11 @@ public final class Front {
     new Preemptions(parts, sessions).start();
 
     sessions.onInquiry(new Inquiries(parts, sessions, machines)::answer);
-    jobs = new JobsService(parts, courier, machines, poster);
-    objects = new ObjectsService(parts, courier);
-    suites = new SuitesService(parts, courier, machines);
+    jobs = new JobsService(parts, relay, machines, poster);
+    objects = new ObjectsService(parts, relay);
+    suites = new SuitesService(parts, relay, machines);
     leases = new LeasesService(parts, sessions);
-    fleets = new FleetsService(parts, sessions, machines, new QueueSettings(parts, courier));
+    fleets = new FleetsService(parts, sessions, machines, new QueueSettings(parts, relay));
   }
 
   /** Builds a front on its loop, so that none of its tasks runs before it is whole. */

@@ -4,7 +4,7 @@ package squall.worker;
  * A deadline that can be moved or cleared. Moving it later schedules nothing, so an alarm that is
  * pushed back with every message costs one timer a period rather than one a message.
  */
-final class Alarm {
+public final class Alarm {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Scheduler scheduler;
@@ -13,39 +13,39 @@ final class Alarm {
   private long wakeMs = NEVER;
   private long lateMs;
 
-  Alarm(Scheduler scheduler, Runnable action) {
+  public Alarm(Scheduler scheduler, Runnable action) {
     this.scheduler = scheduler;
     this.action = action;
   }
 
-  void setIn(long delayMs) {
+  public void setIn(long delayMs) {
     dueMs = scheduler.nowMs() + delayMs;
     arm();
   }
 
-  void setUnlessSet(long delayMs) {
+  public void setUnlessSet(long delayMs) {
     if (dueMs == NEVER) {
       setIn(delayMs);
     }
   }
 
   /** Sets it, unless it is set to ring sooner. */
-  void setBy(long atMs) {
+  public void setBy(long atMs) {
     dueMs = Math.min(dueMs, atMs);
     arm();
   }
 
-  void clear() {
+  public void clear() {
     dueMs = NEVER;
   }
 
   /** Until it rings, or 0 if it is not set. */
-  long leftMs() {
+  public long leftMs() {
     return dueMs == NEVER ? 0 : dueMs - scheduler.nowMs();
   }
 
   /** How long after its deadline it last rang. Much more than zero means that we were paused. */
-  long lateMs() {
+  public long lateMs() {
     return lateMs;
   }
 

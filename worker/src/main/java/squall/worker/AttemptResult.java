@@ -104,7 +104,7 @@ public record AttemptResult(
         trouble);
   }
 
-  AttemptResult withOutput(OutputEnd end) {
+  public AttemptResult withOutput(OutputEnd end) {
     return new AttemptResult(
         outcome,
         exitCode,
@@ -121,7 +121,7 @@ public record AttemptResult(
   }
 
   /** The same end, for a job that is itself blamed for its trouble. */
-  AttemptResult withoutTrouble() {
+  public AttemptResult withoutTrouble() {
     return new AttemptResult(
         outcome,
         exitCode,
@@ -141,19 +141,19 @@ public record AttemptResult(
    * Whether a TERM to the job could have led to it. Such a job may exit with any code, and leave
    * any report, output, result data or checkpoint. No TERM makes it break a limit.
    */
-  boolean mayComeOfASignal() {
+  public boolean mayComeOfASignal() {
     return outcome == Outcome.OUTCOME_UNSPECIFIED
         || outcome == Outcome.OUTCOME_FAILED
         || outcome == Outcome.OUTCOME_CHECKPOINT_TOO_LARGE;
   }
 
   /** Whether it succeeded, or counts as skipped. */
-  boolean passed(List<Integer> skipOn) {
+  public boolean passed(List<Integer> skipOn) {
     return succeeded() || (outcome == Outcome.OUTCOME_UNSPECIFIED && skipOn.contains(exitCode));
   }
 
   /** A pass always has its outputs, so such an attempt gives no verdict. */
-  boolean passedWithoutFiles(List<Integer> skipOn) {
+  public boolean passedWithoutFiles(List<Integer> skipOn) {
     return stored.getLacksFiles() && passed(skipOn);
   }
 

@@ -15,6 +15,11 @@ import squall.api.ServerMessage;
 import squall.api.Tail;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
+import squall.worker.connection.Connection;
+import squall.worker.connection.Renewals;
+import squall.worker.connection.ServerTransport;
+import squall.worker.lease.Departure;
+import squall.worker.lease.HeldLeases;
 
 /**
  * A worker without its processes and sockets: it pulls leases over a {@link ServerTransport}, has a
@@ -74,13 +79,13 @@ public final class Worker {
   public Worker(
       WorkerConfig settings,
       Scheduler scheduler,
-      ServerTransport link,
+      ServerTransport transport,
       Runner runner,
       Observer observer) {
     this.settings = settings;
     this.scheduler = scheduler;
     this.observer = observer;
-    connection = new Connection(scheduler, link, new Ear(), observer);
+    connection = new Connection(scheduler, transport, new Ear(), observer);
     renewals = new Renewals(scheduler, connection, this::flushSoon);
     this.runner = runner;
     abilities = runner.abilities();
@@ -104,7 +109,7 @@ public final class Worker {
    */
   public void leave(Duration warning) {
     departure.warn(warning.toMillis());
-    claims.outbox.hurry();
+    claims.sender.hurry();
   }
 
   /** Leaves at once, on a signal that may have reached the jobs too. */
@@ -213,14 +218,14 @@ public final class Worker {
   }
 
   private void sendNews() {
-    Offer offer = claims.room.offer(takesJobs() ? claims.slotsToOffer(roomInBacklog()) : 0);
+    Offer offer = claims.capacity.offer(takesJobs() ? claims.slotsToOffer(roomInBacklog()) : 0);
     boolean newOffer = sentOffer == null || !offer.equals(sentOffer);
     quiet &= !newOffer;
     WorkerStatus status = status();
     boolean newStatus = !status.equals(sentStatus);
     if (!newOffer
         && !renewals.isDue()
-        && !claims.outbox.isDue()
+        && !claims.sender.isDue()
         && claims.blame.inquiries().isEmpty()
         && !(newStatus && statusOverdue)) {
       timeStatus(status);
@@ -246,7 +251,7 @@ public final class Worker {
     }
     timeStatus(status);
     WorkerMessage.Builder reports = WorkerMessage.newBuilder();
-    long unansweredBytes = claims.outbox.fill(reports);
+    long unansweredBytes = claims.sender.fill(reports);
     if (message.hasRenewal() && unansweredBytes > BULKY_BYTES && reports.getReportsCount() > 0) {
       // A server that is short of memory turns large messages away, and must still hear this.
       connection.send(message.build(), unansweredBytes);
@@ -259,8 +264,8 @@ public final class Worker {
     WorkerStatus.Builder status = WorkerStatus.newBuilder();
     claims.blame.restraint.describe(status);
     return status
-        .setBusySlots(claims.room.busySlots())
-        .putAllBusyResources(claims.room.busyResources())
+        .setBusySlots(claims.capacity.busySlots())
+        .putAllBusyResources(claims.capacity.busyResources())
         .setQuarantine(claims.quarantine())
         .setProvisionalFailures(claims.blame.provisionalFailures())
         .setLeaving(draining || departure.isAnnounced())
@@ -348,8 +353,8 @@ public final class Worker {
       leavesWhenMovable = false;
       sentOffer = null;
       sentStatus = WorkerStatus.getDefaultInstance();
-      claims.room.onOpen();
-      claims.outbox.onOpen();
+      claims.capacity.onOpen();
+      claims.sender.onOpen();
       renewals.onOpen();
     }
 
@@ -358,13 +363,13 @@ public final class Worker {
       if (message.getRenewEveryMs() > 0) {
         renewals.setPeriod(message.getRenewEveryMs());
         gatherMs = message.getGatherMs();
-        claims.outbox.setGather(gatherMs);
+        claims.sender.setGather(gatherMs);
       }
       for (int i = 0; i < message.getAcceptedCount(); i++) {
-        claims.outbox.onAccepted(message.getAccepted(i));
+        claims.sender.onAccepted(message.getAccepted(i));
       }
-      message.getRejectedList().forEach(claims.outbox::onRejected);
-      message.getCreditsList().forEach(claims.outbox::onCredit);
+      message.getRejectedList().forEach(claims.sender::onRejected);
+      message.getCreditsList().forEach(claims.sender::onCredit);
       message.getFindingsList().forEach(claims::onFinding);
       message.getStoreFoldersList().forEach(runner::hideStore);
       if (message.getStoreWhereabouts() != 0) {
@@ -396,7 +401,7 @@ public final class Worker {
     }
 
     private boolean isReportStuck() {
-      return claims.outbox.longestWaitMs() - renewals.greatestDelayMs() > STUCK_REPORT_MS;
+      return claims.sender.longestWaitMs() - renewals.greatestDelayMs() > STUCK_REPORT_MS;
     }
 
     @Override
@@ -414,7 +419,7 @@ public final class Worker {
 
     @Override
     public boolean awaitsAnswer() {
-      return renewals.awaitsAnswer() || claims.outbox.awaitsAnswer();
+      return renewals.awaitsAnswer() || claims.sender.awaitsAnswer();
     }
 
     @Override

@@ -15,11 +15,11 @@ import squall.api.Outcome;
 import squall.api.Strikes;
 
 /** A job: how it behaves when it runs, and what the fake servers have on record. */
-final class FakeJob {
-  final String id;
-  long runMs;
-  final JobSpec.Builder spec = JobSpec.newBuilder().setQueue("default");
-  final List<Attempt> attempts = new ArrayList<>();
+public final class FakeJob {
+  public final String id;
+  public long runMs;
+  public final JobSpec.Builder spec = JobSpec.newBuilder().setQueue("default");
+  public final List<Attempt> attempts = new ArrayList<>();
   final List<Case> owed = new ArrayList<>();
   int exitCode;
 
@@ -27,14 +27,14 @@ final class FakeJob {
 
   boolean failedInDoubt;
   int diskNeed;
-  int losses;
-  int executions;
-  JobState state = JobState.JOB_STATE_QUEUED;
-  int epoch;
+  public int losses;
+  public int executions;
+  public JobState state = JobState.JOB_STATE_QUEUED;
+  public int epoch;
   String holder = "";
   long expiresAtMs;
   long endedAtMs;
-  Checkpoint checkpoint = Checkpoint.getDefaultInstance();
+  public Checkpoint checkpoint = Checkpoint.getDefaultInstance();
 
   @Nullable CompleteRequest provisional;
 
@@ -48,7 +48,7 @@ final class FakeJob {
     return id + attempts.stream().map(it -> it.getWorker() + " " + it.getOutcome()).toList();
   }
 
-  List<Outcome> outcomes() {
+  public List<Outcome> outcomes() {
     return attempts.stream().map(Attempt::getOutcome).toList();
   }
 

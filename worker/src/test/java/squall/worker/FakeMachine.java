@@ -17,18 +17,18 @@ import squall.api.Stored;
 import squall.api.WorkerMessage;
 
 /** The real worker on a fake cluster, with jobs that only pretend to run. */
-final class FakeMachine implements Runner {
+public final class FakeMachine implements Runner {
 
   final FakeTime.Cpu process;
-  final Worker worker;
+  public final Worker worker;
   final List<FakeServers.Session> sessions = new ArrayList<>();
-  final List<Copy> copies = new ArrayList<>();
-  @Nullable Exit exit;
+  public final List<Copy> copies = new ArrayList<>();
+  public @Nullable Exit exit;
   boolean broken;
   boolean lacksStore;
 
   /** Its jobs stand for processes, which a shutdown can reach. */
-  boolean realProcesses;
+  public boolean realProcesses;
 
   /** Between a job's end and its report, as for a finally script. */
   long tidyMs;
@@ -38,7 +38,7 @@ final class FakeMachine implements Runner {
 
   int disk = 100;
   long stopMs = 10;
-  long saveMs = 500;
+  public long saveMs = 500;
 
   /** How long a job's outputs take to store. */
   long storeMs;
@@ -50,7 +50,7 @@ final class FakeMachine implements Runner {
 
   private final FakeServers cluster;
 
-  FakeMachine(FakeServers cluster, int slots) {
+  public FakeMachine(FakeServers cluster, int slots) {
     this(cluster, WorkerConfig.of("machine" + cluster.sessions.size(), slots));
   }
 
@@ -73,7 +73,7 @@ final class FakeMachine implements Runner {
     return lacksStore;
   }
 
-  FakeServers.Session session() {
+  public FakeServers.Session session() {
     return sessions.getLast();
   }
 
@@ -81,11 +81,11 @@ final class FakeMachine implements Runner {
     return sessions.stream().flatMap(session -> session.received.stream()).toList();
   }
 
-  List<Report> reports() {
+  public List<Report> reports() {
     return messages().stream().flatMap(message -> message.getReportsList().stream()).toList();
   }
 
-  long running() {
+  public long running() {
     return copies.stream().filter(copy -> !copy.ended).count();
   }
 
@@ -115,14 +115,14 @@ final class FakeMachine implements Runner {
   }
 
   /** One execution of a job. */
-  final class Copy implements Run {
-    final Lease lease;
+  public final class Copy implements Run {
+    public final Lease lease;
     final long startedAtMs = cluster.time.nowMs();
     Outcome stoppedFor = Outcome.OUTCOME_UNSPECIFIED;
     boolean ended;
     boolean tidying;
     boolean stoppedBeforeTidying;
-    boolean toldWorkerToStop;
+    public boolean toldWorkerToStop;
     private boolean interrupted;
     private final Events events;
 
@@ -158,7 +158,7 @@ final class FakeMachine implements Runner {
       events.stalled();
     }
 
-    void endIn(long ms, AttemptResult ending) {
+    public void endIn(long ms, AttemptResult ending) {
       process.schedule(
           ms,
           () -> {

@@ -29,9 +29,10 @@ import squall.api.Report;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
+import squall.worker.connection.ServerTransport;
 
 /** Three servers that keep the Work stream's rules, on simulated time, and can misbehave. */
-final class FakeServers {
+public final class FakeServers {
   static final int SERVERS = 3;
   static final long LATENCY_MS = 2;
 
@@ -44,7 +45,7 @@ final class FakeServers {
     REFUSING
   }
 
-  final FakeTime time;
+  public final FakeTime time;
   final Health[] health = {Health.WELL, Health.WELL, Health.WELL};
   final List<Session> sessions = new ArrayList<>();
   int leaseMs = 30_000;
@@ -63,16 +64,16 @@ final class FakeServers {
 
   private final Map<String, FakeJob> jobs = new LinkedHashMap<>();
 
-  FakeServers(long seed) {
+  public FakeServers(long seed) {
     time = new FakeTime(seed);
     tick();
   }
 
-  FakeJob submit(long runMs) {
+  public FakeJob submit(long runMs) {
     return add(new FakeJob("job" + jobs.size(), runMs));
   }
 
-  List<FakeJob> sweep(int count, long runMs) {
+  public List<FakeJob> sweep(int count, long runMs) {
     String sweep = "sweep" + jobs.size();
     return IntStream.range(0, count)
         .mapToObj(i -> add(new FakeJob(sweep + ":" + i, runMs)))
@@ -150,7 +151,7 @@ final class FakeServers {
   }
 
   /** One stream, as its server sees it. */
-  final class Session implements ServerTransport.Stream {
+  public final class Session implements ServerTransport.Stream {
     final int server;
     final long openedAtMs = time.nowMs();
     final List<WorkerMessage> received = new ArrayList<>();
@@ -196,7 +197,7 @@ final class FakeServers {
               .addCredits(Credit.newBuilder().setQueue(queue).setBytes(bytes)));
     }
 
-    void grant(FakeJob job) {
+    public void grant(FakeJob job) {
       slotsGranted += Math.max(1, job.spec.getSlots());
       suspectsGranted += job.losses >= 3 ? 1 : 0;
       job.expiresAtMs = time.nowMs() + leaseMs;

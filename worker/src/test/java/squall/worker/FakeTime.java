@@ -8,7 +8,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** Simulated time, shared by servers and machines. */
-final class FakeTime {
+public final class FakeTime {
   private record Task(long atMs, long order, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -21,7 +21,7 @@ final class FakeTime {
     random = new SplittableRandom(seed);
   }
 
-  long nowMs() {
+  public long nowMs() {
     return nowMs;
   }
 
@@ -29,7 +29,7 @@ final class FakeTime {
     tasks.add(new Task(nowMs + delayMs, order++, action));
   }
 
-  void advance(long ms) {
+  public void advance(long ms) {
     long endMs = nowMs + ms;
     while (!tasks.isEmpty() && tasks.element().atMs() <= endMs) {
       Task task = tasks.remove();

@@ -33,7 +33,7 @@ import squall.replication.Server;
 import squall.server.host.config.Addresses;
 import squall.server.host.config.ClusterFolder;
 import squall.server.host.config.PrivateFiles;
-import squall.worker.process.WorkFolders;
+import squall.worker.process.folders.WorkFolders;
 
 /** One start of a local cluster. It launches the parts that are not running, and waits for them. */
 final class LocalStart {

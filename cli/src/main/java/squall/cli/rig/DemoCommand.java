@@ -14,8 +14,8 @@ import picocli.CommandLine.Option;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.rig.fleet.FleetOptions;
-import squall.rig.run.Run;
 import squall.rig.run.RunOptions;
+import squall.rig.run.ScenarioRun;
 import squall.rig.scenario.Scenario;
 import squall.rig.scenario.ScenarioReader;
 import squall.rig.score.Report;
@@ -54,7 +54,8 @@ public final class DemoCommand implements Callable<Integer> {
     Scenario scenario = ScenarioReader.parse(toml, "demo.toml", null, null);
     try (RunFolder folder = new RunFolder(terminal, dir)) {
       Report report =
-          new Run(scenario, options(folder.path()), RunCommand::partitionOf, new View(scenario))
+          new ScenarioRun(
+                  scenario, options(folder.path()), RunCommand::partitionOf, new View(scenario))
               .run();
       terminal.println(story(report) + Summary.verdict(report));
       if (Summary.exitCode(report) == ExitCode.OK) {

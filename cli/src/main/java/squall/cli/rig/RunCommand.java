@@ -18,8 +18,8 @@ import squall.cli.ConnectionOptions;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.core.model.JobId;
-import squall.rig.run.Run;
 import squall.rig.run.RunOptions;
+import squall.rig.run.ScenarioRun;
 import squall.rig.scenario.Scenario;
 import squall.rig.score.Report;
 import squall.rig.score.ReportPage;
@@ -145,7 +145,8 @@ final class RunCommand implements Callable<Integer> {
       RunOptions.Limits limits = new RunOptions.Limits(stopAfter, untilSource, stopFile);
       var options = new RunOptions(folder.path(), cluster, hosts(scenario, folder.path()), limits);
       Report report =
-          new Run(scenario, options, RunCommand::partitionOf, new LiveView(terminal, scenario))
+          new ScenarioRun(
+                  scenario, options, RunCommand::partitionOf, new LiveView(terminal, scenario))
               .run();
       terminal.println(json ? report.toJson() : Summary.of(report));
       write(report);

@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import squall.api.Script;
-import squall.api.shell.Arguments;
-import squall.api.shell.Command;
-import squall.api.shell.ShellCode;
-import squall.api.shell.Word;
+import squall.api.scripts.Script;
+import squall.api.scripts.shell.Arguments;
+import squall.api.scripts.shell.Command;
+import squall.api.scripts.shell.ShellCode;
+import squall.api.scripts.shell.Word;
 import squall.cli.CliException;
 
 /**

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpec;
-import squall.api.Script;
+import squall.api.scripts.Script;
 import squall.cli.CliException;
 import squall.core.model.IndexRanges;
 

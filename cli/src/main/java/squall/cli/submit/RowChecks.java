@@ -7,11 +7,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import squall.api.Columns;
 import squall.api.Durations;
-import squall.api.InlineCode;
 import squall.api.RowSetting;
 import squall.api.SettingColumns;
 import squall.api.SubmitSweepRequestOrBuilder;
 import squall.api.SweepOptions;
+import squall.api.scripts.InlineCode;
 
 /** What the servers would refuse in a table, found here while the line is still known. */
 final class RowChecks {

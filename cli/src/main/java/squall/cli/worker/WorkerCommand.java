@@ -32,10 +32,10 @@ import squall.worker.WorkerConfig;
 import squall.worker.linux.Hardware;
 import squall.worker.notice.Cloud;
 import squall.worker.process.Environments;
-import squall.worker.process.JobUser;
 import squall.worker.process.RunnerSettings;
-import squall.worker.process.WorkDir;
-import squall.worker.process.WorkFolders;
+import squall.worker.process.confinement.JobUser;
+import squall.worker.process.folders.WorkDir;
+import squall.worker.process.folders.WorkFolders;
 
 /** `squall worker`: checks its options, and hands them to a {@link WorkerProcess}. */
 @Command(

@@ -34,8 +34,8 @@ import squall.worker.notice.Cloud;
 import squall.worker.notice.NoticeWatcher;
 import squall.worker.process.ProcessRunner;
 import squall.worker.process.RunnerSettings;
-import squall.worker.process.WorkDir;
-import squall.worker.process.WorkFolders;
+import squall.worker.process.folders.WorkDir;
+import squall.worker.process.folders.WorkFolders;
 
 /** Joins a worker to real sockets, processes, signals and notices, and runs it to its end. */
 final class WorkerProcess implements Observer {

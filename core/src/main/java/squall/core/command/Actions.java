@@ -24,10 +24,10 @@ import squall.core.query.Family;
 import squall.core.query.Family.IfNotFailed;
 import squall.core.query.RowFilters;
 import squall.core.query.Selection;
-import squall.core.state.Batch;
-import squall.core.state.Batches;
 import squall.core.state.JobTransitions;
 import squall.core.state.State;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.Batches;
 
 /**
  * Cancels, holds, releases, reprioritises, waives and deletes: one job, one batch, a slice of a
@@ -228,21 +228,22 @@ final class Actions {
   }
 
   private long apply(Act act, Batch batch, RoaringBitmap named, Selection selection) {
-    JobTransitions ledger = state.ledger;
+    JobTransitions transitions = state.transitions;
     RoaringBitmap among = allowed(act, batch.id, named);
     if (act.getVerb() == Verb.VERB_RELEASE) {
       state.dependants.beforeRelease(batch);
     }
     long changed =
         switch (act.getVerb()) {
-          case VERB_CANCEL -> ledger.cancel(batch, selection.pick(batch, among), act.getReason());
+          case VERB_CANCEL ->
+              transitions.cancel(batch, selection.pick(batch, among), act.getReason());
           case VERB_HOLD, VERB_RELEASE ->
-              ledger.reclassify(
+              transitions.reclassify(
                   batch,
                   selection.pick(batch, among),
                   kind -> kind.withHeld(act.getVerb() == Verb.VERB_HOLD));
           case VERB_PRIORITIZE ->
-              ledger.reclassify(
+              transitions.reclassify(
                   batch,
                   selection.pick(batch, among),
                   kind -> kind.withPriority(act.getPriority()));
@@ -253,7 +254,7 @@ final class Actions {
         };
     if (act.getUnblock()) {
       state.dependants.beforeUnblock(batch, act);
-      ledger.unblock(batch);
+      transitions.unblock(batch);
       state.watches.change(batch.id, Watch.Builder::clearAfter);
     }
     if (act.getUnwatch()) {

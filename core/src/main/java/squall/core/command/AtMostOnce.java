@@ -8,24 +8,25 @@ import squall.core.proto.BatchHeader;
 import squall.core.proto.Branch;
 import squall.core.proto.Review;
 import squall.core.proto.Verdict;
+import squall.core.replay.OldEndings;
 import squall.core.state.ApplyContext;
 import squall.core.state.JobTransitions;
-import squall.core.state.Started;
+import squall.core.state.running.Started;
 
 /**
  * Keeps a job with {@code at_most_once} from starting twice, whatever its workers know of that.
  * Once an attempt that may have started is over, the job is <i>sealed</i>: its later leases lack
  * its command, and carry a verdict for their holder to record. Other jobs are left alone.
  */
-final class AtMostOnce {
-  static final String MACHINE_LOST = "Its machine was lost.";
+public final class AtMostOnce {
+  public static final String MACHINE_LOST = "Its machine was lost.";
 
-  private final JobTransitions ledger;
+  private final JobTransitions transitions;
   private final ApplyContext now;
 
-  AtMostOnce(JobTransitions ledger, ApplyContext now) {
+  public AtMostOnce(JobTransitions transitions, ApplyContext now) {
     this.now = now;
-    this.ledger = ledger;
+    this.transitions = transitions;
   }
 
   /** A partition that has gone back to an older copy cannot tell what had started since. */
@@ -41,7 +42,7 @@ final class AtMostOnce {
   }
 
   /** Its lease ends with no word from the holder. */
-  void onLoss(Started job, String why) {
+  public void onLoss(Started job, String why) {
     onLoss(job, why, job.worker());
   }
 
@@ -49,12 +50,14 @@ final class AtMostOnce {
     if (isUnsealed(job)) {
       seal(
           job,
-          job.hasProvisionalResult() ? ledger.provisionalResult(job) : interrupted(why, machine));
+          job.hasProvisionalResult()
+              ? transitions.provisionalResult(job)
+              : interrupted(why, machine));
     }
   }
 
   /** {@code result} is how its command ended, if its holder has sent that for review. */
-  void onRelease(Started job, Verdict release, @Nullable Verdict result) {
+  public void onRelease(Started job, Verdict release, @Nullable Verdict result) {
     if (!isUnsealed(job) || cannotHaveStarted(job, release)) {
       return;
     }
@@ -70,7 +73,7 @@ final class AtMostOnce {
   }
 
   /** A holder that was given nothing to run cannot pass the job. */
-  static Verdict limit(Started job, Verdict result) {
+  public static Verdict limit(Started job, Verdict result) {
     Review review = job.batch.spec().getAtMostOnce() ? job.review() : null;
     return review != null && review.getInterrupted()
         ? result.toBuilder().setOutcome(Outcome.OUTCOME_INTERRUPTED).build()
@@ -94,8 +97,9 @@ final class AtMostOnce {
 
   private void seal(Started job, Verdict verdict) {
     boolean interrupted = verdict.getOutcome() == Outcome.OUTCOME_INTERRUPTED;
-    ledger.keepProvisionalResult(job, verdict);
-    ledger.setReview(job, Review.newBuilder().setDecided(true).setInterrupted(interrupted).build());
+    transitions.keepProvisionalResult(job, verdict);
+    transitions.setReview(
+        job, Review.newBuilder().setDecided(true).setInterrupted(interrupted).build());
   }
 
   private Verdict interrupted(String why, String machine) {

@@ -6,7 +6,7 @@ import squall.api.Outcome;
 import squall.api.Strikes;
 import squall.core.command.Transition.Count;
 import squall.core.proto.Verdict;
-import squall.core.state.Exits;
+import squall.core.state.results.Exits;
 
 /** Turns an attempt's ending and its job's history into a transition. It reads nothing else. */
 final class AttemptRules {

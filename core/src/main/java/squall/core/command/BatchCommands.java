@@ -29,16 +29,16 @@ import squall.core.proto.Staged;
 import squall.core.proto.Submit;
 import squall.core.proto.Succession;
 import squall.core.proto.SweepDefinition;
-import squall.core.query.OldSuccessions;
 import squall.core.query.SourceReads;
+import squall.core.replay.OldSuccessions;
 import squall.core.state.ApplyContext;
-import squall.core.state.Batch;
 import squall.core.state.Branches;
-import squall.core.state.Families;
-import squall.core.state.Prerequisites;
-import squall.core.state.SingleJob;
 import squall.core.state.State;
-import squall.core.state.SweepLists;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.SingleJob;
+import squall.core.state.dependencies.Prerequisites;
+import squall.core.state.sweep.Families;
+import squall.core.state.sweep.SweepLists;
 
 /** How batches come into a partition, and how they are forgotten. */
 final class BatchCommands {
@@ -109,8 +109,8 @@ final class BatchCommands {
     Batch batch = batchFor(submitted, order);
     SingleJob job =
         state.singles.add(
-            batch, now.wallMs(), state.journal.end(), order.getKey(), submitted.getJob());
-    state.ledger.admit(batch, job);
+            batch, now.wallMs(), state.completions.end(), order.getKey(), submitted.getJob());
+    state.transitions.admit(batch, job);
     while (reply.getFirstIndexesCount() < reply.getBatchesCount()) {
       reply.addFirstIndexes(0);
     }
@@ -248,12 +248,12 @@ final class BatchCommands {
             id, header.toBuilder().setSweep(sweep.toBuilder().clearIndexBitmap()).build(), indexes);
     state.families.add(batch);
     if (cancelReason != null) {
-      state.ledger.cancel(batch, batch.all(), cancelReason);
+      state.transitions.cancel(batch, batch.all(), cancelReason);
     }
     state.dependants.addEach(batch);
     if (!hasRows && now.format() >= 3) {
       // Its notice was held up until they had expired. Without them a job would run wrongly.
-      state.ledger.cancel(batch, batch.all(), "its row had expired when the sweep reached it");
+      state.transitions.cancel(batch, batch.all(), "its row had expired when the sweep reached it");
     }
     return batch;
   }
@@ -275,7 +275,7 @@ final class BatchCommands {
         BatchProgress.newBuilder()
             .setTotal(jobs.getCardinality())
             .setBlocked(!After.of(header.getSpec()).isEmpty())
-            .setJournalStart(state.journal.end())
+            .setJournalStart(state.completions.end())
             .setMarksCancels(now.format() >= 10 && header.hasSweep())
             .build();
     int branch = Branches.ofNewBatch(id, header.getSubmittedMs(), now);
@@ -298,7 +298,7 @@ final class BatchCommands {
         && (now.format() >= 10 || Families.runSameTests(batch.header(), original.header()))) {
       state.objects.standsFor(batch, original);
     }
-    state.ledger.admit(batch, jobs);
+    state.transitions.admit(batch, jobs);
     return batch;
   }
 

@@ -10,18 +10,18 @@ import squall.api.OwedCase;
 import squall.api.OwedCases;
 import squall.core.proto.Verdict;
 import squall.core.query.JobViews;
-import squall.core.query.OldFailedRuns;
 import squall.core.query.Owed;
-import squall.core.state.OwedLists;
+import squall.core.replay.OldFailedRuns;
 import squall.core.state.PartitionView;
-import squall.core.state.Started;
+import squall.core.state.failures.OwedLists;
+import squall.core.state.running.Started;
 
 /** Holds a result to its job's reports, whichever worker sent it and by whichever call. */
-final class CaseVerdicts {
+public final class CaseVerdicts {
   private CaseVerdicts() {}
 
   /** For a verdict in which a skip has become a success with an exit code. That needs no report. */
-  static Verdict judge(PartitionView state, Started job, Verdict verdict) {
+  public static Verdict judge(PartitionView state, Started job, Verdict verdict) {
     if (!job.batch.settings().shape().getReports()
         || verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED) {
       return verdict;

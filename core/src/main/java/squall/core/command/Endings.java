@@ -7,22 +7,22 @@ import squall.api.Outcome;
 import squall.core.proto.Verdict;
 import squall.core.query.JobViews;
 import squall.core.state.ApplyContext;
-import squall.core.state.Exits;
-import squall.core.state.FailureLimits;
 import squall.core.state.JobTransitions;
-import squall.core.state.Started;
 import squall.core.state.State;
+import squall.core.state.results.Exits;
+import squall.core.state.running.Started;
+import squall.core.state.sweep.FailureLimits;
 
 /**
  * Ends attempts, all in the same steps: it settles what the ending means for the job's provisional
  * results, asks {@link AttemptRules} for the transition, and makes that.
  */
-final class Endings {
+public final class Endings {
   /** How much of its output an attempt keeps if it gave no result. */
   private static final int DETAIL_BYTES = 1_024;
 
   private final ApplyContext now;
-  private final JobTransitions ledger;
+  private final JobTransitions transitions;
   private final FailureLimits failureLimits;
   private final Reviews reviews;
   private final AtMostOnce atMostOnce;
@@ -32,9 +32,9 @@ final class Endings {
   Endings(State state, Reviews reviews) {
     this.reviews = reviews;
     now = state.now;
-    ledger = state.ledger;
+    transitions = state.transitions;
     failureLimits = state.failureLimits;
-    atMostOnce = new AtMostOnce(ledger, now);
+    atMostOnce = new AtMostOnce(transitions, now);
     results = new Results(state);
     owing = new Owing(state);
   }
@@ -46,29 +46,29 @@ final class Endings {
     settleProvisionals(job, ending);
     switch (AttemptRules.next(ending, history(job, ending))) {
       case Transition.End(Verdict verdict) -> {
-        ledger.finish(job, verdict);
+        transitions.finish(job, verdict);
         if (verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED) {
           failureLimits.enforce(job.batch);
         }
       }
       case Transition.Retry(boolean excused, long pauseMs) -> {
-        ledger.countRetry(job, excused);
-        ledger.avoidWorker(job);
-        ledger.requeue(job, attempt(job, ending), pauseMs);
+        transitions.countRetry(job, excused);
+        transitions.avoidWorker(job);
+        transitions.requeue(job, attempt(job, ending), pauseMs);
       }
       case Transition.Requeue(Transition.Count count, long pauseMs)
           when pauseMs == 0
               && ending instanceof Ending.Released(Verdict report)
               && report.getUnstarted() ->
-          ledger.putBack(job, counted(job, ending, count));
+          transitions.putBack(job, counted(job, ending, count));
       case Transition.Requeue(Transition.Count count, long pauseMs) ->
-          ledger.requeue(job, counted(job, ending, count), pauseMs);
+          transitions.requeue(job, counted(job, ending, count), pauseMs);
       case Transition.Move(Transition.Count count, long pauseMs) -> {
-        ledger.avoidWorker(job);
-        ledger.requeue(job, counted(job, ending, count), pauseMs);
+        transitions.avoidWorker(job);
+        transitions.requeue(job, counted(job, ending, count), pauseMs);
       }
       case Transition.NextSlice(Transition.Count count) ->
-          ledger.endSlice(job, counted(job, ending, count));
+          transitions.endSlice(job, counted(job, ending, count));
     }
   }
 
@@ -120,7 +120,7 @@ final class Endings {
     Verdict report = ending instanceof Ending.Reported it ? it.report() : null;
     return new History(
         job.batch.spec(),
-        ledger.earlierAttempts(job),
+        transitions.earlierAttempts(job),
         job.losses(),
         job.failures(),
         job.excuses(),
@@ -130,12 +130,12 @@ final class Endings {
             job.holder() == 0,
             job.confirmed(),
             job.progressed(),
-            ledger.ranMs(job, report),
+            transitions.ranMs(job, report),
             now.leaseMs()));
   }
 
   private Attempt.Builder counted(Started job, Ending ending, Transition.Count count) {
-    ledger.setStrikes(job, count.strikes());
+    transitions.setStrikes(job, count.strikes());
     return attempt(job, ending).setStrike(count.struck());
   }
 
@@ -160,11 +160,11 @@ final class Endings {
   }
 
   /** This stays in the job's history even if its next worker ignores the result and runs it. */
-  String describeLoss(Started job) {
+  public String describeLoss(Started job) {
     if (!job.hasProvisionalResult()) {
       return "";
     }
-    Verdict provisional = ledger.provisionalResult(job);
+    Verdict provisional = transitions.provisionalResult(job);
     String how = provisional.getOutcome() == Outcome.OUTCOME_SUCCEEDED ? "ended" : "failed";
     return "The command had "
         + how
@@ -173,9 +173,9 @@ final class Endings {
         + ". The next attempt only records that.";
   }
 
-  Attempt.Builder reported(Started job, Verdict report) {
+  public Attempt.Builder reported(Started job, Verdict report) {
     Attempt.Builder attempt =
-        ledger
+        transitions
             .stopClock(job, JobViews.withVerdict(job.attempt(), report), report)
             .setDetail(tail(JobViews.output(report)));
     return withFailedCases(attempt, report);
@@ -187,12 +187,12 @@ final class Endings {
         : attempt;
   }
 
-  static Attempt.Builder withOffset(Attempt.Builder attempt, Verdict failure) {
+  public static Attempt.Builder withOffset(Attempt.Builder attempt, Verdict failure) {
     int cut = JobViews.output(failure).size() - attempt.getDetailBytes().size();
     return attempt.setDetailOffset(failure.getOutputOffset() + cut);
   }
 
-  static Attempt.Builder withFailedCases(Attempt.Builder attempt, Verdict failure) {
+  public static Attempt.Builder withFailedCases(Attempt.Builder attempt, Verdict failure) {
     CaseReport report = failure.getStored().getReport();
     return report.hasFailedCases() ? attempt.setFailedCases(report.getFailedCases()) : attempt;
   }

@@ -7,14 +7,14 @@ import squall.core.proto.Grant;
 import squall.core.proto.Granted;
 import squall.core.query.JobViews;
 import squall.core.state.ApplyContext;
-import squall.core.state.Batch;
-import squall.core.state.Batches;
-import squall.core.state.Bucket;
 import squall.core.state.JobTransitions;
-import squall.core.state.Lane;
-import squall.core.state.QueueState;
-import squall.core.state.Queues;
-import squall.core.state.Started;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.Batches;
+import squall.core.state.queue.Bucket;
+import squall.core.state.queue.Lane;
+import squall.core.state.queue.QueueState;
+import squall.core.state.queue.Queues;
+import squall.core.state.running.Started;
 
 /** Leases jobs from the head of a lane. Which lane is the dispatcher's choice; whether, is ours. */
 public final class Grants {
@@ -30,7 +30,7 @@ public final class Grants {
   private final ApplyContext now;
   private final Batches batches;
   private final Queues queues;
-  private final JobTransitions ledger;
+  private final JobTransitions transitions;
   private final JobViews views;
   private final AtMostOnce atMostOnce;
   private Consumer<RuntimeException> onFailure =
@@ -48,13 +48,17 @@ public final class Grants {
   private int skipsLeft;
 
   public Grants(
-      ApplyContext now, Batches batches, Queues queues, JobTransitions ledger, JobViews views) {
+      ApplyContext now,
+      Batches batches,
+      Queues queues,
+      JobTransitions transitions,
+      JobViews views) {
     this.now = now;
     this.batches = batches;
     this.queues = queues;
-    this.ledger = ledger;
+    this.transitions = transitions;
     this.views = views;
-    atMostOnce = new AtMostOnce(ledger, now);
+    atMostOnce = new AtMostOnce(transitions, now);
   }
 
   public void onFailure(Consumer<RuntimeException> listener) {
@@ -100,7 +104,7 @@ public final class Grants {
       }
       setBytesLeft -= setBytes;
       bytesLeft -= setBytes;
-      Started job = ledger.start(lane, batch, bucket, grant);
+      Started job = transitions.start(lane, batch, bucket, grant);
       left--;
       atMostOnce.onGrant(job, now.branch());
       bytesLeft -= views.leaseBytesAtMost(job);

@@ -11,16 +11,17 @@ import squall.core.proto.Finish;
 import squall.core.proto.OldFinish;
 import squall.core.proto.Ruling;
 import squall.core.proto.Verdict;
+import squall.core.replay.OldEndings;
 import squall.core.state.ApplyContext;
-import squall.core.state.Batch;
-import squall.core.state.Batches;
-import squall.core.state.CancelledFiles;
-import squall.core.state.Checkpoints;
 import squall.core.state.JobTransitions;
-import squall.core.state.Records;
-import squall.core.state.Started;
 import squall.core.state.State;
-import squall.core.state.Timers;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.Batches;
+import squall.core.state.files.CancelledFiles;
+import squall.core.state.results.Records;
+import squall.core.state.running.Checkpoints;
+import squall.core.state.running.Started;
+import squall.core.state.running.Timers;
 
 /**
  * What may be done with a lease. Every report passes one fence: the job is running, and the epoch
@@ -33,7 +34,7 @@ public final class Leases {
 
   private final ApplyContext now;
   private final Batches batches;
-  private final JobTransitions ledger;
+  private final JobTransitions transitions;
   private final Timers timers;
   private final Checkpoints checkpoints;
   private final Records records;
@@ -46,7 +47,7 @@ public final class Leases {
   public Leases(State state) {
     now = state.now;
     batches = state.batches;
-    ledger = state.ledger;
+    transitions = state.transitions;
     timers = state.timers;
     checkpoints = state.checkpoints;
     records = state.records;
@@ -67,7 +68,7 @@ public final class Leases {
   public @Nullable Started renew(long batch, int index, int epoch) {
     Started job = holder(batch, index, epoch);
     if (job != null) {
-      ledger.renew(job);
+      transitions.renew(job);
     }
     return job;
   }
@@ -83,7 +84,7 @@ public final class Leases {
       return Ruling.RULING_NOT_HOLDER;
     }
     if (saves.sequence(place) > job.checkpointSequence()) {
-      ledger.acceptCheckpoint(job, saves, place, dataOffset);
+      transitions.acceptCheckpoint(job, saves, place, dataOffset);
       return Ruling.RULING_ACCEPTED;
     }
     return answering && isRepeat(job, saves, place, dataOffset)
@@ -115,7 +116,7 @@ public final class Leases {
       return voidPass(job, finish);
     }
     if (finish.hasProvisional()) {
-      ledger.noteRan(job, finish.getProvisional().getRanMs());
+      transitions.noteRan(job, finish.getProvisional().getRanMs());
       reviews.onProvisional(job, Finishes.ranOn(finish, job.worker()));
     } else {
       endings.end(job, Finishes.ending(finish, job.worker()));
@@ -201,7 +202,7 @@ public final class Leases {
   private void noteUnheardFailure(long batch, int index, int epoch, Verdict failure) {
     Started job = batches.started(batch, index);
     if (job != null) {
-      ledger.noteUnheardFailure(
+      transitions.noteUnheardFailure(
           job, epoch, failure.getExitCode(), Endings.tail(failure.getOutput()));
     }
   }
@@ -211,8 +212,8 @@ public final class Leases {
     Started job = batches.started(batch, index);
     if (job != null) {
       int grants = job.epoch() - job.skippedEpochs() - (job.isRunning() ? 1 : 0);
-      ledger.noteOutlived(
-          job, epoch, StrikeRule.forgivesOutlived(grants, ledger.earlierAttempts(job)));
+      transitions.noteOutlived(
+          job, epoch, StrikeRule.forgivesOutlived(grants, transitions.earlierAttempts(job)));
     }
   }
 
@@ -261,7 +262,7 @@ public final class Leases {
 
   /** Advances the lease clock, and returns whether it left deadlines that are past the grace. */
   public boolean tick(int elapsedMs, boolean gently, int graceMs) {
-    ledger.advanceClock(elapsedMs);
+    transitions.advanceClock(elapsedMs);
     int most = Math.ceilDiv(EXPIRIES_IN_TICK, gently ? 4 : 1);
     for (int expired = 0; expired < most; expired++) {
       Started job = timers.nextDue(graceMs);
@@ -273,7 +274,7 @@ public final class Leases {
       } else if (job.waitsOnReview()) {
         reviews.lapse(job);
       } else {
-        ledger.resume(job);
+        transitions.resume(job);
       }
     }
     return true;

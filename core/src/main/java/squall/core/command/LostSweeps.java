@@ -11,8 +11,8 @@ import squall.core.proto.BatchHeader;
 import squall.core.proto.HeldSweeps;
 import squall.core.proto.Notice;
 import squall.core.proto.SweepDefinition;
-import squall.core.state.Batch;
 import squall.core.state.State;
+import squall.core.state.batch.Batch;
 
 /**
  * Makes spread sweeps whole after a partition has gone back to an old copy of its log. A sweep's
@@ -81,7 +81,7 @@ final class LostSweeps {
     Batch part = state.batches.find(notice.getSweep());
     if (part != null
         && part.failed().getCardinality() < notice.getCountedFailures(state.now.partition)) {
-      state.ledger.cancel(part, part.all(), Fold.LOST);
+      state.transitions.cancel(part, part.all(), Fold.LOST);
     }
   }
 

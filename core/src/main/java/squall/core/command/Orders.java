@@ -16,11 +16,11 @@ import squall.core.query.FamilyGate;
 import squall.core.query.RowFilters;
 import squall.core.query.Selection;
 import squall.core.query.SourceReads;
-import squall.core.state.Batch;
 import squall.core.state.Branches;
 import squall.core.state.PartitionView;
-import squall.core.state.Prerequisites;
 import squall.core.state.State;
+import squall.core.state.batch.Batch;
+import squall.core.state.dependencies.Prerequisites;
 
 /** Carries out every command that is not about a lease, at most once for each key. */
 public final class Orders {
@@ -138,7 +138,7 @@ public final class Orders {
       case EARLIER_READ -> {
         Batch batch = state.batches.find(order.getEarlierRead().getBatch());
         if (batch != null && !batch.hasEnded()) {
-          state.ledger.noteEarlierRead(batch, order.getEarlierRead());
+          state.transitions.noteEarlierRead(batch, order.getEarlierRead());
         }
       }
       case LEND -> state.policies.lend(order.getLend());

@@ -6,26 +6,26 @@ import squall.core.model.BatchIds;
 import squall.core.proto.Ended;
 import squall.core.proto.Verdict;
 import squall.core.query.Owed;
-import squall.core.state.Batch;
-import squall.core.state.Batches;
 import squall.core.state.JobTransitions;
 import squall.core.state.PartitionView;
-import squall.core.state.Records;
-import squall.core.state.Started;
 import squall.core.state.State;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.Batches;
+import squall.core.state.results.Records;
+import squall.core.state.running.Started;
 
 /** Keeps what a job with reports owes in step with its workers' reports and its attempts' ends. */
 final class Owing {
   private final PartitionView view;
   private final Batches batches;
   private final Records records;
-  private final JobTransitions ledger;
+  private final JobTransitions transitions;
 
   Owing(State state) {
     view = new PartitionView(state);
     batches = state.batches;
     records = state.records;
-    ledger = state.ledger;
+    transitions = state.transitions;
   }
 
   /**
@@ -47,7 +47,7 @@ final class Owing {
     if (record != null && BatchIds.isSweep(batchId)) {
       records.owed.add(batchId, index, epoch, record.getWorker(), added.getCasesList());
       if (records.owed.showsFailure(batchId, index)) {
-        ledger.noteFailureBeforeCancel(batch, index);
+        transitions.noteFailureBeforeCancel(batch, index);
       }
     }
   }
@@ -62,9 +62,9 @@ final class Owing {
           onFailure(job, result);
       case Ending.Referred it -> onFailure(job, it.failure());
       case Ending.Troubled it when it.exited() ->
-          ledger.recordFailure(job, it.report(), /* countsCrash= */ false);
+          transitions.recordFailure(job, it.report(), /* countsCrash= */ false);
       case Ending.Erased it -> {
-        ledger.recordFailure(job, it.report(), /* countsCrash= */ false);
+        transitions.recordFailure(job, it.report(), /* countsCrash= */ false);
         records.owed.erase(job, job.worker());
       }
       default -> {}
@@ -72,7 +72,7 @@ final class Owing {
   }
 
   private void onFailure(Started job, Verdict failure) {
-    ledger.recordFailure(job, failure, /* countsCrash= */ true);
+    transitions.recordFailure(job, failure, /* countsCrash= */ true);
     records.owed.inherit(job, Owed.of(view, job).getCasesList());
   }
 }

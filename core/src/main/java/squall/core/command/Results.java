@@ -10,25 +10,25 @@ import squall.core.proto.Review;
 import squall.core.proto.Verdict;
 import squall.core.query.JobViews;
 import squall.core.state.ApplyContext;
-import squall.core.state.Exits;
 import squall.core.state.JobTransitions;
 import squall.core.state.PartitionView;
-import squall.core.state.Started;
 import squall.core.state.State;
+import squall.core.state.results.Exits;
+import squall.core.state.running.Started;
 
 /** Holds the result that a worker sends to what the partition already knows of its job. */
-final class Results {
+public final class Results {
   private static final String SKIP_AFTER_FAILURE =
       "\nsquall: this attempt skipped itself, but an earlier one failed, and that stands.\n";
 
   private final PartitionView view;
   private final ApplyContext now;
-  private final JobTransitions ledger;
+  private final JobTransitions transitions;
 
-  Results(State state) {
+  public Results(State state) {
     view = new PartitionView(state);
     now = state.now;
-    ledger = state.ledger;
+    transitions = state.transitions;
   }
 
   /** What a result comes to. A skip becomes a success with an exit code. */
@@ -41,10 +41,10 @@ final class Results {
   private Verdict withMachine(Started job, Verdict result) {
     String machine = job.worker();
     if (job.hasProvisionalResult()) {
-      Verdict kept = ledger.provisionalResult(job);
+      Verdict kept = transitions.provisionalResult(job);
       machine = kept.hasRanOn() ? kept.getRanOn() : machine;
     } else if (result.getOutcome() == Outcome.OUTCOME_KILLS_MACHINES) {
-      List<Attempt> strikes = Strikes.among(ledger.earlierAttempts(job));
+      List<Attempt> strikes = Strikes.among(transitions.earlierAttempts(job));
       machine = strikes.isEmpty() ? "" : strikes.getLast().getWorker();
     }
     if (!machine.equals(job.worker())) {
@@ -54,7 +54,7 @@ final class Results {
   }
 
   /** A pass always has its files, so one whose store was given up must run again. */
-  static boolean isPassWithoutFiles(Started job, Verdict result) {
+  public static boolean isPassWithoutFiles(Started job, Verdict result) {
     if (!result.getStored().getLacksFiles() || !Exits.passed(job, result)) {
       return false;
     }
@@ -63,7 +63,7 @@ final class Results {
   }
 
   /** What such an attempt reports instead. */
-  static Verdict voidPass() {
+  public static Verdict voidPass() {
     return Verdict.newBuilder()
         .setOutcome(Outcome.OUTCOME_RELEASED)
         .setOutput(ByteString.copyFromUtf8("It passed, but its files are not in the store."))
@@ -71,11 +71,11 @@ final class Results {
   }
 
   /** A holder that was to record a failure may have ignored that, and run the job again. */
-  Verdict withKeptFailure(Started job, Verdict sent) {
+  public Verdict withKeptFailure(Started job, Verdict sent) {
     if (job.review() == null || !job.hasProvisionalResult() || Exits.isFailure(job, sent)) {
       return sent;
     }
-    Verdict kept = ledger.provisionalResult(job);
+    Verdict kept = transitions.provisionalResult(job);
     return Exits.isFailure(job, kept)
         ? kept.toBuilder()
             .clearWithheldSave()
@@ -85,11 +85,11 @@ final class Results {
         : sent;
   }
 
-  Verdict withSkip(Started job, Verdict verdict) {
+  public Verdict withSkip(Started job, Verdict verdict) {
     if (!Exits.skipped(job, verdict)) {
       return verdict;
     }
-    return ledger.hasFailedBefore(job)
+    return transitions.hasFailedBefore(job)
         ? withEarlierFailure(job, verdict)
         : verdict.toBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED).build();
   }
@@ -98,7 +98,7 @@ final class Results {
   private Verdict withEarlierFailure(Started job, Verdict skip) {
     JobSpec spec = job.batch.spec();
     String said =
-        ledger.earlierAttempts(job).reversed().stream()
+        transitions.earlierAttempts(job).reversed().stream()
             .filter(it -> Exits.isFailure(it, spec, now.format()))
             .filter(it -> !spec.getSkipOnList().contains(it.getExitCode()))
             .map(Attempt::getDetail)

@@ -21,14 +21,14 @@ import squall.core.proto.ReviewStatus;
 import squall.core.proto.Verdict;
 import squall.core.proto.WithheldSave;
 import squall.core.state.ApplyContext;
-import squall.core.state.Batch;
-import squall.core.state.Batches;
-import squall.core.state.Exits;
 import squall.core.state.JobTransitions;
-import squall.core.state.ReviewTable;
-import squall.core.state.Started;
 import squall.core.state.State;
-import squall.core.state.WithheldSaves;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.Batches;
+import squall.core.state.failures.ReviewTable;
+import squall.core.state.failures.WithheldSaves;
+import squall.core.state.results.Exits;
+import squall.core.state.running.Started;
 
 /**
  * What becomes of a job with provisional failures. Each one that stands uses a retry, or else fails
@@ -36,7 +36,7 @@ import squall.core.state.WithheldSaves;
  * what other machines made of its jobs. If that worker falls silent, its failure stands. {@link
  * Repeats} count as one. Machines go by their {@link MachineIds}.
  */
-final class Reviews {
+public final class Reviews {
   /** A worker asks after each of its failures at least three times in this. */
   private static final long SILENCE_MS = 60_000;
 
@@ -48,14 +48,14 @@ final class Reviews {
 
   private final ApplyContext now;
   private final Batches batches;
-  private final JobTransitions ledger;
+  private final JobTransitions transitions;
   private final ReviewTable table;
   private final WithheldSaves saves;
 
   Reviews(State state) {
     now = state.now;
     batches = state.batches;
-    ledger = state.ledger;
+    transitions = state.transitions;
     table = state.reviews;
     saves = state.withheldSaves;
   }
@@ -64,31 +64,31 @@ final class Reviews {
    * Keeps how a running job's command ended, for the next holder to record if its machine is lost.
    * A failure is always kept. A pass is not while failures are open, as it would close them.
    */
-  void onProvisional(Started job, Verdict verdict) {
+  public void onProvisional(Started job, Verdict verdict) {
     Review review = of(job);
     if (review.getDecided() || (review.getFailuresCount() > 0 && Exits.passed(job, verdict))) {
       return;
     }
-    ledger.keepProvisionalResult(job, withSaveForRetry(job, verdict));
+    transitions.keepProvisionalResult(job, withSaveForRetry(job, verdict));
     boolean wouldFailJob =
         Exits.isFailure(job, verdict) && job.failures() >= job.batch.spec().getRetries();
     if (now.format() >= 8 && wouldFailJob) {
-      ledger.setReview(job, review);
+      transitions.setReview(job, review);
     }
   }
 
   /** The attempt in hand no longer counts. What earlier ones found still does. */
-  void voidAttempt(Started job) {
+  public void voidAttempt(Started job) {
     if (!of(job).getDecided()) {
-      ledger.dropProvisionalResult(job);
+      transitions.dropProvisionalResult(job);
       if (of(job).getFailuresCount() == 0) {
-        ledger.setReview(job, null);
+        transitions.setReview(job, null);
       }
     }
   }
 
   /** A failure that only uses a retry leaves those of other machines open. */
-  void onComplete(Started job, Verdict verdict) {
+  public void onComplete(Started job, Verdict verdict) {
     if (usesRetry(job, verdict)) {
       if (Repeats.include(of(job), firstEpoch(job, of(job).getNextOn()))) {
         endRepeats(job);
@@ -96,19 +96,20 @@ final class Reviews {
         saves.accept(job, _ -> now.format() < 10);
       }
     }
-    ledger.dropProvisionalResult(job);
+    transitions.dropProvisionalResult(job);
     if (job.review() != null) {
       Review rest = without(of(job), of(job).getNextOn()).build();
-      ledger.setReview(job, rest.getFailuresCount() > 0 && usesRetry(job, verdict) ? rest : null);
+      transitions.setReview(
+          job, rest.getFailuresCount() > 0 && usesRetry(job, verdict) ? rest : null);
     }
   }
 
   /** A running job has failed, and another machine is to try it. */
-  void onFailure(Started job, String machine, Verdict verdict) {
+  public void onFailure(Started job, String machine, Verdict verdict) {
     if (of(job).getDecided()) {
       return;
     }
-    ledger.dropProvisionalResult(job);
+    transitions.dropProvisionalResult(job);
     Verdict own = withSaveForRetry(job, verdict);
     Verdict kept = failureOn(job, machine).map(first -> relapse(job, first, own)).orElse(own);
     if (now.format() >= 10 && kept.hasWithheldSave()) {
@@ -132,7 +133,7 @@ final class Reviews {
         .setFirstEpoch(firstEpoch(job, machine))
         .setWithheldSave(kept.hasWithheldSave())
         .setStandsAtMs(now.clockMs() + SILENCE_MS);
-    ledger.setReview(job, review.build());
+    transitions.setReview(job, review.build());
   }
 
   /** Keeps a withheld save only if a retry could resume from it. */
@@ -160,7 +161,7 @@ final class Reviews {
    * A second run has passed. On a machine that had failed the job, that shows it to be flaky. A
    * skip refutes nothing, since its machine may only lack the device.
    */
-  void onPass(Started job, String machine, Verdict verdict) {
+  public void onPass(Started job, String machine, Verdict verdict) {
     failureOn(job, machine).ifPresent(own -> stand(job, own, machine));
     if (now.format() >= 10) {
       find(job, Repeats::stands).ifPresent(stood -> endTry(job, stood));
@@ -174,12 +175,12 @@ final class Reviews {
       // One that has passed before counts against its machine, and would hold up its other
       // failures.
       long untilMs = now.clockMs() + (of(job).getPassedEpoch() == 0 ? AFTER_SKIP_MS : SILENCE_MS);
-      ledger.setReview(job, of(job).toBuilder().setSkippedUntilMs(untilMs).build());
+      transitions.setReview(job, of(job).toBuilder().setSkippedUntilMs(untilMs).build());
     } else {
       table.keepVerdict(job, verdict);
       Review.Builder review = of(job).toBuilder().setEndedSequence(job.checkpointSequence());
       review.getFailuresBuilderList().forEach(failure -> failure.setRefuted(true));
-      ledger.setReview(job, review.setPassedEpoch(job.epoch()).setPassedOn(machine).build());
+      transitions.setReview(job, review.setPassedEpoch(job.epoch()).setPassedOn(machine).build());
     }
   }
 
@@ -205,7 +206,7 @@ final class Reviews {
    * failure's save. The job does not run, or its lease is ending. Now one more repeat must reach
    * its end, so that the retry has a save which was accepted under its own lease.
    */
-  void settle(Started job) {
+  public void settle(Started job) {
     OpenFailure failure = job.review() == null ? null : find(job, Repeats::stands).orElse(null);
     if (failure == null
         || now.format() >= 10
@@ -220,7 +221,7 @@ final class Reviews {
     Verdict verdict = table.verdict(job, failure.getEpoch());
     if (usesRetry(job, verdict)) {
       countRetry(job, failure, verdict);
-      ledger.reroute(job, () -> endRepeats(job));
+      transitions.reroute(job, () -> endRepeats(job));
     } else {
       decide(job, verdict, "");
     }
@@ -239,14 +240,15 @@ final class Reviews {
             : it -> it.equals(stood) || !Repeats.stands(it);
     saves.accept(job, now.format() >= 10 ? _ -> false : givesSave);
     Review rest = Repeats.without(of(job)).build();
-    ledger.setReview(job, rest.getFailuresCount() > 0 ? rest : null);
+    transitions.setReview(job, rest.getFailuresCount() > 0 ? rest : null);
   }
 
   /** The deadline of a job that waits has come. */
   void lapse(Started job) {
     Review review = requireNonNull(job.review());
     if (review.getDecided()) {
-      ledger.reroute(job, () -> ledger.setReview(job, review.toBuilder().clearNextOn().build()));
+      transitions.reroute(
+          job, () -> transitions.setReview(job, review.toBuilder().clearNextOn().build()));
     } else {
       OpenFailure first =
           Collections.min(review.getFailuresList(), comparingLong(OpenFailure::getStandsAtMs));
@@ -260,7 +262,7 @@ final class Reviews {
       if (sweep == null || sweep.hasEnded()) {
         return ReviewStatus.newBuilder().setStage(Stage.STAGE_PASSED);
       }
-      ledger.keepApart(sweep);
+      transitions.keepApart(sweep);
       return ReviewStatus.newBuilder().setStage(Stage.STAGE_WAITING);
     }
     if (!inquiry.getSuspect().isEmpty()) {
@@ -293,7 +295,7 @@ final class Reviews {
     return status
         .setLikeWorkPassed(sweepPasses || of(job).getPassedEpoch() != 0)
         .setSkipped(of(job).getSkippedUntilMs() != 0)
-        .setShape(ledger.shape(job))
+        .setShape(transitions.shape(job))
         .setQueue(job.batch.queue());
   }
 
@@ -303,12 +305,12 @@ final class Reviews {
   }
 
   /** The machine was found broken, so its failure of this job, if it has one, does not count. */
-  void erase(Started job, String worker) {
+  public void erase(Started job, String worker) {
     table.noteBroken(MachineIds.name(worker), now.wallMs());
     if (failureOn(job, worker).isEmpty()) {
       return;
     }
-    ledger.eraseFailedAttempts(job, MachineIds.name(worker));
+    transitions.eraseFailedAttempts(job, MachineIds.name(worker));
     drop(job, worker);
   }
 
@@ -319,7 +321,7 @@ final class Reviews {
       decide(job, verdict, recorder);
     } else if (Repeats.include(of(job), failure.getFirstEpoch()) && !hasPassedWithoutSave(job)) {
       Review standing = Repeats.standing(of(job), failure, now.clockMs() + SILENCE_MS);
-      ledger.reroute(job, () -> ledger.setReview(job, standing));
+      transitions.reroute(job, () -> transitions.setReview(job, standing));
       if (!job.isRunning()) {
         settle(job);
       }
@@ -338,8 +340,8 @@ final class Reviews {
   }
 
   private void countRetry(Started job, OpenFailure failure, Verdict verdict) {
-    ledger.countRetry(job, false);
-    ledger.confirmFailedAttempt(job, failure.getEpoch(), verdict.getOutcome());
+    transitions.countRetry(job, false);
+    transitions.confirmFailedAttempt(job, failure.getEpoch(), verdict.getOutcome());
   }
 
   private static boolean usesRetry(Started job, Verdict verdict) {
@@ -350,14 +352,14 @@ final class Reviews {
   private void drop(Started job, String worker) {
     Review rest = without(of(job), worker).build();
     if (rest.getFailuresCount() > 0) {
-      ledger.reroute(job, () -> ledger.setReview(job, rest));
+      transitions.reroute(job, () -> transitions.setReview(job, rest));
     } else if (job.hasProvisionalResult()) {
       // An earlier pass must not outweigh a later run that has failed, or may yet fail.
-      ledger.reroute(job, () -> ledger.setReview(job, Review.getDefaultInstance()));
+      transitions.reroute(job, () -> transitions.setReview(job, Review.getDefaultInstance()));
     } else if (rest.getPassedEpoch() != 0 && !job.isRunning()) {
       decide(job, table.verdict(job, rest.getPassedEpoch()), rest.getPassedOn());
     } else {
-      ledger.reroute(job, () -> ledger.setReview(job, null));
+      transitions.reroute(job, () -> transitions.setReview(job, null));
     }
   }
 
@@ -369,7 +371,7 @@ final class Reviews {
         keepOpen(job, failure);
         if (isRefuted(job)) {
           Review returning = of(job).toBuilder().setNextOn(failure.getWorker()).build();
-          ledger.reroute(job, () -> ledger.setReview(job, returning));
+          transitions.reroute(job, () -> transitions.setReview(job, returning));
         }
       }
       case STEP_UNSPECIFIED, UNRECOGNIZED -> keepOpen(job, failure);
@@ -382,19 +384,20 @@ final class Reviews {
     review
         .getFailuresBuilder(of(job).getFailuresList().indexOf(failure))
         .setStandsAtMs(Math.min(latestMs, now.clockMs() + SILENCE_MS));
-    ledger.setReview(job, review.build());
+    transitions.setReview(job, review.build());
     if (job.waitsOnReview()) {
-      ledger.timeReview(job);
+      transitions.timeReview(job);
     }
   }
 
   /** The job's next holder records the verdict without running it. */
   private void decide(Started job, Verdict verdict, String recorder) {
-    ledger.reroute(
+    transitions.reroute(
         job,
         () -> {
-          ledger.keepProvisionalResult(job, verdict);
-          ledger.setReview(job, Review.newBuilder().setDecided(true).setNextOn(recorder).build());
+          transitions.keepProvisionalResult(job, verdict);
+          transitions.setReview(
+              job, Review.newBuilder().setDecided(true).setNextOn(recorder).build());
         });
   }
 

@@ -5,8 +5,8 @@ import org.HdrHistogram.Histogram;
 import squall.core.model.Codecs;
 import squall.core.model.StragglerRule;
 import squall.core.proto.OldJobs;
-import squall.core.state.Started;
-import squall.core.state.Usage;
+import squall.core.state.running.Started;
+import squall.core.state.usage.Usage;
 
 /** The ages of some of a sweep's jobs that have started and not ended. */
 final class AgeTally {

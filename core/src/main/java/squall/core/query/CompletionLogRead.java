@@ -15,10 +15,10 @@ import squall.core.proto.JournalRun;
 import squall.core.proto.PastBranch;
 import squall.core.proto.PlacedRun;
 import squall.core.proto.Scope;
-import squall.core.state.Batch;
-import squall.core.state.Batches;
 import squall.core.state.Branches;
 import squall.core.state.PartitionView;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.Batches;
 
 /** One read of the journal: the jobs in a scope that ended from some position on. */
 final class CompletionLogRead extends Read {

@@ -3,9 +3,9 @@ package squall.core.query;
 import java.util.Iterator;
 import squall.core.proto.PlacedRun;
 import squall.core.proto.TailQuery;
-import squall.core.state.Batch;
 import squall.core.state.Branches;
 import squall.core.state.PartitionView;
+import squall.core.state.batch.Batch;
 
 /** One read of what the journal has gained, by which a server knows which followers to wake. */
 final class CompletionLogTail extends Read {

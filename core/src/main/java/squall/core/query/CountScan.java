@@ -5,8 +5,8 @@ import squall.api.Counts;
 import squall.api.JobCounts;
 import squall.core.proto.Filter;
 import squall.core.proto.ScanQuery;
-import squall.core.state.Batch;
 import squall.core.state.PartitionView;
+import squall.core.state.batch.Batch;
 
 /** Counts the selected jobs by state. */
 final class CountScan extends Scan {

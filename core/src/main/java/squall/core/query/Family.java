@@ -11,9 +11,9 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.core.filter.Fold;
 import squall.core.model.Codecs;
 import squall.core.proto.Succession;
-import squall.core.state.Batch;
-import squall.core.state.Families;
 import squall.core.state.PartitionView;
+import squall.core.state.batch.Batch;
+import squall.core.state.sweep.Families;
 
 /**
  * A batch and its reruns, if any, to be folded as {@link Fold} says. Reruns are laid out like their

@@ -2,8 +2,8 @@ package squall.core.query;
 
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
-import squall.core.state.Batch;
-import squall.core.state.Prerequisites;
+import squall.core.state.batch.Batch;
+import squall.core.state.dependencies.Prerequisites;
 
 /** Judges for dependants and webhooks, by folding a {@link Family}. */
 public record FamilyGate(Selection all) implements Prerequisites.Gate {

@@ -6,7 +6,7 @@ import squall.api.Limits;
 import squall.core.proto.EncodedJob;
 import squall.core.proto.QueryReply;
 import squall.core.proto.ScanQuery;
-import squall.core.state.Batch;
+import squall.core.state.batch.Batch;
 
 /** The jobs of one reply, up to a number and about a size. There is always room for the first. */
 final class JobPage {

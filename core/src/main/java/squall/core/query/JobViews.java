@@ -35,12 +35,13 @@ import squall.core.model.Parameters;
 import squall.core.model.Templates;
 import squall.core.proto.Ended;
 import squall.core.proto.Verdict;
-import squall.core.state.Batch;
-import squall.core.state.BatchSettings;
-import squall.core.state.Bucket;
-import squall.core.state.OldCancels;
+import squall.core.replay.OldCancels;
+import squall.core.replay.OldFailedRuns;
 import squall.core.state.PartitionView;
-import squall.core.state.Started;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.BatchSettings;
+import squall.core.state.queue.Bucket;
+import squall.core.state.running.Started;
 
 /** Describes jobs as users and workers see them. It changes nothing. */
 public final class JobViews {

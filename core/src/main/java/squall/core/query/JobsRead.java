@@ -4,9 +4,9 @@ import squall.api.Job;
 import squall.core.model.JobId;
 import squall.core.proto.JobRef;
 import squall.core.proto.JobsQuery;
-import squall.core.state.Batch;
 import squall.core.state.PartitionView;
-import squall.core.state.Started;
+import squall.core.state.batch.Batch;
+import squall.core.state.running.Started;
 
 /** Describes jobs by ID, one in a step. */
 final class JobsRead extends Read {

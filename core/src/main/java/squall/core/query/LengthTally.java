@@ -4,10 +4,10 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.Lengths;
 import squall.core.proto.LengthCounts;
 import squall.core.proto.Part;
-import squall.core.state.Batch;
-import squall.core.state.LengthIndex;
 import squall.core.state.PartitionView;
-import squall.core.state.Started;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.LengthIndex;
+import squall.core.state.running.Started;
 
 /** Counts a sweep's jobs of one class of length, for the forecast. */
 final class LengthTally {

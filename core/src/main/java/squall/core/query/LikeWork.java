@@ -3,9 +3,9 @@ package squall.core.query;
 import squall.core.model.BatchIds;
 import squall.core.proto.LikeWorkQuery;
 import squall.core.proto.QueryReply;
-import squall.core.state.Batch;
 import squall.core.state.PartitionView;
-import squall.core.state.Started;
+import squall.core.state.batch.Batch;
+import squall.core.state.running.Started;
 
 /**
  * Says how work like a failed job is going: how much of it has passed and failed, and whether some

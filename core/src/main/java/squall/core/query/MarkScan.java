@@ -7,8 +7,8 @@ import squall.core.compare.Mark;
 import squall.core.compare.Match;
 import squall.core.proto.ScanQuery;
 import squall.core.proto.TestMarks;
-import squall.core.state.Batch;
 import squall.core.state.PartitionView;
+import squall.core.state.batch.Batch;
 
 /** Gives a sweep's jobs as tests to compare. It reads their rows, but none of their results. */
 final class MarkScan extends Scan {

@@ -21,14 +21,14 @@ import squall.core.proto.ObjectsReply;
 import squall.core.proto.ResultFiles;
 import squall.core.proto.SourceInQueues;
 import squall.core.proto.WithheldSave;
-import squall.core.state.Batch;
-import squall.core.state.Checkpoints;
-import squall.core.state.ObjectRecords;
 import squall.core.state.PartitionView;
-import squall.core.state.Started;
+import squall.core.state.batch.Batch;
+import squall.core.state.files.ObjectRecords;
+import squall.core.state.running.Checkpoints;
+import squall.core.state.running.Started;
 
 /** Answers questions about the objects in the cluster's store. */
-final class ObjectReads {
+public final class ObjectReads {
   private static final int CHORES_IN_PAGE = 500;
   private static final int USERS_EXAMINED = 1_000;
 
@@ -100,7 +100,7 @@ final class ObjectReads {
         .putAllInputDigests(stored.getInputDigestsMap());
   }
 
-  static Stored stored(PartitionView state, long batch, Ended record) {
+  public static Stored stored(PartitionView state, long batch, Ended record) {
     ResultFiles kept = state.objects().files(batch, record.getIndex());
     return kept == null ? record.getVerdict().getStored() : kept.getStored();
   }

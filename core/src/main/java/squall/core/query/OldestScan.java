@@ -4,9 +4,9 @@ import java.util.Comparator;
 import java.util.TreeSet;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.proto.ScanQuery;
-import squall.core.state.Batch;
 import squall.core.state.PartitionView;
-import squall.core.state.Started;
+import squall.core.state.batch.Batch;
+import squall.core.state.running.Started;
 
 /** Finds the selected jobs that have been running longest, and then describes them. */
 final class OldestScan extends Scan {

@@ -16,13 +16,13 @@ import squall.api.SavedFailures;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
 import squall.core.model.Materials;
-import squall.core.model.OldFailures;
 import squall.core.model.Parameters;
 import squall.core.proto.Ended;
-import squall.core.state.Batch;
-import squall.core.state.OwedLists;
+import squall.core.replay.OldFailures;
 import squall.core.state.PartitionView;
-import squall.core.state.Started;
+import squall.core.state.batch.Batch;
+import squall.core.state.failures.OwedLists;
+import squall.core.state.running.Started;
 
 /**
  * All that a job with reports must clear: its own list, and those of the same test's other runs
@@ -130,7 +130,7 @@ public final class Owed {
   }
 
   /** Those of a job's relatives that run the same test at its index. */
-  static List<Batch> sameTests(PartitionView state, Started job, List<Batch> relatives) {
+  public static List<Batch> sameTests(PartitionView state, Started job, List<Batch> relatives) {
     return relatives.stream()
         .filter(other -> Materials.of(other.spec()).equals(Materials.of(job.batch.spec())))
         .filter(
@@ -139,7 +139,7 @@ public final class Owed {
   }
 
   /** A cancelled run has no waiver of its own, so that of a later failure covers it. */
-  static boolean isWaived(Batch run, int index, List<Batch> failed) {
+  public static boolean isWaived(Batch run, int index, List<Batch> failed) {
     return !run.failed().contains(index)
         ? failed.stream().anyMatch(it -> it.waived().contains(index) && isLater(it, run, index))
         : run.waived().contains(index);

@@ -14,11 +14,11 @@ import squall.core.proto.Filter;
 import squall.core.proto.Part;
 import squall.core.proto.PartsQuery;
 import squall.core.proto.UsageHistograms;
-import squall.core.state.Batch;
-import squall.core.state.Bucket;
 import squall.core.state.PartitionView;
-import squall.core.state.RecentUse;
-import squall.core.state.Started;
+import squall.core.state.batch.Batch;
+import squall.core.state.queue.Bucket;
+import squall.core.state.running.Started;
+import squall.core.state.usage.RecentUse;
 
 /** Describes what this partition holds of some batches, one batch in a step. */
 final class PartsRead extends Read {

@@ -6,8 +6,8 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.Verb;
 import squall.core.model.Codecs;
 import squall.core.proto.PreviewQuery;
-import squall.core.state.Batch;
 import squall.core.state.PartitionView;
+import squall.core.state.batch.Batch;
 
 /** Finds the selected jobs that an action would change. */
 final class PreviewScan extends Scan {

@@ -16,10 +16,10 @@ import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.ScanQuery;
 import squall.core.proto.Scope;
-import squall.core.state.Batch;
-import squall.core.state.Bucket;
 import squall.core.state.PartitionView;
-import squall.core.state.Started;
+import squall.core.state.batch.Batch;
+import squall.core.state.queue.Bucket;
+import squall.core.state.running.Started;
 
 /** Answers reads. Nothing here changes what the partition would do next. */
 public final class Queries {

@@ -5,8 +5,8 @@ import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.Footprints;
 import squall.core.proto.Filter;
-import squall.core.state.Batch;
 import squall.core.state.PartitionView;
+import squall.core.state.batch.Batch;
 
 /**
  * The {@link RowFilter}s that were used last. A sweep's rows never change, so someone who asks

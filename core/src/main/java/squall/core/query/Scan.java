@@ -11,9 +11,9 @@ import squall.core.model.JobId;
 import squall.core.proto.JobRef;
 import squall.core.proto.ScanQuery;
 import squall.core.proto.Scope;
-import squall.core.state.Batch;
-import squall.core.state.Batches;
 import squall.core.state.PartitionView;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.Batches;
 
 /** A read that walks over a scope by batch and index, a window of indexes in each step. */
 abstract class Scan extends Read {

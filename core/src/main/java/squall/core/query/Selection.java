@@ -4,8 +4,8 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.Counts;
 import squall.core.filter.Conditions;
 import squall.core.proto.Filter;
-import squall.core.state.Batch;
 import squall.core.state.PartitionView;
+import squall.core.state.batch.Batch;
 
 /** A filter, ready to pick jobs from any of a partition's batches. It changes nothing. */
 public final class Selection {

@@ -9,9 +9,10 @@ import squall.core.proto.OutputsQuery;
 import squall.core.proto.ResultFiles;
 import squall.core.proto.Succession;
 import squall.core.proto.Succession.Member;
-import squall.core.state.Batch;
-import squall.core.state.ObjectRecords;
+import squall.core.replay.OldSuccessions;
 import squall.core.state.PartitionView;
+import squall.core.state.batch.Batch;
+import squall.core.state.files.ObjectRecords;
 
 /**
  * Gives a page of the outputs that a {@code job:} input means: those of the runs that freed the job

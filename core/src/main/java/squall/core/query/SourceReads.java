@@ -21,9 +21,9 @@ import squall.core.proto.OutputsQuery;
 import squall.core.proto.SourceRuns;
 import squall.core.proto.Succession;
 import squall.core.proto.SuccessorQuery;
-import squall.core.state.Batch;
-import squall.core.state.ObjectRecords;
 import squall.core.state.PartitionView;
+import squall.core.state.batch.Batch;
+import squall.core.state.files.ObjectRecords;
 
 /** Finds the runs that a {@code job:} input means: those that {@link Fold} counts. */
 public final class SourceReads {
@@ -164,7 +164,7 @@ public final class SourceReads {
   }
 
   /** One more than a page. */
-  RoaringBitmap withFiles(long member, OutputsQuery query) {
+  public RoaringBitmap withFiles(long member, OutputsQuery query) {
     RoaringBitmap found = new RoaringBitmap();
     records.scanFiles(
         member,
@@ -175,7 +175,7 @@ public final class SourceReads {
   }
 
   /** Formats up to 9 recorded no rerun with a new value, though rows may have had that already. */
-  Set<Long> members(long source) {
+  public Set<Long> members(long source) {
     Set<Long> members = new TreeSet<>(records.rerunsOf(source));
     members.add(source);
     Batch batch = state.batch(source);

@@ -12,9 +12,9 @@ import squall.core.model.BatchIds;
 import squall.core.model.Parameters;
 import squall.core.proto.Ended;
 import squall.core.proto.SweepDefinition;
-import squall.core.state.Batch;
 import squall.core.state.PartitionView;
-import squall.core.state.Started;
+import squall.core.state.batch.Batch;
+import squall.core.state.running.Started;
 
 /** A partition's batch, as a filter sees it. */
 record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean endedOnly)

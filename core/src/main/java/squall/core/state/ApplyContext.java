@@ -12,36 +12,36 @@ public final class ApplyContext {
   public static final int TICK_MS = 200;
 
   /** The wall clock is believed while it is this close to the lease clock. */
-  static final int CLOCKS_AGREE_MS = 2_000;
+  public static final int CLOCKS_AGREE_MS = 2_000;
 
   public final int partition;
   public final int partitions;
 
   /** The entry that is being applied, or was last. */
-  long index;
+  public long index;
 
   /** The bytes of the entry that is being applied; empty between entries. */
-  ByteString entry = ByteString.EMPTY;
+  public ByteString entry = ByteString.EMPTY;
 
   /**
    * The format of the entry that is being applied. A rule that came with a later format must not
    * change what an earlier entry did, since that was acknowledged.
    */
-  int format = EntryLayout.FORMAT;
+  public int format = EntryLayout.FORMAT;
 
   /** The lease clock, which moves only by ticks. */
-  long clockMs;
+  public long clockMs;
 
   /** What it showed at the last election or stall, when it may have stood still for any time. */
   long stoodClockMs;
 
-  Branch branch = Branch.getDefaultInstance();
+  public Branch branch = Branch.getDefaultInstance();
 
-  long wallMs;
-  int leaseMs;
-  long shipment;
+  public long wallMs;
+  public int leaseMs;
+  public long shipment;
 
-  ApplyContext(int partition, int partitions) {
+  public ApplyContext(int partition, int partitions) {
     this.partition = partition;
     this.partitions = partitions;
   }
@@ -68,7 +68,7 @@ public final class ApplyContext {
    * but may be stepped, and differ between servers. The lease clock is coarse, and stops in an
    * outage, but never runs ahead.
    */
-  long elapsedSince(long thenWallMs, long thenClockMs) {
+  public long elapsedSince(long thenWallMs, long thenClockMs) {
     long byWall = wallMs - thenWallMs;
     if (format < 4) {
       return byWall;

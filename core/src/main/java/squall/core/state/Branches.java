@@ -11,6 +11,7 @@ import squall.core.proto.Branch;
 import squall.core.proto.Notice;
 import squall.core.proto.PastBranch;
 import squall.core.proto.RollCall;
+import squall.core.state.running.Started;
 
 /**
  * Keeps IDs and epochs from being used twice. A partition may be carrying on from an old copy of
@@ -214,7 +215,7 @@ public final class Branches {
             .setSeed(seed)
             .setBeganMs(now.wallMs)
             .setIndex(now.index)
-            .setJournalStart(state.journal.end())
+            .setJournalStart(state.completions.end())
             .build();
     if (!first && now.format >= 4) {
       descend(before, now);

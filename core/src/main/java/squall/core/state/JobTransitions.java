@@ -25,7 +25,37 @@ import squall.core.proto.Review;
 import squall.core.proto.Shape;
 import squall.core.proto.Totals;
 import squall.core.proto.Verdict;
-import squall.core.state.Lane.Place;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.Batches;
+import squall.core.state.batch.RowGroupIndex;
+import squall.core.state.batch.SingleJob;
+import squall.core.state.batch.SingleJobs;
+import squall.core.state.dependencies.Prerequisites;
+import squall.core.state.failures.HeardFailures;
+import squall.core.state.failures.OwedLists;
+import squall.core.state.failures.ProvisionalResults;
+import squall.core.state.failures.ReviewTable;
+import squall.core.state.files.CancelledFiles;
+import squall.core.state.files.EarlierStores;
+import squall.core.state.files.ObjectRecords;
+import squall.core.state.queue.Bucket;
+import squall.core.state.queue.Lane;
+import squall.core.state.queue.Lane.Place;
+import squall.core.state.queue.QueueState;
+import squall.core.state.queue.Queues;
+import squall.core.state.queue.SetupLanes;
+import squall.core.state.queue.StartOrder;
+import squall.core.state.queue.WholeQueues;
+import squall.core.state.results.CompletionLog;
+import squall.core.state.results.Exits;
+import squall.core.state.results.Records;
+import squall.core.state.running.AttemptClock;
+import squall.core.state.running.Attempts;
+import squall.core.state.running.Checkpoints;
+import squall.core.state.running.Column;
+import squall.core.state.running.Started;
+import squall.core.state.running.Timers;
+import squall.core.state.usage.SlotMeter;
 
 /**
  * Every move that a job can make, but for those that {@link WholeQueues} makes in bulk. Each keeps
@@ -50,7 +80,7 @@ public final class JobTransitions {
   private final Queues queues;
   private final Timers timers;
   private final Records records;
-  private final CompletionLog journal;
+  private final CompletionLog completions;
   private final Checkpoints checkpoints;
   private final Attempts attempts;
   private final ProvisionalResults provisionalResults;
@@ -78,7 +108,7 @@ public final class JobTransitions {
       Queues queues,
       Timers timers,
       Records records,
-      CompletionLog journal,
+      CompletionLog completions,
       Checkpoints checkpoints,
       Attempts attempts,
       ProvisionalResults provisionalResults,
@@ -100,7 +130,7 @@ public final class JobTransitions {
     this.queues = queues;
     this.timers = timers;
     this.records = records;
-    this.journal = journal;
+    this.completions = completions;
     this.checkpoints = checkpoints;
     this.attempts = attempts;
     this.provisionalResults = provisionalResults;
@@ -474,7 +504,7 @@ public final class JobTransitions {
       batch.usage.add(job, clock.heldMs(job, verdict), clock.isTimed(verdict), verdict, now);
     }
     retire(job, verdict, !succeeded && batch.spec().getKeepCheckpoint());
-    journal.add(batch.id, job.index);
+    completions.add(batch.id, job.index);
     prerequisites.ended(batch, job.index);
     countEnded(batch, 1);
     updateStop(batch);
@@ -495,7 +525,7 @@ public final class JobTransitions {
     int count = cancelled.getCardinality();
     if (count > 0) {
       batch.addCancelled(reason, cancelled);
-      journal.addAll(batch.id, cancelled);
+      completions.addAll(batch.id, cancelled);
       prerequisites.ended(batch, cancelled);
       countEnded(batch, count);
     }

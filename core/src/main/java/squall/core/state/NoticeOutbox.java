@@ -17,6 +17,9 @@ import squall.core.proto.OutboxState;
 import squall.core.proto.Parcel;
 import squall.core.proto.StoredOutbox;
 import squall.core.proto.WaitingNotices;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.Batches;
+import squall.core.state.queue.Queues;
 
 /**
  * How one partition's commit takes effect in others. Each addressee gets its notices in order, at
@@ -108,12 +111,12 @@ public final class NoticeOutbox {
   }
 
   /** Notices that some addressee has yet to get. */
-  int size() {
+  public int size() {
     return queues.totals().getOutbox();
   }
 
   /** Policies that some partition has yet to get, and that take a trip each. */
-  int policies() {
+  public int policies() {
     return policies;
   }
 
@@ -126,17 +129,17 @@ public final class NoticeOutbox {
   }
 
   /** The number of the last notice from a partition that has been heeded, or is being so. */
-  long heard(int from) {
+  public long heard(int from) {
     return heard[from];
   }
 
   /** Whether a notice waits for any partition but this one and another. */
-  boolean owesAnyBut(int other) {
+  public boolean owesAnyBut(int other) {
     return IntStream.range(0, now.partitions)
         .anyMatch(to -> to != other && to != now.partition && !waiting.get(to).isEmpty());
   }
 
-  long nextSequence() {
+  public long nextSequence() {
     return last + 1;
   }
 

@@ -38,6 +38,16 @@ import squall.core.proto.UsageQuery;
 import squall.core.proto.Verdict;
 import squall.core.proto.WebhookEvent;
 import squall.core.proto.WithheldSave;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.Batches;
+import squall.core.state.batch.LengthIndex;
+import squall.core.state.batch.SingleJob;
+import squall.core.state.files.CancelledFiles;
+import squall.core.state.files.ObjectRecords;
+import squall.core.state.queue.QueueState;
+import squall.core.state.running.AttemptClock;
+import squall.core.state.running.Started;
+import squall.core.state.sweep.SweepLists;
 
 /** All that a query may ask of a partition. Nothing here changes what it would do next. */
 public final class PartitionView {
@@ -314,23 +324,23 @@ public final class PartitionView {
   }
 
   public LongStream pendingCancels(String queue) {
-    return state.decrees.cancels(queue);
+    return state.queueActions.cancels(queue);
   }
 
   public List<String> cancelledQueues() {
-    return state.decrees.cancelledQueues();
+    return state.queueActions.cancelledQueues();
   }
 
   public long journalEnd() {
-    return state.journal.end();
+    return state.completions.end();
   }
 
   public Iterator<PlacedRun> journalRuns(long position) {
-    return state.journal.runs(position);
+    return state.completions.runs(position);
   }
 
   public Iterator<Integer> journalIndexes(PlacedRun run, long position) {
-    return state.journal.indexes(run, position);
+    return state.completions.indexes(run, position);
   }
 
   public @Nullable OrderReply earlierReply(Order order) {

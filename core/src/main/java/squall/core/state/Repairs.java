@@ -10,6 +10,11 @@ import squall.core.model.BatchIds;
 import squall.core.proto.HeldSweeps;
 import squall.core.proto.Notice;
 import squall.core.proto.StoredRepairs;
+import squall.core.state.batch.Batches;
+import squall.core.state.dependencies.Dependants;
+import squall.core.state.queue.Permits;
+import squall.core.state.queue.Policies;
+import squall.core.state.sweep.SweepActs;
 
 /**
  * Makes the partitions agree again after one has gone back to an old copy of its log. A notice that

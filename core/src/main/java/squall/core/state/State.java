@@ -9,6 +9,47 @@ import squall.core.model.Store;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Commands;
 import squall.core.proto.Image;
+import squall.core.replay.Watches;
+import squall.core.state.batch.Batch;
+import squall.core.state.batch.Batches;
+import squall.core.state.batch.DeleteMarks;
+import squall.core.state.batch.KeysOfDeletedJobs;
+import squall.core.state.batch.LengthIndex;
+import squall.core.state.batch.OpenBatches;
+import squall.core.state.batch.OrderKeys;
+import squall.core.state.batch.RowGroupIndex;
+import squall.core.state.batch.Rows;
+import squall.core.state.batch.SingleJobs;
+import squall.core.state.batch.Tallies;
+import squall.core.state.dependencies.Dependants;
+import squall.core.state.dependencies.Prerequisites;
+import squall.core.state.dependencies.Questions;
+import squall.core.state.failures.ProvisionalResults;
+import squall.core.state.failures.ReviewTable;
+import squall.core.state.failures.WithheldSaves;
+import squall.core.state.files.CancelledFiles;
+import squall.core.state.files.ObjectRecords;
+import squall.core.state.files.StoredFiles;
+import squall.core.state.queue.PendingQueueActions;
+import squall.core.state.queue.Policies;
+import squall.core.state.queue.Queues;
+import squall.core.state.queue.SetupLanes;
+import squall.core.state.queue.StartOrder;
+import squall.core.state.queue.WholeQueues;
+import squall.core.state.results.CompletionLog;
+import squall.core.state.results.CompletionLogPruner;
+import squall.core.state.results.Records;
+import squall.core.state.results.WebhookEvents;
+import squall.core.state.running.Attempts;
+import squall.core.state.running.Checkpoints;
+import squall.core.state.running.StartedImage;
+import squall.core.state.running.Timers;
+import squall.core.state.sweep.FailureLimits;
+import squall.core.state.sweep.Families;
+import squall.core.state.sweep.SweepActs;
+import squall.core.state.sweep.SweepLists;
+import squall.core.state.sweep.SweepLosses;
+import squall.core.state.usage.SlotMeter;
 
 /**
  * The parts of one partition, put together from its store and saved back to it. What is in memory
@@ -27,7 +68,7 @@ public final class State {
   public final ApplyContext now;
   final Tallies tallies;
   final DeleteMarks deleteMarks;
-  public final PendingQueueActions decrees;
+  public final PendingQueueActions queueActions;
   public final Batches batches;
   public final OpenBatches openBatches;
   public final SingleJobs singles;
@@ -36,10 +77,10 @@ public final class State {
   public final Timers timers;
   public final SlotMeter meter;
   public final Records records;
-  public final CompletionLog journal;
+  public final CompletionLog completions;
   public final CompletionLogPruner pruner;
   public final Checkpoints checkpoints;
-  public final JobTransitions ledger;
+  public final JobTransitions transitions;
   public final WholeQueues wholeQueues;
   public final Rows rows;
   final LengthIndex lengths;
@@ -93,8 +134,8 @@ public final class State {
     now.branch = image.getBranch();
     tallies = new Tallies(store, Tallies.areCompleteIn(image));
     deleteMarks = new DeleteMarks(image.getDeleteMarksMap());
-    decrees = new PendingQueueActions(now, image.getDecreesList());
-    batches = new Batches(store, tallies, decrees, Footprints.cacheBytes(partitions));
+    queueActions = new PendingQueueActions(now, image.getDecreesList());
+    batches = new Batches(store, tallies, queueActions, Footprints.cacheBytes(partitions));
     openBatches = new OpenBatches(store, batches);
     singles = new SingleJobs(store);
     records = new Records(store);
@@ -102,8 +143,8 @@ public final class State {
     queues = new Queues(store, now, image);
     timers = new Timers(batches.started(), now);
     meter = new SlotMeter(store, now, queues, batches, image.getMeter());
-    journal = new CompletionLog(store, image.getTotals().getEnded() - image.getUnlisted());
-    pruner = new CompletionLogPruner(store, journal, image.getPruning());
+    completions = new CompletionLog(store, image.getTotals().getEnded() - image.getUnlisted());
+    pruner = new CompletionLogPruner(store, completions, image.getPruning());
     checkpoints = new Checkpoints(store, now, batches.started());
     attempts = new Attempts(store, now);
     provisionalResults = new ProvisionalResults(store);
@@ -119,7 +160,7 @@ public final class State {
     cancelledFiles = new CancelledFiles(store, now, objects);
     rows = new Rows(store, now, singles, lengths, rowGroups);
     setupLanes = new SetupLanes(now, singles, rows, queues, attempts);
-    ledger =
+    transitions =
         new JobTransitions(
             now,
             batches,
@@ -128,7 +169,7 @@ public final class State {
             queues,
             timers,
             records,
-            journal,
+            completions,
             checkpoints,
             attempts,
             provisionalResults,
@@ -147,12 +188,13 @@ public final class State {
             batches,
             families,
             queues,
-            ledger,
+            transitions,
             questions,
             webhookEvents,
             image.getDueList());
-    failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
-    wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
+    failureLimits = new FailureLimits(store, now, batches, transitions, outbox);
+    wholeQueues =
+        new WholeQueues(batches, queues, tallies, completions, queueActions, prerequisites);
     files = new StoredFiles(store);
     keys = new OrderKeys(store, now, batches);
     deletedKeys = new KeysOfDeletedJobs(store, keys);
@@ -162,7 +204,7 @@ public final class State {
     repairs =
         new Repairs(now, batches, sweepActs, outbox, policies, dependants, image.getRepairs());
     started = new StartedImage(store, batches.started(), checkpoints, image);
-    started.restore(batches::pin, ledger::restore);
+    started.restore(batches::pin, transitions::restore);
     reviews.restore(batches.started());
     if (image.getFormat() > 0 && image.getFormat() < 4) {
       SweepLists.complete(store, batches);
@@ -255,15 +297,15 @@ public final class State {
 
   public void save(long releaseThrough) {
     records.save();
-    journal.save();
+    completions.save();
     batches.save();
     started.save(releaseThrough);
     Image.Builder image =
         Image.newBuilder()
             .setFormat(FORMAT)
-            .addAllDecrees(decrees.pending())
+            .addAllDecrees(queueActions.pending())
             .addAllDue(dependants.due())
-            .setUnlisted(queues.totals().getEnded() - journal.end())
+            .setUnlisted(queues.totals().getEnded() - completions.end())
             .setPruning(pruner.encode())
             .setRepairs(repairs.encode())
             .setMeter(meter.encode())

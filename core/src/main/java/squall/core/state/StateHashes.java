@@ -19,6 +19,8 @@ import squall.core.proto.JournalRun;
 import squall.core.proto.StateCheck;
 import squall.core.proto.Totals;
 import squall.core.proto.Verdict;
+import squall.core.state.batch.Batch;
+import squall.core.state.running.Started;
 
 /**
  * Lets replicas find out that they differ. At an entry with a {@link StateCheck} each hashes its
@@ -80,7 +82,7 @@ public final class StateHashes {
         index != 0 && index == check.getHashedAt()
             ? new Comparison(check.getLeader(), index, hash == check.getHash())
             : null;
-    Hasher hasher = Hashing.murmur3_128().newHasher().putLong(state.ledger.takeMoves());
+    Hasher hasher = Hashing.murmur3_128().newHasher().putLong(state.transitions.takeMoves());
     addTotals(hasher);
     addSample(hasher, check.getSeed());
     hash = hasher.hash().asLong();
@@ -96,25 +98,25 @@ public final class StateHashes {
         .putLong(totals.getEnded())
         .putLong(totals.getRequeued())
         .putBoolean(totals.getBraked())
-        .putInt(state.ledger.started())
+        .putInt(state.transitions.started())
         .putLong(state.now.clockMs)
         .putLong(state.now.branch.getSeed())
         .putLong(state.lastBatch)
         .putLong(state.actions)
         .putLong(state.outbox.nextSequence())
-        .putLong(state.journal.end());
+        .putLong(state.completions.end());
   }
 
   /** The journal picks them, as a scan of batches could meet any number of deleted ones. */
   private void addSample(Hasher hasher, long seed) {
-    long end = state.journal.end();
+    long end = state.completions.end();
     if (end == 0) {
       return;
     }
     long among = seed < 0 ? end : Math.min(end, RECENT_JOBS);
     long from = Math.max(0, end - 1 - Math.floorMod(seed, among));
     List<JobId> jobs = new ArrayList<>();
-    state.journal.read(from, block -> list(block, from, jobs));
+    state.completions.read(from, block -> list(block, from, jobs));
     Set<Long> batches = new HashSet<>();
     long bytes = 0;
     for (int i = 0; i < jobs.size() && bytes < BYTES_IN_SAMPLE; i++) {

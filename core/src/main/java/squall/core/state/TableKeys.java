@@ -9,134 +9,138 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import squall.core.proto.LaneEntry;
 import squall.core.proto.WebhookEvent;
+import squall.core.state.batch.Products;
+import squall.core.state.dependencies.MixedWaits;
+import squall.core.state.files.ObjectRecords;
 
 /** The keys of a partition's store. Each starts with its table's letter; numbers are big-endian. */
-@SuppressWarnings("ByteBufferBackingArray") // Every buffer here is allocated to fit.
+@SuppressWarnings("ByteBufferBackingArray")
+public // Every buffer here is allocated to fit.
 final class TableKeys {
-  static final byte[] IMAGE = {'I'};
-  static final byte[] BATCHES = {'P'};
-  static final byte[] DEPENDANTS = {'D'};
-  static final byte[] WATCHES = {'W'};
+  public static final byte[] IMAGE = {'I'};
+  public static final byte[] BATCHES = {'P'};
+  public static final byte[] DEPENDANTS = {'D'};
+  public static final byte[] WATCHES = {'W'};
   static final byte[] ACTIONS = {'A'};
   static final byte[] LATE_ACTIONS = {'a'};
-  static final byte[] JOURNAL = {'J'};
-  static final byte[] UNCLAIMED_ROWS = {'T'};
-  static final byte[] REVIEWS = {'V'};
-  static final byte[] BROKEN_MACHINES = {'b'};
-  static final byte[] DELETED_KEYS = {'d'};
-  static final byte[] CLOSED_BATCHES = {'s'};
-  static final byte[] WEBHOOK_EVENTS = {'@'};
+  public static final byte[] JOURNAL = {'J'};
+  public static final byte[] UNCLAIMED_ROWS = {'T'};
+  public static final byte[] REVIEWS = {'V'};
+  public static final byte[] BROKEN_MACHINES = {'b'};
+  public static final byte[] DELETED_KEYS = {'d'};
+  public static final byte[] CLOSED_BATCHES = {'s'};
+  public static final byte[] WEBHOOK_EVENTS = {'@'};
 
   /** The start of the keys of {@link ObjectRecords}. */
-  static final byte[] OBJECTS = {'f'};
+  public static final byte[] OBJECTS = {'f'};
 
   /** In a snapshot: the store has every checkpoint that the image places in the log. */
-  static final byte[] CHECKPOINTS_COPIED = {'I', 'c'};
+  public static final byte[] CHECKPOINTS_COPIED = {'I', 'c'};
 
   private TableKeys() {}
 
-  static byte[] startedPart(int chunk, int part) {
+  public static byte[] startedPart(int chunk, int part) {
     return table('I', 5).putInt(chunk).put((byte) part).array();
   }
 
-  static byte[] oldStartedChunk(int number) {
+  public static byte[] oldStartedChunk(int number) {
     return table('I', 4).putInt(number).array();
   }
 
-  static byte[] header(long batch) {
+  public static byte[] header(long batch) {
     return numbered('H', batch);
   }
 
   /** Every batch has this key, whose value also holds a small header. */
-  static byte[] progress(long batch) {
+  public static byte[] progress(long batch) {
     return numbered('P', batch);
   }
 
   /** A spread sweep's indexes in all partitions, if its header does not have them as text. */
-  static byte[] sweepIndexes(long sweep) {
+  public static byte[] sweepIndexes(long sweep) {
     return numbered('i', sweep);
   }
 
   /** A page of the values on one axis of a sweep's {@link Products product}. */
-  static byte[] axisPage(long sweep, int axis, int page) {
+  public static byte[] axisPage(long sweep, int axis, int page) {
     return table('p', 16).putLong(sweep).putInt(axis).putInt(page).array();
   }
 
   /** The last batch of single jobs with some settings. */
-  static byte[] latestBatch(ByteString settingsId) {
+  public static byte[] latestBatch(ByteString settingsId) {
     return named('s', settingsId);
   }
 
-  static byte[] allCommands(long batch) {
+  public static byte[] allCommands(long batch) {
     return numbered('C', batch);
   }
 
   /** A page of commands, or the record of the single job with that index. */
-  static byte[] commands(long batch, int page) {
+  public static byte[] commands(long batch, int page) {
     return table('C', 12).putLong(batch).putInt(page).array();
   }
 
   /** The records of jobs that ended, in pieces that are named by their lowest index. */
-  static byte[] ended(long batch, long index) {
+  public static byte[] ended(long batch, long index) {
     return table('E', 12).putLong(batch).putInt((int) index).array();
   }
 
-  static byte[] checkpoint(long batch, int index) {
+  public static byte[] checkpoint(long batch, int index) {
     return table('X', 12).putLong(batch).putInt(index).array();
   }
 
   /** The earlier attempts of a job that has not ended, if they are too large for memory. */
-  static byte[] attempts(long batch, int index) {
+  public static byte[] attempts(long batch, int index) {
     return table('Y', 12).putLong(batch).putInt(index).array();
   }
 
-  static byte[] provisionalResult(long batch, int index) {
+  public static byte[] provisionalResult(long batch, int index) {
     return table('v', 12).putLong(batch).putInt(index).array();
   }
 
-  static byte[] brokenMachine(String worker) {
+  public static byte[] brokenMachine(String worker) {
     return named('b', ByteString.copyFromUtf8(worker));
   }
 
-  static byte[] review(long batch, int index) {
+  public static byte[] review(long batch, int index) {
     return table('V', 12).putLong(batch).putInt(index).array();
   }
 
-  static byte[] reviewedVerdict(long batch, int index, int epoch) {
+  public static byte[] reviewedVerdict(long batch, int index, int epoch) {
     return table('v', 16).putLong(batch).putInt(index).putInt(epoch).array();
   }
 
   /** It lies after all of the batch's records, and goes with them. No index starts with 0xff. */
-  static byte[] lastWords(long batch, int index) {
+  public static byte[] lastWords(long batch, int index) {
     return table('E', 13).putLong(batch).put((byte) 0xff).putInt(index).array();
   }
 
   /** Likewise. */
-  static byte[] owed(long batch, int index) {
+  public static byte[] owed(long batch, int index) {
     return Bytes.concat(lastWords(batch, index), new byte[] {'o'});
   }
 
   /** Beside its last words. */
-  static byte[] leftAtCancel(long batch, int index) {
+  public static byte[] leftAtCancel(long batch, int index) {
     return table('E', 14).putLong(batch).put((byte) 0xff).putInt(index).put((byte) 1).array();
   }
 
   /** The start of the keys of a batch's records. */
-  static byte[] allEnded(long batch) {
+  public static byte[] allEnded(long batch) {
     return numbered('E', batch);
   }
 
   /** The start of the keys of its checkpoints. */
-  static byte[] allCheckpoints(long batch) {
+  public static byte[] allCheckpoints(long batch) {
     return numbered('X', batch);
   }
 
   /** Lists a batch under its queue. The value says whether all its jobs have ended. */
-  static byte[] inQueue(ByteString queue, long batch) {
+  public static byte[] inQueue(ByteString queue, long batch) {
     return ByteBuffer.allocate(queue.size() + 11).put(queue(queue)).putLong(batch).array();
   }
 
-  static byte[] queue(ByteString name) {
+  public static byte[] queue(ByteString name) {
     return table('Q', 2 + name.size())
         .putShort((short) name.size())
         .put(name.toByteArray())
@@ -144,12 +148,12 @@ final class TableKeys {
   }
 
   /** The counts of a queue's batches, or with an empty name of all. */
-  static byte[] tally(ByteString queue) {
+  public static byte[] tally(ByteString queue) {
     return named('N', queue);
   }
 
   /** The start of one of the {@code SweepLists}: a queue's, or with an empty name that of all. */
-  static byte[] sweeps(ByteString queue, int kind) {
+  public static byte[] sweeps(ByteString queue, int kind) {
     if (queue.isEmpty() && kind == 0) {
       return new byte[] {'S'};
     }
@@ -161,95 +165,95 @@ final class TableKeys {
   }
 
   /** A sweep's place in such a list, newest first. */
-  static byte[] sweep(byte[] list, long batch) {
+  public static byte[] sweep(byte[] list, long batch) {
     return ByteBuffer.allocate(list.length + 8).put(list).putLong(~batch).array();
   }
 
   /** The start of the keys of a webhook's events. */
-  static byte[] webhookEvents(String webhook) {
+  public static byte[] webhookEvents(String webhook) {
     return named('@', ByteString.copyFromUtf8(webhook + " "));
   }
 
-  static byte[] webhookEvent(WebhookEvent event) {
+  public static byte[] webhookEvent(WebhookEvent event) {
     byte[] subject = (event.getId() + " " + event.getKindValue()).getBytes(UTF_8);
     return Bytes.concat(
         webhookEvents(event.getWebhook()), Longs.toByteArray(event.getDueMs()), subject);
   }
 
-  static byte[] watch(long batch) {
+  public static byte[] watch(long batch) {
     return numbered('W', batch);
   }
 
   /** Lists a batch under the event of another that it waits for. */
-  static byte[] dependant(long prerequisite, int event, long batch) {
+  public static byte[] dependant(long prerequisite, int event, long batch) {
     return table('D', 20).putLong(prerequisite).putInt(event).putLong(batch).array();
   }
 
   /** The prerequisite in such a key. */
-  static long dependantsPrerequisite(byte[] key) {
+  public static long dependantsPrerequisite(byte[] key) {
     return ByteBuffer.wrap(key).getLong(1);
   }
 
   /** The event in such a key. */
-  static int dependantsEvent(byte[] key) {
+  public static int dependantsEvent(byte[] key) {
     return ByteBuffer.wrap(key).getInt(1 + Long.BYTES);
   }
 
   /** How many prerequisites a batch still waits for, if that is more than one. */
-  static byte[] unmet(long batch) {
+  public static byte[] unmet(long batch) {
     return numbered('u', batch);
   }
 
   /** See {@link MixedWaits}. */
-  static byte[] mixedWait(long part) {
+  public static byte[] mixedWait(long part) {
     return numbered('x', part);
   }
 
   /** The round of questions about a spread sweep that is under way. */
-  static byte[] round(long sweep) {
+  public static byte[] round(long sweep) {
     return numbered('r', sweep);
   }
 
   /** How a deleted batch had ended. */
-  static byte[] deleted(long batch) {
+  public static byte[] deleted(long batch) {
     return numbered('G', batch);
   }
 
   /** The number of the branch whose loss has been waived for a sweep. */
-  static byte[] sweepActs(long sweep) {
+  public static byte[] sweepActs(long sweep) {
     return numbered('t', sweep);
   }
 
-  static byte[] sweepAct(long sweep, long number) {
+  public static byte[] sweepAct(long sweep, long number) {
     return table('t', 16).putLong(sweep).putLong(number).array();
   }
 
-  static byte[] waivedLoss(long sweep) {
+  public static byte[] waivedLoss(long sweep) {
     return numbered('o', sweep);
   }
 
-  static byte[] waiver(long batch, int number) {
+  public static byte[] waiver(long batch, int number) {
     return table('w', 12).putLong(batch).putInt(number).array();
   }
 
   /** The usage of an hour or a day since 1970. */
-  static byte[] usage(char unit, long number) {
+  public static byte[] usage(char unit, long number) {
     return table('m', 9).put((byte) unit).putLong(number).array();
   }
 
-  static byte[] failureCounts(long sweep) {
+  public static byte[] failureCounts(long sweep) {
     return numbered('M', sweep);
   }
 
-  static byte[] laneBlock(long lane, long position) {
+  public static byte[] laneBlock(long lane, long position) {
     return table('L', 16).putLong(lane).putLong(position).array();
   }
 
-  static byte[] entriesByAge(long lane) {
+  public static byte[] entriesByAge(long lane) {
     return numbered('j', lane);
   }
 
-  static byte[] entryByAge(long lane, LaneEntry entry) {
+  public static byte[] entryByAge(long lane, LaneEntry entry) {
     return table('j', 28)
         .putLong(lane)
         .putLong(entry.getSubmittedMs())
@@ -259,7 +263,7 @@ final class TableKeys {
   }
 
   /** A block of the journal, named by the position after its last job. */
-  static byte[] journal(long endPosition) {
+  public static byte[] journal(long endPosition) {
     return numbered('J', endPosition);
   }
 
@@ -286,61 +290,61 @@ final class TableKeys {
     return table('a', 16).putLong(nextBatch).putLong(position).array();
   }
 
-  static byte[] orderKey(ByteString hash) {
+  public static byte[] orderKey(ByteString hash) {
     return named('K', hash);
   }
 
   /** Lists the record of a deleted submission's key by the time of the delete. */
-  static byte[] freedKey(long wallMs, ByteString hash) {
+  public static byte[] freedKey(long wallMs, ByteString hash) {
     return table('k', 8 + hash.size()).putLong(wallMs).put(hash.toByteArray()).array();
   }
 
   /** A list of deleted single jobs' keys, which starts with that job's. */
-  static byte[] deletedKeys(long batch, int index) {
+  public static byte[] deletedKeys(long batch, int index) {
     return table('d', 12).putLong(batch).putInt(index).array();
   }
 
-  static ByteString hashInFreedKey(byte[] key) {
+  public static ByteString hashInFreedKey(byte[] key) {
     return ByteString.copyFrom(key, 9, key.length - 9);
   }
 
-  static byte[] files(ByteString digest) {
+  public static byte[] files(ByteString digest) {
     return named('F', digest);
   }
 
-  static byte[] filesUsers(ByteString digest) {
+  public static byte[] filesUsers(ByteString digest) {
     return named('U', digest);
   }
 
   /** The record of a set of rows, and the start of the keys of its pages. */
-  static byte[] rows(ByteString id) {
+  public static byte[] rows(ByteString id) {
     return named('R', id);
   }
 
-  static byte[] rowsPage(ByteString id, int page) {
+  public static byte[] rowsPage(ByteString id, int page) {
     return ByteBuffer.allocate(id.size() + 5).put(rows(id)).putInt(page).array();
   }
 
   /** No page's number starts with this letter. */
-  static byte[] lengthBlock(ByteString id, int number) {
+  public static byte[] lengthBlock(ByteString id, int number) {
     return ByteBuffer.allocate(id.size() + 6).put(rows(id)).put((byte) 'l').putInt(number).array();
   }
 
   /** Nor with this one. The number is that of the first page whose rows it lists. */
-  static byte[] rowGroups(ByteString id, int page) {
+  public static byte[] rowGroups(ByteString id, int page) {
     return ByteBuffer.allocate(id.size() + 6).put(rows(id)).put((byte) 'g').putInt(page).array();
   }
 
-  static byte[] combinations(ByteString id) {
+  public static byte[] combinations(ByteString id) {
     return ByteBuffer.allocate(id.size() + 2).put(rows(id)).put((byte) 'c').array();
   }
 
-  static byte[] unclaimedRows(ByteString id) {
+  public static byte[] unclaimedRows(ByteString id) {
     return named('T', id);
   }
 
   /** The first key after all that start with a prefix. */
-  static byte[] after(byte[] prefix) {
+  public static byte[] after(byte[] prefix) {
     int length = prefix.length;
     while (prefix[length - 1] == (byte) 0xff) {
       length--;
@@ -351,12 +355,12 @@ final class TableKeys {
   }
 
   /** The number that a key ends with. */
-  static long lastNumber(byte[] key) {
+  public static long lastNumber(byte[] key) {
     return Longs.fromByteArray(Arrays.copyOfRange(key, key.length - Long.BYTES, key.length));
   }
 
   /** The index that a key ends with. */
-  static int lastIndex(byte[] key) {
+  public static int lastIndex(byte[] key) {
     return ByteBuffer.wrap(key).getInt(key.length - Integer.BYTES);
   }
 

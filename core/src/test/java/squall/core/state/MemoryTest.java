@@ -43,22 +43,23 @@ final class MemoryTest {
 
   @Test
   void attemptsWithOutputAreStoredUntilTheJobEnds() {
-    TestPartition shard = new TestPartition();
-    JobId job = shard.submitOne(spec().setRetries(30));
+    TestPartition testPartition = new TestPartition();
+    JobId job = testPartition.submitOne(spec().setRetries(30));
     for (int attempt = 0; attempt < 25; attempt++) {
-      shard.complete(shard.lease(), 1, attempt + "x".repeat(500));
-      shard.advance(61_000);
+      testPartition.complete(testPartition.lease(), 1, attempt + "x".repeat(500));
+      testPartition.advance(61_000);
     }
     byte[] key = TableKeys.attempts(job.batch(), job.index());
-    assertThat(shard.steady.store.get(key)).isNotNull();
+    assertThat(testPartition.steady.store.get(key)).isNotNull();
 
-    Lease last = shard.lease();
-    shard.complete(last, 0, "");
+    Lease last = testPartition.lease();
+    testPartition.complete(last, 0, "");
 
     List<String> kept = IntStream.range(6, 25).mapToObj(i -> i + "x".repeat(500)).toList();
     assertThat(last.getAttemptsList()).map(Attempt::getDetail).isEqualTo(kept);
-    assertThat(shard.job(job).getAttemptsList().subList(0, 19)).isEqualTo(last.getAttemptsList());
-    assertThat(shard.steady.store.get(key)).isNull();
+    assertThat(testPartition.job(job).getAttemptsList().subList(0, 19))
+        .isEqualTo(last.getAttemptsList());
+    assertThat(testPartition.steady.store.get(key)).isNull();
   }
 
   @Test

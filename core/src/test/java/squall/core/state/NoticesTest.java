@@ -156,7 +156,7 @@ class NoticesTest {
 
   @Test
   void dependantsAndFailureLimitsOfFormat2StillTakeEffect() {
-    shards.forEach(shard -> shard.format = 2);
+    shards.forEach(partition -> partition.format = 2);
     long limited = spread(first, spec().setQueue("limited"), 3);
     deliverAsFormat2(first, second, third);
     second.complete(second.lease(), 1, "");
@@ -168,25 +168,25 @@ class NoticesTest {
     third.complete(third.lease(), 0, "");
     third.act(gone.batch(), DELETE.toBuilder());
     third.complete(third.lease(), 0, "");
-    assertThat(shards).allMatch(shard -> shard.hints().getTotals().getOutbox() == 0);
+    assertThat(shards).allMatch(partition -> partition.hints().getTotals().getOutbox() == 0);
 
-    shards.forEach(shard -> shard.format = EntryLayout.FORMAT);
+    shards.forEach(partition -> partition.format = EntryLayout.FORMAT);
     third.act(build.batch(), DELETE.toBuilder());
-    shards.forEach(shard -> shard.advance(1));
+    shards.forEach(partition -> partition.advance(1));
     deliverAll();
     assertThat(second.job(orphan).getCancelReason()).endsWith("which was deleted");
     assertThat(first.counts(limited).getCancelled()).isZero();
     first.complete(first.lease(), 1, "");
     deliverAll();
 
-    assertThat(shards).allMatch(shard -> shard.counts(limited).getCancelled() == 2);
+    assertThat(shards).allMatch(partition -> partition.counts(limited).getCancelled() == 2);
     assertThat(second.lease(9)).map(second::id).containsExactly(test);
-    assertThat(shards).allMatch(shard -> shard.hints().getTotals().getWatches() == 0);
+    assertThat(shards).allMatch(partition -> partition.hints().getTotals().getWatches() == 0);
   }
 
   @Test
   void aCancelAtASweepsFirstFailureInFormat2StandsThoughThatIsLaterWaived() {
-    shards.forEach(shard -> shard.format = 2);
+    shards.forEach(partition -> partition.format = 2);
     long sweep =
         first.submit(TestPartition.sweep(spec(), SweepDefinition.newBuilder().setIndexes("1-2")));
     List<Lease> tests = first.lease(2);
@@ -198,8 +198,8 @@ class NoticesTest {
         polled.batch(),
         Act.newBuilder().setVerb(Verb.VERB_CANCEL).setUnblock(true).setUnwatch(true));
 
-    shards.forEach(shard -> shard.format = EntryLayout.FORMAT);
-    shards.forEach(shard -> shard.advance(1));
+    shards.forEach(partition -> partition.format = EntryLayout.FORMAT);
+    shards.forEach(partition -> partition.advance(1));
     deliverAll();
     first.act(sweep, Act.newBuilder().setVerb(Verb.VERB_WAIVE));
     first.complete(tests.getLast(), 0, "");
@@ -211,7 +211,7 @@ class NoticesTest {
 
   @Test
   void noticesThatWaitInAnImageOfFormat3AreDelivered() {
-    shards.forEach(shard -> shard.format = 2);
+    shards.forEach(partition -> partition.format = 2);
     long sweep = spread(first, spec(), 0);
     deliverAsFormat2(first, second, third);
     long cancel = first.act(sweep, Act.newBuilder().setVerb(Verb.VERB_CANCEL)).getNotice();
@@ -225,7 +225,7 @@ class NoticesTest {
     store.put(TableKeys.IMAGE, image.setFormat(3).build().toByteArray());
     first.restless.reopen();
 
-    shards.forEach(shard -> shard.format = EntryLayout.FORMAT);
+    shards.forEach(partition -> partition.format = EntryLayout.FORMAT);
     assertThat(first.hints().getTotals().getAddresseesList()).containsExactly(1, 2);
     deliverAll();
 
@@ -271,11 +271,11 @@ class NoticesTest {
     assertThat(first.order(ofRows(first)).getRuling()).isEqualTo(Ruling.RULING_ROWS_CHANGED);
   }
 
-  private static void stage(TestPartition shard, int page) {
+  private static void stage(TestPartition partition, int page) {
     Row row = Row.newBuilder().addValues("boot").build();
     StagePages.Builder pages = StagePages.newBuilder().setRowsId(ROWS).addNumbers(page);
     pages.addAllPages(TestPartition.pages(IntStream.range(0, 64).mapToObj(_ -> row).toList()));
-    shard.order(Order.newBuilder().setStage(pages));
+    partition.order(Order.newBuilder().setStage(pages));
   }
 
   private static Order.Builder ofRows(TestPartition home) {
@@ -304,27 +304,27 @@ class NoticesTest {
     List<Runnable> oldDeliveries = new ArrayList<>();
     for (int step = 0; step < 250 || ends.size() < jobsIn(all); step++) {
       assertThat(step).as("steps until every job has ended").isLessThan(3_000);
-      TestPartition shard = shards.get(random.nextInt(PARTITIONS));
+      TestPartition partition = shards.get(random.nextInt(PARTITIONS));
       Work some =
           all.isEmpty() ? null : all.get(all.size() - 1 - random.nextInt(Math.min(6, all.size())));
       int choice = random.nextInt(8);
       if (choice == 0 && step < 250) {
         JobSpec.Builder spec = spec().setAfterAny(some != null && random.nextInt(3) == 0);
         boolean seen = some != null && some.jobs.stream().allMatch(this::exists);
-        all.add(submit(shard, spec.setAfter(seen && some != null ? some.id : ""), random));
+        all.add(submit(partition, spec.setAfter(seen && some != null ? some.id : ""), random));
         byId.put(all.getLast().id, all.getLast());
       } else if (choice == 1 && some != null && ends.keySet().containsAll(some.jobs)) {
         shards.get(BatchIds.home(some.batch)).act(some.batch, DELETE.toBuilder());
       } else if (choice == 2) {
-        for (Lease lease : shard.lease(3)) {
+        for (Lease lease : partition.lease(3)) {
           Work before = byId.get(lease.getSpec().getAfter());
           assertThat(before == null || isMet(lease.getSpec(), before, ends)).isTrue();
-          shard.complete(lease, random.nextInt(8) / 7, "");
+          partition.complete(lease, random.nextInt(8) / 7, "");
         }
       } else if (choice == 3 && !oldDeliveries.isEmpty()) {
         oldDeliveries.get(random.nextInt(oldDeliveries.size())).run();
       } else {
-        Runnable again = shard.deliverParcel(shards.get(random.nextInt(PARTITIONS)));
+        Runnable again = partition.deliverParcel(shards.get(random.nextInt(PARTITIONS)));
         oldDeliveries.addAll(again == null ? List.of() : List.of(again));
       }
       shards.forEach(each -> noteEnds(each, ends));
@@ -336,8 +336,8 @@ class NoticesTest {
       assertThat(work.jobs).allMatch(job -> (ends.get(job) != JOB_STATE_CANCELLED) == mayRun);
     }
     deliverAll();
-    for (TestPartition shard : shards) {
-      assertThat(shard.steady.store.keys.keySet()).noneMatch(k -> "DOru".indexOf(k[0]) >= 0);
+    for (TestPartition partition : shards) {
+      assertThat(partition.steady.store.keys.keySet()).noneMatch(k -> "DOru".indexOf(k[0]) >= 0);
     }
   }
 
@@ -360,8 +360,8 @@ class NoticesTest {
         .allMatch(end -> dependant.getAfterAny() ? end != null : end == JOB_STATE_SUCCEEDED);
   }
 
-  private static void noteEnds(TestPartition shard, Map<JobId, JobState> ends) {
-    for (Job job : shard.jobs()) {
+  private static void noteEnds(TestPartition partition, Map<JobId, JobState> ends) {
+    for (Job job : partition.jobs()) {
       if (JobCounts.hasEnded(job)) {
         ends.put(Objects.requireNonNull(JobId.parse(job.getId(), PARTITIONS)), job.getState());
       }
@@ -387,12 +387,12 @@ class NoticesTest {
     return home.submit(TestPartition.sweep(spec, sweep));
   }
 
-  private static void runAll(TestPartition shard) {
-    shard.lease(100).forEach(lease -> shard.complete(lease, 0, ""));
+  private static void runAll(TestPartition partition) {
+    partition.lease(100).forEach(lease -> partition.complete(lease, 0, ""));
   }
 
   private void deliverAll() {
-    while (shards.stream().anyMatch(shard -> shard.hints().getTotals().getOutbox() > 0)) {
+    while (shards.stream().anyMatch(partition -> partition.hints().getTotals().getOutbox() > 0)) {
       shards.forEach(from -> shards.forEach(to -> deliverAll(from, to)));
     }
   }

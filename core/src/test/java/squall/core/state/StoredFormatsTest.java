@@ -33,13 +33,13 @@ import squall.core.proto.SweepsQuery;
 
 /** How batches and lanes lie in the store, now and in format 1. */
 class StoredFormatsTest {
-  private final TestPartition shard = new TestPartition();
-  private final MemoryStore store = shard.restless.store;
+  private final TestPartition partition = new TestPartition();
+  private final MemoryStore store = partition.restless.store;
 
   @Test
   void aLongLaneKeepsItsOrderAndTakesFarFewerKeysThanBatches() {
     List<Long> batches = submit(spec(), 100);
-    shard.restless.restart(0);
+    partition.restless.restart(0);
     assertThat(keysIn('L')).isBetween(1L, 10L);
 
     List<Long> leased = new ArrayList<>(runAndListBatches(40));
@@ -55,11 +55,12 @@ class StoredFormatsTest {
     JobSpec.Builder large = spec().putEnv("LONG", "x".repeat(2_000));
     submit(spec(), 3);
     long batch = submit(large, 1).getFirst();
-    shard.restless.restart(0);
+    partition.restless.restart(0);
 
     assertThat(keysIn('H')).isEqualTo(1);
-    assertThat(shard.job(new JobId(batch, 0)).getSpec().getEnvMap()).isEqualTo(large.getEnvMap());
-    assertThat(shard.countByScan("").getTotal()).isEqualTo(4);
+    assertThat(partition.job(new JobId(batch, 0)).getSpec().getEnvMap())
+        .isEqualTo(large.getEnvMap());
+    assertThat(partition.countByScan("").getTotal()).isEqualTo(4);
     assertThat(actOnAll(Verb.VERB_CANCEL)).isEqualTo(4);
     assertThat(actOnAll(Verb.VERB_DELETE)).isEqualTo(4);
     assertThat(keysIn('H') + keysIn('P')).isZero();
@@ -68,16 +69,16 @@ class StoredFormatsTest {
   @Test
   void aReplicaThatOpensFormat1CarriesOnLikeTheOthers() {
     List<Long> batches = submit(spec(), 50);
-    shard.restless.restart(0);
+    partition.restless.restart(0);
     rewriteInFormat1();
-    shard.restless.reopen();
+    partition.restless.reopen();
     assertThat(keysIn('H')).isEqualTo(50);
     assertThat(keysIn('L')).isEqualTo(49);
 
     batches.addAll(submit(spec(), 40));
-    assertThat(shard.countByScan("").getQueued()).isEqualTo(90);
+    assertThat(partition.countByScan("").getQueued()).isEqualTo(90);
     assertThat(runAndListBatches(1_000)).isEqualTo(batches);
-    assertThat(shard.countByScan("default").getSucceeded()).isEqualTo(90);
+    assertThat(partition.countByScan("default").getSucceeded()).isEqualTo(90);
     assertThat(actOnAll(Verb.VERB_DELETE)).isEqualTo(90);
     assertThat(keysIn('H') + keysIn('P') + keysIn('L')).isZero();
   }
@@ -85,22 +86,23 @@ class StoredFormatsTest {
   @Test
   void sweepsOfAnEarlierFormatAreListedByQueue() {
     SweepDefinition.Builder one = SweepDefinition.newBuilder().setIndexes("1");
-    long ended = shard.submit(TestPartition.sweep(spec(), one));
+    long ended = partition.submit(TestPartition.sweep(spec(), one));
     actOnAll(Verb.VERB_CANCEL);
-    long open = shard.submit(TestPartition.sweep(spec(), one));
-    shard.submit(TestPartition.sweep(spec().setQueue("other"), one));
-    shard.restless.restart(0);
+    long open = partition.submit(TestPartition.sweep(spec(), one));
+    partition.submit(TestPartition.sweep(spec().setQueue("other"), one));
+    partition.restless.restart(0);
     store.keys.keySet().removeIf(key -> key[0] == 'B');
     Image image = Codecs.parse(Image.parser(), stored(TableKeys.IMAGE));
     store.put(TableKeys.IMAGE, image.toBuilder().setFormat(3).build().toByteArray());
 
-    shard.restless.reopen();
+    partition.restless.reopen();
 
     SweepsQuery.Builder query = SweepsQuery.newBuilder().setQueue("default");
-    assertThat(shard.query(Query.newBuilder().setSweeps(query)).getPartsList())
+    assertThat(partition.query(Query.newBuilder().setSweeps(query)).getPartsList())
         .extracting(Part::getBatch)
         .containsExactly(open, ended);
-    assertThat(shard.query(Query.newBuilder().setSweeps(query.setUnfinished(true))).getPartsList())
+    assertThat(
+            partition.query(Query.newBuilder().setSweeps(query.setUnfinished(true))).getPartsList())
         .extracting(Part::getBatch)
         .containsExactly(open);
   }
@@ -108,7 +110,7 @@ class StoredFormatsTest {
   @Test
   void anImageIsMarkedSoThatVersionsWhichWouldMisreadItsStoreRefuseIt() {
     submit(spec(), 1);
-    shard.restless.restart(0);
+    partition.restless.restart(0);
 
     assertThat(Codecs.parse(Image.parser(), stored(TableKeys.IMAGE)).getFormat()).isEqualTo(12);
   }
@@ -124,18 +126,18 @@ class StoredFormatsTest {
 
   private List<Long> submit(JobSpec.Builder spec, int batches) {
     return new ArrayList<>(
-        IntStream.range(0, batches).mapToObj(_ -> shard.submitOne(spec).batch()).toList());
+        IntStream.range(0, batches).mapToObj(_ -> partition.submitOne(spec).batch()).toList());
   }
 
   private List<Long> runAndListBatches(int jobs) {
-    List<Lease> leases = shard.lease(jobs);
-    leases.forEach(lease -> shard.complete(lease, 0, ""));
-    return leases.stream().map(lease -> shard.id(lease).batch()).toList();
+    List<Lease> leases = partition.lease(jobs);
+    leases.forEach(lease -> partition.complete(lease, 0, ""));
+    return leases.stream().map(lease -> partition.id(lease).batch()).toList();
   }
 
   private long actOnAll(Verb verb) {
     var action = ActOnQueue.newBuilder().setQueue("default").setAct(Act.newBuilder().setVerb(verb));
-    return shard.order(Order.newBuilder().setActOnQueue(action)).getChanged();
+    return partition.order(Order.newBuilder().setActOnQueue(action)).getChanged();
   }
 
   private long keysIn(char table) {

@@ -45,7 +45,7 @@ public final class Host {
   private final String address;
   private final SplittableRandom chance;
   private final SimDisk disk;
-  private @Nullable Run run;
+  private @Nullable ProcessLife run;
   private BootMemory bootMemory = new BootMemory();
   private int moves;
   private long wallSkewMs;
@@ -88,13 +88,13 @@ public final class Host {
 
   /** Starts a process and runs its main at once. If that throws or halts, the host is down. */
   public void start(Consumer<Platform> main) {
-    Run started = newRun();
+    ProcessLife started = newRun();
     started.guard("main", () -> main.accept(started));
   }
 
   /** Ends the process, if there is one. A power loss also acts on a host that is down. */
   public void crash(Crash how) {
-    Run ending = run;
+    ProcessLife ending = run;
     run = null;
     if (ending != null) {
       disk.store().loseMemory();
@@ -179,13 +179,13 @@ public final class Host {
     return wallSkewMs;
   }
 
-  @Nullable Run run() {
+  @Nullable ProcessLife run() {
     return run;
   }
 
-  private Run newRun() {
+  private ProcessLife newRun() {
     checkState(run == null, "%s is already up", address);
-    Run started = new Run(world, this, cores, chance.split());
+    ProcessLife started = new ProcessLife(world, this, cores, chance.split());
     run = started;
     return started;
   }

@@ -9,7 +9,7 @@ import squall.platform.Disk;
 import squall.platform.UnreadableException;
 
 /** A simulated disk's files, as one run of a process sees them. */
-record OpenDisk(Run run, SimDisk disk) implements Disk {
+record OpenDisk(ProcessLife run, SimDisk disk) implements Disk {
   @Override
   public List<String> list() {
     run.checkAlive();

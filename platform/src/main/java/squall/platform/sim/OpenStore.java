@@ -10,14 +10,14 @@ import squall.platform.StoreException;
 
 /** A simulated disk's store, as one run of a process sees it. */
 final class OpenStore implements KeyValueStore {
-  private final Run run;
+  private final ProcessLife run;
   private final SimDisk disk;
   private boolean closed;
 
   /** After a flush has met a full disk, nothing is written until there is room. */
   private boolean stopped;
 
-  OpenStore(Run run, SimDisk disk) {
+  OpenStore(ProcessLife run, SimDisk disk) {
     disk.store().checkOpenable();
     this.run = run;
     this.disk = disk;

@@ -72,7 +72,7 @@ public final class SimDisk {
   }
 
   private void wakeLoops() {
-    Run run = host.run();
+    ProcessLife run = host.run();
     if (run != null) {
       run.wakeLoops();
     }

@@ -14,7 +14,7 @@ final class SimLoop implements Loop {
 
   private final World world;
   private final String name;
-  private final @Nullable Run run;
+  private final @Nullable ProcessLife run;
   private final boolean waitsForDisk;
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -25,7 +25,11 @@ final class SimLoop implements Loop {
   private int held;
 
   SimLoop(
-      World world, String name, @Nullable Run run, boolean waitsForDisk, RandomGenerator random) {
+      World world,
+      String name,
+      @Nullable ProcessLife run,
+      boolean waitsForDisk,
+      RandomGenerator random) {
     this.world = world;
     this.name = name;
     this.run = run;

@@ -194,7 +194,7 @@ public final class SimNetwork {
 
   private void tell(String address, Consumer<Network.Receiver> news) {
     Host host = world.host(address);
-    Run run = host == null ? null : host.run();
+    ProcessLife run = host == null ? null : host.run();
     if (run != null) {
       run.tellReceiver(news);
     }

@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The continuity IDs under which servers have followed one leader in its term. */
 public final class Continuities {
-  private final RecoveryContext seat;
+  private final RecoveryContext context;
   private final Map<String, Long> heard = new HashMap<>();
   private List<String> voters = List.of();
   private @Nullable Consumer<Map<String, Long>> listener;
 
-  Continuities(RecoveryContext seat) {
-    this.seat = seat;
-    heard.put(seat.self, seat.mark.continuity());
+  Continuities(RecoveryContext context) {
+    this.context = context;
+    heard.put(context.self, context.mark.continuity());
   }
 
   /** See {@link squall.replication.ReplicatedStateMachine.Leadership#watchContinuity}. */
@@ -33,13 +33,13 @@ public final class Continuities {
   }
 
   public void followMembership() {
-    if (!voters.equals(seat.log.membership().getVotersList())) {
+    if (!voters.equals(context.log.membership().getVotersList())) {
       tell();
     }
   }
 
   private void tell() {
-    voters = seat.log.membership().getVotersList();
+    voters = context.log.membership().getVotersList();
     if (listener != null) {
       Map<String, Long> ids = new TreeMap<>();
       voters.forEach(voter -> ids.put(voter, heard.getOrDefault(voter, 0L)));

@@ -24,21 +24,21 @@ final class DivergenceCheck {
   /** Enough for replicas that lag a little to meet at one entry. */
   private static final int KEPT = 4;
 
-  private final RecoveryContext seat;
+  private final RecoveryContext context;
   private final Deque<StateHash> recent = new ArrayDeque<>();
   private long lineage;
   private boolean outvoted;
 
-  DivergenceCheck(RecoveryContext seat) {
-    this.seat = seat;
+  DivergenceCheck(RecoveryContext context) {
+    this.context = context;
   }
 
   /** The replica now has the copy of this lineage. */
   void begin(long lineage) {
     this.lineage = lineage;
     recent.clear();
-    Long noted = seat.storage.identity().getOutvotedMap().get(seat.group);
-    outvoted = noted != null && noted == lineage && !seat.log.blank();
+    Long noted = context.storage.identity().getOutvotedMap().get(context.group);
+    outvoted = noted != null && noted == lineage && !context.log.blank();
   }
 
   boolean outvoted() {
@@ -48,9 +48,9 @@ final class DivergenceCheck {
   /** An operator takes this copy as it is. Voters that still contradict it outvote it again. */
   void overrule() {
     if (outvoted) {
-      LOG.warn("On an operator's word, this server's copy of {} answers again.", seat);
+      LOG.warn("On an operator's word, this server's copy of {} answers again.", context);
       outvoted = false;
-      seat.storage.amend(identity -> identity.removeOutvoted(seat.group));
+      context.storage.amend(identity -> identity.removeOutvoted(context.group));
     }
   }
 
@@ -62,10 +62,11 @@ final class DivergenceCheck {
       }
     }
     if (!outvoted && recent.stream().anyMatch(this::contradicted)) {
-      LOG.error("Most copies of {} differ from this server's, which answers no more for it.", seat);
+      LOG.error(
+          "Most copies of {} differ from this server's, which answers no more for it.", context);
       outvoted = true;
       long of = lineage;
-      seat.storage.amend(identity -> identity.putOutvoted(seat.group, of));
+      context.storage.amend(identity -> identity.putOutvoted(context.group, of));
     }
   }
 
@@ -74,11 +75,11 @@ final class DivergenceCheck {
   }
 
   private boolean contradicted(StateHash own) {
-    List<String> voters = seat.log.membership().getVotersList();
+    List<String> voters = context.log.membership().getVotersList();
     return voters.stream()
-        .filter(voter -> !voter.equals(seat.self))
-        .map(seat::reportOf)
-        .filter(report -> report.getEra() == seat.log.era())
+        .filter(voter -> !voter.equals(context.self))
+        .map(context::reportOf)
+        .filter(report -> report.getEra() == context.log.era())
         .flatMap(report -> report.getHashesList().stream())
         .filter(theirs -> theirs.getIndex() == own.getIndex() && !theirs.equals(own))
         .collect(groupingBy(StateHash::getHash, counting()))

@@ -23,7 +23,7 @@ final class Incarnations {
 
   private static final int TAG_BITS = 20;
 
-  private final RecoveryContext seat;
+  private final RecoveryContext context;
   private final SyncWatermark mark;
   private final String self;
 
@@ -33,10 +33,10 @@ final class Incarnations {
   /** A majority has recorded its own. */
   private boolean recorded;
 
-  Incarnations(RecoveryContext seat) {
-    this.seat = seat;
-    this.mark = seat.mark;
-    this.self = seat.self;
+  Incarnations(RecoveryContext context) {
+    this.context = context;
+    this.mark = context.mark;
+    this.self = context.self;
   }
 
   static boolean isLater(long one, long other) {
@@ -117,12 +117,12 @@ final class Incarnations {
     long count = (Math.max(earlier, own()) >> TAG_BITS) + 1;
     recorded = false;
     mark.setValid(false);
-    put(self, count << TAG_BITS | seat.loop.random().nextLong(1 << TAG_BITS));
+    put(self, count << TAG_BITS | context.loop.random().nextLong(1 << TAG_BITS));
   }
 
   /** Makes the mark valid once no later incarnation can be drawn without knowledge of this one. */
   void validateMark() {
-    if (joined && !mark.valid() && seat.log.termSynced() && seat.log.term() >= term()) {
+    if (joined && !mark.valid() && context.log.termSynced() && context.log.term() >= term()) {
       if (recorded || recordedByMajority()) {
         mark.setValid(true);
       }
@@ -132,16 +132,16 @@ final class Incarnations {
   private boolean recordedByMajority() {
     List<String> knowing =
         members().stream().filter(member -> member.equals(self) || hasRecorded(member)).toList();
-    return Memberships.isMajority(knowing, seat.log.membershipsFrom(seat.log.commit()));
+    return Memberships.isMajority(knowing, context.log.membershipsFrom(context.log.commit()));
   }
 
   private boolean hasRecorded(String member) {
-    var report = seat.reportOf(member);
+    var report = context.reportOf(member);
     return !report.getPolling() && report.getIncarnationsOrDefault(self, NONE) == own();
   }
 
   private List<String> members() {
-    return Memberships.members(seat.log.membershipsFrom(seat.log.commit()));
+    return Memberships.members(context.log.membershipsFrom(context.log.commit()));
   }
 
   private void put(String server, long incarnation) {
@@ -149,7 +149,7 @@ final class Incarnations {
     next.put(server, incarnation);
     mark.setIncarnations(next);
     if (mark.overflows()) {
-      Roster roster = seat.roster;
+      Roster roster = context.roster;
       List<String> members = members();
       next.keySet().removeIf(name -> roster.listing(name) == null && !members.contains(name));
       mark.setIncarnations(next);

@@ -18,14 +18,14 @@ import squall.replication.wire.TermStart;
 final class MissingWork {
   private static final Logger LOG = LoggerFactory.getLogger(MissingWork.class);
 
-  private final RecoveryContext seat;
+  private final RecoveryContext context;
   private final GroupLog log;
   private @Nullable CommitPosition proof;
 
-  MissingWork(RecoveryContext seat) {
-    this.seat = seat;
-    this.log = seat.log;
-    proof = seat.storage.identity().getMissingMap().get(seat.group);
+  MissingWork(RecoveryContext context) {
+    this.context = context;
+    this.log = context.log;
+    proof = context.storage.identity().getMissingMap().get(context.group);
   }
 
   boolean exists() {
@@ -54,7 +54,7 @@ final class MissingWork {
       LOG.error(
           "This server's copy of {} lacks entry {} of term {}, which was acknowledged. It answers"
               + " nothing more. See `squall cluster status`.",
-          seat,
+          context,
           position.getIndex(),
           position.getTerm());
       boolean onlyItsCheckTells =
@@ -62,7 +62,7 @@ final class MissingWork {
       CommitPosition lasting =
           onlyItsCheckTells ? position.toBuilder().setDiffers(true).build() : position;
       proof = lasting;
-      seat.storage.amend(identity -> identity.putMissing(seat.group, lasting));
+      context.storage.amend(identity -> identity.putMissing(context.group, lasting));
     }
   }
 
@@ -84,7 +84,7 @@ final class MissingWork {
   void end() {
     if (proof != null) {
       proof = null;
-      seat.storage.amend(identity -> identity.removeMissing(seat.group));
+      context.storage.amend(identity -> identity.removeMissing(context.group));
     }
   }
 
@@ -97,7 +97,7 @@ final class MissingWork {
   Answer refusal() {
     return new Answer.Refused(
         "Server %s has gone back in time: %s lacks acknowledged work. See `squall cluster status`."
-            .formatted(seat.self, seat));
+            .formatted(context.self, context));
   }
 
   /** What came before an operator's last word was given up by it. */

@@ -34,7 +34,7 @@ final class PartedPeers {
 
   private static final int PULSES_TO_COMPARE = 10;
 
-  private final RecoveryContext seat;
+  private final RecoveryContext context;
   private final GroupLog log;
   private final Set<String> parted = new TreeSet<>();
 
@@ -49,9 +49,9 @@ final class PartedPeers {
 
   private long leftBehindMs;
 
-  PartedPeers(RecoveryContext seat) {
-    this.seat = seat;
-    this.log = seat.log;
+  PartedPeers(RecoveryContext context) {
+    this.context = context;
+    this.log = context.log;
   }
 
   boolean contains(String server) {
@@ -60,7 +60,7 @@ final class PartedPeers {
 
   /** One with a later term must first hear this replica, and then say what it found. */
   boolean hasCompared(String server) {
-    CommitPosition theirs = seat.reportOf(server).getCommitted();
+    CommitPosition theirs = context.reportOf(server).getCommitted();
     return log.committed()
             .filter(own -> own.getEra() == theirs.getEra() && own.getTerm() < theirs.getTerm())
             .isEmpty()
@@ -69,7 +69,9 @@ final class PartedPeers {
 
   void heardPulse(String from, Report theirs) {
     boolean inTouch =
-        seat.roster.prompt(from) && seat.roster.admitted(seat.self) && theirs.getStart() != 0;
+        context.roster.prompt(from)
+            && context.roster.admitted(context.self)
+            && theirs.getStart() != 0;
     pulsesInTouch.setCount(
         from, inTouch ? Math.min(PULSES_TO_COMPARE, pulsesInTouch.count(from) + 1) : 0);
     parted.remove(from);
@@ -81,21 +83,21 @@ final class PartedPeers {
     }
     if (log.terms().contradicts(position, log.commit())) {
       found.put(from, theirs.getStart());
-    } else if (theirs.getPartedOrDefault(seat.self, 0) != seat.start) {
+    } else if (theirs.getPartedOrDefault(context.self, 0) != context.start) {
       return;
     }
     parted.add(from);
     if (theirs.hasWork() && log.surelyIncludes(theirs.getWork(), log.commit())) {
       held.put(from, theirs.getWork());
-    } else if (theirs.hasWork() && seat.missing.isShownBy(theirs.getWork(), log.commit())) {
-      seat.missing.note(theirs.getWork());
+    } else if (theirs.hasWork() && context.missing.isShownBy(theirs.getWork(), log.commit())) {
+      context.missing.note(theirs.getWork());
     }
   }
 
   void tick() {
-    List<String> placed = seat.placement().getServersList();
+    List<String> placed = context.placement().getServersList();
     List<String> others = parted.stream().filter(placed::contains).filter(this::goesOn).toList();
-    boolean leftBehind = 2 * others.size() > placed.size() && seat.owner.appliedAll();
+    boolean leftBehind = 2 * others.size() > placed.size() && context.owner.appliedAll();
     leftBehindMs = leftBehind ? leftBehindMs + PULSE_MS : 0;
     if (leftBehindMs < STOP_AFTER_MS) {
       return;
@@ -105,14 +107,14 @@ final class PartedPeers {
         "the history of %s on servers %s lacks committed entry %s. They or this server have run on"
             + " an old copy of a disk. Keep this server's data folder, which has what they lack,"
             + " and start it on an empty one",
-        seat,
+        context,
         others,
         log.commit());
     LOG.warn(
         "This server's copy of {} has run apart from the others, but did no work. It is rebuilt"
             + " from theirs.",
-        seat);
-    seat.owner.startOver();
+        context);
+    context.owner.startOver();
   }
 
   void describe(Report.Builder report) {
@@ -125,17 +127,18 @@ final class PartedPeers {
    * acknowledged too, and the last committed one then stands for it.
    */
   private Optional<CommitPosition> work() {
-    return seat.owner
-        .workThrough(seat.owner.appliedAll() ? log.lastIndex() : 0)
+    return context
+        .owner
+        .workThrough(context.owner.appliedAll() ? log.lastIndex() : 0)
         .flatMap(last -> last.getIndex() > log.commit() ? log.committed() : Optional.of(last));
   }
 
   private boolean holdsAllWork(String server) {
-    CommitPosition confirmed = seat.reportOf(server).getHoldsWorkOfMap().get(seat.self);
+    CommitPosition confirmed = context.reportOf(server).getHoldsWorkOfMap().get(context.self);
     return confirmed != null && work().equals(Optional.of(confirmed));
   }
 
   private boolean goesOn(String server) {
-    return seat.roster.prompt(server) && !seat.reportOf(server).hasMissing();
+    return context.roster.prompt(server) && !context.reportOf(server).hasMissing();
   }
 }

@@ -31,8 +31,8 @@ import squall.replication.wire.Report;
  *   <li><b>May it take part?</b> {@link RestartPoll} decides, from the {@link SyncWatermark}, the
  *       {@link Incarnations} and any {@link Shortfall}, and sets the floor for its votes.
  *   <li><b>Has its group gone back in time?</b> {@link MissingWork} and {@link PartedPeers} find
- *       out from positions, and {@link DivergenceCheck} from hashes of the state. {@link Detours}
- *       let the latest disks return.
+ *       out from positions, and {@link DivergenceCheck} from hashes of the state. {@link
+ *       AbandonedHistories} let the latest disks return.
  *   <li><b>How do later leaders know of a doubt?</b> By {@link Continuities}, by eras, and by the
  *       skips of {@link TrustTerms} and {@link LossTerms}.
  * </ul>
@@ -72,12 +72,12 @@ public final class Recovery {
     void moveToTerm(int term);
   }
 
-  private final RecoveryContext seat;
+  private final RecoveryContext context;
   private final GroupLog log;
   private final SyncWatermark mark;
   private final Incarnations incarnations;
   private final PartedPeers parted;
-  private final Detours detours;
+  private final AbandonedHistories abandoned;
   private final DivergenceCheck dissent;
   private final Owner owner;
   private Rank floor = Rank.NONE;
@@ -95,13 +95,13 @@ public final class Recovery {
       Loop loop,
       GroupLog log,
       Owner owner) {
-    this.seat = new RecoveryContext(group, roster, storage, marks, loop, log, owner);
+    this.context = new RecoveryContext(group, roster, storage, marks, loop, log, owner);
     this.log = log;
-    this.mark = seat.mark;
-    this.incarnations = seat.incarnations;
-    this.parted = new PartedPeers(seat);
-    this.detours = new Detours(seat);
-    this.dissent = new DivergenceCheck(seat);
+    this.mark = context.mark;
+    this.incarnations = context.incarnations;
+    this.parted = new PartedPeers(context);
+    this.abandoned = new AbandonedHistories(context);
+    this.dissent = new DivergenceCheck(context);
     this.owner = owner;
   }
 
@@ -111,8 +111,8 @@ public final class Recovery {
    */
   public boolean start(long lineage) {
     log.onDurable(this::keepMark);
-    detours.review();
-    seat.shortfall.measure();
+    abandoned.review();
+    context.shortfall.measure();
     dissent.begin(lineage);
     boolean behindMark = mark.isAheadOf(log);
     if (behindMark) {
@@ -127,13 +127,13 @@ public final class Recovery {
 
   /** Its answers from now on are not to be taken for earlier ones. */
   public void drawStart() {
-    seat.start = seat.loop.random().nextLong();
-    mark.beginContinuity(seat.loop.random());
+    context.start = context.loop.random().nextLong();
+    mark.beginContinuity(context.loop.random());
   }
 
   /** The random ID of this start. */
   public long startId() {
-    return seat.start;
+    return context.start;
   }
 
   /** Stays the same for as long as its mark shows that it has forgotten nothing. */
@@ -143,7 +143,7 @@ public final class Recovery {
 
   /** For a leader's term. */
   public Continuities newContinuities() {
-    return new Continuities(seat);
+    return new Continuities(context);
   }
 
   /** What goes with polls, votes and changes of members. */
@@ -200,7 +200,7 @@ public final class Recovery {
     answer.setJoined(incarnations.joined()).setMarked(incarnations.marked());
     answer.putAllIncarnations(mark.incarnations());
     answer.setLeads(owner.leads()).setCommit(log.commit());
-    answer.setHad(seat.shortfall.had().position()).setFloor(mark.floor().position());
+    answer.setHad(context.shortfall.had().position()).setFloor(mark.floor().position());
     if (!log.blank()) {
       answer.setHoldsData(true).setLastIndex(log.lastIndex()).setLastTerm(log.lastTerm());
       answer.addAllMemberships(log.membershipsFrom(log.commit()));
@@ -225,7 +225,7 @@ public final class Recovery {
     if (floor().equals(Rank.NONE)) {
       poll = null;
       trusted = false;
-      seat.shortfall.end();
+      context.shortfall.end();
     } else if (poll == null) {
       poll(this::polledAgain);
     }
@@ -235,9 +235,9 @@ public final class Recovery {
     if (poll != null) {
       poll.tick();
     }
-    seat.missing.tick();
+    context.missing.tick();
     parted.tick();
-    detours.keep();
+    abandoned.keep();
     incarnations.validateMark();
   }
 
@@ -245,7 +245,7 @@ public final class Recovery {
   public boolean heardPulse(String from, Report theirs) {
     parted.heardPulse(from, theirs);
     if (!parted.contains(from) && theirs.hasMissing() && !log.blank()) {
-      seat.missing.noteFromPeer(theirs.getMissing());
+      context.missing.noteFromPeer(theirs.getMissing());
     }
     return !parted.contains(from);
   }
@@ -271,17 +271,17 @@ public final class Recovery {
 
   /** What every call gets while the group is known to lack acknowledged work. */
   public Optional<Answer> goneBack() {
-    return seat.missing.exists() ? Optional.of(seat.missing.refusal()) : Optional.empty();
+    return context.missing.exists() ? Optional.of(context.missing.refusal()) : Optional.empty();
   }
 
   /** Whether a caller's position is news that the log lacks acknowledged work. */
   public boolean lacks(CommitPosition position) {
-    return !seat.missing.exists() && seat.missing.isShownBy(position, log.lastIndex());
+    return !context.missing.exists() && context.missing.isShownBy(position, log.lastIndex());
   }
 
   /** A majority has confirmed the leader that {@link #lacks} it. */
   public void noteMissing(CommitPosition position) {
-    seat.missing.note(position);
+    context.missing.note(position);
   }
 
   /** The replica now has the copy of this lineage, or none. */
@@ -292,8 +292,8 @@ public final class Recovery {
   /** The replica is about to delete its copy, since others hold all its work. */
   public void forget() {
     trusted = false;
-    seat.missing.end();
-    seat.shortfall.end();
+    context.missing.end();
+    context.shortfall.end();
     incarnations.end();
     mark.erase();
   }
@@ -306,37 +306,37 @@ public final class Recovery {
     if (poll == null || log.blank()) {
       return;
     }
-    if (!seat.shortfall.exists()) {
-      LOG.warn("On an operator's word, {} no longer waits for {}.", seat, poll.waitsFor());
+    if (!context.shortfall.exists()) {
+      LOG.warn("On an operator's word, {} no longer waits for {}.", context, poll.waitsFor());
       trusted = true;
     } else if (acceptingLoss) {
-      poll.allThatIsLeft().ifPresent(seat.shortfall::giveUpBeyond);
+      poll.allThatIsLeft().ifPresent(context.shortfall::giveUpBeyond);
     }
   }
 
   /** An operator gives up all that this server has lost by going back in time. */
   public void giveUpMissingWork() {
-    owner.moveToTerm(LossTerms.afterLoss(Math.max(log.term(), seat.missing.term())));
+    owner.moveToTerm(LossTerms.afterLoss(Math.max(log.term(), context.missing.term())));
   }
 
   /**
    * {@code served} is whether its group has had a leader lately, so that its poll holds up nobody.
    */
   public void describe(Report.Builder report, boolean served) {
-    report.setStart(seat.start).setContinuity(mark.continuity());
-    report.setDiskIsOld(seat.shortfall.exists()).setPolling(owner.polling());
+    report.setStart(context.start).setContinuity(mark.continuity());
+    report.setDiskIsOld(context.shortfall.exists()).setPolling(owner.polling());
     report.putAllIncarnations(incarnations.toldInPulses());
     if (poll != null && !served) {
       poll.describe(report);
     }
     dissent.describe(report);
-    seat.missing.describe(report);
+    context.missing.describe(report);
     parted.describe(report);
-    report.setDetourKept(detours.isKept());
+    report.setDetourKept(abandoned.isKept());
   }
 
   private void poll(Consumer<RestartPoll.Outcome> done) {
-    poll = new RestartPoll(seat, this::answer, () -> trusted, done);
+    poll = new RestartPoll(context, this::answer, () -> trusted, done);
     poll.begin();
   }
 
@@ -367,9 +367,9 @@ public final class Recovery {
   }
 
   private void beginEra(int term, int era) {
-    LOG.warn("Too many voters of {} are lost. It carries on from this server's copy.", seat);
+    LOG.warn("Too many voters of {} are lost. It carries on from this server's copy.", context);
     long index = log.lastIndex() + 1;
-    Membership.Builder alone = Membership.newBuilder().addVoters(seat.self);
+    Membership.Builder alone = Membership.newBuilder().addVoters(context.self);
     log.raiseTerm(term);
     log.append(List.of(StoredEntry.of(alone.setIndex(index).setTerm(term).setEra(era).build())));
     // The whole log commits with this entry, and part of it may be on no disk yet.
@@ -386,7 +386,7 @@ public final class Recovery {
   private void keepMark() {
     if (incarnations.joined()) {
       mark.follow(log.syncedTerm(), log.syncedRank(), floor());
-      detours.keep();
+      abandoned.keep();
       incarnations.validateMark();
     }
   }

@@ -3,7 +3,7 @@ package squall.replication.recovery;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static squall.replication.Tuning.PULSE_MS;
-import static squall.replication.recovery.Heard.BY_LOG;
+import static squall.replication.recovery.ServerAnswer.BY_LOG;
 
 import com.google.common.collect.Sets;
 import java.util.Collections;
@@ -77,7 +77,7 @@ final class RestartPoll {
   /** No majority is left, and this replica has the best log: it begins a new era, alone. */
   record Survivor(int term, int era) implements Outcome {}
 
-  private final RecoveryContext seat;
+  private final RecoveryContext context;
   private final Roster roster;
   private final Incarnations incarnations;
   private final Supplier<PollAnswer> own;
@@ -90,14 +90,14 @@ final class RestartPoll {
 
   private final boolean beganMarked;
 
-  private Map<String, Heard> previous = Map.of();
-  private Map<String, Heard> round = new TreeMap<>();
+  private Map<String, ServerAnswer> previous = Map.of();
+  private Map<String, ServerAnswer> round = new TreeMap<>();
   private List<String> waitsFor = List.of();
-  private List<Heard> forgetful = List.of();
+  private List<ServerAnswer> forgetful = List.of();
   private boolean noCopy;
 
   /** The first answer of the latest leader. Any entry after its last was made after this start. */
-  private @Nullable Heard leaderAtFirst;
+  private @Nullable ServerAnswer leaderAtFirst;
 
   private long nonce;
   private long askedAtMs;
@@ -105,17 +105,17 @@ final class RestartPoll {
   private boolean resting;
 
   RestartPoll(
-      RecoveryContext seat,
+      RecoveryContext context,
       Supplier<PollAnswer> own,
       BooleanSupplier trusted,
       Consumer<Outcome> done) {
-    this.seat = seat;
-    this.roster = seat.roster;
-    this.incarnations = seat.incarnations;
+    this.context = context;
+    this.roster = context.roster;
+    this.incarnations = context.incarnations;
     this.own = own;
     this.trusted = trusted;
     this.done = done;
-    this.begunAtMs = seat.loop.nowMs();
+    this.begunAtMs = context.loop.nowMs();
     this.starting = !incarnations.joined();
     this.beganMarked = incarnations.marked();
   }
@@ -141,9 +141,9 @@ final class RestartPoll {
       // Such polls follow each other at once, and nobody has had time to answer this one.
       return;
     }
-    boolean needsAll = !forgetful.isEmpty() && seat.shortfall.exists();
+    boolean needsAll = !forgetful.isEmpty() && context.shortfall.exists();
     report.addAllWaitsFor(needsAll ? unheard(roster.names()) : waitsFor).setNoCopy(noCopy);
-    for (Heard one : forgetful) {
+    for (ServerAnswer one : forgetful) {
       if (one.blank()) {
         report.addEmptied(one.server());
       } else {
@@ -158,7 +158,7 @@ final class RestartPoll {
     }
     previous = round;
     round = new TreeMap<>();
-    nonce = seat.loop.random().nextLong();
+    nonce = context.loop.random().nextLong();
     resting = false;
     askAll();
     judge();
@@ -166,7 +166,7 @@ final class RestartPoll {
 
   /** Those who have answered are asked too: the members may have changed since. */
   void tick() {
-    if (seat.loop.nowMs() - askedAtMs < ASK_AGAIN_MS) {
+    if (context.loop.nowMs() - askedAtMs < ASK_AGAIN_MS) {
       return;
     }
     if (resting) {
@@ -186,7 +186,8 @@ final class RestartPoll {
 
   void hear(String from, Envelope message) {
     if (!resting && message.getPollAnswer().getNonce() == nonce) {
-      Heard heard = new Heard(from, message.getStart(), message.getTerm(), message.getPollAnswer());
+      ServerAnswer heard =
+          new ServerAnswer(from, message.getStart(), message.getTerm(), message.getPollAnswer());
       round.put(from, heard);
       if (heard.answer().getLeads()
           && (leaderAtFirst == null || heard.term() > leaderAtFirst.term())) {
@@ -197,9 +198,10 @@ final class RestartPoll {
   }
 
   private void judge() {
-    Heard self = new Heard(roster.self(), seat.start, seat.log.term(), own.get());
+    ServerAnswer self =
+        new ServerAnswer(roster.self(), context.start, context.log.term(), own.get());
     round.put(roster.self(), self);
-    Heard best = round.values().stream().max(BY_LOG).orElseThrow();
+    ServerAnswer best = round.values().stream().max(BY_LOG).orElseThrow();
     boolean stranded = !best.blank() && Memberships.stranded(best.latest(), roster);
     // With no membership to trust, only hearing from every server shows that none knows better.
     boolean needsAll =
@@ -225,7 +227,7 @@ final class RestartPoll {
     Optional<Floor> committed =
         majorityWillDo && overdue() ? committedSinceStart(self, best) : Optional.empty();
     if (majorityWillDo && markHolds(self)) {
-      done.accept(new Floor(self.term(), seat.mark.floor()));
+      done.accept(new Floor(self.term(), context.mark.floor()));
     } else if (committed.isPresent()) {
       endWithoutMark(committed.get());
     } else if (waitsFor.isEmpty()
@@ -241,8 +243,8 @@ final class RestartPoll {
    * Those that have left it may lose their disks at leisure, with no copy at stake. And a floor may
    * have come from any server.
    */
-  private List<String> possibleHeirs(Heard best) {
-    List<Heard> sure = joined().stream().filter(one -> !one.knowsBetterThan(best)).toList();
+  private List<String> possibleHeirs(ServerAnswer best) {
+    List<ServerAnswer> sure = joined().stream().filter(one -> !one.knowsBetterThan(best)).toList();
     boolean inDoubt =
         belowFloor(best) || (roster.directory().getReplicas() != 1 && !best.isMajority(sure));
     return inDoubt ? roster.names() : List.of();
@@ -259,14 +261,14 @@ final class RestartPoll {
   /** Whether it has given every member time to answer. */
   private boolean overdue() {
     long waitMs = incarnations.marked() ? WAIT_WITH_A_MARK_MS : ASK_AGAIN_MS;
-    return seat.loop.nowMs() - begunAtMs >= waitMs;
+    return context.loop.nowMs() - begunAtMs >= waitMs;
   }
 
-  private boolean markHolds(Heard self) {
+  private boolean markHolds(ServerAnswer self) {
     if (!incarnations.marked() || !roster.admitted(self.server())) {
       return false;
     }
-    Set<Heard> witnesses =
+    Set<ServerAnswer> witnesses =
         round.values().stream()
             .filter(other -> !other.equals(self) && roster.admitted(other.server()))
             .filter(other -> other.answer().getJoined() || other.answer().getMarked())
@@ -276,15 +278,15 @@ final class RestartPoll {
   }
 
   /** Below the floor, a log may name members that had left before this incarnation began. */
-  private boolean vouchForEachOther(Set<Heard> all) {
-    Heard best = Collections.max(all, BY_LOG);
+  private boolean vouchForEachOther(Set<ServerAnswer> all) {
+    ServerAnswer best = Collections.max(all, BY_LOG);
     return !best.blank()
         && !belowFloor(best)
-        && Memberships.isMajority(Heard.servers(all), List.of(best.latest()))
+        && Memberships.isMajority(ServerAnswer.servers(all), List.of(best.latest()))
         && all.stream().allMatch(one -> all.stream().allMatch(one::accepts));
   }
 
-  private void heardEveryone(Heard best, List<String> needed, boolean stranded) {
+  private void heardEveryone(ServerAnswer best, List<String> needed, boolean stranded) {
     freeze = stranded;
     if (!needed.stream().allMatch(this::answeredTwice)) {
       begin();
@@ -303,14 +305,17 @@ final class RestartPoll {
   }
 
   /** It is called only once marked members have resumed or given up, since it voids their marks. */
-  private void endInANewTerm(Heard best, List<String> needed) {
+  private void endInANewTerm(ServerAnswer best, List<String> needed) {
     List<String> joined =
-        round.values().stream().filter(h -> h.answer().getJoined()).map(Heard::server).toList();
+        round.values().stream()
+            .filter(h -> h.answer().getJoined())
+            .map(ServerAnswer::server)
+            .toList();
     int term =
         needed.stream()
             .filter(server -> !joined.contains(server))
             .mapToInt(server -> heard(server).term())
-            .reduce(seat.log.term(), Math::max);
+            .reduce(context.log.term(), Math::max);
     long first = Incarnations.firstOfTerm(term + 1);
     if (Incarnations.isLater(incarnations.own(), first)) {
       Memberships.members(best.answer().getMembershipsList()).stream()
@@ -324,19 +329,19 @@ final class RestartPoll {
   }
 
   /** Those that take part. One that has since begun a later incarnation may have forgotten all. */
-  private List<Heard> joined() {
+  private List<ServerAnswer> joined() {
     return round.values().stream()
         .filter(one -> one.answer().getJoined())
         .filter(one -> !Incarnations.isLater(incarnations.of(one.server()), one.incarnation()))
         .toList();
   }
 
-  private Optional<Floor> committedSinceStart(Heard self, Heard best) {
-    Heard first = leaderAtFirst;
+  private Optional<Floor> committedSinceStart(ServerAnswer self, ServerAnswer best) {
+    ServerAnswer first = leaderAtFirst;
     if (first == null || first.rank().era() != best.rank().era()) {
       return Optional.empty();
     }
-    List<Heard> following =
+    List<ServerAnswer> following =
         joined().stream()
             .filter(one -> one.term() == first.term())
             .filter(one -> incarnations.marked() || one.knows(self))
@@ -360,27 +365,27 @@ final class RestartPoll {
   }
 
   /** A leader needed no vote of this replica's, if a majority is with it: it may be deposed. */
-  private void endOnAnswers(Heard best, List<String> needed) {
+  private void endOnAnswers(ServerAnswer best, List<String> needed) {
     int term = highestTerm(best, needed);
-    List<Heard> inTerm = joined().stream().filter(one -> one.term() == term).toList();
+    List<ServerAnswer> inTerm = joined().stream().filter(one -> one.term() == term).toList();
     boolean hasLeader =
         inTerm.stream().anyMatch(one -> one.answer().getLeads()) && best.isMajority(inTerm);
     int from = !hasLeader && forgotWhatLostVotersHeld(best) ? LossTerms.afterLoss(term) : term;
     if (restsOnTrust(best)) {
-      from = Math.max(from, TrustTerms.afterTrust(best.rank().term(), seat.loop.random()));
+      from = Math.max(from, TrustTerms.afterTrust(best.rank().term(), context.loop.random()));
     }
     endWithoutMark(new Floor(from, best.rank()));
   }
 
   /** A majority that takes part has forgotten nothing, whatever the absent members hold. */
-  private boolean restsOnTrust(Heard best) {
+  private boolean restsOnTrust(ServerAnswer best) {
     return possibleHeirs(best).stream().filter(it -> !roster.lost(it)).anyMatch(this::excused)
         || (Memberships.members(best.answer().getMembershipsList()).stream().anyMatch(this::excused)
             && !(starting && best.isMajority(joined())));
   }
 
   /** Whether this replica, others that forgot and lost servers may have committed on their own. */
-  private boolean forgotWhatLostVotersHeld(Heard best) {
+  private boolean forgotWhatLostVotersHeld(ServerAnswer best) {
     List<String> voters = best.latest().getVotersList();
     List<String> without =
         voters.stream().filter(it -> roster.lost(it) || mayHaveForgotten(it, best)).toList();
@@ -391,8 +396,8 @@ final class RestartPoll {
   }
 
   /** Only a lost voter could have shown a disk with no mark to be old, unless it was trusted. */
-  private boolean mayHaveForgotten(String server, Heard best) {
-    Heard one = round.get(server);
+  private boolean mayHaveForgotten(String server, ServerAnswer best) {
+    ServerAnswer one = round.get(server);
     if (one == null) {
       return false;
     }
@@ -405,7 +410,7 @@ final class RestartPoll {
   }
 
   /** Half of four voters are most of the three that a move leaves. One of two is not counted so. */
-  private static boolean couldCommit(int count, Heard best) {
+  private static boolean couldCommit(int count, ServerAnswer best) {
     int voters = best.latest().getVotersCount();
     return 2 * count > voters || (count > 1 && 2 * count == voters);
   }
@@ -418,23 +423,23 @@ final class RestartPoll {
    * A sole voter is a majority by itself, but its disk may be from before the group grew or moved.
    * Only other servers can tell, and its own directory may not list them.
    */
-  private boolean doubtsItIsAlone(Heard best) {
+  private boolean doubtsItIsAlone(ServerAnswer best) {
     return ((starting && !beganMarked) || belowFloor(best))
         && !best.blank()
         && best.latest().getVotersList().equals(List.of(roster.self()));
   }
 
   /** Such a log may name voters that have changed since. */
-  private boolean belowFloor(Heard one) {
-    return one.rank().below(seat.mark.floor());
+  private boolean belowFloor(ServerAnswer one) {
+    return one.rank().below(context.mark.floor());
   }
 
-  private boolean listensForOthers(Heard best) {
+  private boolean listensForOthers(ServerAnswer best) {
     boolean heardOthers = round.size() > 1 && round.keySet().containsAll(roster.names());
     return doubtsItIsAlone(best)
         && !heardOthers
-        && !seat.marks.firstRun()
-        && seat.loop.nowMs() - begunAtMs < WAIT_ALONE_MS;
+        && !context.marks.firstRun()
+        && context.loop.nowMs() - begunAtMs < WAIT_ALONE_MS;
   }
 
   /**
@@ -442,18 +447,18 @@ final class RestartPoll {
    * committed that nobody remembers. What fewer than that have lost was never committed, or is
    * held.
    */
-  private List<Heard> forgetfulMajority(Heard best, List<String> needed) {
+  private List<ServerAnswer> forgetfulMajority(ServerAnswer best, List<String> needed) {
     List<String> voters = needed.stream().filter(best.latest().getVotersList()::contains).toList();
-    List<Heard> forgetful =
+    List<ServerAnswer> forgetful =
         voters.stream().map(this::heard).filter(one -> one.forgot(best)).toList();
     boolean most = 2 * forgetful.size() > voters.size() || couldCommit(forgetful.size(), best);
     return most ? forgetful : List.of();
   }
 
   private boolean answeredTwice(String server) {
-    Heard before = previous.get(server);
-    Heard now = heard(server);
-    Heard self = heard(roster.self());
+    ServerAnswer before = previous.get(server);
+    ServerAnswer now = heard(server);
+    ServerAnswer self = heard(roster.self());
     boolean announcing = starting && !incarnations.marked();
     return before != null
         && before.start() == now.start()
@@ -461,11 +466,11 @@ final class RestartPoll {
   }
 
   /** Logs that stand still rank the same for every survivor, so only one chooses itself. */
-  private void chooseSurvivor(Heard best, List<String> needed) {
-    List<Heard> holders =
+  private void chooseSurvivor(ServerAnswer best, List<String> needed) {
+    List<ServerAnswer> holders =
         needed.stream().sorted().map(this::heard).filter(h -> h.answer().getHoldsData()).toList();
     boolean still = holders.stream().allMatch(holder -> holder.answer().getStill());
-    String chosen = holders.stream().max(BY_LOG).map(Heard::server).orElse("");
+    String chosen = holders.stream().max(BY_LOG).map(ServerAnswer::server).orElse("");
     if (still && chosen.equals(roster.self())) {
       int term = LossTerms.afterLoss(highestTerm(best, needed));
       done.accept(new Survivor(term, best.rank().era() + 1));
@@ -474,16 +479,16 @@ final class RestartPoll {
     }
   }
 
-  private int highestTerm(Heard best, List<String> needed) {
+  private int highestTerm(ServerAnswer best, List<String> needed) {
     return needed.stream().mapToInt(server -> heard(server).term()).reduce(best.term(), Math::max);
   }
 
-  private Heard heard(String server) {
+  private ServerAnswer heard(String server) {
     return requireNonNull(round.get(server));
   }
 
   private void askAll() {
-    askedAtMs = seat.loop.nowMs();
+    askedAtMs = context.loop.nowMs();
     roster.names().forEach(this::ask);
   }
 
@@ -493,7 +498,7 @@ final class RestartPoll {
       if (starting && overdue() && leaderAtFirst != null) {
         poll.setEntryAfter(leaderAtFirst.rank().index());
       }
-      seat.ask(server, poll);
+      context.ask(server, poll);
     }
   }
 }

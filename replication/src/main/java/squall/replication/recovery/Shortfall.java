@@ -13,33 +13,33 @@ import squall.replication.wire.Position;
 final class Shortfall {
   private static final Logger LOG = LoggerFactory.getLogger(Shortfall.class);
 
-  private final RecoveryContext seat;
+  private final RecoveryContext context;
   private boolean exists;
   private boolean noted;
   private Rank had = Rank.NONE;
 
-  Shortfall(RecoveryContext seat) {
-    this.seat = seat;
+  Shortfall(RecoveryContext context) {
+    this.context = context;
   }
 
   /** At the start, before anything is written. */
   void measure() {
-    Position note = seat.storage.identity().getShortfallsMap().get(seat.group);
+    Position note = context.storage.identity().getShortfallsMap().get(context.group);
     noted = note != null;
     Rank before = note == null ? Rank.NONE : Rank.of(note);
-    Rank highest = before.below(seat.mark.highest()) ? seat.mark.highest() : before;
-    if (seat.log.syncedRank().below(highest)) {
+    Rank highest = before.below(context.mark.highest()) ? context.mark.highest() : before;
+    if (context.log.syncedRank().below(highest)) {
       LOG.warn(
           "This server's copy of {} ends at entry {}, but it once had entry {}. Its disk is old,"
               + " empty or damaged.",
-          seat,
-          seat.log.lastIndex(),
+          context,
+          context.log.lastIndex(),
           highest.index());
       note(highest);
     }
-    exists = seat.mark.isAheadOf(seat.log) || !had.equals(Rank.NONE);
+    exists = context.mark.isAheadOf(context.log) || !had.equals(Rank.NONE);
     // No term is used twice, or two different entries could look the same.
-    seat.log.raiseTerm(Math.max(had.term(), seat.mark.term()));
+    context.log.raiseTerm(Math.max(had.term(), context.mark.term()));
   }
 
   /** Whether the disk lacks a term or an entry that it once had. */
@@ -57,10 +57,10 @@ final class Shortfall {
     if (!left.below(had)) {
       return;
     }
-    LOG.warn("On an operator's word, {} gives up its entries after {}.", seat, left.index());
-    seat.log.raiseTerm(LossTerms.afterLoss(seat.log.term()));
-    seat.mark.follow(seat.log.syncedTerm(), seat.log.syncedRank(), seat.mark.floor());
-    if (seat.log.syncedRank().below(left)) {
+    LOG.warn("On an operator's word, {} gives up its entries after {}.", context, left.index());
+    context.log.raiseTerm(LossTerms.afterLoss(context.log.term()));
+    context.mark.follow(context.log.syncedTerm(), context.log.syncedRank(), context.mark.floor());
+    if (context.log.syncedRank().below(left)) {
       note(left);
     } else {
       end();
@@ -70,17 +70,17 @@ final class Shortfall {
   void end() {
     exists = false;
     had = Rank.NONE;
-    seat.mark.setLost(had);
+    context.mark.setLost(had);
     if (noted) {
       noted = false;
-      seat.storage.amend(identity -> identity.removeShortfalls(seat.group));
+      context.storage.amend(identity -> identity.removeShortfalls(context.group));
     }
   }
 
   private void note(Rank last) {
     had = last;
-    seat.mark.setLost(had);
+    context.mark.setLost(had);
     noted = true;
-    seat.storage.amend(identity -> identity.putShortfalls(seat.group, last.position()));
+    context.storage.amend(identity -> identity.putShortfalls(context.group, last.position()));
   }
 }

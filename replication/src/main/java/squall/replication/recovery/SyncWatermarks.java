@@ -12,7 +12,7 @@ import squall.replication.wire.Identity;
 
 /**
  * A server's boot memory: a random ID of this boot, a {@link SyncWatermark} for each group, then
- * what each has lost, and then its {@link Detours}.
+ * what each has lost, and then its {@link AbandonedHistories}.
  */
 public final class SyncWatermarks {
   private static final int FORMAT = 2;
@@ -36,8 +36,9 @@ public final class SyncWatermarks {
       throws IOException {
     int lostAt = Long.BYTES + groups * SyncWatermark.BYTES;
     int detoursAt = lostAt + groups * SyncWatermark.LOST_BYTES;
-    ByteBuffer memory = platform.bootMemory("marks-" + FORMAT, detoursAt + groups * Detours.BYTES);
-    detours = memory.slice(detoursAt, groups * Detours.BYTES);
+    ByteBuffer memory =
+        platform.bootMemory("marks-" + FORMAT, detoursAt + groups * AbandonedHistories.BYTES);
+    detours = memory.slice(detoursAt, groups * AbandonedHistories.BYTES);
     marks =
         IntStream.range(0, groups)
             .mapToObj(
@@ -101,7 +102,7 @@ public final class SyncWatermarks {
   }
 
   ByteBuffer detourOf(int group) {
-    return detours.slice(group * Detours.BYTES, Detours.BYTES);
+    return detours.slice(group * AbandonedHistories.BYTES, AbandonedHistories.BYTES);
   }
 
   /** Whether the disk has never run before. */

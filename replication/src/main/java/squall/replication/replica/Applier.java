@@ -36,7 +36,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     void applied(long index, List<ByteString> answers);
   }
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final GroupLog log;
   private final SharedStore store;
   private final BufferedKeyspace keyspace;
@@ -60,14 +60,14 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   private boolean closed;
   private int pauses;
 
-  Applier(ReplicaContext seat, Saved saved) {
-    this.seat = seat;
-    this.log = seat.log;
-    this.store = seat.site.store;
+  Applier(ReplicaContext context, Saved saved) {
+    this.context = context;
+    this.log = context.log;
+    this.store = context.node.store;
     this.saved = saved;
     this.applied = saved.getIndex();
-    this.keyspace = new BufferedKeyspace(store, new StoreKeys(seat.group, saved.getSlot()));
-    this.machine = seat.site.machines.open(seat.group, seat.loop, keyspace, this);
+    this.keyspace = new BufferedKeyspace(store, new StoreKeys(context.group, saved.getSlot()));
+    this.machine = context.node.machines.open(context.group, context.loop, keyspace, this);
     this.work = LastWork.ofAnyKind(log, machine, saved);
     this.asked = LastWork.thatWasAsked(log, machine, saved);
   }
@@ -105,7 +105,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   /** No save is begun or written after this, so that none can undo a snapshot. */
   void close() {
     closed = true;
-    seat.site.blockedSinceMs.remove(this);
+    context.node.blockedSinceMs.remove(this);
   }
 
   /** Nothing is applied until each pause has had its {@link #resume}. */
@@ -121,7 +121,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   void wake() {
     if (!due && applied < log.commit()) {
       due = true;
-      seat.turns.add(this);
+      context.turns.add(this);
     }
   }
 
@@ -130,9 +130,9 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     if (keyspace.saving() || !isSaveDue()) {
       return;
     }
-    long beganMs = seat.loop.nowMs();
+    long beganMs = context.loop.nowMs();
     boolean ready = machine.prepareSave(0);
-    preparingMs += seat.loop.nowMs() - beganMs;
+    preparingMs += context.loop.nowMs() - beganMs;
     if (ready || keyspace.bufferedBytes() >= saveBytes() * BUFFERS_WHILE_PREPARING) {
       save(0, () -> {});
     }
@@ -141,7 +141,8 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   private boolean isSaveDue() {
     return keyspace.bufferedBytes() >= saveBytes()
         || machine.wantsSave()
-        || seat.site.replay.saveDue(unsavedWorkMs(), lastSaveMs, seat.loop.nowMs() - savedAtMs);
+        || context.node.replay.saveDue(
+            unsavedWorkMs(), lastSaveMs, context.loop.nowMs() - savedAtMs);
   }
 
   private long unsavedWorkMs() {
@@ -150,7 +151,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
 
   /** With a fixed amount, the cost of saves would grow as the square of the load. */
   private long saveBytes() {
-    return Math.max(seat.site.tuning.saveBytes(), machine.imageBytes());
+    return Math.max(context.node.tuning.saveBytes(), machine.imageBytes());
   }
 
   /** Prepares a {@link #release}, and returns whether that is done. */
@@ -166,13 +167,13 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
       save(through, () -> {});
     }
     // Saves pass through the log and then the store in order, so this comes after the last.
-    log.afterSync(() -> store.then(seat.loop, () -> done.accept(!closed)));
+    log.afterSync(() -> store.then(context.loop, () -> done.accept(!closed)));
   }
 
   /** Saves, and later gives the view of the store that the snapshot is to be read from. */
   Snapshot snapshot(Consumer<KeyValueStore.Snapshot> callback) {
-    Snapshot snapshot = new Snapshot(seat, describe(applied));
-    save(0, () -> store.snapshot(seat.loop, callback));
+    Snapshot snapshot = new Snapshot(context, describe(applied));
+    save(0, () -> store.snapshot(context.loop, callback));
     machine.supplement(snapshot::supplement);
     return snapshot;
   }
@@ -192,7 +193,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     long waitAt = saveBytes() * BUFFERS_BEFORE_WAITING;
     while (applied < log.commit()) {
       if (keyspace.saving() && keyspace.bufferedBytes() >= waitAt) {
-        seat.site.blockedSinceMs.putIfAbsent(this, seat.loop.nowMs());
+        context.node.blockedSinceMs.putIfAbsent(this, context.loop.nowMs());
         break;
       }
       if (usedBytes >= limitBytes) {
@@ -201,9 +202,9 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
       }
       StoredEntry entry = log.entry(applied + 1);
       usedBytes += ENTRY_BYTES + entry.bytes();
-      long beganMs = seat.loop.nowMs();
+      long beganMs = context.loop.nowMs();
       apply(entry);
-      spentMs += seat.loop.nowMs() - beganMs;
+      spentMs += context.loop.nowMs() - beganMs;
       saveIfDue();
     }
     log.evictBodies(applied);
@@ -226,7 +227,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
   }
 
   private void save(long releaseThrough, Runnable rightAfterWrite) {
-    long beganMs = seat.loop.nowMs();
+    long beganMs = context.loop.nowMs();
     long workMs = unsavedWorkMs();
     spentMs = 0;
     savedAtMs = beganMs;
@@ -234,8 +235,8 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     saved = record;
     machine.save(record.getReleased());
     Supplier<List<Change>> frozen = keyspace.freeze();
-    seat.site.saves.increment();
-    lastSaveMs = preparingMs + seat.loop.nowMs() - beganMs;
+    context.node.saves.increment();
+    lastSaveMs = preparingMs + context.loop.nowMs() - beganMs;
     preparingMs = 0;
     // An entry may be applied before it is synced here, and the saved state may refer to it.
     log.afterSync(
@@ -243,7 +244,7 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
           if (!closed) {
             write(frozen, record);
             rightAfterWrite.run();
-            seat.site.replay.saved(workMs, seat.loop.nowMs());
+            context.node.replay.saved(workMs, context.loop.nowMs());
           }
         });
   }
@@ -252,14 +253,14 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     store.write(
         () -> {
           List<Change> changes = frozen.get();
-          changes.add(StoreKeys.writeSaved(seat.group, record));
+          changes.add(StoreKeys.writeSaved(context.group, record));
           return changes;
         });
     store.then(
-        seat.loop,
+        context.loop,
         () -> {
           keyspace.thaw();
-          seat.site.blockedSinceMs.remove(this);
+          context.node.blockedSinceMs.remove(this);
           wake();
         });
   }

@@ -20,7 +20,7 @@ final class Candidacy {
   /** A voter may never answer: it ignores a log that is below its floor. */
   private static final long PATIENCE_MS = 8_000;
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final LongSupplier clockMs;
   private final Map<String, Envelope> unanswered = new TreeMap<>();
 
@@ -31,9 +31,9 @@ final class Candidacy {
   private long begunAtMs;
 
   /** The clock runs slow on a starved loop, where a vote takes longer too. */
-  Candidacy(ReplicaContext seat, LongSupplier clockMs) {
+  Candidacy(ReplicaContext context, LongSupplier clockMs) {
     this.clockMs = clockMs;
-    this.seat = seat;
+    this.context = context;
   }
 
   void asked(String voter, Envelope ballot) {
@@ -55,8 +55,9 @@ final class Candidacy {
   /** The better log goes first, and of equal logs the lower name. */
   void heardRival(String rival, int itsTerm, Rank theirs) {
     int order =
-        theirs.compareTo(new Rank(seat.log.era(), seat.log.lastTerm(), seat.log.lastIndex()));
-    if (itsTerm == term && (order > 0 || (order == 0 && rival.compareTo(seat.site.self) < 0))) {
+        theirs.compareTo(
+            new Rank(context.log.era(), context.log.lastTerm(), context.log.lastIndex()));
+    if (itsTerm == term && (order > 0 || (order == 0 && rival.compareTo(context.node.self) < 0))) {
       rivals.add(rival);
     }
   }
@@ -65,15 +66,15 @@ final class Candidacy {
    * Says whether the election should stay open, and repeats the ballots that may have been lost.
    */
   boolean prolong() {
-    if (term != seat.log.term() || clockMs.getAsLong() - begunAtMs >= PATIENCE_MS) {
+    if (term != context.log.term() || clockMs.getAsLong() - begunAtMs >= PATIENCE_MS) {
       return false;
     }
     Map<String, Envelope> awaited = Maps.filterKeys(unanswered, this::present);
-    awaited.forEach((voter, ballot) -> seat.send(voter, Traffic.CONTROL, ballot.toBuilder()));
+    awaited.forEach((voter, ballot) -> context.send(voter, Traffic.CONTROL, ballot.toBuilder()));
     return !awaited.isEmpty() || rivals.stream().anyMatch(this::present);
   }
 
   private boolean present(String server) {
-    return seat.site.roster.apartMs(server) < STALL_MS && !seat.reportOf(server).getPolling();
+    return context.node.roster.apartMs(server) < STALL_MS && !context.reportOf(server).getPolling();
   }
 }

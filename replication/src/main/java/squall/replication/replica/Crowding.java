@@ -21,17 +21,17 @@ final class Crowding {
   /** The room is what the server had when the snapshot began. */
   private record Try(long roomBytes, long waitMs, long notBeforeMs) {}
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final Map<String, Try> tries = new TreeMap<>();
 
-  Crowding(ReplicaContext seat) {
-    this.seat = seat;
+  Crowding(ReplicaContext context) {
+    this.context = context;
   }
 
   void begins(String server) {
     Try last = tries.get(server);
     long waitMs = last == null ? FIRST_WAIT_MS : last.waitMs();
-    tries.keySet().retainAll(seat.site.roster.names());
+    tries.keySet().retainAll(context.node.roster.names());
     tries.put(server, new Try(roomOf(server), waitMs, Long.MIN_VALUE));
   }
 
@@ -46,7 +46,7 @@ final class Crowding {
             new Try(
                 last.roomBytes(),
                 Math.min(2 * last.waitMs(), LONGEST_WAIT_MS),
-                seat.loop.nowMs() + last.waitMs()));
+                context.loop.nowMs() + last.waitMs()));
   }
 
   void forget(String server) {
@@ -56,7 +56,7 @@ final class Crowding {
   boolean holdsBack(String server) {
     Try last = tries.get(server);
     return last != null
-        && seat.loop.nowMs() < last.notBeforeMs()
+        && context.loop.nowMs() < last.notBeforeMs()
         && roomOf(server) <= GROWTH * last.roomBytes();
   }
 
@@ -65,6 +65,6 @@ final class Crowding {
   }
 
   private long roomOf(String server) {
-    return seat.site.roster.pulse(server).getRoomBytes();
+    return context.node.roster.pulse(server).getRoomBytes();
   }
 }

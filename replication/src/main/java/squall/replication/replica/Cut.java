@@ -16,8 +16,8 @@ import squall.replication.wire.Chunk;
  * later. Any thread may call, one step at a time, and callbacks run on other loops.
  */
 public final class Cut {
-  private final ReplicaContext seat;
-  private final NodeContext site;
+  private final ReplicaContext context;
+  private final NodeContext node;
   private final Leader leader;
   private final Applier applier;
   private boolean paused = true;
@@ -25,13 +25,13 @@ public final class Cut {
   private volatile @Nullable Snapshot snapshot;
   private volatile KeyValueStore.@Nullable Snapshot view;
 
-  Cut(ReplicaContext seat, Leader leader, Applier applier, long limitMs) {
-    this.seat = seat;
-    this.site = seat.site;
+  Cut(ReplicaContext context, Leader leader, Applier applier, long limitMs) {
+    this.context = context;
+    this.node = context.node;
     this.leader = leader;
     this.applier = applier;
     applier.pause();
-    seat.loop.schedule(limitMs, this::resume);
+    context.loop.schedule(limitMs, this::resume);
   }
 
   /** Pauses a replica for at most this long. It gives null unless that replica leads. */
@@ -46,7 +46,7 @@ public final class Cut {
   }
 
   public int partition() {
-    return seat.group;
+    return context.group;
   }
 
   /**
@@ -54,12 +54,12 @@ public final class Cut {
    * when this was called: the pause still held, and there was no later leader.
    */
   public void take(Consumer<Boolean> done) {
-    seat.loop.execute(
+    context.loop.execute(
         () -> {
           if (paused && !leader.closed()) {
             Snapshot taken = applier.snapshot(opened -> keep(opened, done));
             snapshot = taken;
-            site.snapshotsOfBackups.add(taken);
+            node.snapshotsOfBackups.add(taken);
           } else {
             done.accept(false);
           }
@@ -78,7 +78,7 @@ public final class Cut {
    */
   public <T extends Message> void read(
       int bytes, Function<Chunk.Builder, T> pack, Consumer<@Nullable T> done) {
-    Loop reader = site.snapshotReader;
+    Loop reader = node.snapshotReader;
     reader.execute(
         () -> {
           Chunk.Builder chunk =
@@ -86,13 +86,13 @@ public final class Cut {
           T packed = chunk == null ? null : pack.apply(chunk);
           int size = packed == null ? 0 : packed.getSerializedSize();
           reader.schedule(
-              site.snapshotTraffic.pauseMs(size, reader.nowMs()), () -> done.accept(packed));
+              node.snapshotTraffic.pauseMs(size, reader.nowMs()), () -> done.accept(packed));
         });
   }
 
   public void close() {
     closed = true;
-    seat.loop.execute(this::release);
+    context.loop.execute(this::release);
   }
 
   private void keep(KeyValueStore.Snapshot opened, Consumer<Boolean> done) {
@@ -115,10 +115,10 @@ public final class Cut {
   private void release() {
     resume();
     if (snapshot != null) {
-      site.snapshotsOfBackups.remove(snapshot);
+      node.snapshotsOfBackups.remove(snapshot);
     }
     if (view != null) {
-      site.snapshotReader.execute(view::close);
+      node.snapshotReader.execute(view::close);
     }
   }
 }

@@ -20,7 +20,7 @@ final class Follower {
   private static final long KEEPING_UP_MS = 1000;
   private static final long NO_GOAL = -1;
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final GroupLog log;
   private final Consensus consensus;
   private final @Nullable Applier applier;
@@ -39,9 +39,12 @@ final class Follower {
   private boolean keepingUp;
 
   Follower(
-      ReplicaContext seat, Consensus consensus, @Nullable Applier applier, Runnable heardLeader) {
-    this.seat = seat;
-    this.log = seat.log;
+      ReplicaContext context,
+      Consensus consensus,
+      @Nullable Applier applier,
+      Runnable heardLeader) {
+    this.context = context;
+    this.log = context.log;
     this.consensus = consensus;
     this.applier = applier;
     this.heardLeader = heardLeader;
@@ -75,7 +78,7 @@ final class Follower {
       }
       return;
     }
-    if (seat.site.choked()) {
+    if (context.node.choked()) {
       // A rejection would bring the entries again at once. The leader keeps asking where it is.
       acceptLeader(from, message.getTerm());
       return;
@@ -112,14 +115,14 @@ final class Follower {
   void leaderCommitted(int era, long commit) {
     if (goal == NO_GOAL || era > log.era()) {
       goal = era > log.era() ? Long.MAX_VALUE : commit;
-      goalAtMs = seat.loop.nowMs();
+      goalAtMs = context.loop.nowMs();
       keepingUp &= era == log.era();
     }
     tick();
   }
 
   void tick() {
-    long ageMs = seat.loop.nowMs() - goalAtMs;
+    long ageMs = context.loop.nowMs() - goalAtMs;
     if (goal != NO_GOAL && applier != null && applier.applied() >= goal) {
       keepingUp |= ageMs <= KEEPING_UP_MS;
       goal = NO_GOAL;
@@ -162,7 +165,7 @@ final class Follower {
   private void acknowledge() {
     acknowledged = acknowledgeable();
     Ack.Builder ack = Ack.newBuilder().setIndex(acknowledged).setRound(round);
-    seat.send(leader, Traffic.CONTROL, seat.envelope().setAck(ack));
+    context.send(leader, Traffic.CONTROL, context.envelope().setAck(ack));
   }
 
   private void reject(String to, Append append, boolean wantsSnapshot) {
@@ -173,6 +176,6 @@ final class Follower {
             .setLastTerm(log.lastTerm())
             .setCommit(log.commit())
             .setWantsSnapshot(wantsSnapshot);
-    seat.send(to, Traffic.CONTROL, seat.envelope().setReject(reject));
+    context.send(to, Traffic.CONTROL, context.envelope().setReject(reject));
   }
 }

@@ -28,7 +28,7 @@ final class FollowerProgress {
 
   private static final long BATCH_BYTES = 1 << 20;
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final GroupLog log;
   private final Applier applier;
   private final String server;
@@ -48,13 +48,14 @@ final class FollowerProgress {
   private boolean afterSnapshot;
   private @Nullable SnapshotSender snapshot;
 
-  FollowerProgress(ReplicaContext seat, Applier applier, String server, IntSupplier transferIds) {
-    this.seat = seat;
-    this.log = seat.log;
+  FollowerProgress(
+      ReplicaContext context, Applier applier, String server, IntSupplier transferIds) {
+    this.context = context;
+    this.log = context.log;
     this.applier = applier;
     this.server = server;
     this.transferIds = transferIds;
-    this.start = seat.reportOf(server).getStart();
+    this.start = context.reportOf(server).getStart();
     goBackTo(Math.min(limit(), log.lastIndex() - 1));
   }
 
@@ -74,7 +75,7 @@ final class FollowerProgress {
 
   /** It is heard from, and applies what is committed. */
   boolean keepingUp() {
-    return seat.site.roster.prompt(server) && seat.reportOf(server).getKeepingUp();
+    return context.node.roster.prompt(server) && context.reportOf(server).getKeepingUp();
   }
 
   boolean sendingSnapshot() {
@@ -103,7 +104,7 @@ final class FollowerProgress {
     } else if (message.hasChunkAck() && snapshot != null && snapshot.over(message.getChunkAck())) {
       endSnapshot(snapshot.index());
       afterSnapshot = true;
-      seat.crowding.forget(server);
+      context.crowding.forget(server);
       send(sent);
     }
   }
@@ -111,14 +112,14 @@ final class FollowerProgress {
   void pump() {
     if (needsSnapshot
         && snapshot == null
-        && seat.site.roster.prompt(server)
+        && context.node.roster.prompt(server)
         && !lacksRoom()
         && !awaitsRoom()
-        && !seat.recovery.outvoted()) {
-      seat.crowding.begins(server);
-      snapshot = SnapshotSender.tryStart(seat, applier, server, transferIds);
+        && !context.recovery.outvoted()) {
+      context.crowding.begins(server);
+      snapshot = SnapshotSender.tryStart(context, applier, server, transferIds);
     }
-    long window = WINDOWS_BYTES / seat.site.groupsLed.get();
+    long window = WINDOWS_BYTES / context.node.groupsLed.get();
     while (!needsSnapshot
         && sent >= log.baseIndex()
         && sent < limit()
@@ -128,16 +129,16 @@ final class FollowerProgress {
   }
 
   void tick() {
-    Report report = seat.reportOf(server);
-    boolean reachable = seat.site.roster.reachable(server);
+    Report report = context.reportOf(server);
+    boolean reachable = context.node.roster.reachable(server);
     afterSnapshot &= reachable && !awaitsRoom() && !report.getKeepingUp();
     if (snapshot != null && lacksRoom()) {
-      seat.crowding.ranOut(server, snapshot.sentBytes());
+      context.crowding.ranOut(server, snapshot.sentBytes());
       endSnapshot(limit());
     } else if (awaitsRoom()) {
       close();
     } else if (snapshot != null
-        && (!reachable || report.getPolling() || seat.recovery.outvoted() || !snapshot.tick())) {
+        && (!reachable || report.getPolling() || context.recovery.outvoted() || !snapshot.tick())) {
       endSnapshot(limit());
     }
     boolean behind =
@@ -154,7 +155,7 @@ final class FollowerProgress {
   /** Asks the follower to confirm that this term is not over. */
   void confirm(long newRound) {
     Append.Builder append = Append.newBuilder().setRound(newRound);
-    seat.send(server, Traffic.CONTROL, seat.envelope().setAppend(append));
+    context.send(server, Traffic.CONTROL, context.envelope().setAppend(append));
   }
 
   /** Stops any snapshot. It must not look at the log, which a new leader may just have cut. */
@@ -168,12 +169,13 @@ final class FollowerProgress {
   /** A new replica must not fill a disk that other groups count on. Its size was an estimate. */
   private boolean lacksRoom() {
     return !Memberships.votes(log.membership(), server)
-        && (seat.site.roster.pulse(server).getBelowReserve() || seat.crowding.holdsBack(server));
+        && (context.node.roster.pulse(server).getBelowReserve()
+            || context.crowding.holdsBack(server));
   }
 
   /** A snapshot that it would drop would only keep this server's store from giving space back. */
   private boolean awaitsRoom() {
-    return seat.site.roster.pulse(server).getAwaitingRoomList().contains(seat.group);
+    return context.node.roster.pulse(server).getAwaitingRoomList().contains(context.group);
   }
 
   private void acknowledged(Ack ack) {
@@ -256,6 +258,6 @@ final class FollowerProgress {
               .setBody(log.body(entry)));
     }
     sentThisTick |= append.getEntriesCount() > 0;
-    seat.send(server, Traffic.DATA, seat.envelope().setAppend(append));
+    context.send(server, Traffic.DATA, context.envelope().setAppend(append));
   }
 }

@@ -12,14 +12,14 @@ import squall.replication.wire.Membership;
 
 /** A leader's feed for each other member, and what a majority of the voters has reached. */
 final class FollowerProgressTable {
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final Applier applier;
   private final Map<String, FollowerProgress> feeds = new TreeMap<>();
   private List<FollowerProgress> voters = List.of();
   private int transfers;
 
-  FollowerProgressTable(ReplicaContext seat, Applier applier) {
-    this.seat = seat;
+  FollowerProgressTable(ReplicaContext context, Applier applier) {
+    this.context = context;
     this.applier = applier;
     followMembership();
   }
@@ -34,20 +34,20 @@ final class FollowerProgressTable {
   }
 
   void followMembership() {
-    Membership membership = seat.log.membership();
+    Membership membership = context.log.membership();
     List<String> others = new ArrayList<>(Memberships.members(membership));
-    others.remove(seat.site.self);
+    others.remove(context.node.self);
     feeds.values().stream()
-        .filter(feed -> !others.contains(feed.server()))
+        .filter(progress -> !others.contains(progress.server()))
         .forEach(FollowerProgress::close);
     feeds.keySet().retainAll(others);
     for (String server : others) {
       feeds.computeIfAbsent(
-          server, _ -> new FollowerProgress(seat, applier, server, () -> ++transfers));
+          server, _ -> new FollowerProgress(context, applier, server, () -> ++transfers));
     }
     voters =
         feeds.values().stream()
-            .filter(feed -> Memberships.votes(membership, feed.server()))
+            .filter(progress -> Memberships.votes(membership, progress.server()))
             .toList();
   }
 

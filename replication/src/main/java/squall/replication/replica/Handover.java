@@ -31,10 +31,10 @@ final class Handover {
   private static final int RETURN_STEPS = 12;
   private static final int RETURN_STEP_PERCENT = 4;
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final GroupLog log;
   private final Consensus consensus;
-  private final FollowerProgressTable feeds;
+  private final FollowerProgressTable followers;
   private @Nullable FollowerProgress target;
   private long begunAtMs;
   private long lastCommit;
@@ -43,11 +43,11 @@ final class Handover {
   private long fullMs;
   private long restUntilMs = Long.MIN_VALUE;
 
-  Handover(ReplicaContext seat, Consensus consensus, FollowerProgressTable feeds) {
-    this.seat = seat;
-    this.log = seat.log;
+  Handover(ReplicaContext context, Consensus consensus, FollowerProgressTable followers) {
+    this.context = context;
+    this.log = context.log;
     this.consensus = consensus;
-    this.feeds = feeds;
+    this.followers = followers;
   }
 
   boolean underWay() {
@@ -55,13 +55,14 @@ final class Handover {
   }
 
   void tick() {
-    long nowMs = seat.loop.nowMs();
-    crampedMs = hasRoom(seat.site.self) ? 0 : crampedMs + PULSE_MS;
-    fullMs = seat.site.diskFull() ? fullMs + PULSE_MS : 0;
+    long nowMs = context.loop.nowMs();
+    crampedMs = hasRoom(context.node.self) ? 0 : crampedMs + PULSE_MS;
+    fullMs = context.node.diskFull() ? fullMs + PULSE_MS : 0;
     if (target != null && nowMs - begunAtMs > GIVE_UP_MS) {
       target = null;
     } else if (!underWay()
-        && (seat.site.stopping.get() || (nowMs >= restUntilMs && (fullMs == 0 || fullMs > FULL_MS)))
+        && (context.node.stopping.get()
+            || (nowMs >= restUntilMs && (fullMs == 0 || fullMs > FULL_MS)))
         && log.membership().getIndex() <= log.commit()) {
       target = successor().orElse(null);
       begunAtMs = nowMs;
@@ -74,12 +75,17 @@ final class Handover {
    * may be unable either to commit or to make the snapshot that a follower needs.
    */
   boolean shouldResign() {
-    boolean stuck = !seat.site.fit() && log.commit() == lastCommit && lastCommit < log.lastIndex();
+    boolean stuck =
+        !context.node.fit() && log.commit() == lastCommit && lastCommit < log.lastIndex();
     stuckMs = stuck ? stuckMs + PULSE_MS : 0;
     lastCommit = log.commit();
-    List<FollowerProgress> others = feeds.voters();
+    List<FollowerProgress> others = followers.voters();
     return stuckMs >= STUCK_MS
-        && 2 * others.stream().map(FollowerProgress::server).filter(seat.site.roster::fit).count()
+        && 2
+                * others.stream()
+                    .map(FollowerProgress::server)
+                    .filter(context.node.roster::fit)
+                    .count()
             > others.size() + 1;
   }
 
@@ -87,7 +93,7 @@ final class Handover {
     if (target != null
         && log.commit() == log.lastIndex()
         && target.acknowledged() == log.lastIndex()
-        && (allAnswered || seat.loop.nowMs() - begunAtMs > ANSWER_MS)) {
+        && (allAnswered || context.loop.nowMs() - begunAtMs > ANSWER_MS)) {
       consensus.transferTo(target.server());
       target = null;
     }
@@ -95,28 +101,29 @@ final class Handover {
 
   /** The voter that should lead instead, if there is one. */
   Optional<FollowerProgress> successor() {
-    List<String> placed = seat.placement().getServersList();
-    boolean urgent = !seat.site.fit() || seat.recovery.outvoted();
+    List<String> placed = context.placement().getServersList();
+    boolean urgent = !context.node.fit() || context.recovery.outvoted();
     List<FollowerProgress> fit =
-        feeds.voters().stream()
-            .filter(feed -> feed.keepingUp() && seat.site.roster.fit(feed.server()))
-            .filter(feed -> !seat.reportOf(feed.server()).getOutvoted())
-            .filter(feed -> urgent || placed.contains(feed.server()))
-            .filter(feed -> seat.site.stopping.get() || !isFull(feed.server()))
+        followers.voters().stream()
+            .filter(progress -> progress.keepingUp() && context.node.roster.fit(progress.server()))
+            .filter(progress -> !context.reportOf(progress.server()).getOutvoted())
+            .filter(progress -> urgent || placed.contains(progress.server()))
+            .filter(progress -> context.node.stopping.get() || !isFull(progress.server()))
             .toList();
-    List<FollowerProgress> roomy = fit.stream().filter(feed -> hasRoom(feed.server())).toList();
+    List<FollowerProgress> roomy =
+        fit.stream().filter(progress -> hasRoom(progress.server())).toList();
     if (!roomy.isEmpty() && (urgent || crampedMs >= CRAMPED_MS)) {
       return anyOf(roomy);
     } else if (urgent) {
       return anyOf(fit);
-    } else if (feeds.sendingSnapshot()) {
+    } else if (followers.sendingSnapshot()) {
       return Optional.empty();
-    } else if (!placed.contains(seat.site.self)) {
+    } else if (!placed.contains(context.node.self)) {
       return anyOf(roomy.isEmpty() ? fit : roomy);
     }
     List<FollowerProgress> warm =
-        roomy.stream().filter(feed -> coldPercent(feed.server()) == 0).toList();
-    if (seat.site.roster.pulse(seat.site.self).getStarting() && !warm.isEmpty()) {
+        roomy.stream().filter(progress -> coldPercent(progress.server()) == 0).toList();
+    if (context.node.roster.pulse(context.node.self).getStarting() && !warm.isEmpty()) {
       return anyOf(warm);
     }
     return preferred(crampedMs >= CRAMPED_MS ? fit : roomy).filter(this::isWarmEnough);
@@ -124,32 +131,32 @@ final class Handover {
 
   /** Groups go back a few at a time, so that few calls meet code that has never run. */
   private boolean isWarmEnough(FollowerProgress heir) {
-    return coldPercent(heir.server()) <= seat.group % RETURN_STEPS * RETURN_STEP_PERCENT
-        || coldPercent(seat.site.self) > 0;
+    return coldPercent(heir.server()) <= context.group % RETURN_STEPS * RETURN_STEP_PERCENT
+        || coldPercent(context.node.self) > 0;
   }
 
   private int coldPercent(String server) {
-    return seat.site.roster.pulse(server).getColdPercent();
+    return context.node.roster.pulse(server).getColdPercent();
   }
 
   /** A reserve is no part of fitness: disks fill alike, and handovers must go on when all have. */
   private boolean hasRoom(String server) {
-    return !seat.site.roster.pulse(server).getBelowReserve();
+    return !context.node.roster.pulse(server).getBelowReserve();
   }
 
   /** Such an heir could not even store its term, and the group would be left with no leader. */
   private boolean isFull(String server) {
-    return seat.site.roster.pulse(server).getDiskFull();
+    return context.node.roster.pulse(server).getDiskFull();
   }
 
   private Optional<FollowerProgress> preferred(List<FollowerProgress> heirs) {
-    String leader = seat.placement().getLeader();
-    return heirs.stream().filter(feed -> feed.server().equals(leader)).findFirst();
+    String leader = context.placement().getLeader();
+    return heirs.stream().filter(progress -> progress.server().equals(leader)).findFirst();
   }
 
   private Optional<FollowerProgress> anyOf(List<FollowerProgress> heirs) {
     return heirs.isEmpty()
         ? Optional.empty()
-        : preferred(heirs).or(() -> Optional.of(heirs.get(seat.group % heirs.size())));
+        : preferred(heirs).or(() -> Optional.of(heirs.get(context.group % heirs.size())));
   }
 }

@@ -11,7 +11,7 @@ import squall.replication.peers.Roster;
  * If the replica is elected, all in its group's log is at least that old.
  */
 final class Interregnum {
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final GroupLog log;
   private final Roster roster;
   private long lastIndex;
@@ -20,11 +20,11 @@ final class Interregnum {
   private long lengthMs;
   private boolean hadMajority;
 
-  Interregnum(ReplicaContext seat) {
-    this.seat = seat;
-    log = seat.log;
-    roster = seat.site.roster;
-    countedUntilMs = roster.awakeMs(seat.loop.nowMs());
+  Interregnum(ReplicaContext context) {
+    this.context = context;
+    log = context.log;
+    roster = context.node.roster;
+    countedUntilMs = roster.awakeMs(context.loop.nowMs());
   }
 
   /** Call it whenever the log may have changed. An election's own entry ends nothing. */
@@ -32,7 +32,7 @@ final class Interregnum {
     if (log.lastIndex() != lastIndex || log.lastTerm() != lastTerm) {
       if (log.lastIndex() != lastIndex + 1 || log.lastTerm() == lastTerm) {
         lengthMs = 0;
-        countedUntilMs = roster.awakeMs(seat.loop.nowMs());
+        countedUntilMs = roster.awakeMs(context.loop.nowMs());
       }
       lastIndex = log.lastIndex();
       lastTerm = log.lastTerm();
@@ -42,7 +42,7 @@ final class Interregnum {
   /** Call it once a tick too. */
   long lengthMs() {
     watchLog();
-    long nowMs = roster.awakeMs(seat.loop.nowMs());
+    long nowMs = roster.awakeMs(context.loop.nowMs());
     boolean majority = hearsMajority();
     if (hadMajority && majority) {
       lengthMs += nowMs - countedUntilMs;
@@ -60,6 +60,6 @@ final class Interregnum {
   private boolean canVote(String voter) {
     return roster.apartMs(voter) < STALL_MS
         && !roster.pulse(voter).getLogFailing()
-        && !seat.reportOf(voter).getPolling();
+        && !context.reportOf(voter).getPolling();
   }
 }

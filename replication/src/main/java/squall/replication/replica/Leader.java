@@ -25,7 +25,7 @@ import squall.replication.wire.Report;
 final class Leader implements Applier.Audience {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final GroupLog log;
   private final Consensus consensus;
   private final Applier applier;
@@ -33,7 +33,7 @@ final class Leader implements Applier.Audience {
   private final Runnable changed;
   private final int term;
   private final long firstIndex;
-  private final FollowerProgressTable feeds;
+  private final FollowerProgressTable followers;
   private final Proposals proposals;
   private final ReadIndexQueue reads;
   private final MembershipReconciler steering;
@@ -49,31 +49,31 @@ final class Leader implements Applier.Audience {
 
   /** {@code changed} follows up a step of consensus, and may close this leader. */
   Leader(
-      ReplicaContext seat,
+      ReplicaContext context,
       Consensus consensus,
       Applier applier,
       Interregnum interregnum,
       Runnable changed) {
-    this.seat = seat;
-    this.log = seat.log;
+    this.context = context;
+    this.log = context.log;
     this.consensus = consensus;
     this.applier = applier;
     this.interregnum = interregnum;
     this.changed = changed;
     term = log.term();
     firstIndex = log.lastIndex();
-    feeds = new FollowerProgressTable(seat, applier);
-    proposals = new Proposals(seat, consensus, applier);
-    reads = new ReadIndexQueue(seat, feeds, applier.machine());
-    steering = new MembershipReconciler(seat, consensus, feeds);
-    handover = new Handover(seat, consensus, feeds);
-    quorum = new Quorum(seat, consensus, feeds);
-    continuities = seat.recovery.newContinuities();
-    clock = new ClockWatch(seat.loop);
+    followers = new FollowerProgressTable(context, applier);
+    proposals = new Proposals(context, consensus, applier);
+    reads = new ReadIndexQueue(context, followers, applier.machine());
+    steering = new MembershipReconciler(context, consensus, followers);
+    handover = new Handover(context, consensus, followers);
+    quorum = new Quorum(context, consensus, followers);
+    continuities = context.recovery.newContinuities();
+    clock = new ClockWatch(context.loop);
     applier.setAudience(this);
-    seat.site.elections.increment();
-    seat.site.groupsLed.incrementAndGet();
-    LOG.info("Leading {} in term {}.", seat, term);
+    context.node.elections.increment();
+    context.node.groupsLed.incrementAndGet();
+    LOG.info("Leading {} in term {}.", context, term);
     wake();
   }
 
@@ -96,12 +96,12 @@ final class Leader implements Applier.Audience {
   }
 
   Cut pause(long limitMs) {
-    return new Cut(seat, this, applier, limitMs);
+    return new Cut(context, this, applier, limitMs);
   }
 
   /** Says whether a majority still follows this term. */
   void confirm(Consumer<Boolean> done) {
-    if (closed || seat.recovery.outvoted() || seat.recovery.goneBack().isPresent()) {
+    if (closed || context.recovery.outvoted() || context.recovery.goneBack().isPresent()) {
       done.accept(false);
     } else {
       reads.confirm(done);
@@ -110,17 +110,17 @@ final class Leader implements Applier.Audience {
   }
 
   long pinnedSegment() {
-    return feeds.pinnedSegment();
+    return followers.pinnedSegment();
   }
 
   /** A leader that lacks a required position is either deposed, or has gone back in time. */
   void submit(Request request, List<CommitPosition> required) {
     for (CommitPosition position : required) {
-      if (seat.recovery.lacks(position)) {
+      if (context.recovery.lacks(position)) {
         confirm(
             leads -> {
               if (leads) {
-                seat.recovery.noteMissing(position);
+                context.recovery.noteMissing(position);
               }
             });
         request.redirect().run();
@@ -131,15 +131,15 @@ final class Leader implements Applier.Audience {
   }
 
   private void admit(Request request, Consumer<Request> propose) {
-    Optional<Answer> goneBack = seat.recovery.goneBack();
+    Optional<Answer> goneBack = context.recovery.goneBack();
     if (goneBack.isPresent()) {
       request.answer(goneBack.get());
     } else if (request.kind() == Request.Kind.POSITION) {
       request.answer(new Answer.Value(has(request.body()) ? request.body() : ByteString.EMPTY));
     } else if (request.kind() == Request.Kind.QUERY) {
       reads.add(request);
-    } else if (seat.site.diskFull() && handover.successor().isEmpty()) {
-      request.answer(new Answer.Refused("The disk of " + seat.site.self + " is full."));
+    } else if (context.node.diskFull() && handover.successor().isEmpty()) {
+      request.answer(new Answer.Refused("The disk of " + context.node.self + " is full."));
     } else {
       propose.accept(request);
     }
@@ -155,12 +155,12 @@ final class Leader implements Applier.Audience {
   }
 
   void receive(String from, Envelope message) {
-    FollowerProgress feed = feeds.of(from);
-    if (feed != null && message.getTerm() > term) {
+    FollowerProgress progress = followers.of(from);
+    if (progress != null && message.getTerm() > term) {
       consensus.observeTerm(message.getTerm());
-    } else if (feed != null && message.getTerm() == term) {
+    } else if (progress != null && message.getTerm() == term) {
       continuities.heard(from, message.getContinuity());
-      feed.receive(message);
+      progress.receive(message);
       countAcknowledgements();
       wake();
     }
@@ -175,10 +175,10 @@ final class Leader implements Applier.Audience {
   }
 
   void heardPulse(String from, Report report) {
-    if (feeds.of(from) != null && report.getTerm() > term && !report.getPolling()) {
+    if (followers.of(from) != null && report.getTerm() > term && !report.getPolling()) {
       consensus.observeTerm(report.getTerm());
     } else {
-      boolean follows = report.getTerm() == term && report.getLeader().equals(seat.site.self);
+      boolean follows = report.getTerm() == term && report.getLeader().equals(context.node.self);
       quorum.heard(from, follows);
       if (follows) {
         continuities.heard(from, report.getContinuity());
@@ -197,17 +197,17 @@ final class Leader implements Applier.Audience {
 
   void tick() {
     quorum.tick();
-    feeds.tick();
+    followers.tick();
     reads.tick();
     continuities.followMembership();
     proposals.dropExpired();
     if (handover.shouldResign()) {
-      LOG.warn("Giving up {}, which cannot commit while this server leads it.", seat);
+      LOG.warn("Giving up {}, which cannot commit while this server leads it.", context);
       consensus.observeTerm(term + 1);
     } else if (log.commit() >= firstIndex) {
       handover.tick();
       if (!handover.underWay() && steering.step()) {
-        feeds.followMembership();
+        followers.followMembership();
         countAcknowledgements();
       }
     }
@@ -218,15 +218,15 @@ final class Leader implements Applier.Audience {
   void wake() {
     if (!due) {
       due = true;
-      seat.loop.execute(this::work);
+      context.loop.execute(this::work);
     }
   }
 
   void close() {
     closed = true;
-    seat.site.groupsLed.decrementAndGet();
+    context.node.groupsLed.decrementAndGet();
     applier.setAudience(null);
-    feeds.close();
+    followers.close();
     if (ready) {
       applier.machine().follow();
     }
@@ -258,19 +258,19 @@ final class Leader implements Applier.Audience {
     }
     if (clock.hasJumped()) {
       // If this term has run before, what it adds now would pass for what it added then.
-      LOG.warn("The clock has jumped, so {} elects a leader anew.", seat);
+      LOG.warn("The clock has jumped, so {} elects a leader anew.", context);
       clockJumped = true;
       consensus.observeTerm(term + 1);
       changed.run();
       return;
     }
-    boolean mayAnswer = ready && !steering.hearsAMinority() && !seat.recovery.outvoted();
+    boolean mayAnswer = ready && !steering.hearsAMinority() && !context.recovery.outvoted();
     if (handover.underWay()) {
       handover.advance(proposals.allAnswered());
     } else if (mayAnswer) {
       proposals.append();
     }
-    feeds.pump();
+    followers.pump();
     if (mayAnswer) {
       reads.advance();
     }
@@ -282,10 +282,10 @@ final class Leader implements Applier.Audience {
    * hears of an entry only when a true majority has synced it, which need not include this leader.
    */
   private void countAcknowledgements() {
-    long synced = feeds.majority(log.synced(), FollowerProgress::acknowledged);
-    for (FollowerProgress feed : feeds.voters()) {
-      if (synced > consensus.commit() && feed.acknowledged() >= synced) {
-        consensus.acknowledge(feed.server(), synced);
+    long synced = followers.majority(log.synced(), FollowerProgress::acknowledged);
+    for (FollowerProgress progress : followers.voters()) {
+      if (synced > consensus.commit() && progress.acknowledged() >= synced) {
+        consensus.acknowledge(progress.server(), synced);
       }
     }
   }
@@ -329,7 +329,7 @@ final class Leader implements Applier.Audience {
 
     @Override
     public void propose(ByteString command, Consumer<Answer> callback) {
-      Consumer<Answer> later = answer -> seat.loop.execute(() -> callback.accept(answer));
+      Consumer<Answer> later = answer -> context.loop.execute(() -> callback.accept(answer));
       Consumer<Answer> soonest =
           answer -> (answer instanceof Answer.Value ? callback : later).accept(answer);
       Runnable over = () -> later.accept(new Answer.Refused("The term of leadership is over."));

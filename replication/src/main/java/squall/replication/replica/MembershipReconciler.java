@@ -20,24 +20,25 @@ import squall.replication.wire.Membership;
 final class MembershipReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipReconciler.class);
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final GroupLog log;
   private final Roster roster;
   private final Consensus consensus;
-  private final FollowerProgressTable feeds;
+  private final FollowerProgressTable followers;
 
-  MembershipReconciler(ReplicaContext seat, Consensus consensus, FollowerProgressTable feeds) {
-    this.seat = seat;
-    this.log = seat.log;
-    this.roster = seat.site.roster;
+  MembershipReconciler(
+      ReplicaContext context, Consensus consensus, FollowerProgressTable followers) {
+    this.context = context;
+    this.log = context.log;
+    this.roster = context.node.roster;
     this.consensus = consensus;
-    this.feeds = feeds;
+    this.followers = followers;
   }
 
   /** Makes the next change, if one is due, and says whether it did. */
   boolean step() {
     Membership now = log.membership();
-    List<String> placed = seat.placement().getServersList();
+    List<String> placed = context.placement().getServersList();
     if (now.getIndex() > log.commit() || placed.isEmpty()) {
       return false;
     }
@@ -52,7 +53,7 @@ final class MembershipReconciler {
     boolean tooFew = voters.size() / 2 < promised / 2 && heardAreMajorityOf(voters.size() + 1);
     Predicate<String> owed = server -> tooFew && !roster.reachable(server);
     return change(Change.REMOVE, learners, unwanted)
-        || (voters.size() > roster.wantedVoters(seat.group)
+        || (voters.size() > roster.wantedVoters(context.group)
             && heardAreMajorityOf(voters.size() - 1)
             && change(Change.REMOVE, voters, unwanted.and(s -> complete || !roster.reachable(s))))
         || change(Change.PROMOTE, learners, owed.or(this::caughtUp))
@@ -68,16 +69,17 @@ final class MembershipReconciler {
    */
   boolean hearsAMinority() {
     int voters = log.membership().getVotersCount();
-    int placed = seat.placement().getServersCount();
+    int placed = context.placement().getServersCount();
     return voters > 1
         && voters / 2 < placed / 2
         && log.era() == 0
-        && !heardAreMajorityOf(Math.min(placed, roster.wantedVoters(seat.group)));
+        && !heardAreMajorityOf(Math.min(placed, roster.wantedVoters(context.group)));
   }
 
   /** A change that is sent but never committed would leave the others waiting for this leader. */
   private boolean heardAreMajorityOf(int voters) {
-    return 2 * (1 + feeds.voters().stream().filter(FollowerProgress::keepingUp).count()) > voters;
+    return 2 * (1 + followers.voters().stream().filter(FollowerProgress::keepingUp).count())
+        > voters;
   }
 
   private boolean missing(Membership now, String server) {
@@ -85,10 +87,10 @@ final class MembershipReconciler {
   }
 
   private boolean caughtUp(String server) {
-    FollowerProgress feed = feeds.of(server);
-    return feed == null
+    FollowerProgress progress = followers.of(server);
+    return progress == null
         ? server.equals(roster.self())
-        : feed.keepingUp() && feed.acknowledged() >= log.membership().getIndex();
+        : progress.keepingUp() && progress.acknowledged() >= log.membership().getIndex();
   }
 
   /** A leader never removes itself: it hands over first. */
@@ -97,7 +99,7 @@ final class MembershipReconciler {
         servers.stream().filter(server -> !server.equals(roster.self())).filter(wanted).findFirst();
     chosen.ifPresent(
         server -> {
-          LOG.info("Changing the members of {}: {} {}.", seat, change, server);
+          LOG.info("Changing the members of {}: {} {}.", context, change, server);
           consensus.change(change, server);
           if (change == Change.PROMOTE) {
             // It counts toward the leader's majority from now, before its next pulse.

@@ -53,7 +53,7 @@ final class Participant implements Consensus.Owner {
     void leadershipChanged();
   }
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final GroupLog log;
   private final Owner owner;
   private final @Nullable Applier applier;
@@ -80,20 +80,20 @@ final class Participant implements Consensus.Owner {
   private boolean closed;
 
   /** The applier is null if the replica is blank. */
-  Participant(ReplicaContext seat, @Nullable Applier applier, Owner owner) {
-    this.seat = seat;
-    this.log = seat.log;
+  Participant(ReplicaContext context, @Nullable Applier applier, Owner owner) {
+    this.context = context;
+    this.log = context.log;
     this.owner = owner;
     this.applier = applier;
-    this.consensus = new Consensus(seat.group, seat.site.self, log, seat.loop, this);
-    this.follower = new Follower(seat, consensus, applier, this::heardLeader);
-    this.candidacy = new Candidacy(seat, owner::nowMs);
-    this.interregnum = new Interregnum(seat);
-    this.snapshots = new SnapshotReceiver(seat, owner);
+    this.consensus = new Consensus(context.group, context.node.self, log, context.loop, this);
+    this.follower = new Follower(context, consensus, applier, this::heardLeader);
+    this.candidacy = new Candidacy(context, owner::nowMs);
+    this.interregnum = new Interregnum(context);
+    this.snapshots = new SnapshotReceiver(context, owner);
   }
 
   void start() {
-    boolean preferred = seat.placement().getLeader().equals(seat.site.self);
+    boolean preferred = context.placement().getLeader().equals(context.node.self);
     contactAtMs = nowMs() - LEADER_TIMEOUT_MS + (preferred ? 0 : DEFER_MS);
     consensus.start();
     changed();
@@ -126,8 +126,8 @@ final class Participant implements Consensus.Owner {
 
   void describe(Report.Builder report) {
     if (leader != null) {
-      report.setLeader(seat.site.self).setMembership(log.membershipAt(log.commit()));
-      seat.crowding.describe(report);
+      report.setLeader(context.node.self).setMembership(log.membershipAt(log.commit()));
+      context.crowding.describe(report);
     } else if (leaderlessMs() < LEADER_TIMEOUT_MS) {
       report.setLeader(consensus.leader());
     }
@@ -158,12 +158,13 @@ final class Participant implements Consensus.Owner {
    * slow too. So its followers end the term, if they can elect another without it.
    */
   private void deposeASlowLeader() {
-    slowLeaderMs = seat.site.roster.isSlow(consensus.leader()) ? slowLeaderMs + PULSE_MS : 0;
+    slowLeaderMs = context.node.roster.isSlow(consensus.leader()) ? slowLeaderMs + PULSE_MS : 0;
     if (slowLeaderMs >= SLOW_LEADER_MS && mayLead()) {
       List<String> voters = log.membership().getVotersList();
       long able =
           voters.stream()
-              .filter(voter -> seat.site.roster.fit(voter) && !seat.reportOf(voter).getPolling())
+              .filter(
+                  voter -> context.node.roster.fit(voter) && !context.reportOf(voter).getPolling())
               .count();
       if (2 * able > voters.size()) {
         slowLeaderMs = 0;
@@ -177,7 +178,7 @@ final class Participant implements Consensus.Owner {
    * and the control loop's. A starved loop's clock runs slow, so then the other counts alone.
    */
   private boolean giveUpLeaderAfter(long silenceMs) {
-    long silentMs = seat.site.roster.silentMs(lastLeader);
+    long silentMs = context.node.roster.silentMs(lastLeader);
     boolean gone =
         !lastLeader.isEmpty()
             && silentMs >= silenceMs - PULSE_MS
@@ -191,8 +192,9 @@ final class Participant implements Consensus.Owner {
   /** One voter stands first, a different one from group to group, so that no vote is split. */
   private void replaceASilentLeader() {
     List<String> heirs =
-        log.membership().getVotersList().stream().filter(seat.site.roster::prompt).toList();
-    boolean first = !heirs.isEmpty() && heirs.get(seat.group % heirs.size()).equals(seat.site.self);
+        log.membership().getVotersList().stream().filter(context.node.roster::prompt).toList();
+    boolean first =
+        !heirs.isEmpty() && heirs.get(context.group % heirs.size()).equals(context.node.self);
     if (giveUpLeaderAfter(SILENT_LEADER_MS + (first ? 0 : 2 * PULSE_MS))) {
       consensus.lookForLeader();
     }
@@ -252,7 +254,7 @@ final class Participant implements Consensus.Owner {
   @Override
   public boolean mayCampaign() {
     // An outvoted replica may have the best log, which it must lead to pass on.
-    boolean fit = seat.site.fit() && !seat.recovery.outvoted();
+    boolean fit = context.node.fit() && !context.recovery.outvoted();
     long patienceMs = fit ? LEADER_TIMEOUT_MS : 3 * LEADER_TIMEOUT_MS;
     return mayLead() && log.termSynced() && leaderlessMs() >= patienceMs;
   }
@@ -261,17 +263,17 @@ final class Participant implements Consensus.Owner {
   public TermStart termStart() {
     TermStart last =
         requireNonNullElse(log.terms().at(log.lastIndex()), TermStart.getDefaultInstance());
-    long wallMs = seat.loop.wallMs();
+    long wallMs = context.loop.wallMs();
     // A declared loss skips more terms than a trust.
     boolean overruled = TrustTerms.skippedBetween(last.getTerm(), log.term());
     return TermStart.newBuilder()
         .setTerm(log.term())
         .setIndex(log.lastIndex() + 1)
         // A snapshot of the machine's memory holds the generator's state too.
-        .setId(seat.loop.random().nextInt() ^ (int) wallMs)
+        .setId(context.loop.random().nextInt() ^ (int) wallMs)
         .setOverruledMs(
             overruled
-                ? Math.max(seat.site.clock.timeMs(), last.getOverruledMs() + 1)
+                ? Math.max(context.node.clock.timeMs(), last.getOverruledMs() + 1)
                 : last.getOverruledMs())
         .build();
   }
@@ -295,7 +297,7 @@ final class Participant implements Consensus.Owner {
     } else if (message.hasBallot() && !message.getBallot().getPre()) {
       candidacy.asked(to, message.build());
     }
-    seat.send(to, Traffic.CONTROL, message);
+    context.send(to, Traffic.CONTROL, message);
   }
 
   /** Follows up whatever the last step of consensus changed. */
@@ -309,7 +311,7 @@ final class Participant implements Consensus.Owner {
       stepDown();
     }
     if (leader == null && consensus.leads()) {
-      leader = new Leader(seat, consensus, requireNonNull(applier), interregnum, this::changed);
+      leader = new Leader(context, consensus, requireNonNull(applier), interregnum, this::changed);
       owner.leadershipChanged();
     }
     long commit = consensus.commit();
@@ -360,7 +362,7 @@ final class Participant implements Consensus.Owner {
   private boolean counts(Vote vote) {
     CommitPosition theirs = vote.getCommitted();
     boolean comparable = vote.getGranted() && vote.hasCommitted() && theirs.getEra() == log.era();
-    return vote.getForStart() == seat.recovery.startId()
+    return vote.getForStart() == context.recovery.startId()
         && (!comparable || log.includes(theirs, log.lastIndex()));
   }
 
@@ -369,11 +371,12 @@ final class Participant implements Consensus.Owner {
   }
 
   private boolean mayLead() {
-    return Memberships.votes(log.membership(), seat.site.self) && owner.floor().equals(Rank.NONE);
+    return Memberships.votes(log.membership(), context.node.self)
+        && owner.floor().equals(Rank.NONE);
   }
 
   private boolean alone(Membership membership) {
-    return membership.getVotersList().equals(List.of(seat.site.self));
+    return membership.getVotersList().equals(List.of(context.node.self));
   }
 
   private void heardLeader() {

@@ -26,7 +26,7 @@ final class Proposals {
 
   private record Appended(long index, List<Consumer<Answer>> callbacks) {}
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final GroupLog log;
   private final Consensus consensus;
   private final Applier applier;
@@ -36,9 +36,9 @@ final class Proposals {
   private final Queue<Appended> appended = new ArrayDeque<>();
   private long waitingBytes;
 
-  Proposals(ReplicaContext seat, Consensus consensus, Applier applier) {
-    this.seat = seat;
-    this.log = seat.log;
+  Proposals(ReplicaContext context, Consensus consensus, Applier applier) {
+    this.context = context;
+    this.log = context.log;
     this.consensus = consensus;
     this.applier = applier;
   }
@@ -101,7 +101,7 @@ final class Proposals {
   }
 
   void dropExpired() {
-    while (!waiting.isEmpty() && waiting.element().deadlineMs() <= seat.loop.nowMs()) {
+    while (!waiting.isEmpty() && waiting.element().deadlineMs() <= context.loop.nowMs()) {
       take().answer(refusal("had no room in its log in time"));
     }
   }
@@ -124,7 +124,7 @@ final class Proposals {
   }
 
   void close() {
-    Answer unknown = new Answer.Unknown("The leader of partition " + seat.group + " changed.");
+    Answer unknown = new Answer.Unknown("The leader of partition " + context.group + " changed.");
     appended.forEach(entry -> entry.callbacks().forEach(callback -> callback.accept(unknown)));
     opening.forEach(request -> request.redirect().run());
     own.forEach(request -> request.redirect().run());
@@ -148,6 +148,6 @@ final class Proposals {
   }
 
   private Answer refusal(String why) {
-    return new Answer.Refused("Partition " + seat.group + " " + why + ".");
+    return new Answer.Refused("Partition " + context.group + " " + why + ".");
   }
 }

@@ -17,9 +17,9 @@ import squall.replication.wire.Pulse;
 final class Quorum {
   private static final long PATIENCE_MS = 5_000;
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final Consensus consensus;
-  private final FollowerProgressTable feeds;
+  private final FollowerProgressTable followers;
 
   /** Those whose last word was that they follow this leader. */
   private final Set<String> following = new HashSet<>();
@@ -32,17 +32,17 @@ final class Quorum {
   private long majorityMs;
   private long countedUntilMs;
 
-  Quorum(ReplicaContext seat, Consensus consensus, FollowerProgressTable feeds) {
-    this.seat = seat;
+  Quorum(ReplicaContext context, Consensus consensus, FollowerProgressTable followers) {
+    this.context = context;
     this.consensus = consensus;
-    this.feeds = feeds;
-    electedAtMs = seat.loop.nowMs();
-    countedUntilMs = seat.site.roster.awakeMs(electedAtMs);
+    this.followers = followers;
+    electedAtMs = context.loop.nowMs();
+    countedUntilMs = context.node.roster.awakeMs(electedAtMs);
   }
 
   /** See {@link squall.replication.ReplicatedStateMachine.Leadership#majorityMs}. */
   long majorityMs() {
-    long now = seat.site.roster.awakeMs(seat.loop.nowMs());
+    long now = context.node.roster.awakeMs(context.loop.nowMs());
     long stepMs = now - countedUntilMs;
     if (inTouch) {
       // While this loop was held up, the majority may have gone.
@@ -54,7 +54,7 @@ final class Quorum {
 
   void heard(String server, boolean follows) {
     // The library would count a learner toward the majority that keeps a leader in office.
-    if (follows && Memberships.votes(seat.log.membership(), server)) {
+    if (follows && Memberships.votes(context.log.membership(), server)) {
       following.add(server);
       acknowledge(server);
     } else {
@@ -65,43 +65,44 @@ final class Quorum {
   void tick() {
     majorityMs();
     inTouch = hearsMajority();
-    List<FollowerProgress> others = feeds.voters();
+    List<FollowerProgress> others = followers.voters();
     List<String> near =
         others.stream()
             .map(FollowerProgress::server)
-            .filter(server -> seat.site.roster.apartMs(server) < PATIENCE_MS)
+            .filter(server -> context.node.roster.apartMs(server) < PATIENCE_MS)
             .toList();
     lacksMajority = 2 * (near.size() + 1) <= others.size() + 1;
-    List<String> left = near.stream().filter(seat.site.roster::admitted).toList();
+    List<String> left = near.stream().filter(context.node.roster::admitted).toList();
     if (2 * left.size() <= others.size() + 1) {
       left.stream().filter(following::contains).forEach(this::acknowledge);
     }
-    if (seat.loop.nowMs() - electedAtMs < PATIENCE_MS) {
+    if (context.loop.nowMs() - electedAtMs < PATIENCE_MS) {
       // A slow voter takes seconds to learn who won, and to say so.
       left.stream().filter(this::yetToFollow).forEach(this::acknowledge);
     }
   }
 
   private boolean yetToFollow(String voter) {
-    return !following.contains(voter) && seat.site.roster.apartMs(voter) < STALL_MS;
+    return !following.contains(voter) && context.node.roster.apartMs(voter) < STALL_MS;
   }
 
   /** Voters that cannot write are as good as away: no renewal could be committed with them. */
   private boolean hearsMajority() {
-    long own = seat.site.logFailing() || seat.site.log.hangs() ? 0 : 1;
-    return feeds.majority(own, feed -> followsNow(feed.server()) && writes(feed.server()) ? 1 : 0)
+    long own = context.node.logFailing() || context.node.log.hangs() ? 0 : 1;
+    return followers.majority(
+            own, progress -> followsNow(progress.server()) && writes(progress.server()) ? 1 : 0)
         == 1;
   }
 
   private boolean writes(String voter) {
-    Pulse pulse = seat.site.roster.pulse(voter);
+    Pulse pulse = context.node.roster.pulse(voter);
     return !pulse.getLogFailing() && !pulse.getLogHangs();
   }
 
   private boolean followsNow(String voter) {
-    boolean tooSoonToSay = seat.loop.nowMs() - electedAtMs < STALL_MS;
+    boolean tooSoonToSay = context.loop.nowMs() - electedAtMs < STALL_MS;
     return (tooSoonToSay || following.contains(voter))
-        && seat.site.roster.apartMs(voter) < STALL_MS;
+        && context.node.roster.apartMs(voter) < STALL_MS;
   }
 
   private void acknowledge(String voter) {

@@ -20,17 +20,18 @@ final class ReadIndexQueue {
 
   private record Read(Runnable confirmed, Runnable deposed) {}
 
-  private final ReplicaContext seat;
-  private final FollowerProgressTable feeds;
+  private final ReplicaContext context;
+  private final FollowerProgressTable followers;
   private final ReplicatedStateMachine machine;
   private List<Read> waiting = new ArrayList<>();
   private List<Read> checking = List.of();
   private List<Read> witnessed = new ArrayList<>();
   private long round;
 
-  ReadIndexQueue(ReplicaContext seat, FollowerProgressTable feeds, ReplicatedStateMachine machine) {
-    this.seat = seat;
-    this.feeds = feeds;
+  ReadIndexQueue(
+      ReplicaContext context, FollowerProgressTable followers, ReplicatedStateMachine machine) {
+    this.context = context;
+    this.followers = followers;
     this.machine = machine;
   }
 
@@ -40,7 +41,7 @@ final class ReadIndexQueue {
           .add(new Read(() -> run(query), query.redirect()));
     } else {
       query.answer(
-          new Answer.Refused("Partition " + seat.group + " has too many queries waiting."));
+          new Answer.Refused("Partition " + context.group + " has too many queries waiting."));
     }
   }
 
@@ -79,17 +80,20 @@ final class ReadIndexQueue {
 
   private boolean makesAMajority(Request.@Nullable Witness witness) {
     return witness != null
-        && witness.era() == seat.log.era()
-        && witness.term() == seat.log.term()
-        && feeds.majority(1, feed -> feed.server().equals(witness.server()) ? 1 : 0) == 1;
+        && witness.era() == context.log.era()
+        && witness.term() == context.log.term()
+        && followers.majority(1, progress -> progress.server().equals(witness.server()) ? 1 : 0)
+            == 1;
   }
 
   private void askForConfirmation() {
-    feeds.voters().stream().filter(feed -> feed.round() < round).forEach(f -> f.confirm(round));
+    followers.voters().stream()
+        .filter(progress -> progress.round() < round)
+        .forEach(f -> f.confirm(round));
   }
 
   private void runIfConfirmed() {
-    if (!checking.isEmpty() && feeds.majority(round, FollowerProgress::round) >= round) {
+    if (!checking.isEmpty() && followers.majority(round, FollowerProgress::round) >= round) {
       List<Read> confirmed = checking;
       checking = List.of();
       confirmed.forEach(read -> read.confirmed().run());
@@ -97,7 +101,7 @@ final class ReadIndexQueue {
   }
 
   private void run(Request query) {
-    if (query.deadlineMs() > seat.loop.nowMs()) {
+    if (query.deadlineMs() > context.loop.nowMs()) {
       machine.query(query.body(), bytes -> query.answer(new Answer.Value(bytes)));
     }
   }

@@ -38,7 +38,7 @@ public final class Replica {
     SWITCHING
   }
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final GroupLog log;
   private final Recovery recovery;
   private final LongSupplier clockMs;
@@ -59,18 +59,18 @@ public final class Replica {
    * @param onNewLeader runs when this replica starts or stops leading
    */
   public Replica(
-      NodeContext site,
+      NodeContext node,
       Remains remains,
       Loop loop,
       ApplyTurns turns,
       PeerOutbox outbox,
       LongSupplier clockMs,
       Runnable onNewLeader) {
-    this.log = new GroupLog(remains, site.log, loop, site.storage::damaged);
-    size = new ReplicaSize(site.store, remains.group());
-    this.seat =
-        new ReplicaContext(remains.group(), site, loop, turns, outbox, log, new Recovering());
-    this.recovery = seat.recovery;
+    this.log = new GroupLog(remains, node.log, loop, node.storage::damaged);
+    size = new ReplicaSize(node.store, remains.group());
+    this.context =
+        new ReplicaContext(remains.group(), node, loop, turns, outbox, log, new Recovering());
+    this.recovery = context.recovery;
     this.origin = remains.saved();
     this.clockMs = clockMs;
     this.onNewLeader = onNewLeader;
@@ -80,7 +80,7 @@ public final class Replica {
     log.onSynced(this::synced);
     boolean polls = recovery.start(origin.getLineage());
     if (!log.blank()) {
-      applier = new Applier(seat, origin);
+      applier = new Applier(context, origin);
       applier.wake();
     }
     if (polls) {
@@ -100,7 +100,9 @@ public final class Replica {
 
   /** Null unless it would confirm a leader's check before reads. */
   public Request.@Nullable Witness witness() {
-    return participant == null ? null : new Request.Witness(seat.site.self, log.era(), log.term());
+    return participant == null
+        ? null
+        : new Request.Witness(context.node.self, log.era(), log.term());
   }
 
   /** It is answered only from a history that has the required positions. */
@@ -124,7 +126,8 @@ public final class Replica {
   }
 
   public void tick() {
-    if (phase == Phase.DORMANT && seat.placement().getServersList().contains(seat.site.self)) {
+    if (phase == Phase.DORMANT
+        && context.placement().getServersList().contains(context.node.self)) {
       beginPolling();
     }
     if (applier != null) {
@@ -133,7 +136,7 @@ public final class Replica {
     }
     if (participant != null) {
       participant.tick();
-      if (Memberships.stranded(log.membership(), seat.site.roster)
+      if (Memberships.stranded(log.membership(), context.node.roster)
           && participant.longLeaderless()) {
         beginPolling();
       } else {
@@ -164,7 +167,7 @@ public final class Replica {
 
   /** A server's pulse has come, and is in the roster. */
   public void heardPulse(String from) {
-    Report theirs = seat.reportOf(from);
+    Report theirs = context.reportOf(from);
     if (phase == Phase.SWITCHING || !recovery.heardPulse(from, theirs)) {
       return;
     }
@@ -174,7 +177,7 @@ public final class Replica {
     if ((phase == Phase.POLLING || phase == Phase.TAKING_PART)
         && unwanted(theirs)
         && recovery.comparedWith(from)) {
-      LOG.info("Deleting this server's copy of {}, which has moved to others.", seat);
+      LOG.info("Deleting this server's copy of {}, which has moved to others.", context);
       // What made it leave stays, so that it never answers a poll as if it knew nothing.
       deleteCopy(Saved.newBuilder().setMembership(theirs.getMembership()));
     } else if (participant != null) {
@@ -196,7 +199,7 @@ public final class Replica {
   }
 
   Loop loop() {
-    return seat.loop;
+    return context.loop;
   }
 
   /** The oldest segment that a follower will need after its snapshot. Any thread may call. */
@@ -215,7 +218,7 @@ public final class Replica {
     if (current == null) {
       done.accept(phase != Phase.SWITCHING);
     } else if (through <= current.applied() && !current.prepareSave(through)) {
-      seat.loop.execute(() -> release(segment, done));
+      context.loop.execute(() -> release(segment, done));
     } else if (through <= current.applied()) {
       current.release(through, done);
       log.trimThrough(through);
@@ -236,7 +239,7 @@ public final class Replica {
   private void takePart() {
     phase = Phase.TAKING_PART;
     recovery.join();
-    participant = new Participant(seat, applier, new Surroundings());
+    participant = new Participant(context, applier, new Surroundings());
     participant.start();
   }
 
@@ -250,7 +253,7 @@ public final class Replica {
       leader.ensureEntryAfter(asked.getEntryAfter());
     }
     PollAnswer.Builder answer = recovery.answer().toBuilder().setNonce(asked.getNonce());
-    seat.sendNow(from, seat.envelope().setPollAnswer(answer));
+    context.sendNow(from, context.envelope().setPollAnswer(answer));
   }
 
   /**
@@ -258,12 +261,12 @@ public final class Replica {
    * server, whose copy may be the last of some entries.
    */
   private boolean unwanted(Report leader) {
-    List<String> placed = seat.placement().getServersList();
+    List<String> placed = context.placement().getServersList();
     return leader.hasMembership()
-        && !seat.site.roster.lost(seat.site.self)
+        && !context.node.roster.lost(context.node.self)
         && !placed.isEmpty()
-        && !placed.contains(seat.site.self)
-        && !Memberships.members(leader.getMembership()).contains(seat.site.self)
+        && !placed.contains(context.node.self)
+        && !Memberships.members(leader.getMembership()).contains(context.node.self)
         && !Memberships.rank(leader.getMembership()).below(Memberships.rank(log.membership()));
   }
 
@@ -286,19 +289,20 @@ public final class Replica {
       applier = null;
     }
     StoreKeys old = keys();
-    Saved saved = next.setLineage(seat.loop.random().nextLong()).setSlot(old.next().slot()).build();
-    seat.site.store.write(
+    Saved saved =
+        next.setLineage(context.loop.random().nextLong()).setSlot(old.next().slot()).build();
+    context.node.store.write(
         () ->
             old.slot() == 0
-                ? List.of(StoreKeys.writeSaved(seat.group, saved))
-                : List.of(StoreKeys.writeSaved(seat.group, saved), old.deleteAll()));
-    seat.site.store.flush();
+                ? List.of(StoreKeys.writeSaved(context.group, saved))
+                : List.of(StoreKeys.writeSaved(context.group, saved), old.deleteAll()));
+    context.node.store.flush();
     // Reading a machine's state would hold up the other groups on this loop.
-    seat.site.store.then(
-        seat.site.snapshotReader,
+    context.node.store.then(
+        context.node.snapshotReader,
         () -> {
-          Applier opened = saved.getIndex() > 0 ? new Applier(seat, saved) : null;
-          seat.loop.execute(
+          Applier opened = saved.getIndex() > 0 ? new Applier(context, saved) : null;
+          context.loop.execute(
               () -> {
                 origin = saved;
                 log.reset(saved);
@@ -314,7 +318,7 @@ public final class Replica {
   }
 
   private StoreKeys keys() {
-    return new StoreKeys(seat.group, origin.getSlot());
+    return new StoreKeys(context.group, origin.getSlot());
   }
 
   private void leave() {
@@ -327,7 +331,7 @@ public final class Replica {
   }
 
   private void synced() {
-    seat.releaseHeld();
+    context.releaseHeld();
     if (applier != null) {
       log.evictBodies(applier.applied());
     }
@@ -339,7 +343,7 @@ public final class Replica {
   private void publish() {
     Report.Builder next =
         Report.newBuilder()
-            .setGroup(seat.group)
+            .setGroup(context.group)
             .setEra(log.era())
             .setTerm(log.term())
             .setCommit(log.commit())
@@ -394,7 +398,7 @@ public final class Replica {
 
     @Override
     public void ask(String server, Poll.Builder poll) {
-      seat.sendNow(server, seat.envelope().setPoll(poll));
+      context.sendNow(server, context.envelope().setPoll(poll));
     }
 
     @Override
@@ -433,8 +437,8 @@ public final class Replica {
       switchTo(
           snapshot.toBuilder(),
           () -> {
-            LOG.info("Installed a snapshot of {} at entry {}.", seat, snapshot.getIndex());
-            seat.site.snapshotsInstalled.increment();
+            LOG.info("Installed a snapshot of {} at entry {}.", context, snapshot.getIndex());
+            context.node.snapshotsInstalled.increment();
             takePart();
             done.run();
           });

@@ -18,7 +18,7 @@ final class ReplicaContext {
   private static final int MAX_HELD = 64;
 
   final int group;
-  final NodeContext site;
+  final NodeContext node;
   final Loop loop;
   final ApplyTurns turns;
   final GroupLog log;
@@ -29,28 +29,28 @@ final class ReplicaContext {
 
   ReplicaContext(
       int group,
-      NodeContext site,
+      NodeContext node,
       Loop loop,
       ApplyTurns turns,
       PeerOutbox outbox,
       GroupLog log,
       Recovery.Owner owner) {
     this.group = group;
-    this.site = site;
+    this.node = node;
     this.loop = loop;
     this.turns = turns;
     this.outbox = outbox;
     this.log = log;
-    this.recovery = new Recovery(group, site.roster, site.storage, site.marks, loop, log, owner);
+    this.recovery = new Recovery(group, node.roster, node.storage, node.marks, loop, log, owner);
     this.crowding = new Crowding(this);
   }
 
   Placement placement() {
-    return site.roster.placement(group);
+    return node.roster.placement(group);
   }
 
   Report reportOf(String server) {
-    return site.roster.report(server, group);
+    return node.roster.report(server, group);
   }
 
   Envelope.Builder envelope() {
@@ -82,7 +82,7 @@ final class ReplicaContext {
   /** The group, as operators know it. */
   @Override
   public String toString() {
-    return site.roster.nameOf(group);
+    return node.roster.nameOf(group);
   }
 
   private static boolean carriesIncarnations(Envelope.Builder message) {

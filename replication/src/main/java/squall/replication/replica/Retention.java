@@ -34,7 +34,7 @@ public final class Retention {
   /** Every replica's size is measured once in so many checks. */
   private static final int CHECKS_IN_A_SURVEY = 16;
 
-  private final NodeContext site;
+  private final NodeContext node;
   private final Tuning tuning;
   private final Disk disk;
   private final Loop loop;
@@ -44,9 +44,9 @@ public final class Retention {
   private boolean freeing;
   private int turn;
 
-  public Retention(NodeContext site, Disk disk, Loop diskLoop, List<Replica> replicas) {
-    this.site = site;
-    this.tuning = site.tuning;
+  public Retention(NodeContext node, Disk disk, Loop diskLoop, List<Replica> replicas) {
+    this.node = node;
+    this.tuning = node.tuning;
     this.disk = disk;
     this.loop = diskLoop;
     this.replicas = replicas;
@@ -60,21 +60,21 @@ public final class Retention {
 
   /** What new replicas may take above a reserve, as the log gives way. Any thread may call. */
   public long roomBytes(long reserveBytes) {
-    return freeBytes < reserveBytes ? 0 : freeBytes - reserveBytes + site.trimmableBytes();
+    return freeBytes < reserveBytes ? 0 : freeBytes - reserveBytes + node.trimmableBytes();
   }
 
   public void tick() {
-    freeBytes = site.snapshotRoom.measure();
+    freeBytes = node.snapshotRoom.measure();
     turn = (turn + 1) % CHECKS_IN_A_SURVEY;
     for (int group = turn; group < replicas.size(); group += CHECKS_IN_A_SURVEY) {
       replicas.get(group).size().estimate();
     }
-    for (int group : site.sizesInQuestion.stream().toArray()) {
+    for (int group : node.sizesInQuestion.stream().toArray()) {
       if (replicas.get(group).size().countSome()) {
         break;
       }
     }
-    site.snapshotTraffic.setUrgent(lastSegmentPast(0, 0.4) >= pinnedSegment());
+    node.snapshotTraffic.setUrgent(lastSegmentPast(0, 0.4) >= pinnedSegment());
     // A round starts past the age and goes well below it, so that rounds are few. Near the cap
     // it takes little, since a checkpoint that is trimmed before the next comes is written twice.
     if (!trimming && lastSegmentPast(1.3, 0.85) > 0) {
@@ -93,7 +93,7 @@ public final class Retention {
 
   /** The newest segment beyond a share of the age or of the cap, or 0. */
   private long lastSegmentPast(double shareOfAge, double shareOfCap) {
-    List<Segment> segments = site.log.segments();
+    List<Segment> segments = node.log.segments();
     long weight = segments.stream().mapToLong(Segment::weight).sum();
     long room = weight + freeBytes;
     long affordable = room - headroomBytes();
@@ -123,15 +123,15 @@ public final class Retention {
   private long pinnedSegment() {
     return LongStream.concat(
             replicas.stream().mapToLong(Replica::pinnedSegment),
-            site.snapshotsOfBackups.stream().mapToLong(Snapshot::firstSegment))
+            node.snapshotsOfBackups.stream().mapToLong(Snapshot::firstSegment))
         .min()
         .orElseThrow();
   }
 
   private void release(int next, long through) {
     if (next == replicas.size()) {
-      site.store.flush();
-      site.store.then(loop, () -> drop(through));
+      node.store.flush();
+      node.store.then(loop, () -> drop(through));
       return;
     }
     Replica replica = replicas.get(next);
@@ -155,10 +155,10 @@ public final class Retention {
 
   private void drop(long released) {
     // A snapshot may have begun to read some of them during the round.
-    trimming = site.log.segments().getFirst().number() <= Math.min(released, lastSegmentOfRound());
+    trimming = node.log.segments().getFirst().number() <= Math.min(released, lastSegmentOfRound());
     try {
       if (trimming) {
-        site.log.dropOldest();
+        node.log.dropOldest();
         if (!freeing) {
           freeSome();
         }
@@ -174,9 +174,9 @@ public final class Retention {
   private void freeSome() {
     boolean plenty =
         disk.freeBytes()
-            > site.log.bytes() + 2 * (headroomBytes() + site.snapshotRoom.reserveBytes());
+            > node.log.bytes() + 2 * (headroomBytes() + node.snapshotRoom.reserveBytes());
     try {
-      freeing = site.log.freeSome(plenty ? loop.nowMs() - tuning.logKeepMs() : Long.MAX_VALUE);
+      freeing = node.log.freeSome(plenty ? loop.nowMs() - tuning.logKeepMs() : Long.MAX_VALUE);
     } catch (IOException e) {
       LOG.debug("A spare file of the log cannot be freed yet.", e);
       freeing = false;

@@ -25,7 +25,7 @@ import squall.replication.wire.Saved;
 final class Snapshot {
   private static final int BYTES_FOR_A_KEY = 16;
 
-  private final NodeContext site;
+  private final NodeContext node;
   private final Saved saved;
   private final StoreKeys keys;
   private final Queue<Map.Entry<byte[], Supplier<byte[]>>> supplement = new ArrayDeque<>();
@@ -37,12 +37,12 @@ final class Snapshot {
 
   private long room;
 
-  Snapshot(ReplicaContext seat, Saved saved) {
-    this.site = seat.site;
+  Snapshot(ReplicaContext context, Saved saved) {
+    this.node = context.node;
     this.saved = saved;
-    keys = new StoreKeys(seat.group, saved.getSlot());
+    keys = new StoreKeys(context.group, saved.getSlot());
     cursor = keys.first();
-    firstSegment = seat.log.segmentOf(seat.log.baseIndex() + 1);
+    firstSegment = context.log.segmentOf(context.log.baseIndex() + 1);
   }
 
   /** The last entry that it covers. */
@@ -87,7 +87,7 @@ final class Snapshot {
   private void readKeys(KeyValueStore.Snapshot view, Chunk.Builder chunk) {
     byte[] from = requireNonNull(cursor);
     cursor = null;
-    site.store.scan(
+    node.store.scan(
         view,
         from,
         keys.end(),

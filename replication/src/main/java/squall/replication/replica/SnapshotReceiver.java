@@ -18,7 +18,7 @@ import squall.replication.wire.Saved;
 final class SnapshotReceiver {
   private static final long GIVE_UP_MS = 30_000;
 
-  private final ReplicaContext seat;
+  private final ReplicaContext context;
   private final Participant.Owner replica;
   private final SnapshotRoom room;
   private final Pieces pieces = new Pieces();
@@ -30,22 +30,22 @@ final class SnapshotReceiver {
   private int expected;
   private long idleMs;
 
-  SnapshotReceiver(ReplicaContext seat, Participant.Owner replica) {
-    this.seat = seat;
+  SnapshotReceiver(ReplicaContext context, Participant.Owner replica) {
+    this.context = context;
     this.replica = replica;
-    this.room = seat.site.snapshotRoom;
+    this.room = context.node.snapshotRoom;
   }
 
   /** The sender leads in the current term. */
   void receive(String from, Envelope message) {
-    if (room.waits(seat.group) || (receiving && seat.site.storeStopped())) {
+    if (room.waits(context.group) || (receiving && context.node.storeStopped())) {
       // The leader asks again, or learns from a pulse that it must wait.
       return;
     }
     Chunk chunk = message.getChunk();
     if (chunk.getSequence() == 0 && (message.getTerm() > term || chunk.getTransfer() > transfer)) {
       abandon();
-      if (!room.begin(seat.group)) {
+      if (!room.begin(context.group)) {
         return;
       }
       term = message.getTerm();
@@ -54,14 +54,14 @@ final class SnapshotReceiver {
       expected = 0;
     }
     ChunkAck.Builder ack = ChunkAck.newBuilder().setTransfer(chunk.getTransfer());
-    Envelope.Builder reply = seat.envelope();
-    Runnable answer = () -> seat.send(from, Traffic.CONTROL, reply.setChunkAck(ack));
+    Envelope.Builder reply = context.envelope();
+    Runnable answer = () -> context.send(from, Traffic.CONTROL, reply.setChunkAck(ack));
     if (!receiving || message.getTerm() != term || chunk.getTransfer() != transfer) {
       ack.setOver(true);
       answer.run();
       return;
     }
-    if (room.ranOut(seat.group)) {
+    if (room.ranOut(context.group)) {
       abandon();
       return;
     }
@@ -79,14 +79,14 @@ final class SnapshotReceiver {
     } else {
       ack.setNext(expected);
       Chunk taken = next ? chunk : Chunk.getDefaultInstance();
-      long pauseMs = seat.site.snapshotTraffic.pauseMs(taken, seat.loop.nowMs());
-      seat.loop.schedule(pauseMs, () -> seat.site.store.then(seat.loop, answer));
+      long pauseMs = context.node.snapshotTraffic.pauseMs(taken, context.loop.nowMs());
+      context.loop.schedule(pauseMs, () -> context.node.store.then(context.loop, answer));
     }
   }
 
   void tick() {
     idleMs += PULSE_MS;
-    if (receiving && (idleMs > GIVE_UP_MS || room.ranOut(seat.group))) {
+    if (receiving && (idleMs > GIVE_UP_MS || room.ranOut(context.group))) {
       abandon();
     }
   }
@@ -96,15 +96,15 @@ final class SnapshotReceiver {
       receiving = false;
       pieces.clear();
       Change delete = replica.staging().deleteAll();
-      seat.site.store.write(() -> List.of(delete));
-      room.end(seat.group);
+      context.node.store.write(() -> List.of(delete));
+      room.end(context.group);
     }
   }
 
   private void stage(Chunk chunk) {
     expected++;
     StoreKeys keys = replica.staging();
-    seat.site.store.write(
+    context.node.store.write(
         () -> {
           List<Change> puts = new ArrayList<>(chunk.getKeysCount());
           for (int i = 0; i < chunk.getKeysCount(); i++) {
@@ -113,12 +113,12 @@ final class SnapshotReceiver {
           }
           return puts;
         });
-    room.staged(seat.group, chunk.getSerializedSize());
+    room.staged(context.group, chunk.getSerializedSize());
   }
 
   /** A log that has reached the snapshot meanwhile may hold later entries that it acknowledged. */
   private void finish(Saved snapshot, Runnable answer) {
-    GroupLog log = seat.log;
+    GroupLog log = context.log;
     boolean rivals =
         snapshot.getTermsList().stream()
             .anyMatch(start -> log.terms().rivalOf(start.getTerm(), start.getId()) != null);
@@ -132,7 +132,7 @@ final class SnapshotReceiver {
     } else {
       receiving = false;
       replica.install(snapshot, answer);
-      room.end(seat.group);
+      room.end(context.group);
     }
   }
 }

@@ -27,7 +27,7 @@ public final class SnapshotRoom {
   /** A snapshot that outgrew its room may shrink, though its estimate does not show it. */
   private static final long TRY_AGAIN_MS = 30 * 60_000;
 
-  private final NodeContext site;
+  private final NodeContext node;
   private final Disk disk;
   private final Map<Integer, Transfer> transfers = new HashMap<>();
   private final Map<Integer, Long> waitingSinceMs = new LinkedHashMap<>();
@@ -58,8 +58,8 @@ public final class SnapshotRoom {
     long stagedBytes;
   }
 
-  SnapshotRoom(NodeContext site, Disk disk) {
-    this.site = site;
+  SnapshotRoom(NodeContext node, Disk disk) {
+    this.node = node;
     this.disk = disk;
     this.freeBytes = disk.freeBytes();
   }
@@ -130,15 +130,15 @@ public final class SnapshotRoom {
     unflushedBytes += bytes;
     if (unflushedBytes > (freeBytes - stopBytes) / 2) {
       unflushedBytes = 0;
-      site.store.flush();
-      site.store.then(Runnable::run, this::measure);
+      node.store.flush();
+      node.store.then(Runnable::run, this::measure);
     }
   }
 
   /** Whether a transfer must be given up, as sizes are estimates. If so, its group now waits. */
   synchronized boolean ranOut(int group) {
     Transfer transfer = transfers.get(group);
-    if (transfer == null || ((freeBytes >= stopBytes || isNew(group)) && !site.store.full())) {
+    if (transfer == null || ((freeBytes >= stopBytes || isNew(group)) && !node.store.full())) {
       return false;
     }
     // Other files may have taken the room, and the store compresses what it is given.
@@ -157,10 +157,10 @@ public final class SnapshotRoom {
   }
 
   private boolean stillNeeded(int group) {
-    Report leader = site.roster.leaderReport(group);
+    Report leader = node.roster.leaderReport(group);
     return leader != null
-        && Memberships.members(leader.getMembership()).contains(site.self)
-        && (!site.roster.report(site.self, group).getKeepingUp()
+        && Memberships.members(leader.getMembership()).contains(node.self)
+        && (!node.roster.report(node.self, group).getKeepingUp()
             || nowMs() - waitingSinceMs.getOrDefault(group, 0L) < LAG_SHOWS_MS);
   }
 
@@ -169,32 +169,32 @@ public final class SnapshotRoom {
     // The other half is for the copies that the store makes as it reclaims.
     boolean plenty = promised + size(group) <= (room() - 2 * fullFloor()) / 2;
     boolean settled = transfers.isEmpty() && reclaimedAfter == ended && !reclaiming;
-    return !site.storeStopped() && (plenty || isNew(group) || (settled && fitsAlone(group)));
+    return !node.storeStopped() && (plenty || isNew(group) || (settled && fitsAlone(group)));
   }
 
   /** Its leader stops a new replica at the reserve, and it can then go to another server. */
   private boolean isNew(int group) {
-    Report leader = site.roster.leaderReport(group);
-    return leader != null && leader.getMembership().getLearnersList().contains(site.self);
+    Report leader = node.roster.leaderReport(group);
+    return leader != null && leader.getMembership().getLearnersList().contains(node.self);
   }
 
   /** An estimate may be many times too high, so above the floor only a failed try rules one out. */
   private boolean fitsAlone(int group) {
     // A voter with no copy at all leaves its group one short, so it may go on until it is stopped.
-    boolean blank = !site.roster.report(site.self, group).getHoldsData();
+    boolean blank = !node.roster.report(node.self, group).getHoldsData();
     return size(group) <= room() - (blank ? floor() / 2 : floor())
         || provenBytes.getOrDefault(group, 0L) < freeBytes - fullFloor();
   }
 
   private long size(int group) {
-    Report leader = site.roster.leaderReport(group);
+    Report leader = node.roster.leaderReport(group);
     return Math.max(
         leader == null ? 0 : leader.getStoredBytes() - leader.getExcessBytes(),
         nowMs() < outgrownUntilMs ? outgrownBytes : 0);
   }
 
   private long room() {
-    return freeBytes + site.trimmableBytes();
+    return freeBytes + node.trimmableBytes();
   }
 
   /** What a snapshot must leave free. A small one must fit even a short disk, to free the rest. */
@@ -204,14 +204,14 @@ public final class SnapshotRoom {
 
   /** However small the reserve, the log and the store need room to work in. */
   private long fullFloor() {
-    return Math.max(reserveBytes / 2, 2 * site.tuning.logFloorBytes());
+    return Math.max(reserveBytes / 2, 2 * node.tuning.logFloorBytes());
   }
 
   private void reclaimIfDue() {
     if (!reclaiming && (reclaimedAfter != ended || nowMs() >= reclaimAgainAtMs)) {
       reclaiming = true;
       long after = ended;
-      site.store.reclaim(() -> reclaimed(after));
+      node.store.reclaim(() -> reclaimed(after));
     }
   }
 
@@ -225,6 +225,6 @@ public final class SnapshotRoom {
   }
 
   private long nowMs() {
-    return site.snapshotReader.nowMs();
+    return node.snapshotReader.nowMs();
   }
 }

@@ -23,8 +23,8 @@ final class SnapshotSender {
   private static final long ASK_MS = 1000;
   private static final long GIVE_UP_MS = 60_000;
 
-  private final ReplicaContext seat;
-  private final NodeContext site;
+  private final ReplicaContext context;
+  private final NodeContext node;
   private final String to;
   private final int transfer;
   private final Snapshot snapshot;
@@ -47,9 +47,9 @@ final class SnapshotSender {
   private long sentBytes;
   private boolean closed;
 
-  private SnapshotSender(ReplicaContext seat, Applier applier, String to, int transfer) {
-    this.seat = seat;
-    this.site = seat.site;
+  private SnapshotSender(ReplicaContext context, Applier applier, String to, int transfer) {
+    this.context = context;
+    this.node = context.node;
     this.to = to;
     this.transfer = transfer;
     this.snapshot = applier.snapshot(this::begin);
@@ -57,13 +57,13 @@ final class SnapshotSender {
 
   /** Null if the server is already sending all that it may. */
   static @Nullable SnapshotSender tryStart(
-      ReplicaContext seat, Applier applier, String to, IntSupplier transferIds) {
+      ReplicaContext context, Applier applier, String to, IntSupplier transferIds) {
     // Until this leader has applied its era's first entry, its state would be of the era before.
-    if (seat.log.membershipAt(applier.applied()).getEra() < seat.log.era()
-        || seat.site.snapshotsBeingSent.getAndUpdate(n -> Math.min(n + 1, AT_ONCE)) == AT_ONCE) {
+    if (context.log.membershipAt(applier.applied()).getEra() < context.log.era()
+        || context.node.snapshotsBeingSent.getAndUpdate(n -> Math.min(n + 1, AT_ONCE)) == AT_ONCE) {
       return null;
     }
-    return new SnapshotSender(seat, applier, to, transferIds.getAsInt());
+    return new SnapshotSender(context, applier, to, transferIds.getAsInt());
   }
 
   /** The last entry that the snapshot covers. */
@@ -73,7 +73,7 @@ final class SnapshotSender {
 
   /** The oldest segment that it, or the follower after it, needs. */
   long pinnedSegment() {
-    return Math.min(snapshot.firstSegment(), seat.log.segmentOf(index() + 1));
+    return Math.min(snapshot.firstSegment(), context.log.segmentOf(index() + 1));
   }
 
   /** Takes an acknowledgement, and says whether the transfer has ended. */
@@ -97,22 +97,22 @@ final class SnapshotSender {
     idleMs += PULSE_MS;
     if (idleMs % ASK_MS == 0 && !unacknowledged.isEmpty()) {
       Chunk.Builder ask = Chunk.newBuilder().setTransfer(transfer).setSequence(sequence);
-      seat.send(to, Traffic.BULK, seat.envelope().setChunk(ask.setQuestion(question)));
+      context.send(to, Traffic.BULK, context.envelope().setChunk(ask.setQuestion(question)));
     }
     return idleMs < GIVE_UP_MS;
   }
 
   void close() {
     closed = true;
-    site.snapshotsBeingSent.decrementAndGet();
+    node.snapshotsBeingSent.decrementAndGet();
     if (view != null) {
-      site.snapshotReader.execute(view::close);
+      node.snapshotReader.execute(view::close);
     }
   }
 
   private void begin(KeyValueStore.Snapshot taken) {
     if (closed) {
-      site.snapshotReader.execute(taken::close);
+      node.snapshotReader.execute(taken::close);
     } else {
       view = taken;
       resume();
@@ -128,17 +128,17 @@ final class SnapshotSender {
     KeyValueStore.Snapshot from = view;
     if (from != null && mayRead && !closed && unacknowledged.size() < windowChunks()) {
       mayRead = false;
-      site.snapshotReader.execute(() -> read(from));
+      node.snapshotReader.execute(() -> read(from));
     }
   }
 
   /** The follower's rate holds back only what follows a window, so that is a quarter second's. */
   private int windowChunks() {
-    return Math.clamp(site.tuning.snapshotBytesPerSecond() / 4 / chunkBytes(), 1, WINDOW_CHUNKS);
+    return Math.clamp(node.tuning.snapshotBytesPerSecond() / 4 / chunkBytes(), 1, WINDOW_CHUNKS);
   }
 
   private int chunkBytes() {
-    return Math.min(CHUNK_BYTES, site.tuning.saveBytes());
+    return Math.min(CHUNK_BYTES, node.tuning.saveBytes());
   }
 
   /** On the reader's loop, where the view is also closed. */
@@ -150,7 +150,7 @@ final class SnapshotSender {
       }
     }
     Chunk.Builder chunk = pieces.poll();
-    seat.loop.execute(chunk == null ? this::giveUp : () -> ship(chunk));
+    context.loop.execute(chunk == null ? this::giveUp : () -> ship(chunk));
   }
 
   private void giveUp() {
@@ -162,13 +162,13 @@ final class SnapshotSender {
     if (closed) {
       return;
     }
-    read.setUrgent(site.snapshotTraffic.urgent());
+    read.setUrgent(node.snapshotTraffic.urgent());
     Chunk chunk = read.setTransfer(transfer).setSequence(sequence++).build();
     unacknowledged.add(chunk);
     send(chunk);
     if (!chunk.hasSaved()) {
-      long pauseMs = site.snapshotTraffic.pauseMs(chunk, seat.loop.nowMs());
-      seat.loop.schedule(pauseMs, this::resume);
+      long pauseMs = node.snapshotTraffic.pauseMs(chunk, context.loop.nowMs());
+      context.loop.schedule(pauseMs, this::resume);
     }
   }
 
@@ -178,7 +178,7 @@ final class SnapshotSender {
 
   private void send(Chunk chunk) {
     sentBytes += chunk.getSerializedSize();
-    site.snapshotBytesSent.add(chunk.getSerializedSize());
-    seat.send(to, Traffic.BULK, seat.envelope().setChunk(chunk));
+    node.snapshotBytesSent.add(chunk.getSerializedSize());
+    context.send(to, Traffic.BULK, context.envelope().setChunk(chunk));
   }
 }

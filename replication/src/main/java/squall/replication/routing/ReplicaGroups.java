@@ -29,7 +29,7 @@ public final class ReplicaGroups {
   public ReplicaGroups(
       Platform platform,
       Roster roster,
-      NodeContext site,
+      NodeContext node,
       List<Remains> found,
       Runnable onNewLeader) {
     self = roster.self();
@@ -39,7 +39,7 @@ public final class ReplicaGroups {
       shards.add(new Shard(platform.newLoop("replicas-" + i), platform.network(), roster));
     }
     found.forEach(
-        remains -> replicas.add(shard(remains.group()).add(site, remains, seen, onNewLeader)));
+        remains -> replicas.add(shard(remains.group()).add(node, remains, seen, onNewLeader)));
   }
 
   public void start() {

@@ -60,14 +60,14 @@ final class Shard {
   }
 
   /** Only before {@link #start}. */
-  Replica add(NodeContext site, Remains remains, SeenPositions seen, Runnable onNewLeader) {
+  Replica add(NodeContext node, Remains remains, SeenPositions seen, Runnable onNewLeader) {
     int number = remains.group();
     Runnable changed =
         () -> {
           group(number).route().checkLocalLeader();
           onNewLeader.run();
         };
-    Replica replica = new Replica(site, remains, loop, turns, outbox, this::clockMs, changed);
+    Replica replica = new Replica(node, remains, loop, turns, outbox, this::clockMs, changed);
     groups.put(number, new Group(replica, new Route(number, loop, outbox, roster, replica, seen)));
     return replica;
   }

@@ -12,7 +12,7 @@ import squall.rig.part.Part;
 import squall.rig.part.RunClock;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
-import squall.worker.ServerTransport;
+import squall.worker.connection.ServerTransport;
 
 /**
  * The rig's side of a real worker process. It writes the worker's history to the part that started
@@ -56,8 +56,8 @@ public final class Rehearsal {
     return clock.startUnixMs() + "/" + machine + "/" + realJobs + "/" + spells.text();
   }
 
-  public ServerTransport wrap(ServerTransport link) {
-    return new TappedLink(link, harness);
+  public ServerTransport wrap(ServerTransport transport) {
+    return new TappedLink(transport, harness);
   }
 
   public Runner wrap(Runner processes) throws IOException {

@@ -12,14 +12,14 @@ import squall.rig.history.Granted;
 import squall.rig.scenario.Behaviour;
 import squall.rig.scenario.FleetEvent.Impairment;
 import squall.rig.scenario.Workload;
-import squall.worker.ServerTransport;
+import squall.worker.connection.ServerTransport;
 
 /**
  * Sits between a worker and its sockets. It records what passes, and lets nothing pass while the
  * machine is cut off. As with TCP, what was held back arrives late if its stream is still open.
  */
 final class TappedLink implements ServerTransport {
-  private final ServerTransport link;
+  private final ServerTransport transport;
   private final Harness harness;
   private final WorkerTap tap;
   private final ArrayDeque<Runnable> outbound = new ArrayDeque<>(0);
@@ -28,15 +28,15 @@ final class TappedLink implements ServerTransport {
   private boolean healingPlanned;
   private boolean passesIn = true;
 
-  TappedLink(ServerTransport link, Harness harness) {
-    this.link = link;
+  TappedLink(ServerTransport transport, Harness harness) {
+    this.transport = transport;
     this.harness = harness;
     tap = new WorkerTap(harness.machine(), TappedLink::describe, harness.history());
   }
 
   @Override
   public List<String> given() {
-    return link.given();
+    return transport.given();
   }
 
   @Override
@@ -48,7 +48,7 @@ final class TappedLink implements ServerTransport {
 
   @Override
   public List<String> listed() {
-    return link.listed();
+    return transport.listed();
   }
 
   /** From now on grants are only recorded, and the worker hears nothing. */
@@ -136,7 +136,7 @@ final class TappedLink implements ServerTransport {
 
     void open(String server) {
       if (!closed) {
-        wire = link.open(server, this);
+        wire = transport.open(server, this);
         connected = this;
       }
     }

@@ -33,8 +33,8 @@ final class PermitUse {
   }
 
   long limit(LaneView lane) {
-    PermitDemand claim = claims.get(lane);
-    return claim == null ? Long.MAX_VALUE : claim.limit();
+    PermitDemand demand = claims.get(lane);
+    return demand == null ? Long.MAX_VALUE : demand.limit();
   }
 
   /** A barred sweep is left out, as it waits for other machines than the rest of its shape. */
@@ -44,8 +44,8 @@ final class PermitUse {
   }
 
   boolean isResting(LaneView lane, long nowMs) {
-    PermitDemand claim = claims.get(lane);
-    return claim != null && claim.isResting(nowMs);
+    PermitDemand demand = claims.get(lane);
+    return demand != null && demand.isResting(nowMs);
   }
 
   void noteSpare(int permits, long nowMs) {
@@ -55,9 +55,9 @@ final class PermitUse {
 
   void noteServed(LaneView lane, long nowMs) {
     served = lane;
-    PermitDemand claim = claims.get(lane);
-    if (claim != null) {
-      claim.served(nowMs, spareSinceMs);
+    PermitDemand demand = claims.get(lane);
+    if (demand != null) {
+      demand.served(nowMs, spareSinceMs);
     }
   }
 
@@ -77,11 +77,11 @@ final class PermitUse {
     claims.keySet().removeIf(lane -> !isPassedOver(lane, nowMs));
     if (hadSpare || served != null) {
       for (LaneView lane : Iterables.filter(part.claimants(), it -> isPassedOver(it, nowMs))) {
-        PermitDemand claim = claims.computeIfAbsent(lane, _ -> new PermitDemand(nowMs));
+        PermitDemand demand = claims.computeIfAbsent(lane, _ -> new PermitDemand(nowMs));
         if (part.owner.cost(lane) > Math.max(1, part.hint.getSparePermits())) {
-          claim.gathers(nowMs);
-        } else if (claim.sinceMs() < nowMs && part.claim(lane) > 0) {
-          judge(lane, claim, nowMs, served != null && !isAhead.test(lane, served));
+          demand.gathers(nowMs);
+        } else if (demand.sinceMs() < nowMs && part.claim(lane) > 0) {
+          judge(lane, demand, nowMs, served != null && !isAhead.test(lane, served));
         }
       }
     }
@@ -101,19 +101,19 @@ final class PermitUse {
     return part.owner.passedOver().namesSweepOf(lane.line, nowMs - PassedOver.CALL_LASTS_MS);
   }
 
-  private void judge(LaneView lane, PermitDemand claim, long nowMs, boolean isBehindServed) {
+  private void judge(LaneView lane, PermitDemand demand, long nowMs, boolean isBehindServed) {
     int patience = lane.part.room() > 0 || lane.part.equals(part) ? 1 : PATIENCE_FOR_SECOND;
-    long fromMs = Math.max(judgedMs, Math.max(claim.sinceMs(), claim.servedMs()));
-    if (Math.max(spareSinceMs, claim.sinceMs()) < nowMs - (long) patience * UNUSED_MS) {
-      claim.leftUnused(nowMs);
+    long fromMs = Math.max(judgedMs, Math.max(demand.sinceMs(), demand.servedMs()));
+    if (Math.max(spareSinceMs, demand.sinceMs()) < nowMs - (long) patience * UNUSED_MS) {
+      demand.leftUnused(nowMs);
     }
     int partitions = part.owner.parts.size();
     if (spareSinceMs <= fromMs) {
-      claim.offered((nowMs - fromMs) / patience, nowMs, partitions);
+      demand.offered((nowMs - fromMs) / patience, nowMs, partitions);
     } else if (isBehindServed) {
-      claim.waited();
+      demand.waited();
     } else {
-      claim.offered(GLIMPSE_MS / patience, nowMs, partitions);
+      demand.offered(GLIMPSE_MS / patience, nowMs, partitions);
     }
   }
 }

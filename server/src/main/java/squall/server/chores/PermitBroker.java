@@ -22,7 +22,7 @@ import squall.server.board.QueueView;
 import squall.server.board.WideTurn;
 import squall.server.call.Calls;
 import squall.server.dispatch.Dispatcher;
-import squall.server.fleet.WideFits;
+import squall.server.sharing.WideFits;
 
 /**
  * Moves the permits of pools, teams and capped queues to the partitions whose jobs should start
@@ -49,7 +49,7 @@ public final class PermitBroker {
   private record Loan(String queue, int from) {}
 
   private final FrontParts parts;
-  private final OutboxRelay courier;
+  private final OutboxRelay relay;
   private final PermitCalls calls;
   private final WideFits fits;
   private final Set<Loan> inFlight = new HashSet<>();
@@ -62,10 +62,10 @@ public final class PermitBroker {
   private final Set<QueueView> deferred = new HashSet<>();
   private boolean reviewPlanned;
 
-  public PermitBroker(FrontParts parts, OutboxRelay courier, Dispatcher dispatcher, WideFits fits) {
+  public PermitBroker(FrontParts parts, OutboxRelay relay, Dispatcher dispatcher, WideFits fits) {
     this.fits = fits;
     this.parts = parts;
-    this.courier = courier;
+    this.relay = relay;
     calls = new PermitCalls(parts, dispatcher);
   }
 
@@ -301,7 +301,7 @@ public final class PermitBroker {
           parts
               .partitions()
               .orderOnce(loan.from, Order.newBuilder().setLend(lend).build())
-              .thenCompose(_ -> courier.flushTo(loan.from, to.partition())),
+              .thenCompose(_ -> relay.flushTo(loan.from, to.partition())),
           _ -> {
             inFlight.remove(loan);
             reviewSoon(queue);

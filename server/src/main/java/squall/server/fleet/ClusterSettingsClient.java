@@ -25,7 +25,7 @@ public final class ClusterSettingsClient {
   }
 
   /** Sets a value, or with null removes it, whatever it was. A repeat changes nothing. */
-  static CompletableFuture<Answer> change(
+  public static CompletableFuture<Answer> change(
       FrontParts parts, String key, @Nullable ByteString value, Stamp stamp) {
     return update(parts, key, _ -> value, stamp);
   }

@@ -17,7 +17,7 @@ public final class FleetGrowth {
   private final Deque<Sample> recent = new ArrayDeque<>();
   private double slotsPerMs;
 
-  void add(Sample now) {
+  public void add(Sample now) {
     recent.addLast(now);
     recent.removeIf(old -> old.getAtMs() < now.getAtMs() - WINDOW_MS);
     Sample lowest = now;

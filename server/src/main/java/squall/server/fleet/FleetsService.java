@@ -47,11 +47,19 @@ import squall.server.FrontParts;
 import squall.server.call.Caller;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
+import squall.server.history.ClusterTotals;
+import squall.server.history.Historian;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Specs;
 import squall.server.jobs.input.Stamp;
 import squall.server.lease.Balancer;
 import squall.server.lease.Sessions;
+import squall.server.renting.Consolidator;
+import squall.server.renting.MachineGroups;
+import squall.server.renting.Retirements;
+import squall.server.sharing.QueueSettings;
+import squall.server.sharing.Teams;
+import squall.server.sharing.UsageReports;
 
 /** The machines, and how queues share them. */
 public final class FleetsService extends FleetsGrpc.FleetsImplBase {

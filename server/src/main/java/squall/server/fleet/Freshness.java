@@ -6,14 +6,14 @@ import squall.server.board.Board;
 import squall.server.call.Refusal;
 
 /** Keeps a server that is cut off from describing the fleet as it last knew it. */
-final class Freshness {
+public final class Freshness {
   private Freshness() {}
 
   /**
    * Brings the board up to date, and gives whether every partition was heard. It fails without the
    * one that decides the brake, so that the caller asks another server.
    */
-  static CompletableFuture<Boolean> refreshBoard(FrontParts parts) {
+  public static CompletableFuture<Boolean> refreshBoard(FrontParts parts) {
     return parts
         .hints()
         .refresh()

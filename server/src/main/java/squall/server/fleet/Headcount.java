@@ -19,7 +19,7 @@ import squall.server.lease.Session;
 import squall.server.lease.Sessions;
 
 /** Counts one server's machines, and adds up the counts of all. */
-final class Headcount {
+public final class Headcount {
   private static final int MAX_LABELS = 100;
   private static final int MAX_RESOURCES = 100;
   private static final int MAX_MACHINES = 10_000;
@@ -90,13 +90,13 @@ final class Headcount {
         .collect(toImmutableMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
-  static FleetCounts total(Stream<Session> sessions) {
+  public static FleetCounts total(Stream<Session> sessions) {
     FleetCounts.Builder total = FleetCounts.newBuilder();
     sessions.forEach(session -> session.countInto(total));
     return total.build();
   }
 
-  static FleetCounts sum(Stream<FleetCounts> parts) {
+  public static FleetCounts sum(Stream<FleetCounts> parts) {
     FleetCounts.Builder total = FleetCounts.newBuilder();
     parts.forEach(part -> add(total, part));
     return total.build();

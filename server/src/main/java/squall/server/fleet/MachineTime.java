@@ -12,7 +12,7 @@ import squall.server.board.Board;
  * Adds up connected machines' time. Every server counts it for the whole cluster, and takes the
  * highest count that it hears. One saves it now and then, for when all servers stop at once.
  */
-final class MachineTime {
+public final class MachineTime {
   private static final String SETTING = "fleet/machine-ms";
   private static final int SAVE_MS = 30_000;
 
@@ -24,20 +24,20 @@ final class MachineTime {
   private long countedAtMs;
   private long savedAtMs;
 
-  MachineTime(FrontParts parts) {
+  public MachineTime(FrontParts parts) {
     this.parts = parts;
   }
 
-  long machineMs() {
+  public long machineMs() {
     return machineMs;
   }
 
-  double hours() {
+  public double hours() {
     return machineMs / 3_600_000.0;
   }
 
   /** Takes a census, and the highest count that came with it. */
-  void count(int machines, long heardMachineMs) {
+  public void count(int machines, long heardMachineMs) {
     long nowMs = parts.loop().nowMs();
     machineMs += machines * (countedAtMs == 0 ? 0 : Math.min(nowMs - countedAtMs, LONGEST_STEP_MS));
     countedAtMs = nowMs;

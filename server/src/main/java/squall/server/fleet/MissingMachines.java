@@ -13,14 +13,14 @@ import squall.server.lease.Sessions;
 import squall.server.proto.MachineNames;
 
 /** Names some machines that a server has lately lost, and that have turned up at no other. */
-final class MissingMachines {
+public final class MissingMachines {
   private static final int MOST_FROM_A_SERVER = 20;
   private static final int MOST_NAMED = 5;
 
   private final Survey<Done, MachineNames> gone;
   private final Survey<MachineNames, MachineNames> present;
 
-  MissingMachines(FrontParts parts, Sessions sessions) {
+  public MissingMachines(FrontParts parts, Sessions sessions) {
     gone =
         new Survey<>(
             parts,
@@ -43,7 +43,7 @@ final class MissingMachines {
                         .distinct()));
   }
 
-  CompletableFuture<List<String>> find() {
+  public CompletableFuture<List<String>> find() {
     return gone.ask(Done.getDefaultInstance())
         .thenApply(MissingMachines::names)
         .thenCompose(

@@ -10,7 +10,7 @@ import squall.server.lease.Sessions;
 /**
  * Reuses for a moment an answer that takes a walk over many sessions, however many are watching.
  */
-final class Recent<Q, A> implements Function<Q, CompletableFuture<A>> {
+public final class Recent<Q, A> implements Function<Q, CompletableFuture<A>> {
   private static final int KEEP_MS = 1_000;
 
   private final Loop loop;
@@ -18,7 +18,7 @@ final class Recent<Q, A> implements Function<Q, CompletableFuture<A>> {
   private final Function<Q, A> walk;
   private final Map<Q, A> answers = new HashMap<>();
 
-  Recent(Loop loop, Sessions sessions, Function<Q, A> walk) {
+  public Recent(Loop loop, Sessions sessions, Function<Q, A> walk) {
     this.loop = loop;
     this.sessions = sessions;
     this.walk = walk;

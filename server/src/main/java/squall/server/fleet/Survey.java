@@ -18,7 +18,7 @@ import squall.server.FrontParts;
 import squall.server.call.Calls;
 
 /** A question that every server answers about its own machines. */
-final class Survey<Q extends Message, A extends Message> {
+public final class Survey<Q extends Message, A extends Message> {
   private static final Logger LOG = LoggerFactory.getLogger(Survey.class);
   private static final int TIMEOUT_MS = 2_000;
 
@@ -27,9 +27,9 @@ final class Survey<Q extends Message, A extends Message> {
   private final Parser<A> answers;
 
   /** The answers by server, and the servers that gave none. */
-  record Results<A>(Map<String, A> answers, List<String> silent) {}
+  public record Results<A>(Map<String, A> answers, List<String> silent) {}
 
-  Survey(
+  public Survey(
       FrontParts parts,
       String name,
       Parser<Q> questions,
@@ -52,11 +52,11 @@ final class Survey<Q extends Message, A extends Message> {
             });
   }
 
-  CompletableFuture<Results<A>> ask(Q question) {
+  public CompletableFuture<Results<A>> ask(Q question) {
     return ask(question, TIMEOUT_MS);
   }
 
-  CompletableFuture<Results<A>> ask(Q question, int timeoutMs) {
+  public CompletableFuture<Results<A>> ask(Q question, int timeoutMs) {
     ByteString bytes = question.toByteString();
     List<Cluster.Member> members = parts.cluster().members();
     return Calls.all(members.stream().map(member -> ask(member, bytes, timeoutMs)).toList())

@@ -182,7 +182,7 @@ public final class SurveyedMachines implements Machines {
     lacks.merge(key, machines, Integer::sum);
   }
 
-  static @Nullable String lack(Session session, Shape shape) {
+  public static @Nullable String lack(Session session, Shape shape) {
     Pull.Lack lack = session.pull().lack(shape);
     if (lack == null) {
       boolean quarantined = !session.status().getQuarantine().isEmpty();

@@ -12,7 +12,7 @@ import squall.server.proto.Census;
  * has lasted. A surplus that lasts is a join: of a machine that was taken for lost, or that a
  * server welcomed just before it died.
  */
-final class Turnover {
+public final class Turnover {
   /** Longer than a worker takes to leave a server that it can hear. */
   private static final int CALM_PATIENCE_MS = 6_000;
 
@@ -34,22 +34,24 @@ final class Turnover {
   private long missing;
 
   /** What one census found. */
-  record Change(int joins, int losses, int retirements) {}
+  public record Change(int joins, int losses, int retirements) {}
 
   /** How many fewer machines one census found than were reported. */
   private record Shortfall(long atMs, long machines) {}
 
   /** {@code startedMs} is the Unix time at which this server started. */
-  Turnover(long leaseMs, long startedMs) {
+  public Turnover(long leaseMs, long startedMs) {
     this.startedMs = startedMs;
     troubledPatienceMs = Math.max(leaseMs, LEAST_TROUBLED_PATIENCE_MS);
   }
 
   /**
+   * Takes the servers' latest counts, and says how the fleet has changed.
+   *
    * @param serving false while workers cannot renew, and so go from server to server
    * @param slow whether they may be heard late
    */
-  Change count(long nowMs, Map<String, Census> answers, boolean serving, boolean slow) {
+  public Change count(long nowMs, Map<String, Census> answers, boolean serving, boolean slow) {
     long present = answers.values().stream().mapToLong(it -> it.getCounts().getMachines()).sum();
     boolean isFirst = lastHeard.isEmpty();
     long inherited = 0;

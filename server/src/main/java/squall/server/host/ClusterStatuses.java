@@ -15,8 +15,8 @@ import squall.replication.ClusterView;
 import squall.replication.Node;
 import squall.replication.Server;
 import squall.server.call.Calls;
-import squall.server.fleet.Heaps;
 import squall.server.proto.OwnStatus;
+import squall.server.resources.Heaps;
 
 /** Describes the cluster as this server sees it, with what each server reports of itself. */
 final class ClusterStatuses {

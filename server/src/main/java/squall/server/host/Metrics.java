@@ -15,8 +15,8 @@ import squall.platform.real.RealPlatform;
 import squall.platform.real.RocksStore;
 import squall.platform.real.ThreadLoop;
 import squall.replication.Node;
-import squall.server.fleet.ClusterTotals;
 import squall.server.fleet.FleetsService;
+import squall.server.history.ClusterTotals;
 import squall.server.host.security.TlsFiles;
 
 /** Names a server's figures. Each is read only when it is scraped, so none costs anything. */

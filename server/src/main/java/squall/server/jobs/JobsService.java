@@ -93,11 +93,11 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   private final Privacy privacy;
 
   /** Call it on the front's loop. */
-  public JobsService(FrontParts parts, OutboxRelay courier, Machines machines, Poster poster) {
+  public JobsService(FrontParts parts, OutboxRelay relay, Machines machines, Poster poster) {
     loop = parts.loop();
-    Finder finder = new Finder(parts.partitions(), courier);
+    Finder finder = new Finder(parts.partitions(), relay);
     Obstacles obstacles = new Obstacles(parts, machines);
-    submissions = new SubmitCalls(parts, finder, courier);
+    submissions = new SubmitCalls(parts, finder, relay);
     jobs = new JobReads(finder, machines);
     sweeps = new SweepReads(loop, finder, obstacles);
     sweepListing = new SweepListing(loop, finder, sweeps);
@@ -109,7 +109,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     explainer = new Explainer(parts, finder, obstacles);
     privacy = new Privacy(finder);
     listedFiles = new ListedFiles(parts);
-    acts = new Acts(parts, finder, courier);
+    acts = new Acts(parts, finder, relay);
     previews = new Previews(loop, finder);
     actionLog = new ActionLog(finder);
   }

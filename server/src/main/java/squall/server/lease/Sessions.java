@@ -94,7 +94,7 @@ public final class Sessions {
   private final Board board;
   private final Absentees absentees;
   private final Overload overload;
-  private final Rush rush = new Rush();
+  private final ReconnectWave reconnects = new ReconnectWave();
   private final Cluster cluster;
   private final int leaseMs;
   private final Thresholds thresholds;
@@ -198,7 +198,7 @@ public final class Sessions {
     count = open.size();
     slots += session.hello().getSlots();
     if (session.hello().getReconnect()) {
-      rush.noteReconnect();
+      reconnects.noteReconnect();
     } else {
       joins++;
     }
@@ -233,7 +233,7 @@ public final class Sessions {
 
   private boolean savesMustWait() {
     return partitions.areOverwhelmed()
-        || (rush.holdsAt(loop.nowMs()) && partitions.wasBehindWithin(SWEEP_MS));
+        || (reconnects.holdsAt(loop.nowMs()) && partitions.wasBehindWithin(SWEEP_MS));
   }
 
   int longestDelayMs() {
@@ -323,7 +323,7 @@ public final class Sessions {
   private void sweep() {
     partitions.beat().review(count, slots);
     overload.review(partitions.wasBehindWithin(SWEEP_MS), loop.nowMs());
-    rush.review(
+    reconnects.review(
         cluster.members().stream().filter(Cluster.Member::reachable).count(), count, loop.nowMs());
     absentees.review();
     singleLeases.forgetOld();

@@ -36,7 +36,7 @@ final class Collector {
   private final ObjectStore store;
   private final BranchMarkers branches;
   private final CollectorDuty duty;
-  private final Sweeper sweeper;
+  private final UnusedObjectScan scan;
   private final Unpinning unpinning;
   private final PartitionRecords records;
   private final StoredPositions position;
@@ -49,8 +49,8 @@ final class Collector {
     store = parts.store();
     branches = new BranchMarkers(parts);
     position = new StoredPositions(parts);
-    sweeper = new Sweeper(parts, pins, branches, position);
-    unpinning = new Unpinning(parts, pins, sweeper);
+    scan = new UnusedObjectScan(parts, pins, branches, position);
+    unpinning = new Unpinning(parts, pins, scan);
     duty = new CollectorDuty(parts);
     records = new PartitionRecords(parts.partitions());
   }
@@ -65,7 +65,7 @@ final class Collector {
   }
 
   private void startChores(int partition) {
-    PartitionChores chores = new PartitionChores(parts, sweeper, partition);
+    PartitionChores chores = new PartitionChores(parts, scan, partition);
     repeat(EVERY_MS, () -> branches.mark(partition).thenApply(_ -> 0.0));
     repeat(EVERY_MS, () -> chores.run().thenApply(_ -> 0.0));
   }
@@ -95,9 +95,8 @@ final class Collector {
     return store
         .inOwnPlaces(
             place ->
-                sweeper
-                    .sweep(place, ObjectName.CHECKPOINTS)
-                    .thenCompose(left -> sweeper.sweepUnfinished(place).thenApply(_ -> left)))
+                scan.sweep(place, ObjectName.CHECKPOINTS)
+                    .thenCompose(left -> scan.sweepUnfinished(place).thenApply(_ -> left)))
         .thenApply(left -> Censuses.sum(left, 0).getObjects() * CHECKPOINT_REST_MS);
   }
 
@@ -109,7 +108,7 @@ final class Collector {
       return completedFuture(0.0);
     }
     return store
-        .inOwnPlaces(sweeper::sweepAll)
+        .inOwnPlaces(scan::sweepAll)
         .thenCompose(this::report)
         .thenApply(
             census -> {

@@ -52,11 +52,11 @@ public final class ObjectsService extends ObjectsGrpc.ObjectsImplBase {
   private final Censuses censuses;
 
   /** Call it on the front's loop. */
-  public ObjectsService(FrontParts parts, OutboxRelay courier) {
+  public ObjectsService(FrontParts parts, OutboxRelay relay) {
     loop = parts.loop();
     store = parts.store();
     uploads = new Uploads(parts);
-    downloads = new Downloads(parts, new Privacy(new Finder(parts.partitions(), courier)));
+    downloads = new Downloads(parts, new Privacy(new Finder(parts.partitions(), relay)));
     inputs = new JobInputs(new PartitionRecords(parts.partitions()));
     changes = new StoreChanges(parts);
     pins = new Pins(parts);

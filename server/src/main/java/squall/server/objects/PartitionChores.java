@@ -35,7 +35,7 @@ final class PartitionChores {
   private static final long LATE_MS = Bucket.ADDRESS_LIFE.toMillis() + 60_000;
 
   private final FrontParts parts;
-  private final Sweeper sweeper;
+  private final UnusedObjectScan scan;
   private final PartitionRecords records;
   private final int partition;
 
@@ -50,9 +50,9 @@ final class PartitionChores {
   private long branch;
   private long fromDeleted;
 
-  PartitionChores(FrontParts parts, Sweeper sweeper, int partition) {
+  PartitionChores(FrontParts parts, UnusedObjectScan scan, int partition) {
     this.parts = parts;
-    this.sweeper = sweeper;
+    this.scan = scan;
     this.partition = partition;
     records = new PartitionRecords(parts.partitions());
   }
@@ -145,9 +145,9 @@ final class PartitionChores {
   }
 
   private CompletableFuture<Boolean> sweep(List<Litter> litter) {
-    return new PrefixSweep(parts, sweeper::sweepDeleted)
+    return new PrefixSweep(parts, scan::sweepDeleted)
         .run(prefixes(litter, true))
-        .thenCompose(_ -> new PrefixSweep(parts, sweeper::sweep).run(prefixes(litter, false)));
+        .thenCompose(_ -> new PrefixSweep(parts, scan::sweep).run(prefixes(litter, false)));
   }
 
   private static List<String> prefixes(List<Litter> litter, boolean deleted) {

@@ -26,11 +26,11 @@ final class Unpinning {
   private String after = "";
   private List<String> lastSwept = List.of();
 
-  Unpinning(FrontParts parts, Pins pins, Sweeper sweeper) {
+  Unpinning(FrontParts parts, Pins pins, UnusedObjectScan scan) {
     this.parts = parts;
     this.pins = pins;
     records = new PartitionRecords(parts.partitions());
-    sweep = new PrefixSweep(parts, sweeper::sweep);
+    sweep = new PrefixSweep(parts, scan::sweep);
   }
 
   CompletableFuture<?> run() {

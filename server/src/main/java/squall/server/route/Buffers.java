@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 
 /**
  * The little-endian buffers in which commands wait, used over and over. A buffer belongs to one
- * {@link Run}, and is only ever copied from, so nothing else can hold one that was freed. The
- * front's loop owns it.
+ * {@link CommandGroup}, and is only ever copied from, so nothing else can hold one that was freed.
+ * The front's loop owns it.
  */
 final class Buffers {
   private static final int SMALLEST_SHIFT = 10;

@@ -45,7 +45,7 @@ final class CommandBatch {
           run.addTo(shipment);
           run.savers.intStream().forEach(commands::addSavers);
         }
-        case Run run -> run.addTo(shipment);
+        case CommandGroup run -> run.addTo(shipment);
         case GrantJobs(var grant, _) -> commands.addGrants(grant).setShipment(id);
         case Ask ask -> commands.addOrders(ask.order());
       }

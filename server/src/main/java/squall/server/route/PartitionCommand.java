@@ -10,7 +10,7 @@ import squall.server.call.Refusal;
 
 /** Something for a partition to do, and who waits for its answer. */
 public sealed interface PartitionCommand
-    permits Run, PartitionCommand.GrantJobs, PartitionCommand.Ask {
+    permits CommandGroup, PartitionCommand.GrantJobs, PartitionCommand.Ask {
   /** Tells each who waits, with a refusal of their own. */
   void failed(Supplier<Refusal> why);
 

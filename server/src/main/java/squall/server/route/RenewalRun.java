@@ -10,7 +10,7 @@ import squall.core.proto.Replies;
 import squall.server.call.Refusal;
 
 /** Leases to extend. */
-final class RenewalRun extends Run {
+final class RenewalRun extends CommandGroup {
   /** About what a sender takes in memory, however few its leases. */
   private static final int SENDER_BYTES = 96;
 

@@ -15,7 +15,7 @@ import squall.core.proto.Ruling;
 import squall.server.call.Refusal;
 
 /** Checkpoints, or ends of attempts. */
-final class ReportRun extends Run {
+final class ReportRun extends CommandGroup {
   /** About what a report takes in memory, besides its bytes. */
   private static final int REPORT_BYTES = 32;
 

@@ -58,10 +58,10 @@ final class Waitlist {
   }
 
   /** The run at its end, if that may still take commands. */
-  @Nullable Run openRun(long nowMs) {
+  @Nullable CommandGroup openRun(long nowMs) {
     Waiting last = waiting.peekLast();
     return last != null
-            && last.command instanceof Run run
+            && last.command instanceof CommandGroup run
             && !last.sent
             && nowMs - last.arrivedMs < RUN_MS
             && !run.isFull()

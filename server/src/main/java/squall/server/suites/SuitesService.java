@@ -71,9 +71,9 @@ public final class SuitesService extends SuitesGrpc.SuitesImplBase {
   private record Paged(CompareRequest question, long digest) {}
 
   /** Call it on the front's loop. */
-  public SuitesService(FrontParts parts, OutboxRelay courier, Machines machines) {
+  public SuitesService(FrontParts parts, OutboxRelay relay, Machines machines) {
     this.parts = parts;
-    finder = new Finder(parts.partitions(), courier);
+    finder = new Finder(parts.partitions(), relay);
     sweeps = new SweepReads(parts.loop(), finder, new Obstacles(parts, machines));
     threads.allowCoreThreadTimeOut(true);
   }

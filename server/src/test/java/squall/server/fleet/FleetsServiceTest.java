@@ -26,6 +26,7 @@ import squall.api.Token;
 import squall.server.TestCluster;
 import squall.server.ToyFleet;
 import squall.server.ToyMachine;
+import squall.server.history.ClusterTotals;
 
 class FleetsServiceTest {
   private static final long FOR_EVER_MS = 3_600_000;

@@ -20,7 +20,7 @@ import squall.simulation.cluster.Stage;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
-import squall.worker.SpentTime;
+import squall.worker.lease.SpentTime;
 
 /** Runs each job's {@link Script} on timers. */
 public final class ScriptRunner implements Runner {

@@ -15,7 +15,7 @@ import squall.core.model.EncodedLeases;
 import squall.replication.Cluster;
 import squall.rig.check.WorkerTap;
 import squall.simulation.check.Trace;
-import squall.worker.ServerTransport;
+import squall.worker.connection.ServerTransport;
 
 /** A worker's streams, over a {@link Wire}. Like TCP, a stream keeps its order or breaks. */
 public final class SimLink implements ServerTransport {

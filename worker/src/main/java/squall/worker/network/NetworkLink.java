@@ -25,7 +25,7 @@ import squall.client.FrameChannel;
 import squall.client.ServerUrl;
 import squall.client.SquallClient;
 import squall.client.SquallException;
-import squall.worker.ServerTransport;
+import squall.worker.connection.ServerTransport;
 
 /**
  * One worker's link over real sockets. Each stream has a connection of its own, and the worker's

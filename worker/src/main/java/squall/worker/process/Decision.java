@@ -12,9 +12,9 @@ import squall.worker.Trouble;
  * @param outcome unspecified if the exit code decides
  * @param trouble set if the machine may be to blame
  */
-record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble trouble) {
+public record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble trouble) {
   /** A rule for checkpoints that the job broke. */
-  enum Breach {
+  public enum Breach {
     NONE,
     IN_PLACE,
     TOO_LARGE
@@ -80,7 +80,7 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
    *
    * @param trouble set unless it would be the same on every machine
    */
-  static Decision incomplete(@Nullable Trouble trouble) {
+  public static Decision incomplete(@Nullable Trouble trouble) {
     Decision failure = failed(Outcome.OUTCOME_FAILED);
     return trouble != null ? doubted(failure.outcome(), failure.exitCode(), trouble) : failure;
   }

@@ -11,10 +11,12 @@ import squall.api.Columns;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.worker.linux.SpawnRequest;
+import squall.worker.process.folders.JobFolder;
+import squall.worker.process.images.Image;
 
 /** The variables that jobs and their scripts see. docs/jobs.md lists them. */
 public final class Environments {
-  static final String JOB_DIR = "SQUALL_JOB_DIR";
+  public static final String JOB_DIR = "SQUALL_JOB_DIR";
 
   private static final List<String> INHERITED =
       List.of("PATH", "HOME", "USER", "LOGNAME", "LANG", "TZ");
@@ -43,7 +45,7 @@ public final class Environments {
   }
 
   /** What a setup script sees: a temporary folder, and what a submission's jobs have in common. */
-  static Map<String, String> shared(
+  public static Map<String, String> shared(
       RunnerSettings settings, JobSpec spec, Path tmp, @Nullable Image image) {
     Map<String, String> variables = new TreeMap<>(settings.environment());
     variables.putIfAbsent("TMPDIR", tmp.toString());

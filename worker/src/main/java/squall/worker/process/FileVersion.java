@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identity its number and its birth, since a new file may get the number of an old one
  */
-record FileVersion(Object identity, FileTime written) {
+public record FileVersion(Object identity, FileTime written) {
   /** Returns null if there is no such file. */
-  static @Nullable FileVersion of(Path path) {
+  public static @Nullable FileVersion of(Path path) {
     try {
       Map<String, Object> facts =
           Files.readAttributes(path, "unix:fileKey,creationTime,lastModifiedTime", NOFOLLOW_LINKS);

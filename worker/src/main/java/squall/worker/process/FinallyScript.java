@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Outcome;
 import squall.worker.Texts;
 import squall.worker.linux.Spawner.CannotRun;
+import squall.worker.process.outputs.Output;
+import squall.worker.process.tree.ProcessTree;
+import squall.worker.process.tree.Supervisor;
 
 /** Runs one attempt's finally script. Lives on the event loop. */
 final class FinallyScript {
@@ -43,17 +46,17 @@ final class FinallyScript {
             "SQUALL_OUTPUT", site.folder.output().toString(),
             "SQUALL_OUTCOME", word(outcome, exitCode, skippedEveryCase),
             "SQUALL_EXIT_CODE", String.valueOf(exitCode));
-    start(variables, site.machine.settings().finallyTime().toMillis(), then);
+    start(variables, site.context.settings().finallyTime().toMillis(), then);
   }
 
   /** While the machine cannot start the script, it is tried again for as long as it may run. */
   private void start(Map<String, String> variables, long leftMs, Runnable then) {
     Output said = new Output(site.output.secrets());
-    Supervisor supervisor = site.machine.supervisor();
+    Supervisor supervisor = site.context.supervisor();
     start =
         supervisor.start(
             () -> site.finallyScript(variables),
-            new ProcessTree.Bounds(site.machine.settings().finallyTime(), 0),
+            new ProcessTree.Bounds(site.context.settings().finallyTime(), 0),
             said,
             result -> {
               onGone(result, said);

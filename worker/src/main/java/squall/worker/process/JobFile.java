@@ -9,9 +9,10 @@ import java.util.Optional;
 import squall.api.Limits;
 import squall.worker.files.HeldFile;
 import squall.worker.linux.Descriptor;
+import squall.worker.process.saves.SaveData;
 
 /** Reads a small file that a job wrote, trusting nothing about it. */
-final class JobFile {
+public final class JobFile {
   private interface Reader<T> {
     T read(Descriptor file) throws IOException;
   }
@@ -22,7 +23,7 @@ final class JobFile {
    * Returns the file's content, which is longer than {@code limit} if the file is; or nothing while
    * a process has it open for writing.
    */
-  static Optional<ByteString> read(Path path, int limit, byte[] chunk) throws IOException {
+  public static Optional<ByteString> read(Path path, int limit, byte[] chunk) throws IOException {
     return read(path, file -> content(file, limit, chunk));
   }
 
@@ -31,7 +32,8 @@ final class JobFile {
    *
    * @param onRead run while writers are still kept out
    */
-  static Optional<SaveData> readSave(Path path, byte[] chunk, Runnable onRead) throws IOException {
+  public static Optional<SaveData> readSave(Path path, byte[] chunk, Runnable onRead)
+      throws IOException {
     return read(
         path,
         file -> {

@@ -13,37 +13,41 @@ import squall.api.Retries;
 import squall.worker.linux.ImageRoot;
 import squall.worker.linux.SpawnRequest;
 import squall.worker.linux.Spawner.CannotRun;
+import squall.worker.process.folders.JobFolder;
+import squall.worker.process.images.Image;
+import squall.worker.process.inputs.JobInputs;
+import squall.worker.process.outputs.Output;
 
 /** Where one attempt's command and finally script run, and what they see there. */
-final class JobSite {
-  final RunnerContext machine;
-  final Lease lease;
-  final JobSpec spec;
-  final JobFolder folder;
-  final Output output;
-  final JobInputs inputs;
+public final class JobSite {
+  public final RunnerContext context;
+  public final Lease lease;
+  public final JobSpec spec;
+  public final JobFolder folder;
+  public final Output output;
+  public final JobInputs inputs;
 
-  final List<Path> visible;
+  public final List<Path> visible;
   private final Map<String, String> variables;
   private final @Nullable Image image;
   private volatile boolean pastWorkersFiles;
 
   JobSite(
-      RunnerContext machine,
+      RunnerContext context,
       Lease lease,
       Output output,
       JobInputs inputs,
       @Nullable Path setupFolder,
       @Nullable Image image) {
     this.image = image;
-    this.machine = machine;
+    this.context = context;
     this.lease = lease;
     this.output = output;
     this.inputs = inputs;
     spec = lease.getSpec();
-    folder = new JobFolder(machine.workspace().newPath("j"));
+    folder = new JobFolder(context.workspace().newPath("j"));
     visible = setupFolder == null ? List.of(folder.root()) : List.of(folder.root(), setupFolder);
-    variables = Environments.forJob(machine.settings(), lease, folder, image);
+    variables = Environments.forJob(context.settings(), lease, folder, image);
     if (setupFolder != null) {
       variables.put("SQUALL_SETUP_DIR", setupFolder.toString());
     }
@@ -70,12 +74,12 @@ final class JobSite {
     all.putAll(moreVariables);
     Path cwd = folder.work().resolve(spec.getCwd());
     SpawnRequest command =
-        machine
+        context
             .confinement()
             .apply(new SpawnRequest(arguments, all, cwd), visible, inputs.mounts(folder), seen);
     pastWorkersFiles = true;
     if (!spec.getCwd().isEmpty() && !command.onMachine(cwd).toFile().isDirectory()) {
-      String where = image == null ? "the machine " + machine.settings().worker() : "its image";
+      String where = image == null ? "the machine " + context.settings().worker() : "its image";
       throw new CannotRun(where + " has no folder " + spec.getCwd());
     }
     return command;

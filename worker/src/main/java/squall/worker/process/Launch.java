@@ -14,12 +14,22 @@ import squall.api.Stored;
 import squall.worker.AttemptResult;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
-import squall.worker.SpentTime;
 import squall.worker.Trouble;
+import squall.worker.lease.SpentTime;
 import squall.worker.linux.CpuWaits;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.Spawner;
+import squall.worker.process.health.Conditions;
+import squall.worker.process.health.CpuMeter;
+import squall.worker.process.outputs.JobOutputs;
+import squall.worker.process.outputs.JobReports;
+import squall.worker.process.outputs.Output;
+import squall.worker.process.outputs.ResultFile;
+import squall.worker.process.outputs.UploadWatch;
+import squall.worker.process.saves.SaveChannel;
+import squall.worker.process.tree.ProcessTree;
+import squall.worker.process.tree.Supervisor;
 
 /**
  * The part of an attempt that has a folder, step by step: the command starts and ends, its last
@@ -39,7 +49,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private static final OutputEnd NO_OUTPUT = new OutputEnd("", 0);
 
   private final JobSite site;
-  private final RunnerContext machine;
+  private final RunnerContext context;
   private final Output output;
   private final Files files;
   private final Conditions conditions;
@@ -83,13 +93,13 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     this.conditions = conditions;
     this.events = events;
     this.onEnd = onEnd;
-    machine = site.machine;
+    context = site.context;
     output = site.output;
     resultFile = new ResultFile(site, conditions);
     reports = new JobReports(site, events);
     saves = new SaveChannel(site, conditions, reports, events, this);
     outputs = new JobOutputs(site, reports);
-    uploadWatch = new UploadWatch(machine, this::isStoring, this::onStalled);
+    uploadWatch = new UploadWatch(context, this::isStoring, this::onStalled);
     finallyScript = new FinallyScript(site);
     cpu = new CpuMeter(Math.max(1, site.spec.getSlots()));
   }
@@ -100,12 +110,12 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
             Duration.ofMillis(site.spec.getTimeoutMs()),
             SpentTime.beforeMs(site.lease),
             site.spec.getMemoryMib());
-    Supervisor supervisor = machine.supervisor();
+    Supervisor supervisor = context.supervisor();
     try {
       Descriptor.requireSpare(Supervisor.SPARE_DESCRIPTORS);
-      machine.workspace().restore();
+      context.workspace().restore();
       conditions.beforeFolder();
-      site.folder.create(site.lease, files, site.inputs, output, machine.settings().user());
+      site.folder.create(site.lease, files, site.inputs, output, context.settings().user());
       conditions.onFolder();
       reports.onFolder(files);
       saves.open();
@@ -205,7 +215,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   private void onStalled() {
-    machine.health().onWaiting(site.folder);
+    context.health().onWaiting(site.folder);
     events.stalled();
   }
 
@@ -223,7 +233,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   private void sampleCpuLater(ProcessTree running) {
     cpuSampler =
-        machine
+        context
             .loop()
             .schedule(
                 CpuMeter.periodMs(site.spec.getTimeoutMs()),
@@ -250,11 +260,11 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     boolean mayBeJobsDoing =
         e instanceof Spawner.Unreadable
             || (e instanceof Supervisor.Stuck && site.isPastWorkersFiles())
-            || machine.health().mayHaveFilledDisk(site.lease.getJobId());
+            || context.health().mayHaveFilledDisk(site.lease.getJobId());
     Trouble trouble = new Trouble("a job could not be started (" + why + ")", mayBeJobsDoing);
     saves.close(false);
     output.finish();
-    machine.makeRoom();
+    context.makeRoom();
     tidy(new Decision(end.outcome(), end.exitCode(), trouble.cause(), trouble));
   }
 
@@ -263,7 +273,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     end = soFar;
     saves.seal();
     // The worker must hear of a TERM to all first, though the sentinel may still wait for a core.
-    machine.supervisor().sentinel.deaths();
+    context.supervisor().sentinel.deaths();
     if (!saves.mayHaveCaused(soFar, isPass())) {
       onOwnEnd();
     } else if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
@@ -302,7 +312,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       cpuSampler.cancel();
     }
     end = result;
-    machine.supervisor().sentinel.deaths();
+    context.supervisor().sentinel.deaths();
     saves.close(decided);
     afterSaves(
         decided && isPass() && saves.breach() == Decision.Breach.NONE,
@@ -408,7 +418,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   /** Nothing else could end the wait for a store that does not answer. */
   private void watchUploadAfterCancel() {
-    machine
+    context
         .loop()
         .schedule(
             STORE_PATIENCE_AFTER_CANCEL_MS,
@@ -440,7 +450,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   private OutputEnd lostBefore(String what) {
     return output.endWithNote(
-        "the machine %s was lost before %s.".formatted(machine.settings().worker(), what));
+        "the machine %s was lost before %s.".formatted(context.settings().worker(), what));
   }
 
   private void conclude(Decision decision) {
@@ -453,7 +463,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private void windUp(Decision decision) {
     if (decision.trouble() != null) {
       output.note(decision.trouble().what() + ".");
-      machine.makeRoom();
+      context.makeRoom();
     }
     if (!finallyScript.fallDue()) {
       tidy(decision);
@@ -475,7 +485,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
         };
     endWait = begin;
     OutputEnd said = lostBefore("the finally script had ended");
-    events.beforeFinally(result(decision, said), () -> machine.loop().execute(begin));
+    events.beforeFinally(result(decision, said), () -> context.loop().execute(begin));
   }
 
   private void runFinally(Decision decision) {
@@ -539,12 +549,12 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
           if (decided) {
             events.decided(result);
           }
-          machine.supervisor().remove(site.folder.root(), () -> onRemoved(result));
+          context.supervisor().remove(site.folder.root(), () -> onRemoved(result));
         });
   }
 
   private void onRemoved(AttemptResult result) {
-    machine.health().onRemoved(site.folder);
+    context.health().onRemoved(site.folder);
     onEnd.accept(result);
   }
 }

@@ -13,6 +13,14 @@ import squall.api.Outcome;
 import squall.worker.AttemptResult;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
+import squall.worker.process.health.Conditions;
+import squall.worker.process.images.Image;
+import squall.worker.process.images.ImageFetch;
+import squall.worker.process.inputs.JobInputs;
+import squall.worker.process.inputs.SetupCache;
+import squall.worker.process.inputs.SetupScript;
+import squall.worker.process.outputs.Output;
+import squall.worker.process.outputs.Secrets;
 
 /**
  * One attempt: it waits for its inputs, its files, its image and its setup, and then has a {@link
@@ -22,7 +30,7 @@ import squall.worker.Runner;
 final class ProcessRun implements Runner.Run, SetupCache.User {
   private static final int MOST_SHARED_LOSSES = 3;
 
-  private final RunnerContext machine;
+  private final RunnerContext context;
   private final Lease lease;
   private final Runner.Events events;
   private final Output output;
@@ -37,17 +45,17 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private volatile @Nullable Launch launch;
   private boolean ended;
 
-  ProcessRun(RunnerContext machine, Lease lease, Runner.Events events) {
-    this.machine = machine;
+  ProcessRun(RunnerContext context, Lease lease, Runner.Events events) {
+    this.context = context;
     this.lease = lease;
     this.events = events;
     output = newOutput();
-    inputs = new JobInputs(machine, lease, output);
+    inputs = new JobInputs(context, lease, output);
   }
 
   private Output newOutput() {
     return new Output(
-        new Secrets(Environments.secrets(machine.settings(), lease.getSpec()).values()));
+        new Secrets(Environments.secrets(context.settings(), lease.getSpec()).values()));
   }
 
   void begin() {
@@ -60,7 +68,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   private void fetchShippedFiles() {
-    withdrawFetch = machine.files().get(lease, this::onFiles);
+    withdrawFetch = context.files().get(lease, this::onFiles);
   }
 
   @Override
@@ -80,12 +88,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
   @Override
   public void stop(Outcome reason) {
-    machine.loop().execute(() -> stopNow(reason));
+    context.loop().execute(() -> stopNow(reason));
   }
 
   @Override
   public void stopUnlessLaunched() {
-    machine
+    context
         .loop()
         .execute(
             () -> {
@@ -98,7 +106,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   @Override
   public void kill() {
     if (launch != null) {
-      machine.loop().execute(launch::kill);
+      context.loop().execute(launch::kill);
     }
   }
 
@@ -138,12 +146,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
   @Override
   public long uploadMs() {
-    return launch == null ? 0 : machine.transfers().uploadMs(launch.expectedSaveBytes());
+    return launch == null ? 0 : context.transfers().uploadMs(launch.expectedSaveBytes());
   }
 
   @Override
   public boolean isUploading() {
-    return launch != null && launch.isStoring() && machine.transfers().isUploading();
+    return launch != null && launch.isStoring() && context.transfers().isUploading();
   }
 
   @Override
@@ -177,8 +185,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     if (name.isEmpty()) {
       setUp();
     } else {
-      ImageFetch fetch = ImageFetch.of(name, inputs, machine.settings().user());
-      imageFetch = machine.setups().join(fetch.key(), fetch, newOutput(), imageUser, false);
+      ImageFetch fetch = ImageFetch.of(name, inputs, context.settings().user());
+      imageFetch = context.setups().join(fetch.key(), fetch, newOutput(), imageUser, false);
     }
   }
 
@@ -192,8 +200,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     String shared = lease.getSetupKey() + " " + (imageFetch == null ? "" : imageFetch.key());
     String key =
         alone ? lease.getJobId() + " " + lease.getEpoch() : shared + " " + lease.getLenientSetup();
-    var script = new SetupScript(machine, lease.getSpec(), lease.getLenientSetup(), files, image);
-    setup = machine.setups().join(key, script, newOutput(), this, alone);
+    var script = new SetupScript(context, lease.getSpec(), lease.getLenientSetup(), files, image);
+    setup = context.setups().join(key, script, newOutput(), this, alone);
   }
 
   /** Jobs that are handed back together start together, so a neighbour may spoil each attempt. */
@@ -209,7 +217,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       events.setUp();
     }
     events.starting();
-    JobSite site = new JobSite(machine, lease, output, inputs, setupFolder, image);
+    JobSite site = new JobSite(context, lease, output, inputs, setupFolder, image);
     launch = new Launch(site, files, new Conditions(site, setup, imageFetch), events, this::end);
     launch.start();
   }

@@ -20,6 +20,18 @@ import squall.worker.files.Transfers;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.FolderEvents;
 import squall.worker.linux.Self;
+import squall.worker.process.confinement.Confinement;
+import squall.worker.process.confinement.JobUser;
+import squall.worker.process.confinement.NewlyHiddenPaths;
+import squall.worker.process.folders.Workspace;
+import squall.worker.process.health.MachineHealth;
+import squall.worker.process.images.ImageFetch;
+import squall.worker.process.inputs.CacheSpace;
+import squall.worker.process.inputs.InputCache;
+import squall.worker.process.inputs.SetupCache;
+import squall.worker.process.inputs.ShippedFileCache;
+import squall.worker.process.tree.ProcessTags;
+import squall.worker.process.tree.Supervisor;
 
 /**
  * Runs jobs as real processes. They have a thread to themselves, so that a slow disk or a slow
@@ -27,7 +39,7 @@ import squall.worker.linux.Self;
  */
 public final class ProcessRunner implements Runner {
   private final Executor scheduler;
-  private final RunnerContext machine;
+  private final RunnerContext context;
 
   /**
    * Prepares the machine, which includes killing what a dead worker left in the same work folder.
@@ -44,23 +56,23 @@ public final class ProcessRunner implements Runner {
       throws IOException, InterruptedException {
     this.scheduler = scheduler;
     Self.adoptOrphans();
-    ProcessTags marks =
+    ProcessTags tags =
         new ProcessTags(
             new SplittableRandom(System.nanoTime() ^ (ProcessHandle.current().pid() << 32)));
     Workspace workspace =
-        new Workspace(settings.workDir(), marks, settings.user() instanceof JobUser.Other);
+        new Workspace(settings.workDir(), tags, settings.user() instanceof JobUser.Other);
     Confinement confinement = new Confinement(settings, workspace);
     EventLoop loop = new EventLoop("squall-jobs", onCrash);
-    Supervisor supervisor = new Supervisor(loop, marks, settings.grace());
+    Supervisor supervisor = new Supervisor(loop, tags, settings.grace());
     MachineHealth health = new MachineHealth(settings, supervisor);
     FolderEvents events = new FolderEvents(loop);
     if (confinement.isInForce()) {
-      Covers.keep(confinement::hiddenElsewhere, supervisor, events);
+      NewlyHiddenPaths.keep(confinement::hiddenElsewhere, supervisor, events);
     }
     CacheSpace space = new CacheSpace(settings.cacheBytes());
     InputCache inputs = new InputCache(workspace, space);
     Transfers transfers = new Transfers(loop, servers);
-    machine =
+    context =
         new RunnerContext(
             settings,
             workspace,
@@ -78,8 +90,8 @@ public final class ProcessRunner implements Runner {
 
   @Override
   public Run start(Lease lease, Events events) {
-    ProcessRun run = new ProcessRun(machine, lease, onScheduler(events));
-    machine.loop().execute(run::begin);
+    ProcessRun run = new ProcessRun(context, lease, onScheduler(events));
+    context.loop().execute(run::begin);
     return run;
   }
 
@@ -101,64 +113,64 @@ public final class ProcessRunner implements Runner {
 
   @Override
   public boolean lacksStore() {
-    return machine.transfers().isCutOff();
+    return context.transfers().isCutOff();
   }
 
   @Override
   public List<String> lackedStores() {
-    return machine.transfers().lackedStores();
+    return context.transfers().lackedStores();
   }
 
   @Override
   public void onStoreAt(long whereabouts) {
-    machine.transfers().onStoreAt(whereabouts);
+    context.transfers().onStoreAt(whereabouts);
   }
 
   @Override
   public void hideStore(String folder) {
-    machine.confinement().store.add(Path.of(folder));
+    context.confinement().store.add(Path.of(folder));
   }
 
   private Optional<String> imageObstacle() {
-    return ImageFetch.obstacle(machine.confinement(), machine.workspace().sharedFolder());
+    return ImageFetch.obstacle(context.confinement(), context.workspace().sharedFolder());
   }
 
   /** Tells, on the scheduler, when something has sent TERM to all of the worker's descendants. */
   public void onJobsSignalled(Runnable listener) {
     Runnable onSwept =
         () -> {
-          machine.setups().onSwept();
+          context.setups().onSwept();
           scheduler.execute(listener);
         };
-    onJobsThread(() -> machine.supervisor().sentinel.onDeath(onSwept));
+    onJobsThread(() -> context.supervisor().sentinel.onDeath(onSwept));
   }
 
   /** Takes note that a process with this mark has told the worker to stop. */
   public void noteStopFrom(long mark) {
-    machine.supervisor().noteStopFrom(mark);
+    context.supervisor().noteStopFrom(mark);
   }
 
   public void onJobsThread(Runnable task) {
-    machine.loop().execute(task);
+    context.loop().execute(task);
   }
 
   /** Fails if the worker cannot hide this file and its successors, and jobs could read them. */
   public void requireHidden(Path tokenFile) throws IOException, InterruptedException {
-    machine.confinement().requireHidden(tokenFile);
+    context.confinement().requireHidden(tokenFile);
   }
 
   /** Says how far jobs are confined, for the worker's log. */
   public String describeConfinement() {
-    return machine.confinement().describe()
+    return context.confinement().describe()
         + imageObstacle().map(" It takes no jobs with an --image: %s."::formatted).orElse("");
   }
 
   /** Kills every process that is left, and removes the worker's folder. */
   public void close() throws InterruptedException {
-    machine.loop().stop();
-    machine.supervisor().close();
-    machine.workspace().close();
-    machine.events().close();
+    context.loop().stop();
+    context.supervisor().close();
+    context.workspace().close();
+    context.events().close();
   }
 
   private Events onScheduler(Events events) {

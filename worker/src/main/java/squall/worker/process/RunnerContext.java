@@ -4,9 +4,16 @@ import squall.worker.files.InputListings;
 import squall.worker.files.Transfers;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.FolderEvents;
+import squall.worker.process.confinement.Confinement;
+import squall.worker.process.folders.Workspace;
+import squall.worker.process.health.MachineHealth;
+import squall.worker.process.inputs.InputCache;
+import squall.worker.process.inputs.SetupCache;
+import squall.worker.process.inputs.ShippedFileCache;
+import squall.worker.process.tree.Supervisor;
 
 /** What all the attempts on one worker share. */
-record RunnerContext(
+public record RunnerContext(
     RunnerSettings settings,
     Workspace workspace,
     Confinement confinement,
@@ -26,12 +33,12 @@ record RunnerContext(
     }
   }
 
-  void dropUnused() {
+  public void dropUnused() {
     setups.dropUnused(() -> {});
     supervisor.inBackground(inputs::dropUnused);
   }
 
-  EventLoop loop() {
+  public EventLoop loop() {
     return supervisor.loop;
   }
 }

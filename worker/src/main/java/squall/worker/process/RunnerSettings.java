@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import squall.worker.process.confinement.JobUser;
+import squall.worker.process.folders.WorkDir;
 
 /**
  * How a worker runs jobs.

@@ -7,11 +7,11 @@ import org.jspecify.annotations.Nullable;
 import squall.client.files.Transfer;
 
 /** What a job's output says of its transfers. */
-final class StoreNotes {
+public final class StoreNotes {
   private StoreNotes() {}
 
   /** For one that is under way. Otherwise "". */
-  static String progress(String doing, @Nullable Transfer transfer) {
+  public static String progress(String doing, @Nullable Transfer transfer) {
     if (transfer == null) {
       return "";
     }
@@ -22,7 +22,7 @@ final class StoreNotes {
         : "%s, and waiting for the store: %s.".formatted(doing, waitsFor);
   }
 
-  static String reason(IOException e) {
+  public static String reason(IOException e) {
     return switch (e) {
       case AccessDeniedException _ -> e.getMessage() + ": Permission denied";
       case NoSuchFileException _ -> e.getMessage() + " has gone";

@@ -28,21 +28,23 @@ import squall.api.Limits;
 import squall.api.OwedCases;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
+import squall.worker.process.confinement.JobUser;
+import squall.worker.process.folders.WorkDir;
 import squall.worker.reports.OwedSoFar;
 
 /** A real runner for tests, with no worker or server around it. */
-abstract class Bench {
+public abstract class Bench {
   static final String SECRET = "hunter2-licence";
-  static final String SAVE = "save() { printf \"$1\" > new; mv new $SQUALL_CHECKPOINT; }; ";
+  public static final String SAVE = "save() { printf \"$1\" > new; mv new $SQUALL_CHECKPOINT; }; ";
 
   /** A folder for a test's own files, which its jobs know as $DIR. */
-  Path dir;
+  public Path dir;
 
   final AtomicInteger fetches = new AtomicInteger();
-  volatile squall.api.Files shipped = squall.api.Files.getDefaultInstance();
+  public volatile squall.api.Files shipped = squall.api.Files.getDefaultInstance();
   private final CompletableFuture<AttemptResult> crash = new CompletableFuture<>();
 
-  final FakeStore store = new FakeStore();
+  public final FakeStore store = new FakeStore();
   ProcessRunner runner;
   private boolean confine = true;
 
@@ -53,7 +55,7 @@ abstract class Bench {
   }
 
   @AfterEach
-  void close() throws InterruptedException {
+  public void close() throws InterruptedException {
     runner.close();
   }
 
@@ -62,7 +64,7 @@ abstract class Bench {
     runner = newRunner(user);
   }
 
-  void confine(boolean whether) throws Exception {
+  public void confine(boolean whether) throws Exception {
     confine = whether;
     runJobsAs(JobUser.SAME);
   }
@@ -94,19 +96,19 @@ abstract class Bench {
     return Lease.newBuilder().setJobId("s1:7").setEpoch(3).addAllCommand(List.of(arguments));
   }
 
-  static Lease.Builder script(String text) {
+  public static Lease.Builder script(String text) {
     return command("sh", "-c", text);
   }
 
-  Job start(Lease.Builder lease) {
+  public Job start(Lease.Builder lease) {
     return new Job(lease.build());
   }
 
-  AttemptResult run(Lease.Builder lease) throws Exception {
+  public AttemptResult run(Lease.Builder lease) throws Exception {
     return start(lease).end();
   }
 
-  static void eventually(Callable<Boolean> condition) {
+  public static void eventually(Callable<Boolean> condition) {
     await().pollInterval(Duration.ofMillis(10)).atMost(Duration.ofSeconds(30)).until(condition);
   }
 
@@ -132,19 +134,19 @@ abstract class Bench {
     }
   }
 
-  String read(String name) throws IOException {
+  public String read(String name) throws IOException {
     return Files.readString(dir.resolve(name));
   }
 
   /** One attempt. */
-  final class Job implements Runner.Events {
-    final List<String> saves = new CopyOnWriteArrayList<>();
+  public final class Job implements Runner.Events {
+    public final List<String> saves = new CopyOnWriteArrayList<>();
 
     final List<Checkpoint> stored = new CopyOnWriteArrayList<>();
 
     final OwedSoFar owed = new OwedSoFar();
 
-    final Runner.Run run;
+    public final Runner.Run run;
     volatile @Nullable AttemptResult ifLost;
     volatile Checkpoint latest = Checkpoint.getDefaultInstance();
     volatile boolean stalled;
@@ -196,12 +198,12 @@ abstract class Bench {
       ending.complete(how);
     }
 
-    Job saying(String text) {
+    public Job saying(String text) {
       eventually(() -> run.tail().contains(text));
       return this;
     }
 
-    AttemptResult end() throws Exception {
+    public AttemptResult end() throws Exception {
       return ending.applyToEither(crash, how -> how).get(30, TimeUnit.SECONDS);
     }
   }

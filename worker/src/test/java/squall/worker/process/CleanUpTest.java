@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.FileTrees;
+import squall.worker.process.confinement.JobUser;
+import squall.worker.process.folders.Manifest;
 
 /** The share is on the same file system as the jobs' folders, so only its mount tells it apart. */
 class CleanUpTest extends Bench {

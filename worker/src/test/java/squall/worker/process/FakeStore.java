@@ -22,7 +22,7 @@ import squall.client.files.Transfer;
 import squall.client.files.Uploads;
 
 /** The servers' calls for a store that is a folder. Until that is set, the cluster has none. */
-final class FakeStore implements Calls {
+public final class FakeStore implements Calls {
   final List<String> downloads = new CopyOnWriteArrayList<>();
   final AtomicInteger refusals = new AtomicInteger();
   volatile boolean down;
@@ -30,16 +30,16 @@ final class FakeStore implements Calls {
   private final AtomicInteger uploads = new AtomicInteger();
   private volatile @Nullable Path root;
 
-  static Transfer transfer() {
+  public static Transfer transfer() {
     return new Transfer(Transfer.FOR_EVER, _ -> {});
   }
 
-  void set(Path folder) throws IOException {
+  public void set(Path folder) throws IOException {
     root = Files.createDirectory(folder);
   }
 
   /** For a test's inputs. */
-  Uploads uploads() {
+  public Uploads uploads() {
     return new Uploads(
         this, Uploader.newBuilder().setUpload("u" + uploads.incrementAndGet()).build());
   }

@@ -17,6 +17,7 @@ import squall.api.JobSpec;
 import squall.api.KeepLog;
 import squall.api.StoredFile;
 import squall.worker.AttemptResult;
+import squall.worker.process.outputs.Output;
 
 class OutputsTest extends Bench {
   private static final String TREE =

@@ -25,6 +25,7 @@ import squall.api.Outcome;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
 import squall.worker.linux.Self;
+import squall.worker.process.confinement.JobUser;
 
 class RunningTest extends Bench {
   @Test

@@ -39,13 +39,13 @@ import squall.server.jobs.input.Rights;
 /**
  * Cancels, holds, releases, reprioritises, waives and deletes jobs, and leaves a record of who did.
  */
-public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
+public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<ActReply>> act(ActRequest request, Token token) {
-    ValidatedAction deed = ValidatedAction.of(request, token, finder.partitionCount());
+    ValidatedAction action = ValidatedAction.of(request, token, finder.partitionCount());
     return () ->
-        (deed.target().batch() == 0 ? onQueue(deed) : onBatch(deed))
+        (action.target().batch() == 0 ? onQueue(action) : onBatch(action))
             .thenApply(changed -> ActReply.newBuilder().setChanged(changed).build());
   }
 
@@ -56,7 +56,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
         ActRequest.newBuilder()
             .setVerb(Verb.VERB_CANCEL)
             .setSelector(Selector.newBuilder().setId(text));
-    ValidatedAction deed = ValidatedAction.of(request.build(), token, finder.partitionCount());
+    ValidatedAction action = ValidatedAction.of(request.build(), token, finder.partitionCount());
     return () ->
         finder
             .job(id, false)
@@ -64,56 +64,56 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
                 job -> {
                   Rights.checkQueue(token, job.getSpec().getQueue());
                   return !JobCounts.hasEnded(job)
-                      ? send(keyed(deed), job.getSpec(), ActOnBatch.newBuilder())
+                      ? send(keyed(action), job.getSpec(), ActOnBatch.newBuilder())
                           .thenCompose(_ -> Calls.afterSaving(finder.job(id, false)))
                       : completedFuture(job);
                 });
   }
 
-  private CompletableFuture<Long> onQueue(ValidatedAction deed) {
-    String queue = deed.target().scope().getQueue();
-    Rights.checkQueue(deed.token(), queue);
-    if (deed.act().getOlderThanMs() > 0) {
+  private CompletableFuture<Long> onQueue(ValidatedAction action) {
+    String queue = action.target().scope().getQueue();
+    Rights.checkQueue(action.token(), queue);
+    if (action.act().getOlderThanMs() > 0) {
       Ages.requireKnown(parts.cluster());
     }
-    if (deed.act().getVerb() == Verb.VERB_HOLD && deed.isWhole()) {
+    if (action.act().getVerb() == Verb.VERB_HOLD && action.isWhole()) {
       parts.memory().checkRoomForSettings(parts.board().queue(queue));
     }
     CompletableFuture<OrderReply> checked =
-        new SparingKeys(finder, deed.target())
+        new SparingKeys(finder, action.target())
             .check()
             .thenApply(_ -> OrderReply.getDefaultInstance());
-    return Repeats.orFirstReply(checked, finder, POLICY_HOME, deed.stamp())
+    return Repeats.orFirstReply(checked, finder, POLICY_HOME, action.stamp())
         .thenCompose(
-            _ -> Calls.afterSaving(new QueueAct(parts, finder, courier, keyed(deed)).run()));
+            _ -> Calls.afterSaving(new QueueAct(parts, finder, relay, keyed(action)).run()));
   }
 
-  private CompletableFuture<Long> onBatch(ValidatedAction deed) {
-    Target target = deed.target();
+  private CompletableFuture<Long> onBatch(ValidatedAction action) {
+    Target target = action.target();
     CompletableFuture<OrderReply> attempt =
         finder
             .spec(target)
             .thenCompose(
                 spec -> {
-                  Rights.checkQueue(deed.token(), spec.getQueue());
-                  if (deed.act().getVerb() == Verb.VERB_PRIORITIZE) {
+                  Rights.checkQueue(action.token(), spec.getQueue());
+                  if (action.act().getVerb() == Verb.VERB_PRIORITIZE) {
                     parts.memory().checkRoomForLane();
                   }
-                  return checkNamed(deed)
-                      .thenCompose(_ -> tellHomeOfLosses(deed))
-                      .thenCompose(_ -> checkEnded(deed))
-                      .thenCompose(act -> withExport(deed, act))
-                      .thenCompose(act -> send(keyed(deed), spec, act));
+                  return checkNamed(action)
+                      .thenCompose(_ -> tellHomeOfLosses(action))
+                      .thenCompose(_ -> checkEnded(action))
+                      .thenCompose(act -> withExport(action, act))
+                      .thenCompose(act -> send(keyed(action), spec, act));
                 });
-    return Repeats.orFirstReply(attempt, finder, partition(target), deed.stamp())
+    return Repeats.orFirstReply(attempt, finder, partition(target), action.stamp())
         .thenCompose(reply -> changed(partition(target), accepted(reply, target)));
   }
 
   /** A part takes no waiver that its home sent before it had heard of the loss. */
-  private CompletableFuture<?> tellHomeOfLosses(ValidatedAction deed) {
-    long sweep = deed.target().batch();
-    return deed.act().getVerb() == Verb.VERB_WAIVE_LOSS && BatchIds.isSpread(sweep)
-        ? courier.collect(BatchIds.home(sweep))
+  private CompletableFuture<?> tellHomeOfLosses(ValidatedAction action) {
+    long sweep = action.target().batch();
+    return action.act().getVerb() == Verb.VERB_WAIVE_LOSS && BatchIds.isSpread(sweep)
+        ? relay.collect(BatchIds.home(sweep))
         : completedFuture(true);
   }
 
@@ -121,9 +121,9 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
    * A spread sweep's home sees only its own part. Ended jobs stay so, and the home refuses a delete
    * if there is a rerun that this read has not seen.
    */
-  private CompletableFuture<ActOnBatch.Builder> checkEnded(ValidatedAction deed) {
-    Target target = deed.target();
-    if (deed.act().getVerb() != Verb.VERB_DELETE || !target.isSweep()) {
+  private CompletableFuture<ActOnBatch.Builder> checkEnded(ValidatedAction action) {
+    Target target = action.target();
+    if (action.act().getVerb() != Verb.VERB_DELETE || !target.isSweep()) {
       return completedFuture(ActOnBatch.newBuilder());
     }
     return Standings.COUNTS
@@ -147,9 +147,9 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
    * A batch is deleted whole, unless it holds single jobs. Its size never changes, which makes a
    * read enough.
    */
-  private CompletableFuture<?> checkNamed(ValidatedAction deed) {
-    Target target = deed.target();
-    if (deed.act().getVerb() != Verb.VERB_DELETE
+  private CompletableFuture<?> checkNamed(ValidatedAction action) {
+    Target target = action.target();
+    if (action.act().getVerb() != Verb.VERB_DELETE
         || target.isSweep()
         || BatchIds.holdsSingles(target.batch())) {
       return completedFuture(true);
@@ -159,7 +159,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
         .thenAccept(
             batches -> {
               int size = Math.toIntExact(batches.getFirst().counts().getTotal());
-              if (deed.named() < size) {
+              if (action.named() < size) {
                 throw notAllNamed(target.batch(), size);
               }
             });
@@ -167,13 +167,13 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
 
   /** A sweep's home holds it to its export in the entry that deletes it, but sees only its part. */
   private CompletableFuture<ActOnBatch.Builder> withExport(
-      ValidatedAction deed, ActOnBatch.Builder act) {
-    ValidatedAction.Export export = deed.export();
+      ValidatedAction action, ActOnBatch.Builder act) {
+    ValidatedAction.Export export = action.export();
     if (export == null) {
       return completedFuture(act);
     }
     ExportedPart.Builder part = ExportedPart.newBuilder().setWaived(export.waived());
-    if (!deed.target().isSweep()) {
+    if (!action.target().isSweep()) {
       return completedFuture(act.setExported(part));
     }
     return Standings.COUNTS
@@ -182,7 +182,7 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
             found -> {
               List<Standing> sweeps = found.stream().filter(Standing::exists).toList();
               if (sweeps.stream().anyMatch(Standing::mayLackRuns) != export.mayLackRuns()) {
-                throw outdated(deed.target());
+                throw outdated(action.target());
               }
               long elsewhere =
                   sweeps.stream()
@@ -194,24 +194,24 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
   }
 
   private CompletableFuture<OrderReply> send(
-      ValidatedAction deed, JobSpec spec, ActOnBatch.Builder act) {
-    act.setBatch(deed.target().batch())
-        .setAct(deed.act())
-        .setQueuePrefix(deed.token().getQueuePrefix());
-    JobId job = deed.target().job();
+      ValidatedAction action, JobSpec spec, ActOnBatch.Builder act) {
+    act.setBatch(action.target().batch())
+        .setAct(action.act())
+        .setQueuePrefix(action.token().getQueuePrefix());
+    JobId job = action.target().job();
     if (job != null) {
       act.setIndex(job.index());
     }
     Order.Builder order =
-        deed.stamp().toBuilder()
+        action.stamp().toBuilder()
             .setActOnBatch(act)
-            .setAudit(deed.audit().toBuilder().setQueue(spec.getQueue()));
-    return parts.partitions().order(partition(deed.target()), order.build());
+            .setAudit(action.audit().toBuilder().setQueue(spec.getQueue()));
+    return parts.partitions().order(partition(action.target()), order.build());
   }
 
   /** The jobs that an order changed in all partitions, once it has reached them all. */
   private CompletableFuture<Long> changed(int partition, OrderReply reply) {
-    return courier
+    return relay
         .delivered(partition, reply.getNotice())
         .thenApply(rest -> reply.getChanged() + rest);
   }
@@ -245,8 +245,8 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
     };
   }
 
-  private ValidatedAction keyed(ValidatedAction deed) {
-    return deed.withKey(IdempotencyKeys.orDraw(deed.stamp().getKey(), parts.loop()));
+  private ValidatedAction keyed(ValidatedAction action) {
+    return action.withKey(IdempotencyKeys.orDraw(action.stamp().getKey(), parts.loop()));
   }
 
   private static int partition(Target target) {

@@ -32,7 +32,7 @@ import squall.server.jobs.find.Standings;
  * was left, and does nothing more. A partition with more than one slice is asked to do the rest at
  * once. It runs on the front's loop.
  */
-record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedAction deed) {
+record QueueAct(FrontParts parts, Finder finder, OutboxRelay relay, ValidatedAction action) {
   private static final int BATCHES_IN_SLICE = 1_000;
 
   /** A filter may read the record of each job in a batch of single jobs. */
@@ -40,28 +40,28 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedA
 
   /** Gives the number of jobs changed. */
   CompletableFuture<Long> run() {
-    Verb verb = deed.act().getVerb();
-    if (deed.isWhole() && verb == Verb.VERB_HOLD) {
+    Verb verb = action.act().getVerb();
+    if (action.isWhole() && verb == Verb.VERB_HOLD) {
       return setHeld(true);
     }
-    if (deed.isWhole() && verb == Verb.VERB_RELEASE) {
+    if (action.isWhole() && verb == Verb.VERB_RELEASE) {
       return setHeld(false).thenCompose(freed -> slices().thenApply(own -> Math.max(freed, own)));
     }
     return audit()
-        .thenApply(reply -> new QueueAct(parts, finder, courier, deed.recorded(reply.getActions())))
-        .thenCompose(deed.act().hasOnly() ? QueueAct::previewed : QueueAct::slices);
+        .thenApply(reply -> new QueueAct(parts, finder, relay, action.recorded(reply.getActions())))
+        .thenCompose(action.act().hasOnly() ? QueueAct::previewed : QueueAct::slices);
   }
 
   /** A preview names its batches, and saw them where they are, so it needs no walk of the queue. */
   private CompletableFuture<Long> previewed() {
-    return sum(deed.target().partitions().stream().map(this::previewed));
+    return sum(action.target().partitions().stream().map(this::previewed));
   }
 
   private CompletableFuture<Long> previewed(int partition) {
     CompletableFuture<Long> changed = completedFuture(0L);
     Previewed.Builder slice = Previewed.newBuilder();
     int cost = 0;
-    for (BatchRanges jobs : deed.act().getOnly().getBatchesList()) {
+    for (BatchRanges jobs : action.act().getOnly().getBatchesList()) {
       long batch = jobs.getBatch();
       if (BatchIds.isSpread(batch) || BatchIds.home(batch) == partition) {
         if (cost >= BATCHES_IN_SLICE) {
@@ -70,7 +70,7 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedA
           cost = 0;
         }
         slice.addBatches(jobs);
-        cost += BatchIds.holdsSingles(batch) && !deed.target().isWhole() ? COST_OF_SINGLES : 1;
+        cost += BatchIds.holdsSingles(batch) && !action.target().isWhole() ? COST_OF_SINGLES : 1;
       }
     }
     return cost == 0 ? changed : thenAct(changed, partition, slice.build());
@@ -79,9 +79,9 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedA
   private CompletableFuture<Long> thenAct(
       CompletableFuture<Long> before, int partition, Previewed jobs) {
     ActOnQueue.Builder slice =
-        ActOnQueue.newBuilder().setQueue(queue()).setAct(deed.act().toBuilder().setOnly(jobs));
+        ActOnQueue.newBuilder().setQueue(queue()).setAct(action.act().toBuilder().setOnly(jobs));
     Order.Builder order =
-        deed.step("previewed", jobs.getBatches(0).getBatch()).setActOnQueue(slice);
+        action.step("previewed", jobs.getBatches(0).getBatch()).setActOnQueue(slice);
     return before.thenCompose(
         soFar -> send(partition, order).thenApply(reply -> soFar + reply.getChanged()));
   }
@@ -94,9 +94,7 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedA
         .thenCompose(_ -> send(POLICY_HOME, policyOrder(held)))
         .thenCompose(
             reply ->
-                courier
-                    .delivered(POLICY_HOME, reply.getNotice())
-                    .thenApply(_ -> reply.getChanged()));
+                relay.delivered(POLICY_HOME, reply.getNotice()).thenApply(_ -> reply.getChanged()));
   }
 
   private Order.Builder policyOrder(boolean held) {
@@ -108,21 +106,21 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedA
             .setSettings(SetQueueRequest.newBuilder().setName(queue()))
             .setHeld(held)
             .setChanged(changed);
-    return deed.stamp().toBuilder().setSetPolicy(policy).setAudit(deed.audit());
+    return action.stamp().toBuilder().setSetPolicy(policy).setAudit(action.audit());
   }
 
   /** An order that does nothing but leave the record, and catch a key that is used wrongly. */
   private CompletableFuture<OrderReply> audit() {
-    return send(POLICY_HOME, deed.stamp().toBuilder().setAudit(deed.audit()));
+    return send(POLICY_HOME, action.stamp().toBuilder().setAudit(action.audit()));
   }
 
   /** A sweep that its home has committed must not be missed where it has yet to arrive. */
   private CompletableFuture<Long> slices() {
-    List<Integer> partitions = deed.target().partitions();
-    return Calls.all(partitions.stream().map(p -> courier.flush(p).thenApply(_ -> true)).toList())
+    List<Integer> partitions = action.target().partitions();
+    return Calls.all(partitions.stream().map(p -> relay.flush(p).thenApply(_ -> true)).toList())
         .whenComplete(
             (_, failure) -> {
-              if (failure != null && deed.act().getVerb() != Verb.VERB_DELETE) {
+              if (failure != null && action.act().getVerb() != Verb.VERB_DELETE) {
                 partitions.forEach(p -> actMeanwhile(p, 0));
               }
             })
@@ -131,7 +129,7 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedA
 
   private CompletableFuture<Long> slices(int partition, long fromBatch, long changedSoFar) {
     return slice(partition, fromBatch)
-        .thenCompose(slice -> send(partition, deed.step("slice", fromBatch).setActOnQueue(slice)))
+        .thenCompose(slice -> send(partition, action.step("slice", fromBatch).setActOnQueue(slice)))
         .thenCompose(
             reply ->
                 deleteSweeps(partition, fromBatch, reply.getBatchesList())
@@ -149,7 +147,7 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedA
    * these orders have the first slice's key, so that slice's reply counts what they changed.
    */
   private void actMeanwhile(int partition, long fromBatch) {
-    Order.Builder order = deed.step("slice", 0).setProvisional(true);
+    Order.Builder order = action.step("slice", 0).setProvisional(true);
     Calls.whenDone(
         slice(partition, fromBatch).thenCompose(s -> send(partition, order.setActOnQueue(s))),
         reply -> {
@@ -162,11 +160,11 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedA
 
   /** A step has the same key whether or not it asks for all the rest, so a repeat may differ. */
   private CompletableFuture<ActOnQueue.Builder> slice(int partition, long fromBatch) {
-    boolean whole = deed.isWhole() && deed.act().getVerb() != Verb.VERB_DELETE;
+    boolean whole = action.isWhole() && action.act().getVerb() != Verb.VERB_DELETE;
     boolean atOnce =
         whole && (fromBatch != 0 || parts.config().thresholds().smallQueueSlices() == 0);
     ActOnQueue.Builder slice =
-        ActOnQueue.newBuilder().setQueue(queue()).setFromBatch(fromBatch).setAct(deed.act());
+        ActOnQueue.newBuilder().setQueue(queue()).setFromBatch(fromBatch).setAct(action.act());
     if (!atOnce) {
       return completedFuture(slice);
     }
@@ -197,21 +195,21 @@ record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedA
                           ended
                               .addSweeps(sweeps.get(i))
                               .addSettledThrough(verdicts.get(i).getAsLong()));
-              return send(home, deed.step("sweeps", fromBatch).setDeleteSweeps(ended));
+              return send(home, action.step("sweeps", fromBatch).setDeleteSweeps(ended));
             })
         .thenCompose(
-            reply -> courier.delivered(home, reply.getNotice()).thenApply(_ -> reply.getChanged()));
+            reply -> relay.delivered(home, reply.getNotice()).thenApply(_ -> reply.getChanged()));
   }
 
   private CompletableFuture<OrderReply> send(int partition, Order.Builder order) {
     return parts
         .partitions()
         .order(partition, order.build())
-        .thenApply(reply -> Acts.accepted(reply, deed.target()));
+        .thenApply(reply -> Acts.accepted(reply, action.target()));
   }
 
   private String queue() {
-    return deed.target().scope().getQueue();
+    return action.target().scope().getQueue();
   }
 
   private static CompletableFuture<Long> sum(Stream<CompletableFuture<Long>> counts) {

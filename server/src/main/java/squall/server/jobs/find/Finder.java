@@ -35,13 +35,13 @@ import squall.server.route.Partitions;
  */
 public final class Finder {
   private final Partitions partitions;
-  private final OutboxRelay courier;
+  private final OutboxRelay relay;
   private final JobLookups briefJobs;
   private final JobLookups fullJobs;
 
-  public Finder(Partitions partitions, OutboxRelay courier) {
+  public Finder(Partitions partitions, OutboxRelay relay) {
     this.partitions = partitions;
-    this.courier = courier;
+    this.relay = relay;
     briefJobs = new JobLookups(partitions, true);
     fullJobs = new JobLookups(partitions, false);
   }
@@ -244,7 +244,7 @@ public final class Finder {
   /** Completes once every partition has all that these batches' homes had committed by now. */
   public CompletableFuture<?> settle(Stream<Long> batches) {
     List<Integer> homes = batches.map(BatchIds::home).distinct().toList();
-    return Calls.all(homes.stream().map(home -> courier.flush(home).thenApply(_ -> true)).toList());
+    return Calls.all(homes.stream().map(home -> relay.flush(home).thenApply(_ -> true)).toList());
   }
 
   private CompletableFuture<?> checkKeys(Target target) {
@@ -270,9 +270,7 @@ public final class Finder {
           found.thenCompose(
               first ->
                   absent.test(first)
-                      ? courier
-                          .flushTo(BatchIds.home(batch), partition)
-                          .thenCompose(_ -> read.get())
+                      ? relay.flushTo(BatchIds.home(batch), partition).thenCompose(_ -> read.get())
                       : completedFuture(first));
     }
     return found.thenApply(

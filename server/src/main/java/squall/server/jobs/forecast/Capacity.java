@@ -6,7 +6,7 @@ import java.util.OptionalDouble;
 import java.util.stream.LongStream;
 import squall.api.SweepOrBuilder;
 import squall.core.proto.Part;
-import squall.core.state.RecentUse;
+import squall.core.state.usage.RecentUse;
 
 /**
  * The slots that a sweep has, counted in jobs.

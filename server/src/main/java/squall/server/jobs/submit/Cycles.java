@@ -62,7 +62,7 @@ final class Cycles {
    * Cancels a saved rerun if it waits for itself. A repeated call does so too, since the server of
    * the first may have died before it could.
    */
-  static CompletableFuture<?> cancelIfCircular(Finder finder, OutboxRelay courier, String rerun) {
+  static CompletableFuture<?> cancelIfCircular(Finder finder, OutboxRelay relay, String rerun) {
     Target target = Target.of(rerun, finder.partitionCount());
     return Standings.WITH_HEADER
         .read(finder, List.of(target.batch()))
@@ -70,7 +70,7 @@ final class Cycles {
         .exceptionallyCompose(
             failure ->
                 INVALID.explains(failure)
-                    ? cancel(finder, courier, target.batch())
+                    ? cancel(finder, relay, target.batch())
                     : failedFuture(failure));
   }
 
@@ -84,7 +84,7 @@ final class Cycles {
         .thenCompose(indexes -> new Cycles(finder, indexes).search(original, awaited));
   }
 
-  private static CompletableFuture<Boolean> cancel(Finder finder, OutboxRelay courier, long rerun) {
+  private static CompletableFuture<Boolean> cancel(Finder finder, OutboxRelay relay, long rerun) {
     Act.Builder cancel =
         Act.newBuilder()
             .setVerb(Verb.VERB_CANCEL)
@@ -96,7 +96,7 @@ final class Cycles {
     return finder
         .partitions()
         .order(home, order.build())
-        .thenCompose(reply -> courier.delivered(home, reply.getNotice()))
+        .thenCompose(reply -> relay.delivered(home, reply.getNotice()))
         .thenApply(_ -> true);
   }
 

@@ -28,13 +28,13 @@ import squall.server.webhooks.WebhookTable;
 final class Intake {
   private final FrontParts parts;
   private final Finder finder;
-  private final OutboxRelay courier;
+  private final OutboxRelay relay;
   private final Admission admission;
 
-  Intake(FrontParts parts, Finder finder, OutboxRelay courier, Admission admission) {
+  Intake(FrontParts parts, Finder finder, OutboxRelay relay, Admission admission) {
     this.parts = parts;
     this.finder = finder;
-    this.courier = courier;
+    this.relay = relay;
     this.admission = admission;
   }
 
@@ -72,7 +72,7 @@ final class Intake {
     return save(home, order, contents)
         .thenCompose(
             reply ->
-                courier
+                relay
                     .delivered(home, reply.getNotice())
                     .thenApply(
                         _ ->

@@ -20,7 +20,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
-import squall.api.InlineCode;
 import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.Row;
@@ -28,6 +27,7 @@ import squall.api.RowSetting;
 import squall.api.SettingColumns;
 import squall.api.StageRowsReply;
 import squall.api.StageRowsRequest;
+import squall.api.scripts.InlineCode;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.proto.Order;
@@ -50,7 +50,7 @@ import squall.server.route.Partitions;
 final class Staging {
   private final Finder finder;
   private final Partitions partitions;
-  private final OutboxRelay courier;
+  private final OutboxRelay relay;
   private final Admission admission;
 
   /**
@@ -72,8 +72,8 @@ final class Staging {
     }
   }
 
-  Staging(Finder finder, OutboxRelay courier, Admission admission) {
-    this.courier = courier;
+  Staging(Finder finder, OutboxRelay relay, Admission admission) {
+    this.relay = relay;
     this.finder = finder;
     this.partitions = finder.partitions();
     this.admission = admission;
@@ -147,7 +147,7 @@ final class Staging {
     IntStream others =
         IntStream.range(1, Math.min(table.pages(), partitions.count()))
             .map(page -> table.partitionOf(page, partitions.count()));
-    return courier
+    return relay
         .flush(table.home())
         .thenCompose(_ -> Calls.all(others.mapToObj(p -> share(table, p)).toList()));
   }

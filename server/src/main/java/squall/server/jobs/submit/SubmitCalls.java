@@ -35,19 +35,19 @@ import squall.server.objects.FileSettings;
  */
 public final class SubmitCalls {
   private final Finder finder;
-  private final OutboxRelay courier;
+  private final OutboxRelay relay;
   private final Intake intake;
   private final Staging staging;
   private final Reruns reruns;
   private final Privacy privacy;
   private final SharedSettings shared = new SharedSettings();
 
-  public SubmitCalls(FrontParts parts, Finder finder, OutboxRelay courier) {
+  public SubmitCalls(FrontParts parts, Finder finder, OutboxRelay relay) {
     this.finder = finder;
-    this.courier = courier;
+    this.relay = relay;
     Admission admission = new Admission(parts);
-    intake = new Intake(parts, finder, courier, admission);
-    staging = new Staging(finder, courier, admission);
+    intake = new Intake(parts, finder, relay, admission);
+    staging = new Staging(finder, relay, admission);
     reruns = new Reruns(finder, intake);
     privacy = new Privacy(finder);
   }
@@ -109,7 +109,7 @@ public final class SubmitCalls {
         save.get()
             .thenCompose(
                 saved ->
-                    Calls.afterSaving(Cycles.cancelIfCircular(finder, courier, saved.getId()))
+                    Calls.afterSaving(Cycles.cancelIfCircular(finder, relay, saved.getId()))
                         .thenApply(_ -> saved));
   }
 

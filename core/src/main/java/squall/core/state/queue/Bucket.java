@@ -1,0 +1,189 @@
+package squall.core.state.queue;
+
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.JobSpecOrBuilder;
+import squall.core.proto.Avoidance;
+import squall.core.proto.Placement;
+
+/** The queued jobs of one batch that are alike in where they wait. */
+public final class Bucket {
+  /**
+   * Unless they are held or awaiting, jobs of one kind wait in one lane.
+   *
+   * @param slots 0 unless its sweep has settings by row, and so is {@code memoryMib}
+   * @param awaiting each waits for the job with its index in another sweep
+   * @param placement only for jobs with a provisional failure
+   * @param storedCheckpoint each has its checkpoint in the cluster's store
+   * @param setupKey only for jobs that have their own setups: see {@link SetupLanes}
+   * @param avoids the machine on which the last attempt of each went wrong, or an empty one
+   */
+  public record Kind(
+      int priority,
+      boolean held,
+      boolean suspect,
+      int slots,
+      int memoryMib,
+      boolean awaiting,
+      @Nullable Placement placement,
+      boolean storedCheckpoint,
+      String setupKey,
+      Avoidance avoids) {
+    /** Those of one size are neighbours. */
+    public static final Comparator<Kind> ORDER =
+        Comparator.comparingInt(Kind::slots)
+            .thenComparingInt(Kind::memoryMib)
+            .thenComparingInt(Kind::priority)
+            .thenComparing(Kind::held)
+            .thenComparing(Kind::suspect)
+            .thenComparing(Kind::awaiting)
+            .thenComparing(Kind::storedCheckpoint)
+            .thenComparing(Kind::setupKey)
+            .thenComparing(kind -> kind.avoids.getWorker())
+            .thenComparing(kind -> kind.avoids.getAfterTrouble())
+            .thenComparing(kind -> kind.placement != null)
+            .thenComparing(Kind::placementBytes, ByteString.unsignedLexicographicalComparator());
+
+    public Kind(int priority, boolean held, boolean suspect, int slots, int memoryMib) {
+      this(
+          priority,
+          held,
+          suspect,
+          slots,
+          memoryMib,
+          false,
+          null,
+          false,
+          "",
+          Avoidance.getDefaultInstance());
+    }
+
+    /** Of a new job that has the settings of its row. */
+    public static Kind ofRow(JobSpecOrBuilder job) {
+      return new Kind(job.getPriority(), false, false, job.getSlots(), job.getMemoryMib());
+    }
+
+    public Kind withPriority(int other) {
+      return new Kind(
+          other,
+          held,
+          suspect,
+          slots,
+          memoryMib,
+          awaiting,
+          placement,
+          storedCheckpoint,
+          setupKey,
+          avoids);
+    }
+
+    public Kind withHeld(boolean other) {
+      return new Kind(
+          priority,
+          other,
+          suspect,
+          slots,
+          memoryMib,
+          awaiting,
+          placement,
+          storedCheckpoint,
+          setupKey,
+          avoids);
+    }
+
+    public Kind withAwaiting(boolean other) {
+      return new Kind(
+          priority,
+          held,
+          suspect,
+          slots,
+          memoryMib,
+          other,
+          placement,
+          storedCheckpoint,
+          setupKey,
+          avoids);
+    }
+
+    public Kind withPlacement(@Nullable Placement other) {
+      return other == null && placement == null
+          ? this
+          : new Kind(
+              priority,
+              held,
+              suspect,
+              slots,
+              memoryMib,
+              awaiting,
+              other,
+              storedCheckpoint,
+              setupKey,
+              avoids);
+    }
+
+    public Kind withStoredCheckpoint(boolean other) {
+      return other == storedCheckpoint
+          ? this
+          : new Kind(
+              priority, held, suspect, slots, memoryMib, awaiting, placement, other, setupKey,
+              avoids);
+    }
+
+    Kind withSetupKey(String other) {
+      return other.equals(setupKey)
+          ? this
+          : new Kind(
+              priority,
+              held,
+              suspect,
+              slots,
+              memoryMib,
+              awaiting,
+              placement,
+              storedCheckpoint,
+              other,
+              avoids);
+    }
+
+    public Kind withAvoids(Avoidance other) {
+      return other.equals(avoids)
+          ? this
+          : new Kind(
+              priority,
+              held,
+              suspect,
+              slots,
+              memoryMib,
+              awaiting,
+              placement,
+              storedCheckpoint,
+              setupKey,
+              other);
+    }
+
+    private ByteString placementBytes() {
+      return placement == null ? ByteString.EMPTY : placement.toByteString();
+    }
+  }
+
+  private final Kind kind;
+  private final RoaringBitmap jobs;
+
+  /** For a sweep with estimates or slices, once it has been wanted. It is not saved. */
+  StartOrder.@Nullable Head head;
+
+  public Bucket(Kind kind, RoaringBitmap jobs) {
+    this.kind = kind;
+    this.jobs = jobs;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public RoaringBitmap jobs() {
+    return jobs;
+  }
+}

@@ -1,0 +1,301 @@
+package squall.worker.connection;
+
+import io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+import squall.api.ServerMessage;
+import squall.api.WorkerMessage;
+import squall.worker.Alarm;
+import squall.worker.Observer;
+import squall.worker.Scheduler;
+
+/**
+ * Keeps one stream open to some server, and moves to another when that one fails.
+ *
+ * <p>Its timers shrink with the lease. A dead server costs at most a renewal period, a quarter of
+ * the lease in patience and a sixth in backoff, which leaves time to get past a second one.
+ */
+public final class Connection {
+  private static final long PATIENCE_MS = 4_000;
+
+  /**
+   * A new machine that has picked a silent server must still have work within a second. From
+   * another region, the next server takes 400 ms of that.
+   */
+  private static final long FIRST_PATIENCE_MS = 500;
+
+  private static final long BACKOFF_MS = 2_000;
+  private static final long FIRST_BACKOFF_MS = 20;
+
+  /** A server that the others can reach, but not this worker, is not tried over and over. */
+  private static final long BETWEEN_SUGGESTIONS_MS = 120_000;
+
+  /** The slowest upload that is not taken for silence: 2 Mbit/s. */
+  private static final long UPLOAD_BYTES_PER_MS = 256;
+
+  /** The worker, as its connection sees it. */
+  public interface Owner {
+    /** A new stream is open. Nothing sent on an earlier one will be answered. */
+    void onOpen();
+
+    void onMessage(ServerMessage message);
+
+    /**
+     * The server that we were with turned us away for a reason that waiting will not mend.
+     *
+     * @param forALease a whole lease has passed since the first did so
+     */
+    void onRefused(String reason, boolean forALease);
+
+    /** Something changed that the next message, or the worker's exit, depends on. */
+    void onChange();
+
+    boolean awaitsAnswer();
+
+    boolean holdsLeases();
+
+    /** The time until its next renewal, if it sends only when it renews. Otherwise 0. */
+    long unhurriedMs();
+  }
+
+  private final Scheduler scheduler;
+  private final ServerTransport transport;
+  private final Owner owner;
+  private final Observer observer;
+  private final Alarm silence;
+  private final Alarm farewell;
+  private final Alarm reopening;
+  private final KnownServers servers;
+  private @Nullable Session session;
+  private String server = "";
+  private @Nullable String suggested;
+  private long suggestibleFromMs = Long.MIN_VALUE;
+  private int failures;
+  private int refusals;
+  private long firstRefusedMs;
+  private long leaseMs = 30_000;
+  private boolean everHeard;
+  private boolean moving;
+
+  public Connection(
+      Scheduler scheduler, ServerTransport transport, Owner owner, Observer observer) {
+    this.observer = observer;
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.owner = owner;
+    servers = new KnownServers(transport, scheduler.random());
+    silence = new Alarm(scheduler, this::onSilence);
+    farewell = new Alarm(scheduler, this::reconnect);
+    reopening = new Alarm(scheduler, this::open);
+  }
+
+  public void open() {
+    server = servers.pick(server, suggested);
+    suggested = null;
+    session = new Session(server);
+    owner.onOpen();
+  }
+
+  public void close() {
+    if (session != null) {
+      session.stream.close();
+    }
+    abandon();
+  }
+
+  /** Stops listening and trying, without telling the server. */
+  public void abandon() {
+    session = null;
+    moving = false;
+    silence.clear();
+    farewell.clear();
+    reopening.clear();
+  }
+
+  public boolean isOpen() {
+    return session != null;
+  }
+
+  /** Whether a server has spoken on the present stream. */
+  boolean isHeard() {
+    return session != null && session.heard;
+  }
+
+  public boolean everHeard() {
+    return everHeard;
+  }
+
+  /** Whether it waits for `quiet` before it goes to another server. */
+  public boolean isMoving() {
+    return moving;
+  }
+
+  public void send(WorkerMessage message, long checkpointBytes) {
+    if (session == null) {
+      return;
+    }
+    session.stream.send(message);
+    if (message.hasRenewal() || message.getReportsCount() > 0) {
+      long uploadMs = Math.min(patienceMs(), checkpointBytes / UPLOAD_BYTES_PER_MS);
+      silence.setUnlessSet(patienceMs() + uploadMs);
+    }
+  }
+
+  public void learnLease(long ttlMs) {
+    leaseMs = ttlMs;
+  }
+
+  long leaseMs() {
+    return leaseMs;
+  }
+
+  /** How long an answer may take. */
+  public long patienceMs() {
+    if (!isHeard() && servers.isDoubtful(server)) {
+      return owner.holdsLeases() ? longestBackoffMs() : PATIENCE_MS;
+    }
+    if (owner.holdsLeases()) {
+      return Math.min(PATIENCE_MS, leaseMs / 4);
+    }
+    // A lost zone silences a third of the servers.
+    if (!everHeard && 3 * failures < servers.count() && servers.count() > 1) {
+      return FIRST_PATIENCE_MS;
+    }
+    // With nothing at stake, outwait a handshake on a machine that is starved of CPU.
+    return PATIENCE_MS << Math.min(3, failures / servers.count());
+  }
+
+  /** The server has confirmed a renewal. */
+  void onServedWell() {
+    if (session != null && !session.servedWell) {
+      session.servedWell = true;
+      servers.servedWell(server);
+      observer.onNote("Connected to " + server + ".");
+    }
+    failures = 0;
+    refusals = 0;
+  }
+
+  /** Leaves a server that still talks, first letting it deliver grants that are on their way. */
+  public void move(long waitMs) {
+    if (session != null && !moving) {
+      moving = true;
+      farewell.setIn(waitMs);
+      owner.onChange();
+    }
+  }
+
+  /** Moves to the server with that URL, if it can expect to reach it. */
+  public void consider(String url) {
+    if (!url.equals(server) && !servers.isDoubtful(url) && scheduler.nowMs() >= suggestibleFromMs) {
+      suggestibleFromMs = scheduler.nowMs() + BETWEEN_SUGGESTIONS_MS;
+      suggested = url;
+      move(patienceMs());
+    }
+  }
+
+  private void onSilence() {
+    if (silence.lateMs() > patienceMs() / 4) {
+      // We were paused, and the answer may be waiting in the socket.
+      silence.setIn(patienceMs());
+    } else {
+      boolean wasInStep = failures == 0 && owner.unhurriedMs() > 0;
+      fail("it does not answer.");
+      if (wasInStep) {
+        // Each worker found out by its own renewal, so they are already spread over a period.
+        reopening.setIn(0);
+      }
+    }
+  }
+
+  private void fail(String why) {
+    if (failures < servers.count()) {
+      observer.onNote("Cannot use " + server + ": " + why);
+    }
+    reconnect();
+  }
+
+  private void reconnect() {
+    close();
+    failures++;
+    // If a busy server's workers all came at once, the others would fall behind.
+    long unhurriedMs = failures == 1 && suggested == null ? owner.unhurriedMs() : 0;
+    reopening.setIn(
+        unhurriedMs > 0
+            ? Math.min(unhurriedMs, leaseMs / 6)
+            : scheduler.random().nextLong(backoffMs() + 1));
+    owner.onChange();
+  }
+
+  private long backoffMs() {
+    boolean firstRound = failures < servers.count();
+    // The wait for a doubtful server has taken the place of a backoff.
+    if ((firstRound && !everHeard) || suggested != null || servers.isDoubtful(server)) {
+      return FIRST_BACKOFF_MS;
+    }
+    long longestMs = longestBackoffMs();
+    // Quick second tries would land among the first, and make a peak of them.
+    return firstRound && failures == 1 ? longestMs / 2 : longestMs;
+  }
+
+  private long longestBackoffMs() {
+    return Math.min(BACKOFF_MS, leaseMs / 15);
+  }
+
+  private void onRefusal(String why) {
+    if (refusals++ == 0) {
+      firstRefusedMs = scheduler.nowMs();
+    }
+    // One server alone may be behind on tokens.
+    if (refusals >= servers.count()) {
+      owner.onRefused(why, scheduler.nowMs() - firstRefusedMs > leaseMs);
+    }
+  }
+
+  private static boolean isRefusal(Status status) {
+    return switch (status.getCode()) {
+      case UNAUTHENTICATED, PERMISSION_DENIED, INVALID_ARGUMENT, FAILED_PRECONDITION -> true;
+      default -> false;
+    };
+  }
+
+  /** One stream. Once replaced it ignores what it hears. */
+  private final class Session implements ServerTransport.Listener {
+    private final ServerTransport.Stream stream;
+    private boolean heard;
+    private boolean servedWell;
+
+    Session(String server) {
+      stream = transport.open(server, this);
+    }
+
+    @Override
+    public void onMessage(ServerMessage message) {
+      if (!equals(session)) {
+        return;
+      }
+      heard = true;
+      everHeard = true;
+      owner.onMessage(message);
+      if (moving && message.getQuiet()) {
+        reconnect();
+      } else if (equals(session) && owner.awaitsAnswer()) {
+        silence.setIn(patienceMs());
+      } else {
+        silence.clear();
+      }
+    }
+
+    @Override
+    public void onBreak(Status status) {
+      if (!equals(session)) {
+        return;
+      }
+      String why = status.getDescription() == null ? "the stream ended" : status.getDescription();
+      fail(status.getCause() == null ? why : why + " (" + status.getCause().getMessage() + ")");
+      // A doubtful address may be another cluster's.
+      if (isRefusal(status) && !servers.isDoubtful(server)) {
+        onRefusal(why);
+      }
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package squall.worker.connection;
+
+import java.util.ArrayDeque;
+import java.util.OptionalLong;
+import squall.api.Renewal;
+import squall.api.RenewalAnswer;
+import squall.worker.Alarm;
+import squall.worker.Scheduler;
+
+/** Says when to renew, and gives up on a server that does not confirm renewals. */
+public final class Renewals {
+  private static final int UNCONFIRMED_TO_MOVE = 2;
+
+  /**
+   * So many misses, or half a lease. A slow partition is as slow through any server, and a move
+   * costs both dearly.
+   */
+  private static final int BUSY_TO_MOVE = 3;
+
+  /** After a miss it renews at least this often, though an overloaded server asks for less. */
+  private static final int RETRIES_IN_LEASE = 6;
+
+  private record Sent(long id, long atMs) {}
+
+  private final Scheduler scheduler;
+  private final Connection connection;
+  private final Runnable onDue;
+  private final Alarm beat;
+  private final Alarm overdue;
+
+  /** Oldest first. Bounded, since a renewal that is overdue counts as unconfirmed. */
+  private final ArrayDeque<Sent> unanswered = new ArrayDeque<>(2);
+
+  private long periodMs;
+  private long nextId = 1;
+  private long freshAsOfMs;
+
+  /** When the last renewal that this stream confirmed was sent, or else when it was opened. */
+  private long confirmedAsOfMs;
+
+  /** The cluster's time less the scheduler's. It holds at any server, so it outlasts a stream. */
+  private OptionalLong timeLeadMs = OptionalLong.empty();
+
+  private int unconfirmed;
+  private boolean due;
+
+  public Renewals(Scheduler scheduler, Connection connection, Runnable onDue) {
+    this.scheduler = scheduler;
+    this.connection = connection;
+    this.onDue = onDue;
+    beat = new Alarm(scheduler, this::onBeat);
+    overdue = new Alarm(scheduler, this::onOverdue);
+  }
+
+  public void onOpen() {
+    unanswered.clear();
+    overdue.clear();
+    unconfirmed = 0;
+    freshAsOfMs = scheduler.nowMs();
+    confirmedAsOfMs = freshAsOfMs;
+    renewNow();
+  }
+
+  public void stop() {
+    beat.clear();
+    overdue.clear();
+  }
+
+  public void setPeriod(long newPeriodMs) {
+    if (newPeriodMs != periodMs) {
+      periodMs = newPeriodMs;
+      pickPhase();
+    }
+  }
+
+  /** Asks for a renewal in the next message, and returns the ID that it will have. */
+  public long renewNow() {
+    due = true;
+    onDue.run();
+    return nextId;
+  }
+
+  /** The time until the next renewal, if messages gather for a whole period. Otherwise 0. */
+  public long untilNextMs(long gatherMs) {
+    return gatherMs >= periodMs ? beat.leftMs() : 0;
+  }
+
+  public boolean isDue() {
+    return due;
+  }
+
+  /** The cluster's time, as a server has just told it. */
+  public void onTime(long timeMs) {
+    timeLeadMs = OptionalLong.of(timeMs - scheduler.nowMs());
+  }
+
+  /** Notes that a renewal is being sent, and gives it its ID and its date. */
+  public Renewal.Builder send(Renewal.Builder renewal) {
+    due = false;
+    unanswered.add(new Sent(nextId, scheduler.nowMs()));
+    overdue.setUnlessSet(overdueMs());
+    timeLeadMs.ifPresent(leadMs -> renewal.setDatedMs(scheduler.nowMs() + leadMs));
+    return renewal.setId(nextId++);
+  }
+
+  public boolean awaitsAnswer() {
+    return !unanswered.isEmpty();
+  }
+
+  /**
+   * The most time that the next message can have spent on its way or in our socket: it was sent
+   * after the last answer, which was sent after its question.
+   */
+  public long greatestDelayMs() {
+    return scheduler.nowMs() - freshAsOfMs;
+  }
+
+  public void onAnswer(RenewalAnswer answer) {
+    while (!unanswered.isEmpty() && unanswered.getFirst().id() <= answer.getId()) {
+      freshAsOfMs = unanswered.removeFirst().atMs();
+    }
+    if (unanswered.isEmpty()) {
+      overdue.clear();
+    } else {
+      overdue.setIn(overdueMs());
+    }
+    if (answer.getBusy()) {
+      onBusy();
+    } else if (answer.getUnconfirmed()) {
+      onUnconfirmed();
+    } else {
+      unconfirmed = 0;
+      confirmedAsOfMs = freshAsOfMs;
+      connection.onServedWell();
+    }
+  }
+
+  private void onBusy() {
+    long leaseMs = connection.leaseMs();
+    if (++unconfirmed >= BUSY_TO_MOVE || scheduler.nowMs() - confirmedAsOfMs >= leaseMs / 2) {
+      connection.move(connection.patienceMs() / 4);
+    }
+    beat.setBy(Math.max(scheduler.nowMs(), freshAsOfMs + leaseMs / RETRIES_IN_LEASE));
+  }
+
+  private void onUnconfirmed() {
+    if (++unconfirmed < UNCONFIRMED_TO_MOVE) {
+      renewNow();
+    } else {
+      connection.move(connection.patienceMs() / 4);
+    }
+  }
+
+  /** The server talks, or the connection would have left it, but not about our renewal. */
+  private void onOverdue() {
+    if (overdue.lateMs() > connection.patienceMs() / 4) {
+      overdue.setIn(overdueMs());
+    } else if (connection.isHeard()) {
+      onUnconfirmed();
+    }
+  }
+
+  /** A little longer than the connection waits in silence, so that it speaks first. */
+  private long overdueMs() {
+    return connection.patienceMs() * 9 / 8;
+  }
+
+  private void onBeat() {
+    if (beat.lateMs() > periodMs) {
+      // Machines that were paused together wake together.
+      pickPhase();
+    } else {
+      beat.setIn(periodMs - beat.lateMs());
+    }
+    renewNow();
+  }
+
+  /** It is then kept. Renewals that joined other messages would follow the fleet into waves. */
+  private void pickPhase() {
+    beat.setIn(1 + scheduler.random().nextLong(periodMs));
+  }
+}

@@ -1,0 +1,362 @@
+package squall.worker.lease;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import squall.api.Finding;
+import squall.api.Inquiry;
+import squall.api.Lease;
+import squall.api.LeaseRef;
+import squall.api.Outcome;
+import squall.api.Renewal;
+import squall.api.RenewalAnswer;
+import squall.api.Strikes;
+import squall.api.Tail;
+import squall.worker.Observer;
+import squall.worker.OutputEnd;
+import squall.worker.Runner;
+import squall.worker.Scheduler;
+import squall.worker.WorkerConfig;
+import squall.worker.blame.Blame;
+import squall.worker.blame.FailedSetups;
+import squall.worker.blame.FailureReports;
+import squall.worker.blame.SuspectPlaces;
+import squall.worker.capacity.Devices;
+import squall.worker.capacity.Lookahead;
+import squall.worker.capacity.SlotThrottle;
+import squall.worker.capacity.WorkerCapacity;
+import squall.worker.connection.Renewals;
+import squall.worker.connection.ReportSender;
+import squall.worker.lease.LeaseState.Copy;
+
+/** The leases that a worker holds: admits them, starts their jobs, and forgets them. */
+public final class HeldLeases {
+  public final WorkerCapacity capacity;
+  public final ReportSender sender;
+  final LastReports reports;
+  public final Shutdown shutdown;
+  final HandBacks handBacks;
+  final Slices slices;
+  public final Evictions evictions;
+  public final Blame blame;
+  public final SlotThrottle throttle;
+  public final Lookahead lookahead;
+  public final FailedSetups failedSetups;
+  final Troubles troubles;
+  final InterimVerdicts interimVerdicts;
+  final String worker;
+  final Runnable onChange;
+  public final SetupProgress setups = new SetupProgress();
+
+  private final int slots;
+  private final WaitingLeases waiting;
+  private final Renewals renewals;
+  private final Devices devices;
+  private final Scheduler scheduler;
+  private final Runner runner;
+  private final Observer observer;
+
+  /** Each job's newest lease, until that is closed and its job is gone. */
+  private final Map<String, HeldLease> byJob = new LinkedHashMap<>();
+
+  private int running;
+
+  public HeldLeases(
+      WorkerConfig settings,
+      Scheduler scheduler,
+      Runner runner,
+      Observer observer,
+      Renewals renewals,
+      Runnable onChange) {
+    this.renewals = renewals;
+    this.worker = settings.name();
+    this.scheduler = scheduler;
+    this.runner = runner;
+    this.observer = observer;
+    this.onChange = onChange;
+    capacity =
+        new WorkerCapacity(settings, new SuspectPlaces(settings.slots(), scheduler, onChange));
+    devices = new Devices(settings);
+    sender = new ReportSender(scheduler, observer, onChange, this::close, this::forgetIfDone);
+    reports = new LastReports(scheduler, capacity, sender);
+    shutdown = new Shutdown(scheduler, byJob.values(), reports);
+    interimVerdicts = new InterimVerdicts(scheduler, sender);
+    handBacks = new HandBacks(scheduler);
+    slices = new Slices(scheduler, handBacks, renewals::renewNow);
+    evictions =
+        new Evictions(capacity, handBacks, byJob.values(), this::startIfReady, reports::refuse);
+    blame =
+        new Blame(
+            scheduler,
+            observer,
+            byJob.values(),
+            capacity,
+            new FailureReports(reports, sender),
+            onChange);
+    throttle = new SlotThrottle(settings.slots(), scheduler, observer, onChange);
+    slots = settings.slots();
+    lookahead = new Lookahead(slots, scheduler, onChange);
+    waiting = new WaitingLeases(scheduler, capacity, lookahead, reports::refuse);
+    troubles =
+        new Troubles(scheduler, throttle, capacity::busySlots, reports::report, this::inquire);
+    failedSetups = new FailedSetups(scheduler, onChange);
+  }
+
+  public int size() {
+    return byJob.size();
+  }
+
+  List<HeldLease> all() {
+    return List.copyOf(byJob.values());
+  }
+
+  /** The leases that run or wait for the servers. */
+  public int backlog() {
+    return byJob.size() - reports.held() - blame.held() - waiting.size();
+  }
+
+  /** How many slots its leases may take together, with at most so many leased ahead. */
+  public int slotsToOffer(int mostAhead) {
+    return isHeldBack()
+        ? blame.restraint.allowed(throttle.slots())
+        : slots + Math.min(mostAhead, lookahead.slots());
+  }
+
+  private boolean isHeldBack() {
+    return blame.restraint.allowed(throttle.slots()) < slots;
+  }
+
+  /** Starts the waiting jobs for which there is room. */
+  public void startWaiting() {
+    while (waiting.size() > 0 && !isHeldBack()) {
+      HeldLease held = waiting.next();
+      if (held == null) {
+        return;
+      }
+      held.admittedAtMs = scheduler.nowMs();
+      startIfReady(held);
+    }
+  }
+
+  /** Why this machine has taken itself out, or "". */
+  public String quarantine() {
+    String reason = blame.restraint.quarantine.reason();
+    return reason.isEmpty() ? throttle.whyClosed() : reason;
+  }
+
+  private void inquire(Inquiry inquiry) {
+    blame.inquiries().add(inquiry);
+    onChange.run();
+  }
+
+  public void onFinding(Finding finding) {
+    blame.onFinding(finding);
+    troubles.onFinding(finding);
+  }
+
+  public boolean isEmpty() {
+    return byJob.isEmpty() && running == 0;
+  }
+
+  public boolean runsJobs() {
+    return running > 0;
+  }
+
+  /** Whether it runs jobs, and each of them has a checkpoint and is not being tidied up. */
+  public boolean movable() {
+    for (HeldLease held : byJob.values()) {
+      if (held.isRunning() && (!held.saves.any() || held.atMostOnce || held.verdict() != null)) {
+        return false;
+      }
+    }
+    return running > 0;
+  }
+
+  /**
+   * Takes a lease.
+   *
+   * @param mayHaveExpired if so, a renewal must confirm it before its job starts
+   */
+  public void admit(Lease lease, boolean mayHaveExpired) {
+    HeldLease held = new HeldLease(lease);
+    held.admittedAtMs = scheduler.nowMs();
+
+    boolean doubtful = mayHaveExpired || held.isSuspect() || wasLostHere(lease);
+    boolean fits = capacity.spare().covers(held);
+    boolean preempts = !fits && !lease.hasProvisional() && lease.getSpec().getPreempt();
+    if (preempts) {
+      evictions.admit(held);
+    }
+    if (doubtful || preempts) {
+      held.awaitRenewal(renewals.renewNow());
+    }
+    capacity.take(held);
+    HeldLease old = byJob.get(held.jobId());
+    if (old != null && old.ref.getEpoch() >= lease.getEpoch()) {
+      capacity.freeUnstarted(held);
+      return;
+    }
+    byJob.put(held.jobId(), held);
+    if (old != null) {
+      replace(old, held);
+    }
+    if (lease.hasProvisional()) {
+      reports.finish(held, LeaseReports.completion(held, lease.getProvisional()));
+    } else if (shutdown.isLeaving()) {
+      reports.release(held);
+    } else if (Strikes.areTooMany(lease)) {
+      reports.finish(held, LeaseReports.completion(held, Accusation.against(lease)));
+    } else if (!capacity.suspects.admit(held)) {
+      reports.refuse(held);
+    } else if (preempts || (fits && waiting.size() == 0)) {
+      startIfReady(held);
+    } else {
+      waiting.add(held);
+    }
+  }
+
+  /** The servers then count the loss of this lease only if it has been renewed. */
+  private boolean wasLostHere(Lease lease) {
+    return lease.getAttemptsCount() > 0
+        && lease.getAttemptsList().stream()
+            .anyMatch(
+                it -> it.getOutcome() == Outcome.OUTCOME_LOST && it.getWorker().equals(worker));
+  }
+
+  public void addTo(Renewal.Builder renewal) {
+    for (HeldLease held : byJob.values()) {
+      if (!held.isOver()) {
+        renewal.addLeases(held.ref);
+      }
+    }
+    slices.addTo(renewal);
+  }
+
+  public void onRenewed(RenewalAnswer answer) {
+    for (LeaseRef lost : answer.getLostList()) {
+      HeldLease held = byJob.get(lost.getJobId());
+      // Our own last report may be what ended the lease. Its answer will tell.
+      if (held != null && held.ref.getEpoch() == lost.getEpoch() && held.last() == null) {
+        close(held, lost.getCancelled() ? Outcome.OUTCOME_CANCELLED : Outcome.OUTCOME_LOST);
+      }
+    }
+    for (LeaseRef changed : answer.getReprioritizedList()) {
+      HeldLease held = byJob.get(changed.getJobId());
+      if (held != null && held.ref.getEpoch() == changed.getEpoch()) {
+        held.priority = changed.getPriority();
+      }
+    }
+    if (answer.getUnconfirmed()) {
+      return;
+    }
+    for (HeldLease held : byJob.values()) {
+      if (held.awaitedRenewal() != 0 && held.awaitedRenewal() <= answer.getId()) {
+        held.awaitRenewal(0);
+        startIfReady(held);
+      }
+    }
+    evictions.onRenewed(answer.getId());
+    slices.onRenewed(answer);
+  }
+
+  public Tail tail(Tail question) {
+    HeldLease held = byJob.get(question.getJobId());
+    Runner.Run run = held == null ? null : held.run();
+    Tail.Builder answer = question.toBuilder();
+    if (run == null) {
+      return answer.setAbsent(true).build();
+    }
+    OutputEnd end = run.outputEnd();
+    return answer.setOutput(end.text()).setOffset(end.offset()).build();
+  }
+
+  private void replace(HeldLease old, HeldLease held) {
+    HeldLease copy = old.isRunning() ? old : old.predecessor;
+    close(old, Outcome.OUTCOME_LOST);
+    if (copy != null && copy.isRunning()) {
+      held.predecessor = copy;
+    }
+  }
+
+  private void startIfReady(HeldLease held) {
+    if (!(held.copy() instanceof Copy.Waiting(Lease granted, long awaitedRenewal))
+        || held.seat == WorkerCapacity.Seat.AWAITED
+        || awaitedRenewal != 0
+        || held.predecessor != null
+        || evictions.delays(held)) {
+      return;
+    }
+    Lease lease = devices.take(held, granted);
+    if (lease != null) {
+      running++;
+      blame.onStart(held);
+      slices.onStart(held, lease);
+      held.onStart(runner.start(lease, new RunningAttempt(this, scheduler, held, lease)));
+    }
+  }
+
+  /** Lets jobs that need no store run on. Devices stay with a job until its finally script. */
+  void vacate(HeldLease held) {
+    if (held.use.isEmpty()) {
+      capacity.free(held);
+      capacity.suspects.release(held);
+      evictions.review();
+      onChange.run();
+    }
+  }
+
+  /** Frees what a job used, has its lease concluded unless that is over, and starts what waited. */
+  void onEnded(HeldLease held, Runnable conclude) {
+    running--;
+    capacity.free(held);
+    if (!held.use.isEmpty()) {
+      devices.giveBack(held);
+      byJob.values().forEach(this::startIfReady);
+    }
+    slices.onEnd(held);
+    evictions.review();
+    setups.stopAwaiting(held);
+    if (!held.isOver()) {
+      conclude.run();
+    }
+    capacity.suspects.onGone(held);
+    forgetIfDone(held);
+    HeldLease successor = byJob.get(held.jobId());
+    if (successor != null && held.equals(successor.predecessor)) {
+      successor.predecessor = null;
+      startIfReady(successor);
+      forgetIfDone(successor);
+    }
+  }
+
+  private void close(HeldLease held, Outcome reason) {
+    if (held.isInterruptible()) {
+      String why = reason == Outcome.OUTCOME_CANCELLED ? "it was cancelled" : "its lease is lost";
+      observer.onNote("Stopping job " + held.jobId() + ": " + why + ".");
+    }
+    if (reason == Outcome.OUTCOME_LOST && !held.isOver()) {
+      LeaseReports.afterLoss(held).map(held::epilogue).ifPresent(sender::post);
+    }
+    capacity.freeUnstarted(held);
+    held.close(reason);
+    forgetIfDone(held);
+  }
+
+  private void forgetIfDone(HeldLease held) {
+    boolean done =
+        held.isOver()
+            && !held.isRunning()
+            && held.predecessor == null
+            && held.sending.unansweredOwes == 0;
+    if (done && byJob.remove(held.jobId(), held) && held.isCancelled()) {
+      LeaseReports.afterCancel(held)
+          .map(held::epilogue)
+          .ifPresent(
+              epilogue -> {
+                byJob.put(held.jobId(), epilogue);
+                sender.post(epilogue);
+              });
+    }
+    onChange.run();
+  }
+}

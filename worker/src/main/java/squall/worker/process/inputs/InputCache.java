@@ -1,0 +1,257 @@
+package squall.worker.process.inputs;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import squall.api.FileTrees;
+import squall.client.files.Downloads;
+import squall.client.files.InputFiles;
+import squall.client.files.Transfer;
+import squall.worker.files.Turns;
+import squall.worker.linux.Disk;
+import squall.worker.linux.Spawner;
+import squall.worker.process.folders.Manifest;
+import squall.worker.process.folders.Workspace;
+import squall.worker.process.outputs.CopiedReports;
+
+/**
+ * Fetches each input once, for each queue, and keeps it by its content. Those that no job uses are
+ * removed, the least recently used first, to make room. For any thread but the event loop, since
+ * all of it waits for the disk.
+ */
+public final class InputCache {
+  /** As the system says it. */
+  static final String DISK_FULL = "No space left on device";
+
+  private static final String CONTENT = "input";
+
+  /** What a file is counted as at least, and so a bound on their number. */
+  private static final long LEAST_BYTES = 16 << 10;
+
+  /**
+   * A digest is only its submitter's claim, and proves no right to the files. Whoever may submit to
+   * a queue may read all that its jobs were given.
+   */
+  private record Key(String queue, String digest, boolean isFolder, HashCode modesAndTimes) {}
+
+  private final Workspace workspace;
+  private final CacheSpace space;
+  private final Turns<Key> turns = new Turns<>();
+  private final Map<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+  public InputCache(Workspace workspace, CacheSpace space) {
+    this.workspace = workspace;
+    this.space = space;
+  }
+
+  /** Returns the input, whole, and keeps it until it is released. */
+  Entry acquire(String queue, InputFiles input, Downloads downloads, Transfer transfer)
+      throws IOException {
+    Hasher facts = Hashing.sha256().newHasher();
+    input.files().forEach(it -> facts.putBoolean(it.getExecutable()).putLong(it.getWrittenNs()));
+    Key key = new Key(queue, input.digest(), input.isFolder(), facts.hash());
+    Entry entry = use(key, input);
+    try (Turns.Turn _ = turns.take(key, transfer)) {
+      if (entry.manifest != null && !entry.isWhole()) {
+        // Mending it would hide the loss from the jobs that use it now.
+        unlist(entry);
+      }
+      if (!isListed(entry)) {
+        release(entry);
+        entry = use(key, input);
+      }
+      if (entry.manifest == null) {
+        evict(space.forInputs());
+        requireRoom(entry);
+        entry.fill(input, downloads, transfer);
+      }
+      return entry;
+    } catch (IOException | RuntimeException e) {
+      release(entry);
+      throw e;
+    }
+  }
+
+  /** A fetch that cannot end would only fill the disk under the other jobs. */
+  private void requireRoom(Entry entry) throws IOException {
+    Path place = entry.folder.resolveSibling("");
+    if (Disk.of(place, true).freeBytes() < entry.size) {
+      dropUnused();
+      if (Disk.of(place, true).freeBytes() < entry.size) {
+        throw new IOException(DISK_FULL);
+      }
+    }
+  }
+
+  void release(Entry entry) {
+    if (leave(entry)) {
+      entry.remove();
+    }
+    evict(space.forInputs());
+  }
+
+  static long roomFor(InputFiles input) {
+    return input.files().stream().mapToLong(it -> Math.max(LEAST_BYTES, it.getBytes())).sum();
+  }
+
+  /** This alone waits for no disk. */
+  synchronized long unusedBytes() {
+    return entries.values().stream().filter(it -> it.users == 0).mapToLong(it -> it.size).sum();
+  }
+
+  /** Removes all that no job uses. */
+  public void dropUnused() {
+    evict(-1);
+  }
+
+  private void evict(long mostBytes) {
+    for (Entry victim; (victim = nextVictim(mostBytes)) != null; ) {
+      victim.remove();
+    }
+  }
+
+  /** The newest stays even if it alone is too large, or every job would fetch it again. */
+  private synchronized @Nullable Entry nextVictim(long mostBytes) {
+    int candidates =
+        space.inputBytes.get() <= mostBytes ? 0 : entries.size() - (mostBytes < 0 ? 0 : 1);
+    Entry victim =
+        entries.values().stream()
+            .limit(Math.max(0, candidates))
+            .filter(it -> it.users == 0)
+            .findFirst()
+            .orElse(null);
+    if (victim != null) {
+      unlist(victim);
+    }
+    return victim;
+  }
+
+  private synchronized Entry use(Key key, InputFiles input) {
+    Entry entry = entries.get(key);
+    if (entry == null) {
+      entry = new Entry(key, workspace.newPath("in"), Math.max(LEAST_BYTES, roomFor(input)), input);
+      entries.put(key, entry);
+      space.inputBytes.addAndGet(entry.size);
+    }
+    entry.users++;
+    return entry;
+  }
+
+  /** Returns whether its folder is now to be removed. */
+  private synchronized boolean leave(Entry entry) {
+    if (--entry.users == 0 && entry.manifest == null) {
+      unlist(entry);
+    }
+    return entry.users == 0 && !isListed(entry);
+  }
+
+  private synchronized boolean isListed(Entry entry) {
+    return entry.equals(entries.get(entry.key));
+  }
+
+  private synchronized void unlist(Entry entry) {
+    if (entries.remove(entry.key, entry)) {
+      space.inputBytes.addAndGet(-entry.size);
+    }
+  }
+
+  /** One input on this machine's disk. */
+  static final class Entry {
+    private final Key key;
+    private final Path folder;
+    private final long size;
+    private final List<CopiedReports.Given> files;
+    private final long newestNs;
+    private int users;
+    private volatile @Nullable Manifest manifest;
+
+    private Entry(Key key, Path folder, long size, InputFiles input) {
+      this.key = key;
+      this.folder = folder;
+      this.size = size;
+      files =
+          input.files().stream()
+              .map(it -> CopiedReports.Given.of(it.getSha256(), it.getWrittenNs()))
+              .toList();
+      newestNs = files.stream().mapToLong(CopiedReports.Given::writtenNs).max().orElse(0);
+    }
+
+    long newestNs() {
+      return newestNs;
+    }
+
+    List<CopiedReports.Given> files() {
+      return files;
+    }
+
+    /** Its file or folder. */
+    Path path() {
+      return folder.resolve(CONTENT);
+    }
+
+    String digest() {
+      return key.digest();
+    }
+
+    boolean isFolder() {
+      return key.isFolder();
+    }
+
+    boolean isWhole() {
+      Manifest made = manifest;
+      return made != null && made.isWhole();
+    }
+
+    private void fill(InputFiles input, Downloads downloads, Transfer transfer) throws IOException {
+      input.download(downloads, folder, CONTENT, transfer);
+      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+      try (Stream<Path> tree = Files.walk(path())) {
+        for (Path path : (Iterable<Path>) tree::iterator) {
+          String mode = Files.isExecutable(path) ? "r-xr-xr-x" : "r--r--r--";
+          Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(mode));
+        }
+      }
+      Spawner.awaitStarts();
+      manifest = Manifest.of(folder);
+    }
+
+    /** For a job that cannot be given a read-only mount, and could otherwise spoil it for all. */
+    void copyTo(Path target) throws IOException {
+      List<Path> paths;
+      try (Stream<Path> tree = Files.walk(path())) {
+        paths = tree.toList();
+      }
+      for (Path path : paths) {
+        Path copy = target.resolve(path().relativize(path));
+        if (Files.isDirectory(path)) {
+          Files.createDirectory(copy);
+        } else {
+          Files.setLastModifiedTime(Files.copy(path, copy), Files.getLastModifiedTime(path));
+        }
+      }
+      // A folder must be writable to be moved, so the top one's mode is left to its mover.
+      for (Path path : paths.subList(isFolder() ? 1 : 0, paths.size())) {
+        Files.setPosixFilePermissions(
+            target.resolve(path().relativize(path)), Files.getPosixFilePermissions(path));
+      }
+      Spawner.awaitStarts();
+    }
+
+    private void remove() {
+      try {
+        FileTrees.delete(folder);
+      } catch (IOException _) {
+        // It goes with the worker's folder.
+      }
+    }
+  }
+}
