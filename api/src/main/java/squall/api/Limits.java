@@ -5,6 +5,9 @@ public final class Limits {
   /** The version of the Work stream's rules. */
   public static final int WORK_PROTOCOL = 3;
 
+  /** Servers refuse the workers of releases before 0.5.0 that speak less than this. */
+  public static final int OLDEST_WORK_PROTOCOL = 3;
+
   public static final int REQUEST_BYTES = 8 << 20;
 
   /** Servers keep replies under this by paging. */

@@ -8,12 +8,18 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.AccessTarget;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaFieldAccess;
 import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
+import squall.core.replay.OldCancels;
+import squall.core.replay.OldStartedImage;
+import squall.core.replay.Watches;
 import squall.core.state.ApplyContext;
 import squall.core.state.PartitionView;
 import squall.core.state.batch.Batch;
@@ -34,6 +40,11 @@ final class PackagesTest {
           .withImportOption(location -> !location.contains("/proto/"))
           .importPackages("squall.core");
 
+  /** With the parts of it that read the data of earlier releases. */
+  private static final DescribedPredicate<JavaClass> STATE =
+      resideInAPackage("squall.core.state..")
+          .or(belongToAnyOf(OldCancels.class, OldStartedImage.class, Watches.class));
+
   @Test
   void eachPackageUsesOnlyThoseBelowIt() {
     layeredArchitecture()
@@ -45,7 +56,7 @@ final class PackagesTest {
         .layer("query")
         .definedBy("squall.core.query")
         .layer("state")
-        .definedBy("squall.core.state")
+        .definedBy("squall.core.state..")
         .layer("failures")
         .definedBy("squall.core.failures")
         .layer("compare")
@@ -72,8 +83,41 @@ final class PackagesTest {
   }
 
   @Test
-  void noFieldCanBeWrittenFromAnotherPackage() {
-    fields().that().arePublic().should().beFinal().check(CORE);
+  void onlyTheStateTouchesFieldsThatCanBeWritten() {
+    fields()
+        .that()
+        .arePublic()
+        .and()
+        .areDeclaredInClassesThat(not(STATE))
+        .should()
+        .beFinal()
+        .check(CORE);
+    noClasses()
+        .that(not(STATE))
+        .should()
+        .accessFieldWhere(
+            DescribedPredicate.<JavaFieldAccess>describe(
+                "the state may write it",
+                access ->
+                    STATE.test(access.getTargetOwner())
+                        && !is(JavaModifier.FINAL, access.getTarget())))
+        .check(CORE);
+  }
+
+  /** Commands and queries hold these, whose changes must go through the state's own steps. */
+  @Test
+  void onlyTheStateChangesAJobOrABatch() {
+    var held = belongToAnyOf(Batch.class, Bucket.class, Started.class);
+    noClasses()
+        .that(not(STATE))
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.<JavaMethodCall>describe(
+                "it returns nothing",
+                call ->
+                    held.test(call.getTargetOwner())
+                        && call.getTarget().getRawReturnType().isEquivalentTo(void.class)))
+        .check(CORE);
   }
 
   @Test
@@ -99,18 +143,14 @@ final class PackagesTest {
             DescribedPredicate.<JavaMethodCall>describe(
                 "it may change state",
                 call ->
-                    resideInAPackage("squall.core.state")
+                    resideInAPackage("squall.core.state..")
                             .and(not(views))
                             .test(call.getTargetOwner())
-                        && !isStatic(call)))
+                        && !is(JavaModifier.STATIC, call.getTarget())))
         .check(CORE);
   }
 
-  private static boolean isStatic(JavaMethodCall call) {
-    return call.getTarget()
-        .resolveMember()
-        .orElseThrow()
-        .getModifiers()
-        .contains(JavaModifier.STATIC);
+  private static boolean is(JavaModifier modifier, AccessTarget target) {
+    return target.resolveMember().orElseThrow().getModifiers().contains(modifier);
   }
 }

@@ -75,9 +75,6 @@ final class DeleteCommand extends ActCommand {
 
   @Override
   protected int run(SquallClient client) throws IOException {
-    if (olderThan != null) {
-      OlderServers.refuse(client, "delete jobs of any age");
-    }
     if (export == null) {
       return super.run(client);
     }
@@ -87,7 +84,6 @@ final class DeleteCommand extends ActCommand {
     var status = ClusterStatusRequest.getDefaultInstance();
     var cluster = client.call(AdminGrpc.getGetClusterMethod(), status);
     ExportedSubmissions exported = ExportedSubmissions.read(export, cluster);
-    OlderServers.refuseBelow(2, client, "delete reruns and waivers that the export lacks");
     // One sweep at a time, since a rerun can go only after its original.
     long deleted =
         delete(client, exported, exported.sweeps(), 1)

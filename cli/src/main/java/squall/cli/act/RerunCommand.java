@@ -129,9 +129,6 @@ final class RerunCommand extends ClientCommand {
     if (memory != null) {
       request.setMemoryMib(Sizes.mebibytes(memory));
     }
-    if (request.hasSetupScript() || request.hasFiles()) {
-      OlderServers.refuse(client, "keep the original's setup and files");
-    }
     Sweep original = client.sweep(selector.getId());
     List<String> earlier = original.getRerunsList();
     if (inputs.areGiven()) {

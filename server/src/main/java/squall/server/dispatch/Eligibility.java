@@ -16,8 +16,6 @@ import squall.server.board.Line;
  * are always free, so one that is in doubt lets the others go first.
  */
 final class Eligibility implements Predicate<Line> {
-  private static final int PROTOCOL_WITH_SECOND_RUNS = 3;
-
   /** A job that so many machines have failed is not helped by one more that is in doubt. */
   private static final int ENOUGH_IN_DOUBT = 3;
 
@@ -34,7 +32,6 @@ final class Eligibility implements Predicate<Line> {
   /** It can record a verdict, but gives no second runs. */
   private final boolean oneOff;
 
-  private final boolean knowsSecondRuns;
   private boolean inDoubt;
   private boolean onlySecondRuns;
   private boolean quarantined;
@@ -46,7 +43,6 @@ final class Eligibility implements Predicate<Line> {
     name = machine.getWorker();
     worker = MachineIds.of(machine);
     this.oneOff = oneOff;
-    knowsSecondRuns = machine.getProtocol() >= PROTOCOL_WITH_SECOND_RUNS;
   }
 
   /** It hears this with each renewal, which is when it looks again at what it has deferred. */
@@ -72,7 +68,7 @@ final class Eligibility implements Predicate<Line> {
     boolean judges =
         !placement.getRecords()
             && (placement.getNotOnCount() > 0 || !placement.getOnlyOn().isEmpty());
-    return (!judges || (knowsSecondRuns && !oneOff))
+    return (!judges || !oneOff)
         && !placement.getNotOnList().contains(worker)
         && (placement.getOnlyOn().isEmpty() || placement.getOnlyOn().equals(worker));
   }

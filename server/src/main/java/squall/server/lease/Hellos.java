@@ -31,10 +31,15 @@ final class Hellos {
   }
 
   static Hello checked(Hello hello) {
-    if (hello.getProtocol() < 1 || hello.getProtocol() > Limits.WORK_PROTOCOL) {
+    int protocol = hello.getProtocol();
+    if (protocol < Limits.OLDEST_WORK_PROTOCOL || protocol > Limits.WORK_PROTOCOL) {
       throw INVALID.because(
-          "The worker speaks protocol %d, but this server speaks 1 to %d. Upgrade the servers first."
-              .formatted(hello.getProtocol(), Limits.WORK_PROTOCOL));
+          "The worker speaks protocol %d, but this server speaks %d to %d. Upgrade %s."
+              .formatted(
+                  protocol,
+                  Limits.OLDEST_WORK_PROTOCOL,
+                  Limits.WORK_PROTOCOL,
+                  protocol > Limits.WORK_PROTOCOL ? "the servers first" : "the worker"));
     }
     if (hello.getSlots() < 1 || hello.getSlots() > Limits.SLOTS) {
       throw INVALID.because("A worker's `slots` must be from 1 to " + Limits.SLOTS + ".");

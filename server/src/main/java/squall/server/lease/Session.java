@@ -254,7 +254,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
       sessions.partitions.beat().noteFilled(leases.size());
     }
     tellOfStore();
-    answers.add(hello.getProtocol() == 1 ? FirstProtocol.adapt(leases) : leases);
+    answers.add(leases);
   }
 
   /** Its jobs are not to see the store, and it may reach one that has moved. */

@@ -82,7 +82,7 @@ final class SlowPartitionTest {
     List<Credit> granted = new ArrayList<>();
     StreamObserver<WorkerMessage> stream = service.work(collecting(granted));
     stream.onNext(
-        WorkerMessage.newBuilder().setHello(ToyMachine.hello("w2", 1).setProtocol(2)).build());
+        WorkerMessage.newBuilder().setHello(ToyMachine.hello("w2", 1).setProtocol(3)).build());
     Credit wanted = Credit.newBuilder().setQueue("q").setBytes(1 << 20).build();
     WorkerMessage asking =
         WorkerMessage.newBuilder().addAllWanted(Collections.nCopies(8, wanted)).build();
@@ -106,7 +106,7 @@ final class SlowPartitionTest {
     StreamObserver<WorkerMessage> stream =
         service.work(listening(message -> heard.addAll(message.getRenewalsList())));
     stream.onNext(
-        WorkerMessage.newBuilder().setHello(ToyMachine.hello("w", JOBS).setProtocol(2)).build());
+        WorkerMessage.newBuilder().setHello(ToyMachine.hello("w", JOBS).setProtocol(3)).build());
     cluster.partition(0).setCommitMs(2_700);
     Lease lease = leases.getFirst();
     for (int id = 1; id <= 2; id++) {
