@@ -1,6 +1,3 @@
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executors;
 import squall.api.Lease;
 import squall.api.Outcome;
@@ -31,8 +28,7 @@ void main(String[] args) throws InterruptedException {
             Executors.newSingleThreadScheduledExecutor(), Throwable::printStackTrace);
     NetworkLink link = new NetworkLink(channels, scheduler);
     String name = "timer-" + ProcessHandle.current().pid() + "-" + i;
-    WorkerConfig settings =
-        new WorkerConfig(name, slots, 0, Map.of(), List.of(), Map.of(), Duration.ZERO);
+    WorkerConfig settings = WorkerConfig.of(name, slots);
     Runner runner =
         (lease, events) ->
             start(scheduler, scheduler.random().nextLong(shortestMs, longestMs + 1), lease, events);

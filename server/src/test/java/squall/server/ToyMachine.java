@@ -129,7 +129,8 @@ public final class ToyMachine implements StreamObserver<ServerMessage> {
     }
   }
 
-  private void leave() {
+  /** It hands its jobs back, and goes. */
+  public void leave() {
     WorkerMessage.Builder message = WorkerMessage.newBuilder();
     for (Lease lease : running) {
       var release = ReleaseRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());

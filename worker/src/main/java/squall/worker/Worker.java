@@ -318,6 +318,7 @@ public final class Worker {
         .putAllResources(settings.resourceCounts())
         .addAllAbilities(
             abilities.stream().filter(it -> !lacksStore || it != Ability.ABILITY_FILES).toList())
+        .setDedicated(settings.dedicated())
         .addAllLackedStores(lackedStores)
         .setReconnect(connection.everHeard())
         .setVersion(Release.VERSION)

@@ -11,6 +11,7 @@ import java.util.TreeMap;
  * @param memoryMib 0 means enough for any job
  * @param secrets the names of the secrets that it holds
  * @param resources the names of its counted things, by their kind
+ * @param dedicated it takes only jobs that require one of its labels, or use one of its resources
  * @param idleExit how long it may hold no job before it leaves; zero means for ever
  */
 public record WorkerConfig(
@@ -20,11 +21,12 @@ public record WorkerConfig(
     Map<String, String> labels,
     List<String> secrets,
     Map<String, List<String>> resources,
+    boolean dedicated,
     Duration idleExit) {
 
   /** A worker with slots and nothing else. */
   public static WorkerConfig of(String name, int slots) {
-    return new WorkerConfig(name, slots, 0, Map.of(), List.of(), Map.of(), Duration.ZERO);
+    return new WorkerConfig(name, slots, 0, Map.of(), List.of(), Map.of(), false, Duration.ZERO);
   }
 
   Map<String, Integer> resourceCounts() {

@@ -242,7 +242,8 @@ class LeavingTest {
   void idleTimeCountsFromTheLastJob() {
     machine.worker.leave(Duration.ZERO);
     WorkerConfig settings =
-        new WorkerConfig("thrifty", 1, 0, Map.of(), List.of(), Map.of(), Duration.ofMinutes(1));
+        new WorkerConfig(
+            "thrifty", 1, 0, Map.of(), List.of(), Map.of(), false, Duration.ofMinutes(1));
     FakeMachine thrifty = new FakeMachine(cluster, settings);
     time.advance(50_000);
     cluster.submit(100_000);

@@ -23,6 +23,7 @@ class ResourcesTest {
               Map.of(),
               List.of(),
               Map.of("gpu", List.of("0", "1", "2")),
+              false,
               Duration.ZERO));
 
   @Test

@@ -91,6 +91,16 @@ public final class WorkerCommand implements Callable<Integer> {
           "Counted things that jobs can --use, each by its own name, such as gpu=0,1. Repeatable.")
   private List<String> resources = new ArrayList<>();
 
+  /**
+   * Keeps a dear machine free for the jobs that need it. Off, since a fleet of only such machines
+   * would run no plain job. Use it where cheaper machines take those. See journal/scarce-things.md.
+   */
+  @Option(
+      names = "--dedicated",
+      description =
+          "Take only jobs that --require one of its labels, or --use one of its resources.")
+  private boolean dedicated;
+
   @Option(
       names = "--secret",
       paramLabel = "NAME",
@@ -233,6 +243,9 @@ public final class WorkerCommand implements Callable<Integer> {
     if (idleExit != null && idleExit.isZero()) {
       throw CliException.usage("--idle-exit must be above zero. Leave it out to stay for good.");
     }
+    if (dedicated && labels.isEmpty() && resources.isEmpty()) {
+      throw CliException.usage("--dedicated needs a --label or a --resource, or no job could run.");
+    }
     // A tenth is left for the system, the worker, and jobs that reserve nothing.
     long memoryMib =
         memory != null ? Sizes.mebibytes(memory) : (Hardware.memoryBytes() >> 20) * 9 / 10;
@@ -243,6 +256,7 @@ public final class WorkerCommand implements Callable<Integer> {
         Pairs.parse("--label", labels),
         secrets.stream().distinct().toList(),
         resources(),
+        dedicated,
         idleExit != null ? idleExit : Duration.ZERO);
   }
 

@@ -267,10 +267,10 @@ public final class JobTransitions {
     if (!lane.firstStandsForAny(bucket)) {
       lane.removeFirst();
     }
-    lane.waiting--;
+    Started job = batch.started(index);
+    lane.noteGranted(job != null);
     queues.dropIfEmpty(lane);
     batches.changed(batch);
-    Started job = batch.started(index);
     if (job == null) {
       job = batches.started().add(batch, index);
     }
@@ -480,6 +480,12 @@ public final class JobTransitions {
       }
       SetupLanes.Return to = setupLanes.after(job);
       addToBucket(job.batch, to.kind(), RoaringBitmap.bitmapOf(job.index), to.place());
+      if (to.place() == Place.HEAD
+          && !job.sliced()
+          && job.batch.isStartable(to.kind())
+          && now.format() >= 11) {
+        queues.change(job.batch.laneKey(to.kind())).noteRequeued();
+      }
     }
     if (job.review() != null) {
       timeReview(job);
@@ -676,6 +682,7 @@ public final class JobTransitions {
     long slots = (long) change * job.slots();
     QueueState queue = queues.change(job.batch.queue());
     queue.countRunning(change, slots, restored);
+    queue.countThings(job.batch.things(), job.slots(), change);
     queue.startedSlotMs += slots * job.startedClockMs();
     queues.countInTeam(queue, change, slots, restored);
     if (!job.batch.poolKey().isEmpty()) {

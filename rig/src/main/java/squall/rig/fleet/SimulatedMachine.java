@@ -51,6 +51,7 @@ final class SimulatedMachine implements Machine, Scheduler {
             Map.of("zone", berth.zone()),
             List.of(),
             Map.of(),
+            false,
             Duration.ofMillis(script.scenario().fleet().idleExitMs()));
     worker =
         new Worker(

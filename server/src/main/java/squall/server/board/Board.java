@@ -448,6 +448,8 @@ public final class Board implements HintListener {
       }
       lane.waiting = hint.getWaiting();
       lane.length = hint.getLength();
+      lane.requeuedSinceMs = lane.requeued == 0 ? view.heardMs : lane.requeuedSinceMs;
+      lane.requeued = hint.getRequeued();
       lane.sliceTakers = hint.getSliceTakers();
       lane.sweepRoom = hint.hasSweepRoom() ? hint.getSweepRoom() : Long.MAX_VALUE;
       lane.update(hint.getStartable(), hint.getOldestMs());

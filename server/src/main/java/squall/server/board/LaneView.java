@@ -28,6 +28,10 @@ public final class LaneView {
   long oldestMs;
   int length;
   int sliceTakers;
+  int requeued;
+
+  /** Since when it has had requeued jobs, on this server's monotonic clock. */
+  long requeuedSinceMs;
 
   /** How many more jobs its sweep may start, from all its lanes together. */
   long sweepRoom;
@@ -88,6 +92,15 @@ public final class LaneView {
     return partition.grants() && !part.hint().getPolicy().getHeld() ? sliceTakers : 0;
   }
 
+  /** The jobs at its head that have had a lease before, less those that are being granted. */
+  public int requeued() {
+    return Math.max(0, requeued - pending);
+  }
+
+  public long requeuedSinceMs() {
+    return requeuedSinceMs;
+  }
+
   /** How many more jobs are worth asking it for. */
   public long available() {
     long room = poolPart == null ? part.room() : Math.min(part.room(), poolPart.room());
@@ -120,6 +133,7 @@ public final class LaneView {
             .setStartable(startable)
             .setOldestMs(oldestMs)
             .setLength(length)
+            .setRequeued(requeued)
             .setSliceTakers(sliceTakers);
     return (sweepRoom == Long.MAX_VALUE ? hint : hint.setSweepRoom((int) sweepRoom)).build();
   }

@@ -26,6 +26,7 @@ public final class Line extends Ranking.Member<Line> {
   private final int priority;
   private int length;
   private long oldestMs;
+  private boolean requeued;
 
   /** Its lanes with jobs, which may be more than the bits of its partitions. */
   private int filledLanes;
@@ -33,8 +34,8 @@ public final class Line extends Ranking.Member<Line> {
   /**
    * The order of dispatch: priority, then the team and then the queue furthest below its share,
    * then age. Within a queue, each large sweep takes turns with the rest, so that nothing is stuck
-   * behind one. Of one sweep's lines, that with the longest job comes first, and then that which
-   * needs the most memory.
+   * behind one. Of one sweep's lines, that with the longest job comes first, then one with requeued
+   * jobs, and then that which needs the most memory.
    */
   public record Rank(
       Line line,
@@ -45,7 +46,8 @@ public final class Line extends Ranking.Member<Line> {
       double queueTurn,
       long served,
       int length,
-      long oldestMs)
+      long oldestMs,
+      boolean requeued)
       implements Comparable<Rank> {
     public static @Nullable Rank better(@Nullable Rank first, @Nullable Rank second) {
       return first == null || (second != null && second.compareTo(first) < 0) ? second : first;
@@ -63,7 +65,16 @@ public final class Line extends Ranking.Member<Line> {
 
     Rank in(QueueView team) {
       return new Rank(
-          line, priority, team.share(), team.turn, share, queueTurn, served, length, oldestMs);
+          line,
+          priority,
+          team.share(),
+          team.turn,
+          share,
+          queueTurn,
+          served,
+          length,
+          oldestMs,
+          requeued);
     }
 
     int compareInQueue(Rank other) {
@@ -71,6 +82,7 @@ public final class Line extends Ranking.Member<Line> {
       order = order != 0 ? order : Long.compare(served, other.served);
       order = order != 0 ? order : Integer.compare(other.length, length);
       order = order != 0 ? order : Long.compare(oldestMs, other.oldestMs);
+      order = order != 0 ? order : Boolean.compare(other.requeued, requeued);
       order = order != 0 ? order : Long.compare(other.line.memoryMib, line.memoryMib);
       return order != 0 ? order : Long.compare(line.id, other.line.id);
     }
@@ -110,18 +122,20 @@ public final class Line extends Ranking.Member<Line> {
     int nowFilled = 0;
     int nowLength = 0;
     long nowOldestMs = Long.MAX_VALUE;
+    boolean nowRequeued = false;
     for (LaneView lane : lanes) {
       if (lane.unasked() > 0) {
         nowIn |= lane.partition.bit;
         nowFilled++;
         nowLength = Math.max(nowLength, lane.length);
         nowOldestMs = Math.min(nowOldestMs, lane.oldestMs());
+        nowRequeued |= lane.requeued() > 0;
       }
     }
 
     boolean gained = nowFilled > filledLanes || (nowIn & ~partitions) != 0;
     boolean same = nowIn == partitions && nowFilled == filledLanes;
-    if (same && nowOldestMs == oldestMs && nowLength == length) {
+    if (same && nowOldestMs == oldestMs && nowLength == length && nowRequeued == requeued) {
       return false;
     }
 
@@ -133,6 +147,7 @@ public final class Line extends Ranking.Member<Line> {
     filledLanes = nowFilled;
     oldestMs = nowOldestMs;
     length = nowLength;
+    requeued = nowRequeued;
     if (partitions != 0) {
       family.ranked.add(this);
       contender.rankedLines++;
@@ -158,7 +173,8 @@ public final class Line extends Ranking.Member<Line> {
         queue.turn,
         family.turns.served,
         length,
-        oldestMs);
+        oldestMs,
+        requeued);
   }
 
   /** The order of {@link Rank}, among lines that take their turns alike. */
@@ -167,6 +183,7 @@ public final class Line extends Ranking.Member<Line> {
     int order = Integer.compare(other.priority, priority);
     order = order != 0 ? order : Integer.compare(other.length, length);
     order = order != 0 ? order : Long.compare(oldestMs, other.oldestMs);
+    order = order != 0 ? order : Boolean.compare(other.requeued, requeued);
     order = order != 0 ? order : Long.compare(other.memoryMib, memoryMib);
     return order != 0 ? order : Long.compare(id, other.id);
   }

@@ -339,6 +339,8 @@ public final class Dispatcher {
             ? roomAtFirst
             : Math.max(roomAtFirst / (4 * rivals), line.queue().runningSlots() / RUNNING_PER_BITE);
     long wanted = Math.min(Math.max(1, biteSlots / shape.getSlots()), MAX_JOBS_IN_GRANT);
+    // New jobs behind them must not overtake the requeued jobs of other lanes.
+    wanted = lane.requeued() > 0 ? Math.min(wanted, lane.requeued()) : wanted;
     int jobs = (int) Math.min(wanted, Math.min(lane.available(), pull.roomFor(line)));
     send(pull, line, lane, jobs, roomAtFirst);
   }

@@ -12,7 +12,8 @@ import squall.server.board.Line;
  * Decides which partition a line is served from. A partition led here saves a hop for every later
  * checkpoint, so it wins unless it has nothing or is much younger than the better of two random
  * others. Picking among only two keeps all servers from running to the same head. A sweep with
- * estimates is served only from the partitions that have its longest jobs.
+ * estimates is served only from the partitions that have its longest jobs. Requeued jobs come
+ * before all that, though their own partition's server has a moment in which to take them.
  */
 final class LanePicker {
   /** A line this short is served strictly by age, as someone may be watching its order. */
@@ -20,6 +21,8 @@ final class LanePicker {
 
   /** Much older means by this, and by an eighth of the age. */
   private static final int MUCH_OLDER_MS = 1_000;
+
+  private static final int LEFT_TO_OWN_SERVER_MS = 1_000;
 
   private final Cluster cluster;
   private final Loop loop;
@@ -34,23 +37,40 @@ final class LanePicker {
   LaneView pick(Line line, boolean byAge) {
     boolean strict = byAge || line.available() <= SHORT_LINE;
     LaneView own = null;
+    LaneView requeued = null;
     int longest = longest(line, null);
     elsewhere.clear();
     for (LaneView lane : line.lanes()) {
       if (lane.length() < longest || lane.available() == 0) {
         continue;
       }
-      if (strict || cluster.leadsHere(lane.partition())) {
+      boolean near = strict || cluster.leadsHere(lane.partition());
+      if (lane.requeued() > 0 && (near || isLeftOver(lane))) {
+        requeued = requeued == null || comesFirst(lane, requeued) ? lane : requeued;
+      } else if (near) {
         own = older(own, lane);
       } else {
         elsewhere.add(lane);
       }
+    }
+    if (requeued != null) {
+      return requeued;
     }
     if (own != null && elsewhere.isEmpty()) {
       return own;
     }
     LaneView stolen = older(anyElsewhere(), anyElsewhere());
     return own == null || isMuchOlder(stolen, own) ? stolen : own;
+  }
+
+  private boolean isLeftOver(LaneView lane) {
+    return loop.nowMs() - lane.requeuedSinceMs() > LEFT_TO_OWN_SERVER_MS;
+  }
+
+  /** Of two lanes with requeued jobs. */
+  private boolean comesFirst(LaneView lane, LaneView other) {
+    boolean here = cluster.leadsHere(lane.partition());
+    return here == cluster.leadsHere(other.partition()) ? lane.requeued() > other.requeued() : here;
   }
 
   /** The greatest class of length that a line has to give, leaving out one lane. */

@@ -318,6 +318,9 @@ public final class Pull {
   }
 
   static @Nullable Lack lack(Hello machine, Set<String> failedSetups, Shape shape) {
+    if (machine.getDedicated() && shape.getRequireCount() + shape.getUseCount() == 0) {
+      return Lack.DEDICATED;
+    }
     if (shape.getSlots() > machine.getSlots()) {
       return Lack.SLOTS;
     }
@@ -364,6 +367,7 @@ public final class Pull {
 
   /** What a machine may lack. */
   public enum Lack {
+    DEDICATED,
     SLOTS,
     MEMORY,
     LABELS,

@@ -189,6 +189,7 @@ public final class SurveyedMachines implements Machines {
       return quarantined ? "are quarantined" : session.isDraining() ? "are draining" : null;
     }
     return switch (lack) {
+      case DEDICATED -> "are dedicated to jobs that require their labels or use their resources";
       case SLOTS -> "have fewer than " + shape.getSlots() + " slots";
       case MEMORY -> "have less than " + shape.getMemoryMib() + " MiB of memory";
       case LABELS ->

@@ -123,9 +123,10 @@ public final class Consolidator {
     Hello hello = session.hello();
     long freeMemoryMib = Math.max(0, session.pull().freeMemoryMib());
     String kind =
-        "%s %s %s"
+        "%s %s %s %s"
             .formatted(
                 new TreeMap<>(hello.getLabelsMap()),
+                hello.getDedicated(),
                 new TreeSet<>(hello.getSecretsList()),
                 session.status().getFailedSetupsCount());
     return Occupancy.newBuilder()

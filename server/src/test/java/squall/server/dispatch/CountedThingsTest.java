@@ -293,4 +293,18 @@ class CountedThingsTest {
     assertThat(cluster.call(cluster.front(0).leases()::acquire, request.build()).getLeasesList())
         .hasSize(2);
   }
+
+  @Test
+  void aDedicatedMachineTakesOnlyJobsThatAskForWhatItHas() {
+    fleet.add(hello("dear", 8).putLabels("disk", "fast").putResources("gpu", 2).setDedicated(true));
+    String plain = fleet.submit(job("plain", FOR_EVER_MS).setPriority(1), 4).getFirst();
+    fleet.submit(job("labelled", FOR_EVER_MS).putRequire("disk", "fast"), 1);
+    fleet.submit(job("gpu", FOR_EVER_MS).putUse("gpu", 1), 1);
+    cluster.advance(2_000);
+
+    assertThat(fleet.running())
+        .map(lease -> lease.getSpec().getQueue())
+        .containsExactlyInAnyOrder("labelled", "gpu");
+    assertThat(explain(plain).getText()).contains("1 of 1 are dedicated");
+  }
 }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.CompleteRequest;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.LeaseRequest;
@@ -309,6 +310,34 @@ class DispatchTest {
     cluster.advance(5_000);
 
     assertThat(fleet.running()).hasSize(96);
+  }
+
+  @Test
+  void reclaimedJobsGoFirstThoughTheNextMachineIsAtAnotherServer() {
+    fleet.sweep(job("q", FOR_EVER_MS), 50_000);
+    ToyMachine reclaimed = fleet.add(hello("reclaimed", 8));
+    cluster.advance(500);
+    reclaimed.leave();
+    cluster.advance(2_000);
+
+    ToyMachine next = fleet.add(hello("next", 8));
+    cluster.advance(500);
+
+    assertThat(next.granted).hasSize(8).allMatch(lease -> lease.getAttempt() == 2);
+  }
+
+  @Test
+  void aRetryGoesBeforeTheNewJobsOfItsSweep() {
+    fleet.sweep(job("q", FOR_EVER_MS).setRetries(1), 50_000);
+    String id = acquire(0, 1).getFirst();
+    var failure = CompleteRequest.newBuilder().setId(id).setEpoch(1).setExitCode(1).build();
+    cluster.call(cluster.front(0).leases()::complete, failure);
+    cluster.advance(20_000);
+
+    ToyMachine next = new ToyMachine(cluster, 1, hello("next", 1));
+    cluster.advance(500);
+
+    assertThat(next.granted).map(Lease::getJobId).containsExactly(id);
   }
 
   @Test

@@ -69,6 +69,7 @@ public final class SimWorker {
             Map.of(),
             List.of(),
             Map.of(ScriptRunner.RESOURCE, devices),
+            false,
             Duration.ZERO);
     worker = new Worker(settings, scheduler, link, runner, this::exited);
     scheduler.execute(worker::start);

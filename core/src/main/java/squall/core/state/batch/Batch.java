@@ -27,6 +27,7 @@ import squall.core.model.Codecs;
 import squall.core.model.Footprints;
 import squall.core.model.Lengths;
 import squall.core.model.PoolKeys;
+import squall.core.model.ScarceThings;
 import squall.core.model.Shapes;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.BatchProgress;
@@ -83,7 +84,8 @@ public final class Batch {
       boolean rerun,
       boolean rowSettings,
       boolean rowImages,
-      String poolKey) {}
+      String poolKey,
+      List<ScarceThings.Need> things) {}
 
   public final long id;
 
@@ -197,7 +199,8 @@ public final class Batch {
                 header.getSweep().getRerunOf() != 0,
                 RowSetting.anyIn(header.getSweep().getOptions()),
                 header.hasSweep() && !Shapes.imageTemplate(spec).isEmpty(),
-                spec.getPool().isEmpty() ? "" : PoolKeys.of(spec.getPool())));
+                spec.getPool().isEmpty() ? "" : PoolKeys.of(spec.getPool()),
+                ScarceThings.of(spec.getRequireMap(), spec.getUseMap(), spec.getPool())));
     holdsHeader = progress.hasHeader();
     total = progress.getTotal();
     deleted = indexes(progress.getDeleted());
@@ -399,6 +402,10 @@ public final class Batch {
   /** Empty unless its jobs take permits from one of the cluster's pools. */
   public String poolKey() {
     return traits.poolKey;
+  }
+
+  public List<ScarceThings.Need> things() {
+    return traits.things;
   }
 
   /** 0 if it has no slices. */

@@ -47,6 +47,9 @@ public final class Lane {
   /** How many jobs at its head a running job of its sweep may give way to. */
   public int sliceTakers;
 
+  /** About how many jobs at its head have had a lease before. */
+  private int requeued;
+
   /** The entry in which it was last noted as changed. */
   long notedAt;
 
@@ -77,6 +80,7 @@ public final class Lane {
     room = stored.getRoom();
     length = stored.getLength();
     sliceTakers = stored.getSliceTakers();
+    requeued = stored.getRequeued();
     main = new LineByArrival(store, stored);
     atHead = stored.getAtHead();
     youngest = stored.hasYoungest() ? stored.getYoungest() : null;
@@ -92,6 +96,7 @@ public final class Lane {
             .setRoom(room)
             .setLength(length)
             .setSliceTakers(sliceTakers)
+            .setRequeued(requeued)
             .setAtHead(atHead);
     taken.forEach(line -> stored.addTaken(line.encode()));
     late.forEach(line -> stored.addLate(line.encode()));
@@ -134,6 +139,16 @@ public final class Lane {
     youngest = byAge && isYoungest ? entry : youngest;
   }
 
+  public void noteRequeued() {
+    requeued++;
+  }
+
+  /** A job has been granted. A new one shows that any requeued jobs have gone in other ways. */
+  public void noteGranted(boolean wasRequeued) {
+    waiting--;
+    requeued = wasRequeued ? Math.max(0, requeued - 1) : 0;
+  }
+
   private LineByAge ownLateLine() {
     if (late.isEmpty() || late.getFirst().id != id) {
       late.addFirst(new LineByAge(store, StoredLineByAge.newBuilder().setLane(id).build()));
@@ -161,6 +176,7 @@ public final class Lane {
     waiting += other.waiting;
     room = other.room;
     length = Math.max(length, other.length);
+    requeued += other.requeued;
     other.waiting = 0;
   }
 
@@ -249,6 +265,7 @@ public final class Lane {
         .setWaiting(waiting)
         .setLength(length)
         .setSliceTakers(sliceTakers)
+        .setRequeued((int) Math.min(waiting, requeued))
         .setStartable(Math.min(waiting, room))
         .setOldestMs(first == null ? 0 : first.getSubmittedMs())
         .build();

@@ -3,8 +3,12 @@ package squall.core.state.queue;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.PoolKeys;
+import squall.core.model.ScarceThings;
 import squall.core.model.TeamKeys;
 import squall.core.proto.QueueHint;
 import squall.core.proto.QueuePolicy;
@@ -17,6 +21,9 @@ import squall.core.state.usage.SlotMeter;
  */
 public final class QueueState {
   private static final int MAX_SET_ASIDE = 256;
+
+  /** A queue may require each machine's own label, and a hint must stay small. */
+  private static final int THINGS_IN_HINT = 32;
 
   public final String name;
   public final boolean isTeam;
@@ -44,6 +51,9 @@ public final class QueueState {
    * different times differ in it, so it only answers a query, and decides nothing.
    */
   public final LongSet setAside = new LongArraySet();
+
+  /** What its running jobs hold, by the names of {@link ScarceThings}. */
+  private @Nullable SortedMap<String, Long> inUse;
 
   /** The entry in which it was last noted as changed. */
   long notedAt;
@@ -95,6 +105,15 @@ public final class QueueState {
     }
   }
 
+  /** Counts in, or with -1 out, what one running job of this width holds besides its slots. */
+  public void countThings(List<ScarceThings.Need> things, int slots, int change) {
+    for (int i = 0; i < things.size(); i++) {
+      inUse = inUse == null ? new TreeMap<>() : inUse;
+      long amount = (long) change * things.get(i).amount(slots);
+      inUse.merge(things.get(i).name(), amount, (sum, more) -> sum == -more ? null : sum + more);
+    }
+  }
+
   /** Those that its running jobs would hold under a cap. */
   int permitsHeld() {
     return isTeam ? Ints.saturatedCast(runningSlots) : running;
@@ -126,6 +145,11 @@ public final class QueueState {
             .setRunning(running)
             .setRunningSlots(runningSlots)
             .setUnusedSlotMs(unusedSlotMs);
+    if (inUse != null) {
+      inUse.entrySet().stream()
+          .limit(THINGS_IN_HINT)
+          .forEach(thing -> hint.putInUse(thing.getKey(), thing.getValue()));
+    }
     if (policy != null) {
       hint.setPolicy(policy);
     }
