@@ -16,6 +16,7 @@ import squall.api.Crashes;
 import squall.api.FailedCases;
 import squall.api.Job;
 import squall.api.JobSpec;
+import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
@@ -77,18 +78,61 @@ class OwedTest {
     assertThat(names(run())).isEqualTo(isAnswered ? List.of() : List.of("crc"));
   }
 
-  /** The report is refused as stale, so a later attempt may skip that case and pass. */
   @Test
-  @Tag("known-issue")
   void aFailureThatComesAfterItsLeaseHasRunOutIsStillOwed() {
     Lease lease = run();
     partition.letLeasesLapse();
 
-    owe(lease, shown("crc"));
+    owe(lease, shown("crc"), crash());
 
-    var owed = names(partition.lease());
-    assertThatThrownBy(() -> assertThat(owed).as("owed").containsExactly("crc"))
-        .hasMessageContaining("owed");
+    Lease next = partition.lease();
+    assertThat(names(next)).containsExactly("crc");
+    assertThat(next.getOwed().getCases(0).getStanding()).isEqualTo(Standing.STANDING_UNSPECIFIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aPassWithSkipsRunsAgainIfItsLeaseLackedALateFailure(int skips) {
+    Lease lost = run();
+    partition.letLeasesLapse();
+    Lease unaware = partition.lease();
+    owe(lost, shown("crc"));
+
+    passWithSkips(unaware, skips);
+
+    if (skips > 0) {
+      assertThat(job(lost).hasResult()).isFalse();
+      partition.advance(5_000);
+      Lease aware = partition.lease();
+      assertThat(names(aware)).containsExactly("crc");
+      owe(lost, shown("crc"));
+      passWithSkips(aware, skips);
+    }
+    assertThat(job(lost).getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void aLateReportTakesNothingBack() {
+    Lease lost = run();
+    owe(lost, shown("crc").setAlone(true));
+    partition.letLeasesLapse();
+
+    owe(lost, withdrawal("crc").setReading(2), shown("crc").clearStanding().setReading(3));
+
+    assertThat(partition.lease().getOwed().getCasesList())
+        .extracting(OwedCase::getStanding)
+        .containsExactly(Standing.STANDING_SHOWN);
+  }
+
+  @Test
+  void aFailureThatComesAfterTheJobHasPassedChangesNothing() {
+    Lease lost = run();
+    partition.letLeasesLapse();
+    passWithSkips(partition.lease(), 1);
+
+    owe(lost, shown("crc"));
+
+    assertThat(job(lost).getState()).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
   }
 
   @Test
@@ -311,6 +355,12 @@ class OwedTest {
 
   private void complete(Lease lease, int exitCode) {
     partition.send(partition.finish(lease, verdict(lease, exitCode)));
+  }
+
+  private void passWithSkips(Lease lease, int skips) {
+    Verdict.Builder pass = verdict(lease, 0);
+    pass.getStoredBuilder().getReportBuilder().getCountsBuilder().setSkipped(skips).setTotal(1 + skips);
+    partition.send(partition.finish(lease, pass));
   }
 
   private static Verdict.Builder verdict(Lease lease, int exitCode) {

@@ -112,8 +112,13 @@ public final class Leases {
     if (finish.hasOwed()) {
       return owe(finish);
     }
-    if (Results.isPassWithoutFiles(job, Finishes.result(finish))) {
-      return voidPass(job, finish);
+    Verdict result = Finishes.result(finish);
+    if (Results.isPassWithoutFiles(job, result)) {
+      return voidPass(job, finish, Results.voidPass());
+    }
+    if (owing.mayHaveSkippedLateFailure(job, result)) {
+      return voidPass(
+          job, finish, Results.voidPass("it may have skipped a case that failed before"));
     }
     if (finish.hasProvisional()) {
       transitions.noteRan(job, finish.getProvisional().getRanMs());
@@ -125,12 +130,12 @@ public final class Leases {
   }
 
   /** Nor does it count if its lease had already left it as a provisional result. */
-  private Ruling voidPass(Started job, Finish pass) {
+  private Ruling voidPass(Started job, Finish pass, Verdict instead) {
     reviews.voidAttempt(job);
     if (pass.hasProvisional()) {
       return Ruling.RULING_ACCEPTED;
     }
-    endings.end(job, new Ending.Released(Results.voidPass()));
+    endings.end(job, new Ending.Released(instead));
     return Ruling.RULING_STALE;
   }
 
@@ -139,8 +144,11 @@ public final class Leases {
     long batch = finish.getBatch();
     int index = finish.getIndex();
     int epoch = finish.getEpoch();
-    if (finish.hasOwed() && wasCancelledUnder(batch, index, epoch, finish.getHolder())) {
-      return owe(finish);
+    if (finish.hasOwed()) {
+      if (wasCancelledUnder(batch, index, epoch, finish.getHolder())) {
+        return owe(finish);
+      }
+      owing.addLate(batch, index, epoch, finish.getOwed());
     }
     if (finish.hasLastWords()) {
       Verdict words = finish.getLastWords();

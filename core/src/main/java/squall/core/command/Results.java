@@ -55,18 +55,24 @@ public final class Results {
 
   /** A pass always has its files, so one whose store was given up must run again. */
   public static boolean isPassWithoutFiles(Started job, Verdict result) {
-    if (!result.getStored().getLacksFiles() || !Exits.passed(job, result)) {
-      return false;
-    }
+    return result.getStored().getLacksFiles() && isOpenPass(job, result);
+  }
+
+  /** A pass that no review has settled, so that the job may yet run again. */
+  static boolean isOpenPass(Started job, Verdict result) {
     Review review = job.review();
-    return review == null || !review.getDecided();
+    return Exits.passed(job, result) && (review == null || !review.getDecided());
   }
 
   /** What such an attempt reports instead. */
   public static Verdict voidPass() {
+    return voidPass("its files are not in the store");
+  }
+
+  static Verdict voidPass(String why) {
     return Verdict.newBuilder()
         .setOutcome(Outcome.OUTCOME_RELEASED)
-        .setOutput(ByteString.copyFromUtf8("It passed, but its files are not in the store."))
+        .setOutput(ByteString.copyFromUtf8("It passed, but " + why + "."))
         .build();
   }
 

@@ -65,7 +65,7 @@ public final class OwedLists {
               ofOthers.forEach(
                   it ->
                       all.putIfAbsent(
-                          it.getKey(), it.toBuilder().clearEpoch().clearWorker().build())));
+                          it.getKey(), it.toBuilder().clearEpoch().clearHeardInEpoch().clearWorker().build())));
     }
   }
 
@@ -82,8 +82,29 @@ public final class OwedLists {
         all -> {
           all.values().removeIf(it -> it.getEpoch() != epoch && isSpent(it));
           for (OwedCase one : shown) {
-            OwedCase own = one.toBuilder().setEpoch(epoch).setWorker(worker).build();
+            OwedCase own = one.toBuilder().clearHeardInEpoch().setEpoch(epoch).setWorker(worker).build();
             all.merge(one.getKey(), own, OwedLists::later);
+          }
+        });
+  }
+
+  /**
+   * Takes the failed cases of an attempt whose lease has run out. The cut that cost the lease may
+   * have caused them, so they only forbid a skip, and change nothing that is already listed.
+   */
+  public void addLate(Started job, int epoch, List<OwedCase> shown) {
+    change(
+        job.batch.id,
+        job.index,
+        all -> {
+          for (OwedCase one : shown) {
+            if (one.getKind() == Kind.KIND_UNSPECIFIED || one.getKind() == Kind.KIND_SUBTEST) {
+              OwedCase.Builder late = one.toBuilder().clearStanding().clearWorker().setEpoch(epoch);
+              all.merge(
+                  one.getKey(),
+                  late.setHeardInEpoch(job.epoch()).build(),
+                  (known, sent) -> known.getKind() == Kind.KIND_WITHDRAWN ? sent : known);
+            }
           }
         });
   }
