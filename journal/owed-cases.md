@@ -99,8 +99,20 @@ failures and a save that forgets its skips. It still misses IDs that do not chan
 **A tester then found three false passes that the model could not,** as it had no deletes, removed reports or nameless cases. A rerun
 that failed did not keep what it had inherited, so deleting the original freed the next rerun; that one was new. A report that the job
 removed lost its name, so another board's pass cleared it. And a nameless case was cleared by the next one, if it was left out. All are
-mended, each with a test. So is a `tap:-` report that lost a failure to a full disk, which is now owed like a crash. A failure that a
-stalled worker sends after its lease has run out is still refused as stale.
+mended, each with a test. So is a `tap:-` report that lost a failure to a full disk, which is now owed like a crash.
+
+### A failure that comes after its lease has run out
+
+At first such a report was refused and forgotten, so the next attempt could skip the case and pass, though the servers had been told.
+
+| Option | Why not, or why |
+|---|---|
+| Treat every lost attempt as a crash | It needs no word from the worker, but each reclaim would fail every suite with a standing skip |
+| Owe the case in full | The cut may have caused the failure, and a stale holder would decide a verdict |
+| Fail a pass whose lease lacked it | The partition has only counts, so it would fail suites that skipped some other case |
+| **It forbids a skip. A pass with skips whose lease lacked it is void, and the job runs again** | Chosen. The report is still answered as stale and writes no result, and the guess costs one run |
+
+If the job has passed before the report comes, nothing can be done, since a result is final. That is now a stated limit.
 
 ## Comparisons
 

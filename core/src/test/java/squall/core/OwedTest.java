@@ -1,13 +1,11 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
 import static squall.core.TestPartition.spec;
 
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -359,7 +357,11 @@ class OwedTest {
 
   private void passWithSkips(Lease lease, int skips) {
     Verdict.Builder pass = verdict(lease, 0);
-    pass.getStoredBuilder().getReportBuilder().getCountsBuilder().setSkipped(skips).setTotal(1 + skips);
+    pass.getStoredBuilder()
+        .getReportBuilder()
+        .getCountsBuilder()
+        .setSkipped(skips)
+        .setTotal(1 + skips);
     partition.send(partition.finish(lease, pass));
   }
 

@@ -65,7 +65,8 @@ public final class OwedLists {
               ofOthers.forEach(
                   it ->
                       all.putIfAbsent(
-                          it.getKey(), it.toBuilder().clearEpoch().clearHeardInEpoch().clearWorker().build())));
+                          it.getKey(),
+                          it.toBuilder().clearEpoch().clearHeardInEpoch().clearWorker().build())));
     }
   }
 
@@ -82,7 +83,8 @@ public final class OwedLists {
         all -> {
           all.values().removeIf(it -> it.getEpoch() != epoch && isSpent(it));
           for (OwedCase one : shown) {
-            OwedCase own = one.toBuilder().clearHeardInEpoch().setEpoch(epoch).setWorker(worker).build();
+            OwedCase own =
+                one.toBuilder().clearHeardInEpoch().setEpoch(epoch).setWorker(worker).build();
             all.merge(one.getKey(), own, OwedLists::later);
           }
         });
