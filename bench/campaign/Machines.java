@@ -49,6 +49,9 @@ Runner.Run start(Scheduler scheduler, long runMs, Lease lease, Runner.Events eve
     public void stop(Outcome reason) {}
 
     @Override
+    public void fail(Outcome how) {}
+
+    @Override
     public String tail() {
       return "";
     }

@@ -15,7 +15,7 @@ public final class Crashes {
   /** The outcome may be unspecified if the exit code decides. */
   public static boolean isOne(JobSpec spec, Outcome outcome, int exitCode, CaseReport report) {
     return switch (outcome) {
-      case OUTCOME_TIMEOUT, OUTCOME_OUT_OF_MEMORY, OUTCOME_KILLS_MACHINES -> true;
+      case OUTCOME_TIMEOUT, OUTCOME_ABORTED, OUTCOME_OUT_OF_MEMORY, OUTCOME_KILLS_MACHINES -> true;
       case OUTCOME_UNSPECIFIED, OUTCOME_FAILED -> isOneByExit(spec, exitCode, report);
       default -> false;
     };

@@ -122,6 +122,12 @@ public final class Limits {
   /** By one machine. One that fails everything takes some jobs of each. */
   public static final int BARRED_SWEEPS = 4;
 
+  /** Of a visit's output in one reply, and of its input in one call. */
+  public static final int PIECE_BYTES = 32 << 10;
+
+  /** The commands and files that users may have open on one worker. */
+  public static final int VISITS = 8;
+
   private Limits() {}
 
   /** How long a job has to save, once it is asked to. */

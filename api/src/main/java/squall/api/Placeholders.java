@@ -51,11 +51,16 @@ public final class Placeholders {
               .formatted(inSetup.get(), variable(inSetup.get())));
     }
     checkSetupVariables(job, columns);
-    Optional<String> inFinally = first(IN_SCRIPT, job.getFinallyScript(), columns);
-    if (inFinally.isPresent()) {
+    refuseInScript("finally", job.getFinallyScript(), columns);
+    refuseInScript("on-timeout", job.getOnTimeoutScript(), columns);
+  }
+
+  private static void refuseInScript(String kind, String script, List<String> columns) {
+    Optional<String> name = first(IN_SCRIPT, script, columns);
+    if (name.isPresent()) {
       throw new IllegalArgumentException(
-          "The finally script holds {%s}, but nothing is replaced in a script. Write \"$%s\"."
-              .formatted(inFinally.get(), variable(inFinally.get())));
+          "The %s script holds {%s}, but nothing is replaced in a script. Write \"$%s\"."
+              .formatted(kind, name.get(), variable(name.get())));
     }
   }
 

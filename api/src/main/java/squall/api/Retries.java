@@ -11,6 +11,7 @@ public final class Retries {
     return switch (attempt.getOutcome()) {
       case OUTCOME_FAILED -> !spec.getRetryOnList().contains(attempt.getExitCode());
       case OUTCOME_TIMEOUT,
+          OUTCOME_ABORTED,
           OUTCOME_OUT_OF_MEMORY,
           OUTCOME_CHECKPOINT_TOO_LARGE,
           OUTCOME_LAUNCH_FAILED ->

@@ -14,7 +14,27 @@ public final class Roles {
           Role.ROLE_AUTOSCALER,
           Role.ROLE_JOIN);
 
+  /** What a user's token may be given beyond its role. */
+  public static final List<Right> RIGHTS = List.of(Right.RIGHT_EXEC);
+
   private Roles() {}
+
+  /** Such as "exec". */
+  public static String word(Right right) {
+    return right.name().replace("RIGHT_", "").toLowerCase(Locale.ROOT);
+  }
+
+  /** Throws IllegalArgumentException, with a message for the user, if the word is no right. */
+  public static Right parseRight(String word) {
+    for (Right right : RIGHTS) {
+      if (word(right).equalsIgnoreCase(word)) {
+        return right;
+      }
+    }
+    throw new IllegalArgumentException(
+        "'%s' is not a right. Use %s."
+            .formatted(word, String.join(", ", RIGHTS.stream().map(Roles::word).toList())));
+  }
 
   /** Such as "read-only". */
   public static String word(Role role) {

@@ -3,11 +3,13 @@ package squall.worker;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import squall.api.Ability;
 import squall.api.Checkpoint;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.OwedCases;
+import squall.worker.visits.Host;
 
 /** Turns leases into running jobs. No method blocks, or reports an event before it returns. */
 public interface Runner {
@@ -41,7 +43,7 @@ public interface Runner {
   default void hideStore(String folder) {}
 
   /** One attempt at a job. */
-  interface Run {
+  interface Run extends Host {
     /** Asks for a checkpoint now. Returns false if this job cannot be asked. */
     boolean askToSave();
 
@@ -64,6 +66,21 @@ public interface Runner {
      * @param reason cancelled, lost or released
      */
     void stop(Outcome reason);
+
+    /**
+     * Ends the job as a failure, with all that a timeout keeps, unless it has ended or was stopped.
+     *
+     * @param how a timeout, for its silence; or aborted, by a user
+     */
+    void fail(Outcome how);
+
+    /** For how long its command has neither printed nor saved, or 0 if that has yet to start. */
+    default CompletableFuture<Long> silentMs() {
+      return CompletableFuture.completedFuture(0L);
+    }
+
+    /** Cuts short whatever looks into the job, such as its on-timeout script. */
+    default void hurry() {}
 
     /** Ends the attempt as released, if it still waits for its inputs or its setup. */
     default void stopUnlessLaunched() {}

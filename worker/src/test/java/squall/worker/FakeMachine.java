@@ -241,6 +241,11 @@ public final class FakeMachine implements Runner {
     }
 
     @Override
+    public void fail(Outcome how) {
+      endIn(stopMs, AttemptResult.of(how, 143, "so far"));
+    }
+
+    @Override
     public boolean hasToldWorkerToStop() {
       return toldWorkerToStop;
     }

@@ -46,6 +46,7 @@ public final class JobScripts {
     List<TextFault> faults = new ArrayList<>();
     findFaults("The setup script", job.getSetupScript(), true, faults);
     findFaults("The finally script", job.getFinallyScript(), true, faults);
+    findFaults("The on-timeout script", job.getOnTimeoutScript(), true, faults);
     Arguments arguments = new Arguments(command);
     List<Code> inline = arguments.firstShell() < 0 ? List.of() : Code.in(arguments);
     String code = inline.stream().filter(Code::isShell).map(Code::text).findFirst().orElse("");

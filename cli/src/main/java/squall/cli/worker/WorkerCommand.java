@@ -181,6 +181,9 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "Let jobs see tokens and each other, and keep all their user's privileges.")
   private boolean noConfine;
 
+  @Option(names = "--no-exec", description = "Refuse 'squall exec' for this worker's jobs.")
+  private boolean noExec;
+
   @Option(
       names = "--grace",
       paramLabel = "TIME",
@@ -289,6 +292,7 @@ public final class WorkerCommand implements Callable<Integer> {
         variables("--secret", secrets),
         jobUser != null ? JobUser.named(jobUser) : JobUser.SAME,
         !noConfine,
+        !noExec,
         List::of,
         grace,
         finallyTime,

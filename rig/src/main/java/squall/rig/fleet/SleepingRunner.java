@@ -14,6 +14,8 @@ import squall.worker.Runner;
 
 /** Runs the rig's jobs as timers. They save, resume and end as a process would. */
 final class SleepingRunner implements Runner {
+  private static final int KILLED = 137;
+
   private final Harness harness;
   private final @Nullable NamedOutputs outputs;
 
@@ -54,6 +56,9 @@ final class SleepingRunner implements Runner {
 
       @Override
       public void stop(Outcome reason) {}
+
+      @Override
+      public void fail(Outcome how) {}
 
       @Override
       public String tail() {
@@ -139,6 +144,11 @@ final class SleepingRunner implements Runner {
     @Override
     public void stop(Outcome reason) {
       harness.scheduler().execute(() -> end(AttemptResult.exited(0, "")));
+    }
+
+    @Override
+    public void fail(Outcome how) {
+      harness.scheduler().execute(() -> end(AttemptResult.of(how, KILLED, "")));
     }
 
     @Override

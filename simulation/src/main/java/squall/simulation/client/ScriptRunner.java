@@ -135,6 +135,11 @@ public final class ScriptRunner implements Runner {
     }
 
     @Override
+    public void fail(Outcome how) {
+      scheduler.execute(() -> end(AttemptResult.of(how, KILLED, "")));
+    }
+
+    @Override
     public String tail() {
       return "";
     }

@@ -23,6 +23,9 @@ final class HandBacks {
 
   /** Stops a job once it has saved, or else when its save time is over. */
   void require(HeldLease lease, HandBackReason why) {
+    if (lease.copy() instanceof Copy.Running(Runner.Run leaving)) {
+      leaving.hurry();
+    }
     if (!lease.isStaying()) {
       return;
     }

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -22,6 +23,7 @@ public final class Descriptor implements AutoCloseable {
   private static final int O_RDONLY = 0;
   private static final int O_WRONLY = 1;
   private static final int O_NOFOLLOW = Libc.IS_ARM ? 0x8000 : 0x20000;
+  private static final int O_PATH = 0x200000;
   private static final int RLIMIT_NOFILE = 7;
   private static final int F_SETFL = 4;
   private static final int F_SETOWN = 8;
@@ -77,6 +79,11 @@ public final class Descriptor implements AutoCloseable {
   /** Opens a file or folder to read. It follows no link, and does not wait if that is a pipe. */
   public static Descriptor open(Path path) throws IOException {
     return open(path, O_NOFOLLOW);
+  }
+
+  /** Holds whatever has that name, even a link, without opening it. */
+  static Descriptor locate(Path path) throws IOException {
+    return open(path, O_PATH | O_NOFOLLOW);
   }
 
   /** Opens its file once more, whatever has become of its name. Leases and locks are not shared. */
@@ -136,6 +143,18 @@ public final class Descriptor implements AutoCloseable {
       return Libc.errno() == Libc.EAGAIN || Libc.errno() == Libc.EINTR ? NOT_YET : 0;
     }
     MemorySegment.copy(chunk, JAVA_BYTE, 0, into, 0, count);
+    return count;
+  }
+
+  /** Returns how many bytes were written, 0 if nobody will read them, or {@link #NOT_YET}. */
+  public int write(ByteString bytes) {
+    int size = Math.min(bytes.size(), CHUNK_BYTES);
+    MemorySegment chunk = CHUNK.get();
+    bytes.substring(0, size).copyTo(chunk.asByteBuffer());
+    int count = Libc.WRITE.call(number, chunk.address(), size);
+    if (count < 0) {
+      return Libc.errno() == Libc.EAGAIN || Libc.errno() == Libc.EINTR ? NOT_YET : 0;
+    }
     return count;
   }
 

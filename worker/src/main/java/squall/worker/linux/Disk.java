@@ -11,6 +11,7 @@ import java.util.Set;
 public record Disk(long bytes, long freeBytes, long inodes, long freeInodes, boolean readOnly) {
   private static final int STATVFS_WORDS = 16;
   private static final int ST_RDONLY = 1;
+  private static final int PROC_KIND = 0x9fa0;
 
   /** NFS, CIFS, SMB2, Ceph, Lustre, GPFS, BeeGFS, GFS2, OCFS2, AFS, 9P and FUSE. */
   private static final Set<Integer> SHARED_KINDS =
@@ -30,10 +31,18 @@ public record Disk(long bytes, long freeBytes, long inodes, long freeInodes, boo
 
   /** Whether other machines may use the file system that holds a path. */
   public static boolean isShared(Path path) {
+    return SHARED_KINDS.contains(kindOf(path));
+  }
+
+  static boolean isProc(Path path) {
+    return kindOf(path) == PROC_KIND;
+  }
+
+  private static int kindOf(Path path) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment stat = arena.allocate(JAVA_LONG, STATVFS_WORDS);
       Libc.STATFS.call(arena.allocateFrom(path.toString()).address(), stat.address());
-      return SHARED_KINDS.contains((int) stat.get(JAVA_LONG, 0));
+      return (int) stat.get(JAVA_LONG, 0);
     }
   }
 

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * and the network stay the machine's. See journal/confinement.md.
  */
 public final class Namespaces extends Restriction {
-  private static final int CLONE_NEWNS = 0x20000;
-  private static final int CLONE_NEWUSER = 0x10000000;
+  static final int CLONE_NEWNS = 0x20000;
+  static final int CLONE_NEWUSER = 0x10000000;
   static final int MS_RDONLY = 1;
   static final int MS_NOSUID_NODEV_NOEXEC = 2 | 4 | 8;
   static final int MS_REMOUNT = 0x20;

@@ -25,6 +25,12 @@ public final class Processes {
   private static final int EXIT_STATUS = 49;
 
   private static final int FLAGS = 6;
+
+  /** Its user and system time, and those of the children that it has waited for. */
+  private static final int FIRST_TIME = 11;
+
+  private static final int TIMES = 4;
+  private static final int TICK_MS = 10;
   private static final long FORKED_WITHOUT_EXEC = 0x40;
 
   private Processes() {}
@@ -89,6 +95,16 @@ public final class Processes {
   public static Memory memory(int pid) {
     String status = read("/proc/" + pid + "/status");
     return new Memory(number(status, "VmRSS:"), number(status, "VmHWM:"));
+  }
+
+  /** With the children that it has waited for. */
+  public static long cpuMs(int pid) {
+    return TICK_MS
+        * Stream.of(statFields(read("/proc/" + pid + "/stat")))
+            .skip(FIRST_TIME)
+            .limit(TIMES)
+            .mapToLong(Long::parseLong)
+            .sum();
   }
 
   /** What the worker and the processes that it has reaped have written, or 0 if none counts. */

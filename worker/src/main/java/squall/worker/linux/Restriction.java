@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** Something that a process gives up before its command starts. */
-public abstract sealed class Restriction permits Account, Namespaces {
+public abstract sealed class Restriction permits Account, Namespaces, SameNamespaces {
   /** Standard error is set last, so until then its number can carry a descriptor of ours. */
   static final int LENT = 2;
 

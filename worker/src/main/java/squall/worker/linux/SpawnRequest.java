@@ -31,6 +31,15 @@ public record SpawnRequest(
     return new SpawnRequest(arguments, environment, folder, all);
   }
 
+  /** The same, but in the namespaces of a process that was confined as this would be. */
+  public SpawnRequest beside(ProcessFolder process) {
+    List<Restriction> joining =
+        restrictions.stream()
+            .map(it -> it instanceof Namespaces own ? new SameNamespaces(own, process) : it)
+            .toList();
+    return new SpawnRequest(arguments, environment, folder, joining);
+  }
+
   /** A script of the worker's own, with the system's tools on its path. */
   public static SpawnRequest chore(String script, String... parameters) {
     var arguments = new ArrayList<>(List.of("/bin/sh", "-c", script, "squall"));

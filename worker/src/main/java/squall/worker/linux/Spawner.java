@@ -71,11 +71,23 @@ public final class Spawner {
   /** Starts a command that reads {@code input} and writes to {@code output}. */
   public static Child spawn(SpawnRequest command, long mark, Descriptor input, Descriptor output)
       throws IOException {
-    return spawn(command, mark, input, output, new ArrayList<>());
+    return spawn(command, mark, input, output, output);
+  }
+
+  /** The same, with a standard error of its own. */
+  public static Child spawn(
+      SpawnRequest command, long mark, Descriptor input, Descriptor output, Descriptor errors)
+      throws IOException {
+    return spawn(command, mark, input, output, errors, new ArrayList<>());
   }
 
   private static Child spawn(
-      SpawnRequest command, long mark, Descriptor input, Descriptor output, List<Path> refused)
+      SpawnRequest command,
+      long mark,
+      Descriptor input,
+      Descriptor output,
+      Descriptor errors,
+      List<Path> refused)
       throws IOException {
     Path program = command.program(refused);
     try (ChildSteps steps = new ChildSteps()) {
@@ -89,7 +101,8 @@ public final class Spawner {
       for (Restriction restriction : command.restrictions()) {
         restriction.lendTo(steps);
       }
-      closeOthers(steps);
+      int errorsNumber = errors.equals(output) ? 1 : errors.number();
+      closeOthers(steps, errorsNumber);
       steps.addHandOver();
       if (mark != UNMARKED && SETS_OOM_SCORE) {
         steps.addWrite(OOM_FILE, OOM_SCORE);
@@ -97,7 +110,7 @@ public final class Spawner {
       for (Restriction restriction : command.restrictions()) {
         restriction.addTo(steps);
       }
-      steps.add(SystemCall.DUP3, 1, 2);
+      steps.add(SystemCall.DUP3, errorsNumber, 2);
       steps.add(SystemCall.CHDIR, steps.text(command.folder().toString()));
       resetSignals(steps);
       if (!refused.contains(program)) {
@@ -109,7 +122,7 @@ public final class Spawner {
     } catch (ChildSteps.Failure e) {
       if (e.call == SystemCall.FACCESSAT && (e.errno == EACCES || e.errno == ENOENT)) {
         refused.add(program);
-        return spawn(command, mark, input, output, refused);
+        return spawn(command, mark, input, output, errors, refused);
       }
       if (e.errno == EIO
           && (e.call == SystemCall.EXECVE
@@ -164,13 +177,20 @@ public final class Spawner {
     }
   }
 
-  private static void closeOthers(ChildSteps steps) throws IOException {
+  /** The one that is kept goes at the exec. Java holds the lowest numbers, so steps have those. */
+  private static void closeOthers(ChildSteps steps, int kept) throws IOException {
     if (CLOSES_RANGES) {
-      steps.add(SystemCall.CLOSE_RANGE, ChildSteps.FIRST_FREE, Integer.MAX_VALUE);
+      if (kept > ChildSteps.FIRST_FREE) {
+        steps.add(SystemCall.CLOSE_RANGE, ChildSteps.FIRST_FREE, kept - 1L);
+      }
+      steps.add(
+          SystemCall.CLOSE_RANGE, Math.max(ChildSteps.FIRST_FREE, kept + 1), Integer.MAX_VALUE);
       return;
     }
     for (long number = Processes.ownDescriptorRoom(); number >= ChildSteps.FIRST_FREE; number--) {
-      steps.addTolerating(Libc.EBADF, SystemCall.CLOSE, number);
+      if (number != kept) {
+        steps.addTolerating(Libc.EBADF, SystemCall.CLOSE, number);
+      }
     }
   }
 

@@ -50,6 +50,10 @@ public record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Tro
           ? doubted(facts.outcome(), 0, facts.loss())
           : new Decision(facts.outcome(), facts.exitCode(), facts.unsaved(), null);
     }
+    if (facts.outcome() == Outcome.OUTCOME_ABORTED) {
+      // No other machine is to try it, whatever trouble it met here.
+      return new Decision(facts.outcome(), facts.exitCode(), Cause.CAUSE_UNSPECIFIED, null);
+    }
     return switch (facts.breach()) {
       case IN_PLACE -> failed(Outcome.OUTCOME_FAILED);
       case TOO_LARGE -> failed(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE);

@@ -11,12 +11,14 @@ import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Retries;
 import squall.worker.linux.ImageRoot;
+import squall.worker.linux.ProcessFolder;
 import squall.worker.linux.SpawnRequest;
 import squall.worker.linux.Spawner.CannotRun;
 import squall.worker.process.folders.JobFolder;
 import squall.worker.process.images.Image;
 import squall.worker.process.inputs.JobInputs;
 import squall.worker.process.outputs.Output;
+import squall.worker.process.outputs.Secrets;
 
 /** Where one attempt's command and finally script run, and what they see there. */
 public final class JobSite {
@@ -67,12 +69,29 @@ public final class JobSite {
     return request(List.of("/bin/sh", "-c", spec.getFinallyScript()), moreVariables, image);
   }
 
+  /** Likewise, for a process that is to share the confinement of the job's running command. */
+  public SpawnRequest beside(
+      ProcessFolder command, List<String> arguments, Map<String, String> moreVariables)
+      throws IOException {
+    return request(arguments, moreVariables, image).beside(command);
+  }
+
+  /** Where its command runs. */
+  public Path workingFolder() {
+    return folder.work().resolve(spec.getCwd());
+  }
+
+  /** A mask for one more stream of its bytes. */
+  public Secrets newSecrets() {
+    return new Secrets(Environments.secrets(context.settings(), spec).values());
+  }
+
   private SpawnRequest request(
       List<String> arguments, Map<String, String> moreVariables, @Nullable Image seen)
       throws IOException {
     Map<String, String> all = new TreeMap<>(variables);
     all.putAll(moreVariables);
-    Path cwd = folder.work().resolve(spec.getCwd());
+    Path cwd = workingFolder();
     SpawnRequest command =
         context
             .confinement()

@@ -5,9 +5,11 @@ import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import squall.api.Durations;
 import squall.api.Files;
 import squall.api.Outcome;
 import squall.api.Stored;
@@ -20,8 +22,10 @@ import squall.worker.linux.CpuWaits;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.Spawner;
+import squall.worker.process.guests.Guests;
 import squall.worker.process.health.Conditions;
 import squall.worker.process.health.CpuMeter;
+import squall.worker.process.health.SilentCpu;
 import squall.worker.process.outputs.JobOutputs;
 import squall.worker.process.outputs.JobReports;
 import squall.worker.process.outputs.Output;
@@ -59,12 +63,18 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private final JobOutputs outputs;
   private final UploadWatch uploadWatch;
   private final FinallyScript finallyScript;
-  private final CpuMeter cpu;
+  private CpuMeter cpu;
   private final Runner.Events events;
   private final Consumer<AttemptResult> onEnd;
 
   private volatile Supervisor.@Nullable Start starting;
   private @Nullable ProcessTree tree;
+  private @Nullable Guests guests;
+  private @Nullable SilentCpu silentCpu;
+
+  /** A user has failed it while its command was being started. */
+  private boolean failsAtStart;
+
   private EventLoop.@Nullable Timer cpuSampler;
   private ProcessTree.Result end = UNSTARTED;
   private List<String> leftovers = List.of();
@@ -174,6 +184,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     boolean isRepeat = reason == interruption;
     wanted = false;
     interruption = reason;
+    guests().ifPresent(Guests::close);
     if (reason != Outcome.OUTCOME_RELEASED) {
       saves.abandonUploads();
     }
@@ -189,6 +200,40 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
       saves.sealThen(reason == Outcome.OUTCOME_RELEASED, tree::stop);
     } else if (starting != null) {
       starting.hurry();
+    }
+  }
+
+  /** See {@link Runner.Run#fail}. */
+  void fail(Outcome how) {
+    if (tree == null) {
+      failsAtStart = true;
+    } else if (how != Outcome.OUTCOME_TIMEOUT) {
+      guests().ifPresent(Guests::close);
+      tree.fail(how, "");
+    } else {
+      String silence = Durations.format(Duration.ofMillis(site.spec.getSilenceMs()));
+      if (tree.fail(how, "timed out, as it had neither printed nor saved for " + silence + ".")
+          && silentCpu != null) {
+        cpu = silentCpu.stop();
+      }
+    }
+  }
+
+  long silentMs() {
+    return tree == null ? 0 : tree.silentMs();
+  }
+
+  /** Empty until its command has started. */
+  Optional<Guests> guests() {
+    return Optional.ofNullable(guests);
+  }
+
+  @Override
+  public void beforeTimeoutsStop(Runnable stop) {
+    if (guests != null && decided) {
+      guests.runOnTimeout(stop);
+    } else {
+      stop.run();
     }
   }
 
@@ -221,6 +266,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   private void onStarted(ProcessTree started) {
     tree = started;
+    guests = new Guests(site, started);
     events.started();
     saves.onStarted(started);
     if (site.spec.getTimeoutMs() > 0) {
@@ -228,6 +274,11 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     }
     if (interruption != Outcome.OUTCOME_UNSPECIFIED || decided) {
       saves.sealThen(false, started::stop);
+    } else if (failsAtStart) {
+      fail(Outcome.OUTCOME_ABORTED);
+    } else if (site.spec.getSilenceMs() > 0) {
+      int slots = Math.max(1, site.spec.getSlots());
+      silentCpu = new SilentCpu(context.loop(), started, slots, site.spec.getSilenceMs());
     }
   }
 
@@ -274,7 +325,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     saves.seal();
     // The worker must hear of a TERM to all first, though the sentinel may still wait for a core.
     context.supervisor().sentinel.deaths();
-    if (!saves.mayHaveCaused(soFar, isPass())) {
+    if (soFar.outcome() == Outcome.OUTCOME_ABORTED || !saves.mayHaveCaused(soFar, isPass())) {
       onOwnEnd();
     } else if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
       interruption = Outcome.OUTCOME_RELEASED;
@@ -311,9 +362,16 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     if (cpuSampler != null) {
       cpuSampler.cancel();
     }
+    if (silentCpu != null) {
+      var _ = silentCpu.stop();
+    }
     end = result;
     context.supervisor().sentinel.deaths();
     saves.close(decided);
+    guests().ifPresentOrElse(it -> it.afterJob(this::readResult), this::readResult);
+  }
+
+  private void readResult() {
     afterSaves(
         decided && isPass() && saves.breach() == Decision.Breach.NONE,
         () -> {

@@ -4,15 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import squall.api.Cause;
+import squall.api.Crashes;
 import squall.api.Files;
 import squall.api.Lease;
+import squall.api.Live;
+import squall.api.OpenFileRequest;
 import squall.api.Outcome;
 import squall.worker.AttemptResult;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
+import squall.worker.process.guests.Guests;
 import squall.worker.process.health.Conditions;
 import squall.worker.process.images.Image;
 import squall.worker.process.images.ImageFetch;
@@ -21,6 +28,8 @@ import squall.worker.process.inputs.SetupCache;
 import squall.worker.process.inputs.SetupScript;
 import squall.worker.process.outputs.Output;
 import squall.worker.process.outputs.Secrets;
+import squall.worker.visits.Guest;
+import squall.worker.visits.Refused;
 
 /**
  * One attempt: it waits for its inputs, its files, its image and its setup, and then has a {@link
@@ -89,6 +98,60 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   @Override
   public void stop(Outcome reason) {
     context.loop().execute(() -> stopNow(reason));
+  }
+
+  @Override
+  public void fail(Outcome how) {
+    context.loop().execute(() -> failNow(how));
+  }
+
+  private void failNow(Outcome how) {
+    if (launch != null) {
+      launch.fail(how);
+    } else if (!ended) {
+      withdrawFetch.run();
+      end(AttemptResult.of(how, Crashes.NO_EXIT_CODE, tail()));
+    }
+  }
+
+  @Override
+  public void hurry() {
+    context.loop().execute(() -> guests().ifPresent(Guests::close));
+  }
+
+  @Override
+  public CompletableFuture<Long> silentMs() {
+    return CompletableFuture.supplyAsync(
+        () -> launch == null ? 0 : launch.silentMs(), context.loop());
+  }
+
+  @Override
+  public CompletableFuture<Live> live() {
+    return withGuests().thenComposeAsync(Guests::live, context.loop());
+  }
+
+  @Override
+  public CompletableFuture<?> mayExec() {
+    return withGuests().thenAcceptAsync(Guests::requireExec, context.loop());
+  }
+
+  @Override
+  public CompletableFuture<Guest> exec(List<String> command) {
+    return withGuests().thenApplyAsync(guests -> guests.exec(command), context.loop());
+  }
+
+  @Override
+  public CompletableFuture<Guest> openFile(OpenFileRequest request) {
+    return withGuests().thenComposeAsync(guests -> guests.openFile(request), context.loop());
+  }
+
+  private CompletableFuture<Guests> withGuests() {
+    return CompletableFuture.supplyAsync(
+        () -> guests().orElseThrow(Refused::notRunning), context.loop());
+  }
+
+  private Optional<Guests> guests() {
+    return Optional.ofNullable(launch).flatMap(Launch::guests);
   }
 
   @Override

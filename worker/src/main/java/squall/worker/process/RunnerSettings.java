@@ -16,6 +16,7 @@ import squall.worker.process.folders.WorkDir;
  * @param secrets the variables that a job gets only if it asks
  * @param hidden files and folders that hold tokens, which a confined job finds empty. It is asked
  *     for each process
+ * @param exec whether users may run commands beside jobs
  * @param grace the time between TERM and KILL
  * @param finallyTime the time limit of a job's finally script
  * @param cacheBytes the size above which unused setup folders are removed
@@ -27,6 +28,7 @@ public record RunnerSettings(
     Map<String, String> secrets,
     JobUser user,
     boolean confine,
+    boolean exec,
     Supplier<List<Path>> hidden,
     Duration grace,
     Duration finallyTime,
@@ -40,6 +42,7 @@ public record RunnerSettings(
         secrets,
         user,
         confine,
+        exec,
         paths,
         grace,
         finallyTime,

@@ -79,6 +79,7 @@ public abstract class Bench {
             Map.of("LICENCE", SECRET, "PIN", "483920175534"),
             user,
             confine,
+            true,
             List::of,
             Duration.ofSeconds(1),
             Duration.ofSeconds(2),

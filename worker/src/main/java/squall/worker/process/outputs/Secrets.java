@@ -35,7 +35,21 @@ public final class Secrets {
     return values.isEmpty();
   }
 
-  String mask(String text) {
+  public int longestBytes() {
+    return encoded.stream().mapToInt(secret -> secret.length).max().orElse(0);
+  }
+
+  /** Moves a cut in some bytes back to the start of any secret that it would split. */
+  public int cutOutside(byte[] bytes, int cut) {
+    for (int at = 0; at < Math.min(cut, bytes.length); at++) {
+      if (at + secretAt(bytes, at, false) > cut) {
+        return at;
+      }
+    }
+    return cut;
+  }
+
+  public String mask(String text) {
     for (String value : values) {
       text = text.replace(value, MASK);
     }
@@ -43,7 +57,7 @@ public final class Secrets {
   }
 
   /** Takes the next bytes of the stream, and returns those that are now safe to record. */
-  byte[] mask(byte[] bytes, int count, boolean last) {
+  public byte[] mask(byte[] bytes, int count, boolean last) {
     byte[] input = Arrays.copyOf(withheld, withheld.length + count);
     System.arraycopy(bytes, 0, input, withheld.length, count);
     ByteArrayOutputStream safe = new ByteArrayOutputStream(input.length);

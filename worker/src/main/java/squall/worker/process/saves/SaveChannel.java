@@ -276,6 +276,9 @@ public final class SaveChannel
 
   @Override
   public void onSave(SaveData data) {
+    if (tree != null) {
+      tree.noteSave();
+    }
     uploads.adopt(data);
     weigh(data);
     uploads.closeAllBut(held::holds);

@@ -12,6 +12,7 @@ import squall.api.Outcome;
 import squall.worker.linux.Child;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.EventLoop;
+import squall.worker.linux.ProcessFolder;
 import squall.worker.linux.Processes;
 import squall.worker.linux.Signal;
 import squall.worker.process.health.MemoryMeter;
@@ -41,7 +42,7 @@ public final class ProcessTree {
   /** A process may be stuck in the kernel, or have become a user whom we may not kill. */
   private static final long UNKILLABLE_MS = 30_000;
 
-  private static final int KILLED = 128 + 9;
+  public static final int KILLED = 128 + 9;
 
   /** More than a pipe can hold, so that draining ends even if a stranger keeps writing. */
   private static final int DRAIN_CHUNKS = 32;
@@ -50,7 +51,7 @@ public final class ProcessTree {
    * What a tree may use. Zero means no bound. Earlier slices have used {@code spentMs} of the time.
    */
   public record Bounds(Duration time, long spentMs, int memoryMib) {
-    static final Bounds NONE = new Bounds(Duration.ZERO, 0);
+    public static final Bounds NONE = new Bounds(Duration.ZERO, 0);
 
     public Bounds(Duration time, int memoryMib) {
       this(time, 0, memoryMib);
@@ -88,6 +89,11 @@ public final class ProcessTree {
      */
     default void onDecided(Result soFar) {}
 
+    /** It has timed out, and is stopped by that task. */
+    default void beforeTimeoutsStop(Runnable stop) {
+      stop.run();
+    }
+
     /** These programs have outlived the command, and are being stopped. */
     default void onLeftovers(List<String> names) {}
 
@@ -109,6 +115,10 @@ public final class ProcessTree {
   private int exitCode = KILLED;
   private long cpuMicros;
   private long writtenBytes;
+  private long heardMs;
+
+  /** Its command has ended, and is or is about to be collected. */
+  private volatile boolean exited;
 
   /** Why it was stopped. This is added to the output last, where no flood can bury it. */
   private String epitaph = "";
@@ -134,6 +144,7 @@ public final class ProcessTree {
     this.listener = listener;
     memory = new MemoryMeter(supervisor);
     beganMs = loop.nowMs();
+    heardMs = beganMs;
   }
 
   void enforce(Bounds bounds) {
@@ -173,6 +184,30 @@ public final class ProcessTree {
 
   public int commandPid() {
     return root.pid();
+  }
+
+  /** The command's, in /proc. */
+  public ProcessFolder folder() {
+    return new ProcessFolder(root.pid(), () -> !exited);
+  }
+
+  public boolean isGone() {
+    return gone;
+  }
+
+  /** Since it last printed or saved, on the clock of its time limit. */
+  public long silentMs() {
+    drainOutput();
+    return loop.nowMs() - heardMs;
+  }
+
+  public void noteSave() {
+    heardMs = loop.nowMs();
+  }
+
+  /** Of its processes that the worker has collected. */
+  public long collectedCpuMs() {
+    return cpuMicros / 1_000;
   }
 
   /** The command's, once that has ended. */
@@ -229,12 +264,31 @@ public final class ProcessTree {
   }
 
   private void onTimeout(Duration limit) {
-    if (rootLives() && !stopping) {
-      outcome = Outcome.OUTCOME_TIMEOUT;
-      epitaph = "timed out after " + Durations.format(limit) + ".";
-      listener.onDecided(result());
+    fail(Outcome.OUTCOME_TIMEOUT, "timed out after " + Durations.format(limit) + ".");
+  }
+
+  /**
+   * Ends it with that outcome, however it then exits. Returns false if its end was known already.
+   *
+   * @param why the last line of its output, if any
+   */
+  public boolean fail(Outcome how, String why) {
+    if (!isUndecided()) {
+      return false;
+    }
+    outcome = how;
+    epitaph = why;
+    listener.onDecided(result());
+    if (how == Outcome.OUTCOME_TIMEOUT) {
+      listener.beforeTimeoutsStop(this::stop);
+    } else {
       stop();
     }
+    return true;
+  }
+
+  private boolean isUndecided() {
+    return rootLives() && !stopping && outcome == Outcome.OUTCOME_UNSPECIFIED;
   }
 
   private void sampleIn(long delayMs, int limitMib) {
@@ -269,7 +323,7 @@ public final class ProcessTree {
   }
 
   private void onOutOfMemory(long usedMib, int limitMib) {
-    if (rootLives() && !stopping) {
+    if (isUndecided()) {
       outcome = Outcome.OUTCOME_OUT_OF_MEMORY;
       listener.onDecided(result());
     }
@@ -292,6 +346,7 @@ public final class ProcessTree {
   private boolean readOutput() {
     int count = pipe.isOpen() ? pipe.read(supervisor.chunk) : 0;
     if (count > 0) {
+      heardMs = loop.nowMs();
       output.write(supervisor.chunk, count);
     } else if (count == 0) {
       pipe.close();
@@ -300,6 +355,7 @@ public final class ProcessTree {
   }
 
   private void onRootExit() {
+    exited = true;
     long writtenBefore = Processes.ownWrittenBytes();
     Child.Remains remains = Child.reap(root.pid()).orElse(null);
     if (remains == null) {
@@ -323,7 +379,7 @@ public final class ProcessTree {
 
   private void stopLeftovers() {
     List<String> names = stopping ? List.of() : Leftovers.names(members());
-    if (!names.isEmpty()) {
+    if (!names.isEmpty() && outcome == Outcome.OUTCOME_UNSPECIFIED) {
       epitaph = Leftovers.describe(names);
       listener.onLeftovers(names);
     }

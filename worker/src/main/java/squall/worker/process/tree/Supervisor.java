@@ -46,6 +46,15 @@ public final class Supervisor {
   private static final int METERS = 2;
   private static final long REMOVE_AGAIN_MS = 5_000;
 
+  /** Gives a command its standard streams, on the thread that starts it. */
+  public interface Wiring {
+    /** It reads nothing, and its output and errors share the pipe to its {@link Output}. */
+    Wiring USUAL = Spawner::spawn;
+
+    Child spawn(SpawnRequest command, long mark, Descriptor nothing, Descriptor toOutput)
+        throws IOException;
+  }
+
   private record Spawned(long mark, String folder, String namespace, Child root, Descriptor pipe) {}
 
   public final EventLoop loop;
@@ -92,12 +101,24 @@ public final class Supervisor {
       ProcessTree.Listener listener,
       Consumer<ProcessTree> onStarted,
       Consumer<Exception> onFailed) {
+    return start(command, Wiring.USUAL, bounds, output, listener, onStarted, onFailed);
+  }
+
+  /** The same, with other streams. */
+  public Start start(
+      Callable<SpawnRequest> command,
+      Wiring wiring,
+      ProcessTree.Bounds bounds,
+      Output output,
+      ProcessTree.Listener listener,
+      Consumer<ProcessTree> onStarted,
+      Consumer<Exception> onFailed) {
     Start start = new Start(onFailed);
     starters.execute(
         () -> {
           try {
             if (!start.over) {
-              Spawned spawned = spawn(command.call(), start.mark);
+              Spawned spawned = spawn(command.call(), start.mark, wiring);
               loop.execute(
                   () -> {
                     if (start.end()) {
@@ -115,13 +136,13 @@ public final class Supervisor {
     return start;
   }
 
-  private Spawned spawn(SpawnRequest command, long mark) throws IOException {
+  private Spawned spawn(SpawnRequest command, long mark, Wiring wiring) throws IOException {
     Descriptor.Pipe pipe = Descriptor.Pipe.open();
     try (Descriptor writer = pipe.writer()) {
       writer.allowAnyUser();
       pipe.reader().neverBlock();
       String folder = command.environment().getOrDefault(Environments.JOB_DIR, "");
-      Child root = Spawner.spawn(command, mark, nothing, writer);
+      Child root = wiring.spawn(command, mark, nothing, writer);
       String namespace = command.hasUserNamespace() ? Processes.userNamespace(root.pid()) : "";
       return new Spawned(mark, folder, namespace, root, pipe.reader());
     } catch (IOException | RuntimeException e) {
@@ -135,8 +156,9 @@ public final class Supervisor {
     var tree =
         new ProcessTree(this, spawned.mark(), spawned.root(), spawned.pipe(), output, listener);
     trees.put(spawned.mark(), tree);
-    if (!spawned.folder().isEmpty()) {
-      folders.forcePut(spawned.mark(), spawned.folder());
+    // A process beside a job has that job's folder too.
+    if (!spawned.folder().isEmpty() && !folders.containsValue(spawned.folder())) {
+      folders.put(spawned.mark(), spawned.folder());
     }
     if (!spawned.namespace().isEmpty()) {
       namespaces.forcePut(spawned.mark(), spawned.namespace());
@@ -149,7 +171,11 @@ public final class Supervisor {
   /** Runs a script of the worker's own, and then a task, whether or not it worked. */
   public void runChore(SpawnRequest chore, Output output, Runnable then) {
     try {
-      adopt(spawn(chore, tags.next()), ProcessTree.Bounds.NONE, output, _ -> then.run());
+      adopt(
+          spawn(chore, tags.next(), Wiring.USUAL),
+          ProcessTree.Bounds.NONE,
+          output,
+          _ -> then.run());
     } catch (IOException _) {
       loop.execute(then);
     }
@@ -167,6 +193,11 @@ public final class Supervisor {
           }
           loop.execute(then);
         });
+  }
+
+  /** Has another thread do what storage that does not answer may hold up for good. */
+  public void runBlocking(Runnable task) {
+    starters.execute(task);
   }
 
   /** Has another thread do some other clearing up. */
