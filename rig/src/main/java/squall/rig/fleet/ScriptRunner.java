@@ -39,7 +39,8 @@ final class ScriptRunner implements Runner {
   @Override
   public Run start(Lease lease, Events events) {
     Behaviour behaviour = Workload.behaviour(lease.getCommandList());
-    if (behaviour == null || room == 0) {
+    // A script prints only at its end, and cannot hang.
+    if (behaviour == null || room == 0 || behaviour.hangs() || lease.getSpec().getSilenceMs() > 0) {
       return sleepers.start(lease, events);
     }
     room--;

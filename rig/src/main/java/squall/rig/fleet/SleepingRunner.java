@@ -1,6 +1,7 @@
 package squall.rig.fleet;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import squall.api.Ability;
 import squall.api.Lease;
@@ -114,6 +115,9 @@ final class SleepingRunner implements Runner {
         return;
       }
       int doneMs = doneMs();
+      if (isHung()) {
+        return;
+      }
       if (doneMs == behaviour.runMs()) {
         AttemptResult result =
             AttemptResult.exited(behaviour.exitCode(), Evidence.output(job, epoch, behaviour));
@@ -156,13 +160,24 @@ final class SleepingRunner implements Runner {
       return "";
     }
 
+    /** It prints all the time, until it hangs. */
+    @Override
+    public CompletableFuture<Long> silentMs() {
+      return CompletableFuture.completedFuture(
+          isHung() ? awakeMs() - originMs - behaviour.runMs() : 0);
+    }
+
+    private boolean isHung() {
+      return behaviour.hangs() && doneMs() == behaviour.runMs();
+    }
+
     private int doneMs() {
       return Math.clamp(
           awakeMs() - originMs, Math.min(resumedMs, behaviour.runMs()), behaviour.runMs());
     }
 
     private void save() {
-      if (!over) {
+      if (!over && !isHung()) {
         int size = behaviour.recipe().checkpointBytes();
         events.saved(Evidence.checkpoint(job, epoch, doneMs(), size));
       }

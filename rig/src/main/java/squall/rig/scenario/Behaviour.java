@@ -4,6 +4,7 @@ package squall.rig.scenario;
  * What one job does.
  *
  * @param firstCheckpointMs the work before its first checkpoint
+ * @param hangs once its work is done, it neither ends, prints nor saves
  */
 public record Behaviour(
     Recipe recipe,
@@ -12,7 +13,8 @@ public record Behaviour(
     int runMs,
     long firstCheckpointMs,
     int exitCode,
-    int outputBytes) {
+    int outputBytes,
+    boolean hangs) {
 
   /** The work at which it next saves or, if that comes first, ends. */
   public int nextStopMs(long doneMs) {

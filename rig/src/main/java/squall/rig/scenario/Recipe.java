@@ -11,6 +11,7 @@ import squall.api.Limits;
  * @param checkpointMs 0 if its jobs never checkpoint
  * @param outputBytes the median size of their outputs
  * @param restartMs how long one that resumes takes to load its checkpoint
+ * @param hang the share of its jobs that fall silent for good where they would have ended
  */
 public record Recipe(
     int source,
@@ -19,7 +20,8 @@ public record Recipe(
     int outputBytes,
     double fail,
     RunTime run,
-    int restartMs) {
+    int restartMs,
+    double hang) {
   /** Every job of a source with this median prints exactly this much. */
   public static final int LEAST_OUTPUT_BYTES = 64;
 
@@ -30,7 +32,9 @@ public record Recipe(
     int runMs = (int) Math.round(run.drawMs(random));
     long phaseMs = 1 + (long) (random.nextDouble() * checkpointMs);
     int exitCode = random.nextDouble() < fail ? 1 : 0;
-    return new Behaviour(this, token, queue, runMs, phaseMs, exitCode, drawOutputBytes(random));
+    int output = drawOutputBytes(random);
+    boolean hangs = random.nextDouble() < hang;
+    return new Behaviour(this, token, queue, runMs, phaseMs, exitCode, output, hangs);
   }
 
   private int drawOutputBytes(RandomGenerator random) {
@@ -61,7 +65,8 @@ public record Recipe(
         + fail
         + " "
         + times
-        + (restartMs == 0 ? "" : " " + restartMs);
+        + (restartMs == 0 && hang == 0 ? "" : " " + restartMs)
+        + (hang == 0 ? "" : " " + hang);
   }
 
   static Recipe parse(String text) {
@@ -73,7 +78,8 @@ public record Recipe(
         words.nextInt(),
         real(words),
         runTime(words),
-        words.hasNext() ? words.nextInt() : 0);
+        words.hasNext() ? words.nextInt() : 0,
+        words.hasNext() ? real(words) : 0);
   }
 
   private static RunTime runTime(Scanner words) {

@@ -12,6 +12,7 @@ import java.util.OptionalDouble;
  * @param sliceMs 0 for no slices
  * @param signalled whether its jobs have a checkpoint signal, as slices and victims need
  * @param finallyMs 0 if its jobs have no finally script
+ * @param silenceMs 0 if its jobs may be silent for ever
  * @param outputs each of its results names a stored file
  * @param flood whether it is meant to be more than the servers can take
  * @param rung whether it is one of a series of ever heavier loads
@@ -36,6 +37,7 @@ public record Source(
     boolean preempt,
     boolean signalled,
     long finallyMs,
+    long silenceMs,
     boolean outputs,
     double cancel,
     long cancelWithinMs,

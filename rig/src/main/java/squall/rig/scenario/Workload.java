@@ -118,6 +118,7 @@ public final class Workload {
         .setSlots(source.slots())
         .setSliceMs(source.sliceMs())
         .setPreempt(source.preempt())
+        .setSilenceMs(source.silenceMs())
         .setCheckpointSignal(source.signalled() ? "USR1" : "")
         .setFinallyScript(source.finallyMs() == 0 ? "" : SLEEP + source.finallyMs() / 1e3)
         .addAllOutputs(source.outputs() ? List.of("coverage.dat") : List.of())

@@ -35,6 +35,17 @@ class WorkloadTest {
   }
 
   @Test
+  void aShareHangsAndAllElseAboutTheJobsStaysAsItWas() {
+    Recipe sound = harness.recipe();
+    Recipe hanging = Recipe.parse(sound.text() + " 0 0.01");
+    List<Behaviour> jobs =
+        IntStream.range(0, 20_000).mapToObj(i -> Recipe.parse(hanging.text()).draw(i, 0)).toList();
+
+    assertThat(jobs.stream().filter(Behaviour::hangs)).hasSizeBetween(150, 250);
+    assertThat(jobs).allMatch(job -> job.runMs() == sound.draw(job.token(), 0).runMs());
+  }
+
+  @Test
   void estimatesAreOffByTheirSigma() {
     Workload release = new Workload(shipped("corvane-ordered", 1, 1).sources().getFirst());
     StatsAccumulator errors = new StatsAccumulator();
