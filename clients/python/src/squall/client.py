@@ -423,6 +423,13 @@ class Client:
         """Gives jobs another priority, and returns how many this changed."""
         return self._act("VERB_PRIORITIZE", target, priority=priority)
 
+    def requeue(self, target: Target, *, elsewhere: bool = False) -> int:
+        """Has running jobs save if they can and go to the head of their line, and returns how many.
+
+        With `elsewhere`, each then runs on another machine, if any could run it.
+        """
+        return self._act("VERB_REQUEUE", target, elsewhere=elsewhere)
+
     def waive(self, target: Target, reason: str) -> int:
         """Lets jobs that have already failed pass a gate or a dependency, and returns how many."""
         return self._act("VERB_WAIVE", target, reason=reason)

@@ -277,6 +277,20 @@ public final class SquallClient implements AutoCloseable {
     return call(JobsGrpc.getActMethod(), request.build()).getChanged();
   }
 
+  /**
+   * Has running jobs save if they can and go to the head of their line, and gives how many.
+   *
+   * @param elsewhere each then runs on another machine, if any could run it
+   */
+  public long requeue(Selector selector, boolean elsewhere) {
+    ActRequest.Builder request =
+        ActRequest.newBuilder()
+            .setVerb(Verb.VERB_REQUEUE)
+            .setSelector(selector)
+            .setElsewhere(elsewhere);
+    return call(JobsGrpc.getActMethod(), request.build()).getChanged();
+  }
+
   /** Waits until a job has ended, through any outage. */
   public Job awaitJob(String id) throws InterruptedException {
     return Polling.until(() -> job(id), JobStates::hasEnded, outage -> {});

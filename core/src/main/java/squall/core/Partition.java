@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import squall.api.EndOrder;
 import squall.core.command.Grants;
 import squall.core.command.Leases;
 import squall.core.command.Orders;
@@ -184,8 +185,12 @@ public final class Partition {
       long batch = renewals.batch(i);
       int index = renewals.index(i);
       Started job = leases.renew(batch, index, renewals.epoch(i));
-      if (job != null && answering && job.reprioritized()) {
+      if (job != null && answering && job.hasNews()) {
         replies.putPriorities(i, job.priority());
+        EndOrder order = state.endOrders.of(job);
+        if (order != null) {
+          replies.putEndOrders(i, order);
+        }
       } else if (job == null && answering) {
         replies.addLost(i);
         if (leases.whyStale(batch, index) == Ruling.RULING_CANCELLED) {

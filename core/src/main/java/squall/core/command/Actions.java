@@ -247,6 +247,8 @@ final class Actions {
                   batch,
                   selection.pick(batch, among),
                   kind -> kind.withPriority(act.getPriority()));
+          case VERB_REQUEUE ->
+              state.endOrders.give(batch, selection.pick(batch, among), act.getEndOrder());
           case VERB_WAIVE -> waive(act, batch, named, selection);
           case VERB_WAIVE_LOSS -> state.prerequisites.waiveLoss(batch);
           case VERB_DELETE -> delete(batch);

@@ -28,6 +28,8 @@ final class AttemptRules {
         yield new Transition.Requeue(
             count, count.strikes() >= Strikes.TO_SUSPECT ? SUSPECTS_PAUSE_MS : 0);
       }
+      case Ending.Requeued it when it.elsewhere() ->
+          new Transition.Elsewhere(StrikeRule.count(ending, job));
       case Ending.Troubled _ -> new Transition.Move(StrikeRule.count(ending, job), 0);
       case Ending.NoRoom _ -> {
         long before =

@@ -22,6 +22,12 @@ sealed interface Ending {
   /** For no reason of the job's, as on a reclaim warning, or to make way for another job. */
   record Released(Verdict report) implements HandBack {}
 
+  /** On a user's order, which may keep it from that machine. */
+  record Requeued(Verdict report, boolean elsewhere) implements HandBack {}
+
+  /** Its machine was slow. */
+  record Moved(Verdict report) implements HandBack {}
+
   /** Its slice was over. */
   record Sliced(Verdict report) implements HandBack {}
 

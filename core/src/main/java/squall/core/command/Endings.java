@@ -3,6 +3,7 @@ package squall.core.command;
 import com.google.protobuf.ByteString;
 import squall.api.Attempt;
 import squall.api.CaseReport;
+import squall.api.EndOrder;
 import squall.api.Outcome;
 import squall.core.proto.Verdict;
 import squall.core.query.JobViews;
@@ -10,6 +11,7 @@ import squall.core.state.ApplyContext;
 import squall.core.state.JobTransitions;
 import squall.core.state.State;
 import squall.core.state.results.Exits;
+import squall.core.state.running.EndOrders;
 import squall.core.state.running.Started;
 import squall.core.state.sweep.FailureLimits;
 
@@ -28,6 +30,7 @@ public final class Endings {
   private final AtMostOnce atMostOnce;
   private final Results results;
   private final Owing owing;
+  private final EndOrders endOrders;
 
   Endings(State state, Reviews reviews) {
     this.reviews = reviews;
@@ -37,6 +40,7 @@ public final class Endings {
     atMostOnce = new AtMostOnce(transitions, now);
     results = new Results(state);
     owing = new Owing(state);
+    endOrders = state.endOrders;
   }
 
   /** The job is running. */
@@ -67,6 +71,10 @@ public final class Endings {
         transitions.avoidWorker(job);
         transitions.requeue(job, counted(job, ending, count), pauseMs);
       }
+      case Transition.Elsewhere(Transition.Count count) -> {
+        transitions.avoidWorkerFirmly(job);
+        transitions.requeue(job, counted(job, ending, count), 0);
+      }
       case Transition.NextSlice(Transition.Count count) ->
           transitions.endSlice(job, counted(job, ending, count));
     }
@@ -87,8 +95,17 @@ public final class Endings {
         atMostOnce.onRelease(job, back.report(), result);
         yield back instanceof Ending.NoRoom ? back : new Ending.Released(back.report());
       }
+      case Ending.Released _, Ending.Sliced _, Ending.Moved _ -> asOrdered(job, told);
       case Ending.HandBack _, Ending.Expired _, Ending.TakenBack _ -> told;
     };
+  }
+
+  /** A harmless hand-back carries out an order to requeue, whether or not its worker has heard. */
+  private Ending asOrdered(Started job, Ending handBack) {
+    EndOrder order = endOrders.of(job);
+    return order != null && order.hasRequeue() && handBack instanceof Ending.HandBack it
+        ? new Ending.Requeued(it.report(), order.getRequeue().getElsewhere())
+        : handBack;
   }
 
   private void settleProvisionals(Started job, Ending ending) {
@@ -107,6 +124,8 @@ public final class Endings {
       case Ending.TakenBack(String why) ->
           atMostOnce.onLoss(job, "Its lease was taken back. " + why);
       case Ending.Released _,
+          Ending.Requeued _,
+          Ending.Moved _,
           Ending.Sliced _,
           Ending.SetupFailed _,
           Ending.NoRoom _,
@@ -146,6 +165,7 @@ public final class Endings {
           case Ending.Completed(Verdict failure) ->
               withReport(job, withOffset(reported(job, failure), failure), failure);
           case Ending.ShutDown it -> reported(job, it.report()).setShutDown(!job.progressed());
+          case Ending.Moved it -> reported(job, it.report()).setMoved(true);
           case Ending.Erased it -> reported(job, it.report()).setErased(true);
           case Ending.Referred it ->
               withReport(

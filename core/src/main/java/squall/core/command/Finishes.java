@@ -41,6 +41,7 @@ public final class Finishes {
       case COMPLETED -> new Ending.Completed(finish.getCompleted());
       case RELEASED -> new Ending.Released(finish.getReleased());
       case UNDELIVERED -> new Ending.Released(finish.getUndelivered());
+      case MOVED -> new Ending.Moved(finish.getMoved());
       case SLICED -> new Ending.Sliced(finish.getSliced());
       case SETUP_FAILED -> new Ending.SetupFailed(finish.getSetupFailed());
       case NO_ROOM -> new Ending.NoRoom(finish.getNoRoom());

@@ -72,6 +72,8 @@ final class StrikeRule {
       case Ending.Troubled _ -> unless(progressed || isCleared(job) || hadTroubleOnlyHere(job));
       case Ending.Completed _,
           Ending.Released _,
+          Ending.Requeued _,
+          Ending.Moved _,
           Ending.Sliced _,
           Ending.SetupFailed _,
           Ending.NoRoom _,

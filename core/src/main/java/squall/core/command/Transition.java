@@ -21,6 +21,9 @@ sealed interface Transition {
   /** The same, but other machines have the first chance at it. */
   record Move(Count count, long pauseMs) implements Transition {}
 
+  /** As a requeue, but its machine gets it only if no other could run it. */
+  record Elsewhere(Count count) implements Transition {}
+
   /** As a requeue, but it goes behind the jobs of its sweep that have run less. */
   record NextSlice(Count count) implements Transition {}
 

@@ -3,11 +3,13 @@ package squall.core.query;
 import java.util.Map;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.EndOrder;
 import squall.api.Verb;
 import squall.core.model.Codecs;
 import squall.core.proto.PreviewQuery;
 import squall.core.state.PartitionView;
 import squall.core.state.batch.Batch;
+import squall.core.state.running.EndOrders;
 
 /** Finds the selected jobs that an action would change. */
 final class PreviewScan extends Scan {
@@ -46,6 +48,7 @@ final class PreviewScan extends Scan {
       case VERB_CANCEL -> unfinished(of, jobs);
       case VERB_HOLD -> RoaringBitmap.andNot(unfinished(of, jobs), held(of, jobs));
       case VERB_RELEASE -> held(of, jobs);
+      case VERB_REQUEUE -> endable(EndOrder.KindCase.REQUEUE, of, jobs);
       case VERB_WAIVE -> RoaringBitmap.andNot(RoaringBitmap.and(jobs, of.failed()), of.waived());
       case VERB_UNSPECIFIED, VERB_PRIORITIZE, VERB_DELETE, VERB_WAIVE_LOSS, UNRECOGNIZED -> jobs;
     };
@@ -53,6 +56,14 @@ final class PreviewScan extends Scan {
 
   private static RoaringBitmap unfinished(Batch of, RoaringBitmap jobs) {
     return RoaringBitmap.andNot(jobs, of.endedAmong(jobs));
+  }
+
+  private static RoaringBitmap endable(EndOrder.KindCase how, Batch of, RoaringBitmap jobs) {
+    RoaringBitmap found = new RoaringBitmap();
+    of.startedAmong(jobs).stream()
+        .filter(job -> EndOrders.applies(how, job))
+        .forEach(job -> found.add(job.index));
+    return found;
   }
 
   /** By a hold of their own, which a running job may have too. */

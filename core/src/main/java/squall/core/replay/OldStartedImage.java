@@ -54,7 +54,7 @@ public final class OldStartedImage {
     job.set(Column.HELD, stored.getHeld());
     job.setSize(stored.getSlots(), stored.getMemoryMib());
     job.set(Column.SLICED, stored.getSliced());
-    job.set(Column.REPRIORITIZED, stored.getReprioritized());
+    job.set(Column.HAS_NEWS, stored.getReprioritized());
     job.set(Column.BRANCH, stored.getBranch());
     job.set(Column.SKIPPED_EPOCHS, stored.getSkippedEpochs());
     job.set(Column.STARTED_WALL_MS, stored.getStartedWallMs());

@@ -53,6 +53,7 @@ import squall.core.state.running.AttemptClock;
 import squall.core.state.running.Attempts;
 import squall.core.state.running.Checkpoints;
 import squall.core.state.running.Column;
+import squall.core.state.running.EndOrders;
 import squall.core.state.running.Started;
 import squall.core.state.running.Timers;
 import squall.core.state.usage.SlotMeter;
@@ -84,6 +85,7 @@ public final class JobTransitions {
   private final Checkpoints checkpoints;
   private final Attempts attempts;
   private final ProvisionalResults provisionalResults;
+  private final EndOrders endOrders;
   private final HeardFailures failures;
   private final ReviewTable reviews;
   private final Prerequisites prerequisites;
@@ -112,6 +114,7 @@ public final class JobTransitions {
       Checkpoints checkpoints,
       Attempts attempts,
       ProvisionalResults provisionalResults,
+      EndOrders endOrders,
       ReviewTable reviews,
       Prerequisites prerequisites,
       StartOrder order,
@@ -134,6 +137,7 @@ public final class JobTransitions {
     this.checkpoints = checkpoints;
     this.attempts = attempts;
     this.provisionalResults = provisionalResults;
+    this.endOrders = endOrders;
     failures = new HeardFailures(now, attempts, provisionalResults, checkpoints, records.owed);
     this.reviews = reviews;
     this.prerequisites = prerequisites;
@@ -319,6 +323,12 @@ public final class JobTransitions {
   /** For a job whose attempt is ending: other machines are to have the first chance at its next. */
   public void avoidWorker(Started job) {
     job.set(Column.AVOIDS_WORKER, true);
+  }
+
+  /** The same, but its machine is to have it only if no other could run it. */
+  public void avoidWorkerFirmly(Started job) {
+    avoidWorker(job);
+    job.set(Column.AVOIDS_FIRMLY, true);
   }
 
   /** The worker of a lost attempt has lived on. If so told, that attempt is then no strike. */
@@ -557,7 +567,7 @@ public final class JobTransitions {
       Bucket.Kind kind = change.apply(job.bucketKind());
       changed += job.phase() != Phase.PHASE_WAITING && !kind.equals(job.bucketKind()) ? 1 : 0;
       if (signalled && job.isRunning() && job.priority() != kind.priority()) {
-        job.noteReprioritized();
+        job.noteNews();
       }
       job.setPriority(kind.priority());
       job.setHeld(kind.held());
@@ -598,6 +608,7 @@ public final class JobTransitions {
         || (verdict != null && verdict.getOutcome() == Outcome.OUTCOME_CANCELLED)) {
       objects.abandoned(job);
     }
+    endOrders.drop(job);
     provisionalResults.drop(job);
     setReview(job, null);
     if (verdict != null) {
@@ -652,6 +663,7 @@ public final class JobTransitions {
     long heldMs = job.heldBeforeMs() + RunTime.of(attempt).ms();
     meter.charge(job, RunTime.of(attempt), attempt.getOutcome());
     attempts.add(job, attempt.build());
+    endOrders.onAttemptEnd(job);
     objects.abandoned(job);
     halt(job);
     if (now.format >= 8 && !attempt.hasLeastRunMs()) {

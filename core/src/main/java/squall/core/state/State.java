@@ -42,6 +42,7 @@ import squall.core.state.results.Records;
 import squall.core.state.results.WebhookEvents;
 import squall.core.state.running.Attempts;
 import squall.core.state.running.Checkpoints;
+import squall.core.state.running.EndOrders;
 import squall.core.state.running.StartedImage;
 import squall.core.state.running.Timers;
 import squall.core.state.sweep.FailureLimits;
@@ -103,6 +104,7 @@ public final class State {
   final Attempts attempts;
   final ProvisionalResults provisionalResults;
   public final ReviewTable reviews;
+  public final EndOrders endOrders;
   public final WithheldSaves withheldSaves;
   public final StartedImage started;
 
@@ -149,6 +151,7 @@ public final class State {
     attempts = new Attempts(store, now);
     provisionalResults = new ProvisionalResults(store);
     reviews = new ReviewTable(store);
+    endOrders = new EndOrders(store);
     withheldSaves = new WithheldSaves(provisionalResults, reviews, checkpoints);
     outbox = new NoticeOutbox(store, now, queues, batches, image.getOutbox());
     sweepActs = new SweepActs(store, now, outbox);
@@ -173,6 +176,7 @@ public final class State {
             checkpoints,
             attempts,
             provisionalResults,
+            endOrders,
             reviews,
             prerequisites,
             new StartOrder(lengths),

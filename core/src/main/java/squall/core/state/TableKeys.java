@@ -14,9 +14,9 @@ import squall.core.state.dependencies.MixedWaits;
 import squall.core.state.files.ObjectRecords;
 
 /** The keys of a partition's store. Each starts with its table's letter; numbers are big-endian. */
-@SuppressWarnings("ByteBufferBackingArray")
-public // Every buffer here is allocated to fit.
-final class TableKeys {
+// Every buffer here is allocated to fit, and no caller changes a key.
+@SuppressWarnings({"ByteBufferBackingArray", "MutablePublicArray"})
+public final class TableKeys {
   public static final byte[] IMAGE = {'I'};
   public static final byte[] BATCHES = {'P'};
   public static final byte[] DEPENDANTS = {'D'};
@@ -92,6 +92,10 @@ final class TableKeys {
   /** The earlier attempts of a job that has not ended, if they are too large for memory. */
   public static byte[] attempts(long batch, int index) {
     return table('Y', 12).putLong(batch).putInt(index).array();
+  }
+
+  public static byte[] endOrder(long batch, int index) {
+    return table('e', 12).putLong(batch).putInt(index).array();
   }
 
   public static byte[] provisionalResult(long batch, int index) {

@@ -168,6 +168,9 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
       throw Refusal.Kind.UNAVAILABLE.because(
           "A partition did not answer, so some leases may not be renewed. Keep them, and repeat.");
     }
-    return RenewReply.newBuilder().addAllLost(answer.getLostList()).build();
+    return RenewReply.newBuilder()
+        .addAllLost(answer.getLostList())
+        .addAllOrdered(answer.getOrderedList())
+        .build();
   }
 }

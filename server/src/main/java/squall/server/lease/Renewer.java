@@ -166,6 +166,11 @@ final class Renewer {
     }
 
     @Override
+    public void ordered(LeaseRef lease) {
+      answer.addOrdered(lease);
+    }
+
+    @Override
     public void settled(boolean answered) {
       failed |= !answered;
       if (--awaited == 0) {

@@ -272,10 +272,10 @@ final class Reports {
       return finish.setSliced(report);
     } else if (request.getShutDown()) {
       return finish.setShutDown(report);
+    } else if (request.getCause() == Cause.CAUSE_TERM_TO_ALL) {
+      return finish.setTermToAll(report);
     }
-    return request.getCause() == Cause.CAUSE_TERM_TO_ALL
-        ? finish.setTermToAll(report)
-        : finish.setReleased(report);
+    return request.getMoved() ? finish.setMoved(report) : finish.setReleased(report);
   }
 
   /** What the job's history is to show of a release. */

@@ -8,6 +8,9 @@ public interface RenewalListener {
 
   void reprioritized(LeaseRef lease);
 
+  /** A user has ordered that attempt to end. */
+  void ordered(LeaseRef lease);
+
   /** Called once for each lease, after any news of it, with whether its partition answered. */
   void settled(boolean answered);
 }

@@ -3,6 +3,7 @@ package squall.server.route;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import squall.api.EndOrder;
 import squall.api.LeaseRef;
 import squall.core.model.EntryLayout;
 import squall.core.model.FlatLeases;
@@ -62,6 +63,10 @@ final class RenewalRun extends CommandGroup {
       if (replies.containsPriorities(from + i)) {
         int priority = replies.getPrioritiesOrThrow(from + i);
         listeners.get(i).reprioritized(describe(i).setPriority(priority).build());
+      }
+      if (replies.containsEndOrders(from + i)) {
+        EndOrder order = replies.getEndOrdersOrThrow(from + i);
+        listeners.get(i).ordered(describe(i).setEndOrder(order).build());
       }
     }
     settle(true);

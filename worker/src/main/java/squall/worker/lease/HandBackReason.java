@@ -13,6 +13,11 @@ public sealed interface HandBackReason {
   /** {@code savesBefore} is how many saves the attempt had made when it was asked for one more. */
   record SliceOver(int savesBefore) implements HandBackReason {}
 
+  /** {@code by} names the user who ordered it. */
+  record Requeued(String by) implements HandBackReason {}
+
+  record MachineSlow() implements HandBackReason {}
+
   record TermToAll() implements HandBackReason {}
 
   /** It exited just as its machine was being shut down. */
@@ -31,6 +36,8 @@ public sealed interface HandBackReason {
         switch (this) {
           case Leaving _ -> "its machine was leaving";
           case MadeWay(String other) -> "it made way for " + other;
+          case Requeued(String by) -> by + " requeued it";
+          case MachineSlow _ -> "its machine was slow";
           case SliceOver _ -> "its slice was over";
           case TermToAll _ -> Signals.TERM_TO_ALL;
           case VoidExit(int code) ->
@@ -42,6 +49,7 @@ public sealed interface HandBackReason {
           case PassUnstored _ -> "it passed, but its files were not stored";
           case FailureStands _ -> "an earlier failure stands";
         });
+    release.setMoved(this instanceof MachineSlow);
     if (this instanceof SliceOver(int savesBefore)) {
       // One that saves only what it resumed from would begin the same step again in every slice.
       if (lease.saves.made() == savesBefore || !lease.saves.anyIsNew()) {

@@ -3,6 +3,7 @@ package squall.worker.lease;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import squall.api.EndOrder;
 import squall.api.Finding;
 import squall.api.Inquiry;
 import squall.api.Lease;
@@ -246,6 +247,12 @@ public final class HeldLeases {
         held.priority = changed.getPriority();
       }
     }
+    for (LeaseRef ordered : answer.getOrderedList()) {
+      HeldLease held = byJob.get(ordered.getJobId());
+      if (held != null && held.ref.getEpoch() == ordered.getEpoch()) {
+        obey(held, ordered.getEndOrder());
+      }
+    }
     if (answer.getUnconfirmed()) {
       return;
     }
@@ -268,6 +275,14 @@ public final class HeldLeases {
     }
     OutputEnd end = run.outputEnd();
     return answer.setOutput(end.text()).setOffset(end.offset()).build();
+  }
+
+  /** Each renewal repeats the order, so a job that has yet to start hears of it once it has. */
+  private void obey(HeldLease held, EndOrder order) {
+    switch (order.getKindCase()) {
+      case REQUEUE -> handBacks.require(held, new HandBackReason.Requeued(order.getBy()));
+      case KIND_NOT_SET -> {}
+    }
   }
 
   private void replace(HeldLease old, HeldLease held) {

@@ -18,7 +18,7 @@ public record Column(int word, int shift, int bits) {
   public static final Column PROGRESSED = new Column(2, 4, 1);
   public static final Column CHECKPOINT_STORED = new Column(2, 5, 1);
   static final Column ATTEMPT_COUNT = new Column(2, 6, 5);
-  public static final Column REPRIORITIZED = new Column(2, 11, 1);
+  public static final Column HAS_NEWS = new Column(2, 11, 1);
   public static final Column LOSSES = new Column(2, 12, 20);
   public static final Column SKIPPED_EPOCHS = new Column(2, 32, 32);
   public static final Column PRIORITY = new Column(3, 0, 32);
@@ -45,8 +45,10 @@ public record Column(int word, int shift, int bits) {
   public static final Column RAN_MS = new Column(12, 0, 31);
   public static final Column AVOIDS_WORKER = new Column(12, 31, 1);
   static final Column HOLDER = new Column(12, 32, 32);
+  static final Column END_ORDER = new Column(13, 0, 1);
+  public static final Column AVOIDS_FIRMLY = new Column(13, 1, 1);
 
-  static final int WORDS_IN_ROW = 13;
+  static final int WORDS_IN_ROW = 14;
 
   long read(long from) {
     return from >>> shift & mask();

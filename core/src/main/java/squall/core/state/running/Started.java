@@ -71,9 +71,10 @@ public final class Started {
     set(Column.CONFIRMED, false);
     set(Column.PROGRESSED, false);
     set(Column.SLICED, false);
-    set(Column.REPRIORITIZED, false);
+    set(Column.HAS_NEWS, get(Column.END_ORDER));
     set(Column.RAN_MS, 0);
     set(Column.AVOIDS_WORKER, false);
+    set(Column.AVOIDS_FIRMLY, false);
   }
 
   public void confirm() {
@@ -165,13 +166,13 @@ public final class Started {
     set(Column.HELD, held);
   }
 
-  /** Its priority has been changed since its last grant. */
-  public boolean reprioritized() {
-    return get(Column.REPRIORITIZED) != 0;
+  /** Its holder is to hear of a new priority, or of an order to end it. */
+  public boolean hasNews() {
+    return get(Column.HAS_NEWS) != 0;
   }
 
-  public void noteReprioritized() {
-    set(Column.REPRIORITIZED, true);
+  public void noteNews() {
+    set(Column.HAS_NEWS, true);
   }
 
   /** It waits because its slice is over. */
@@ -334,7 +335,11 @@ public final class Started {
   /** A retry has no strikes, and trouble is one. */
   private Avoidance avoidance() {
     return avoidsWorker() && review() == null
-        ? Avoidance.newBuilder().setWorker(worker()).setAfterTrouble(losses() > 0).build()
+        ? Avoidance.newBuilder()
+            .setWorker(worker())
+            .setAfterTrouble(losses() > 0)
+            .setFirm(get(Column.AVOIDS_FIRMLY) != 0)
+            .build()
         : Avoidance.getDefaultInstance();
   }
 

@@ -208,7 +208,7 @@ final class StartedJobsTest {
         .setSlots((int) job.get(Column.SLOTS))
         .setMemoryMib((int) job.get(Column.MEMORY_MIB))
         .setSliced(job.sliced())
-        .setReprioritized(job.reprioritized())
+        .setReprioritized(job.hasNews())
         .setDeadlineMs(job.deadlineMs())
         .setStartedWallMs(job.startedWallMs())
         .setStartedClockMs(job.startedClockMs())

@@ -96,6 +96,9 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
             .thenCompose(
                 spec -> {
                   Rights.checkQueue(action.token(), spec.getQueue());
+                  if (action.act().getVerb() == Verb.VERB_REQUEUE && spec.getAtMostOnce()) {
+                    throw startsOnce(target);
+                  }
                   if (action.act().getVerb() == Verb.VERB_PRIORITIZE) {
                     parts.memory().checkRoomForLane();
                   }
@@ -259,6 +262,12 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay relay) {
                 + " none was. Name them all (in the API, with `alongWith`), or delete from their"
                 + " queue by age.")
             .formatted(size, new JobId(batch, 0), new JobId(batch, size - 1)));
+  }
+
+  private static Refusal startsOnce(Target target) {
+    return CONFLICT.because(
+        "%s has --at-most-once, so it may not start again, and was not requeued. Let it run on, or cancel it."
+            .formatted(target.id()));
   }
 
   private static Refusal outdated(Target target) {

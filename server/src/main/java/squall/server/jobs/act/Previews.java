@@ -46,7 +46,8 @@ public final class Previews {
   private static final int SCANS_AT_ONCE = 2;
   private static final int VERSION = 1;
   private static final Set<Verb> VERBS =
-      Set.of(Verb.VERB_CANCEL, Verb.VERB_HOLD, Verb.VERB_RELEASE, Verb.VERB_WAIVE);
+      Set.of(
+          Verb.VERB_CANCEL, Verb.VERB_HOLD, Verb.VERB_RELEASE, Verb.VERB_REQUEUE, Verb.VERB_WAIVE);
 
   private final Finder finder;
   private final ReadLimit scans;
@@ -69,7 +70,8 @@ public final class Previews {
   static void checkVerb(Verb verb) {
     if (!VERBS.contains(verb)) {
       throw INVALID.because(
-          "A preview is only for VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_WAIVE and reruns.");
+          "A preview is only for VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_REQUEUE, VERB_WAIVE and"
+              + " reruns.");
     }
   }
 

@@ -58,6 +58,9 @@ record ValidatedAction(
     if (verb != Verb.VERB_WAIVE && !request.getBeforeCursor().isEmpty()) {
       throw INVALID.because("`before_cursor` is only for VERB_WAIVE.");
     }
+    if (verb != Verb.VERB_REQUEUE && request.getElsewhere()) {
+      throw INVALID.because("`elsewhere` is only for VERB_REQUEUE.");
+    }
     String queue = target.scope().getQueue();
     Act.Builder act = Act.newBuilder().setFilter(target.scope().getFilter());
     Action.Builder audit = Action.newBuilder().setSelector(request.getSelector());
@@ -91,11 +94,18 @@ record ValidatedAction(
         checkDeletable(target);
         act.setOlderThanMs(request.getOlderThanMs());
       }
+      case VERB_REQUEUE -> {
+        act.getEndOrderBuilder()
+            .setBy(token.getName())
+            .getRequeueBuilder()
+            .setElsewhere(request.getElsewhere());
+        audit.setDetail(request.getElsewhere() ? "elsewhere" : "");
+      }
       case VERB_HOLD, VERB_RELEASE -> {}
       case VERB_UNSPECIFIED, UNRECOGNIZED ->
           throw INVALID.because(
               "Give a `verb`: VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_PRIORITIZE, VERB_WAIVE,"
-                  + " VERB_WAIVE_LOSS or VERB_DELETE.");
+                  + " VERB_WAIVE_LOSS, VERB_REQUEUE or VERB_DELETE.");
     }
     checkAge(request, verb == Verb.VERB_DELETE && target.batch() == 0);
     audit.setWhat(
