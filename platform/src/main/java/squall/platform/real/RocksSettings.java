@@ -9,11 +9,12 @@ import java.nio.file.Path;
 import java.util.function.Supplier;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
@@ -23,7 +24,7 @@ final class RocksSettings {
   private static final long MIB = 1 << 20;
   private static final long WRITE_BUFFER_BYTES = 64 * MIB;
   private static final long CACHE_BYTES = 256 * MIB;
-  private static final int BACKGROUND_JOBS = 3;
+  private static final long BLOCK_BYTES = 4 << 10;
 
   private static final Supplier<Boolean> LIBRARY = Suppliers.memoize(RocksSettings::unpackAndLoad);
 
@@ -57,14 +58,15 @@ final class RocksSettings {
 
   /** Indexes and filters are cut into pages that live in the cache, so they cannot outgrow it. */
   private static void boundMemory(Options options) {
-    // The options keep their own references to both.
-    try (LRUCache cache = new LRUCache(CACHE_BYTES, 4, false, 0.5);
+    // The options keep their own references to both. This cache has no lock, which a compaction
+    // could hold while it waits for an idle core.
+    try (Cache cache = new HyperClockCache(CACHE_BYTES, BLOCK_BYTES, 4, false);
         BloomFilter filter = new BloomFilter(10)) {
       options.setTableFormatConfig(
           new BlockBasedTableConfig()
               .setBlockCache(cache)
               // A look-up in a large store unpacks a whole block.
-              .setBlockSize(4 << 10)
+              .setBlockSize(BLOCK_BYTES)
               .setIndexBlockRestartInterval(16)
               .setFilterPolicy(filter)
               .setIndexType(IndexType.kTwoLevelIndexSearch)
@@ -79,6 +81,9 @@ final class RocksSettings {
     options
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
         .setMaxWriteBufferNumber(3)
+        // Files pile up for some seconds before starved compactions are given their share.
+        .setLevel0SlowdownWritesTrigger(40)
+        .setLevel0StopWritesTrigger(60)
         .setArenaBlockSize(MIB)
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setMemtableWholeKeyFiltering(true)
@@ -103,20 +108,16 @@ final class RocksSettings {
     options
         .setBytesPerSync(MIB)
         .setStrictBytesPerSync(true)
-        .setMaxBackgroundJobs(BACKGROUND_JOBS)
+        .setMaxBackgroundJobs(1 + CompactionThreads.COUNT)
         .setAllowFAllocate(false)
         .setAvoidUnnecessaryBlockingIO(true);
   }
 
-  /**
-   * They inherit this thread's priority. RocksDB's own lower one would let a busy server starve
-   * them.
-   */
+  /** They inherit this thread's priority. Writes wait for flushes, so those are never idle work. */
   private static void startThreads() {
     Niceness.lowerThisThread();
-    Env.getDefault()
-        .setBackgroundThreads(1, Priority.HIGH)
-        .setBackgroundThreads(BACKGROUND_JOBS - 1, Priority.LOW);
+    Env.getDefault().setBackgroundThreads(1, Priority.HIGH);
+    CompactionThreads.start();
   }
 
   /** Left to itself, RocksDB deletes its copy only at a clean exit, so each crash would leak it. */

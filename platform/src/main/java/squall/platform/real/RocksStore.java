@@ -70,6 +70,7 @@ public final class RocksStore implements KeyValueStore {
     this.db = db;
     this.mark = mark;
     this.reclaimer = new SpaceReclaimer(db, folder, views::isEmpty, reserveBytes);
+    CompactionThreads.add(db);
   }
 
   /** Opens the store in a folder, or makes one if the folder does not exist. */
@@ -183,6 +184,7 @@ public final class RocksStore implements KeyValueStore {
     if (closed) {
       return;
     }
+    CompactionThreads.remove(db);
     db.cancelAllBackgroundWork(false);
     reclaimer.close();
     use.writeLock().lock();

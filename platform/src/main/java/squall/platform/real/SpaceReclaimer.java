@@ -25,6 +25,7 @@ import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.platform.KeyValueStore.DeleteRange;
@@ -40,6 +41,7 @@ import squall.platform.KeyValueStore.DeleteRange;
 final class SpaceReclaimer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
   private static final Duration PERIOD = Duration.ofSeconds(5);
+  private static final Duration RETRY = Duration.ofMillis(100);
   private static final long SMALL_BYTES = 1 << 20;
   private static final long LARGE_BYTES = 16 << 20;
   private static final double MAX_SHARE_IN_ONE_PASS = 0.25;
@@ -181,7 +183,7 @@ final class SpaceReclaimer implements AutoCloseable {
     ranges.removeIf(range -> bytesIn(range) < SMALL_BYTES);
     if (ranges.stream().mapToLong(this::bytesIn).sum() >= LARGE_BYTES) {
       for (DeleteRange range : ranges) {
-        db.compactRange(range.from(), range.to());
+        compact(range.from(), range.to(), BottommostLevelCompaction.kIfHaveCompactionFilter);
       }
     }
   }
@@ -283,11 +285,26 @@ final class SpaceReclaimer implements AutoCloseable {
   }
 
   private void compactAll() throws RocksDBException {
-    try (CompactRangeOptions everything =
-        new CompactRangeOptions()
-            .setExclusiveManualCompaction(false)
-            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
-      db.compactRange(db.getDefaultColumnFamily(), null, null, everything);
+    compact(null, null, BottommostLevelCompaction.kForceOptimized);
+  }
+
+  /** It starts again if {@link CompactionThreads} cuts it short. */
+  private void compact(
+      byte @Nullable [] from, byte @Nullable [] to, BottommostLevelCompaction lastLevel)
+      throws RocksDBException {
+    while (true) {
+      try (CompactRangeOptions options =
+          new CompactRangeOptions()
+              .setExclusiveManualCompaction(false)
+              .setBottommostLevelCompaction(lastLevel)) {
+        db.compactRange(db.getDefaultColumnFamily(), from, to, options);
+        return;
+      } catch (RocksDBException e) {
+        if (closed || e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
+          throw e;
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY);
     }
   }
 }
