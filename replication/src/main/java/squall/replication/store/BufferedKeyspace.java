@@ -18,14 +18,20 @@ import squall.replication.Keyspace;
 public final class BufferedKeyspace implements Keyspace {
   private final StoreKeys keys;
   private final OrderedReads stored;
+  private final BlockPool pool;
 
   /** Oldest first. */
   private final Deque<Layer> layers = new ArrayDeque<>();
 
   public BufferedKeyspace(OrderedReads store, StoreKeys keys) {
+    this(store, keys, new BlockPool());
+  }
+
+  public BufferedKeyspace(OrderedReads store, StoreKeys keys, BlockPool pool) {
+    this.pool = pool;
     this.keys = keys;
     this.stored = new Slot(store, keys);
-    layers.add(new Layer(stored));
+    layers.add(new Layer(stored, pool));
   }
 
   @Override
@@ -58,7 +64,7 @@ public final class BufferedKeyspace implements Keyspace {
     layers.getLast().deleteRange(from, to);
   }
 
-  /** About how much heap the writes since the last freeze take. */
+  /** About how much memory the writes since the last freeze take. */
   public long bufferedBytes() {
     return layers.getLast().bytes();
   }
@@ -71,7 +77,7 @@ public final class BufferedKeyspace implements Keyspace {
   /** Sets the writes so far aside. Another loop may list them, and then write them. */
   public Supplier<List<Change>> freeze() {
     Layer frozen = layers.getLast();
-    layers.add(new Layer(frozen));
+    layers.add(new Layer(frozen, pool));
     return frozen.changes(keys);
   }
 

@@ -1,7 +1,5 @@
 package squall.replication.store;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,62 +15,54 @@ import squall.platform.OrderedReads;
 
 /** Writes held in memory, over an older layer or the store. */
 final class Layer implements OrderedReads {
-  private static final Later DELETED = new Later(() -> null);
-  private static final int HEAP_BYTES_FOR_A_KEY = 112;
-
-  private record Later(Supplier<? extends byte @Nullable []> value) {}
-
-  /**
-   * Each value is its bytes, or a {@link Later}. They outlive several collections, each of which
-   * copies every object, so bytes have no wrapper.
-   */
-  private final Writes writes = new Writes();
+  private final Writes writes;
 
   /** Disjoint ranges that hide what is below, from each start to its end. */
   private final TreeMap<byte[], byte[]> cleared = new TreeMap<>(Arrays::compareUnsigned);
 
-  private long bytes;
+  private long clearedBytes;
   OrderedReads below;
 
-  Layer(OrderedReads below) {
+  Layer(OrderedReads below, BlockPool pool) {
+    writes = new Writes(pool);
     this.below = below;
   }
 
   long bytes() {
-    return bytes;
+    return writes.bytes() + clearedBytes;
   }
 
   void put(byte[] key, byte[] value) {
-    write(key, value);
+    writes.put(key, value);
   }
 
   void putLater(byte[] key, Supplier<byte[]> value) {
-    write(key, new Later(value));
+    writes.putLater(key, value);
   }
 
   void delete(byte[] key) {
-    write(key, DELETED);
+    writes.delete(key);
   }
 
   void deleteRange(byte[] from, byte[] to) {
     if (!before(from, to)) {
       return;
     }
-    writes.clear(from, to);
+    writes.forget(from, to);
     Map.Entry<byte[], byte[]> left = cleared.floorEntry(from);
     Map.Entry<byte[], byte[]> right = cleared.floorEntry(to);
     byte[] start = left != null && !before(left.getValue(), from) ? left.getKey() : from;
     byte[] end = right != null && before(to, right.getValue()) ? right.getValue() : to;
     cleared.subMap(start, end).clear();
     cleared.put(start, end);
-    bytes += from.length + to.length + HEAP_BYTES_FOR_A_KEY;
+    clearedBytes += from.length + to.length + Writes.BYTES_FOR_A_KEY;
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    Object write = writes.get(key);
-    if (write != null) {
-      return valueOf(write);
+    int record = writes.find(key);
+    if (record != Writes.NONE) {
+      return writes.value(record);
     }
     return clearedUntil(key) != null ? null : below.get(key);
   }
@@ -94,39 +84,26 @@ final class Layer implements OrderedReads {
 
   /** In the order in which the store must make them. The layer must no longer be written to. */
   Supplier<List<Change>> changes(StoreKeys keys) {
-    Iterable<Map.Entry<byte[], Object>> puts = writes.frozen();
     return () -> {
       List<Change> changes = new ArrayList<>();
       cleared.forEach((from, to) -> changes.add(new DeleteRange(keys.wrap(from), keys.wrap(to))));
-      puts.forEach(put -> changes.add(new Put(keys.wrap(put.getKey()), valueOf(put.getValue()))));
+      for (int record : writes.sorted()) {
+        changes.add(new Put(keys.wrap(writes.key(record)), writes.value(record)));
+      }
       return changes;
     };
   }
 
   /**
-   * Empties a layer that is no longer read. The collector would otherwise take its newest values
-   * for live until it next marks the whole heap, and those are most of a save.
+   * Empties a layer that is no longer read by any thread. Its arena then serves others.
    */
   void discard() {
-    writes.clear();
+    writes.free();
   }
 
   private byte @Nullable [] clearedUntil(byte[] key) {
     Map.Entry<byte[], byte[]> range = cleared.floorEntry(key);
     return range != null && before(key, range.getValue()) ? range.getValue() : null;
-  }
-
-  private void write(byte[] key, Object write) {
-    Object old = writes.put(key, write);
-    bytes += heapBytes(write) + (old == null ? key.length + HEAP_BYTES_FOR_A_KEY : -heapBytes(old));
-  }
-
-  private static byte @Nullable [] valueOf(Object write) {
-    return write instanceof Later later ? later.value.get() : (byte[]) write;
-  }
-
-  private static int heapBytes(Object write) {
-    return write instanceof byte[] value ? value.length : 0;
   }
 
   private static boolean before(byte[] a, byte[] b) {
@@ -164,7 +141,7 @@ final class Layer implements OrderedReads {
     }
 
     private void visitOwn(byte[] key) {
-      byte[] value = valueOf(requireNonNull(writes.get(key)));
+      byte[] value = writes.value(writes.find(key));
       stopped = value != null && !visitor.test(key, value);
       own = writes.next(key, false, to);
     }

@@ -31,6 +31,9 @@ public final class SharedStore implements OrderedReads {
 
   private record Step(Runnable action, long queuedAtMs) {}
 
+  /** For the buffers of its groups' writes. */
+  public final BlockPool blocks = new BlockPool();
+
   private final KeyValueStore store;
   private final Loop loop;
   private final Function<IOException, RuntimeException> readFailed;

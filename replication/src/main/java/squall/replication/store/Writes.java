@@ -1,108 +1,244 @@
 package squall.replication.store;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sorted map that sorts only what is asked for in order. The keys with one first byte are a
- * <em>table</em>, which is hashed until then. Most tables are only ever asked for single keys.
+ * The last write to each of some keys. They outlive several collections, each of which would copy
+ * every object, so keys and small values lie in an {@link Arena}. A key's <em>record</em> there is
+ * found by hash, and only a scan puts records in order.
  */
-@SuppressWarnings("UndefinedEquals") // Both kinds of table compare keys by their bytes.
 final class Writes {
-  private static final int TABLES = 256;
+  static final int NONE = KeyOrder.NONE;
 
-  private static final Hash.Strategy<byte[]> BY_CONTENT =
-      new Hash.Strategy<>() {
-        // That of Arrays would give many keys that end in two numbers the same hash.
-        @Override
-        public int hashCode(byte[] key) {
-          int hash = 0;
-          for (byte next : key) {
-            hash = hash * 0x9e3779b1 + next;
-          }
-          return hash;
-        }
+  // A record has these numbers after its links, and then its key.
+  private static final int KEY_LENGTH = KeyOrder.LINK_BYTES;
+  private static final int VALUE = KEY_LENGTH + Integer.BYTES;
+  private static final int VALUE_LENGTH = VALUE + Integer.BYTES;
+  private static final int KEY = VALUE_LENGTH + Integer.BYTES;
 
-        @Override
-        public boolean equals(byte @Nullable [] one, byte @Nullable [] other) {
-          return Arrays.equals(one, other);
-        }
-      };
+  // In place of a value's length: the key is deleted; VALUE is a place in `outside`; no write.
+  private static final int DELETED = -1;
+  private static final int OUTSIDE = -2;
+  private static final int FORGOTTEN = -3;
 
-  private final List<Map<byte[], Object>> tables =
-      new ArrayList<>(Collections.nCopies(TABLES, Map.of()));
+  /** A larger value would cost more to copy than to keep. */
+  private static final int LARGEST_INSIDE = Arena.BLOCK_BYTES / 8;
 
-  @Nullable Object get(byte[] key) {
-    return tables.get(tableOf(key)).get(key);
+  /** About what a key takes beyond its bytes, here and in the store's own buffer. */
+  static final int BYTES_FOR_A_KEY = 112;
+
+  private static final int FIRST_SLOTS = 16;
+
+  private final Arena arena;
+  private final KeyOrder order;
+
+  /** Each is a large value's bytes, a {@link Later}, or null once it has been replaced. */
+  private final List<@Nullable Object> outside = new ArrayList<>();
+
+  /** Open addressing. A slot has a key's hash in its high half, and its record in the low. */
+  private long[] slots = new long[FIRST_SLOTS];
+
+  private int count;
+  private long bytes;
+
+  private record Later(Supplier<byte[]> value) {}
+
+  Writes(BlockPool pool) {
+    arena = new Arena(pool);
+    order = new KeyOrder(arena, this::compare, this::compare);
   }
 
-  @Nullable Object put(byte[] key, Object value) {
-    int table = tableOf(key);
-    if (tables.get(table).isEmpty()) {
-      tables.set(table, new Object2ObjectOpenCustomHashMap<>(8, Hash.FAST_LOAD_FACTOR, BY_CONTENT));
+  /** About the memory that they take. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** The key's record, or {@link #NONE} if there is no write to it. */
+  int find(byte[] key) {
+    int record = (int) slots[slotOf(key, hash(key))];
+    return record == NONE || valueLength(record) == FORGOTTEN ? NONE : record;
+  }
+
+  byte[] key(int record) {
+    return arena.read(record + KEY, keyLength(record));
+  }
+
+  /** Null if the write is a delete. */
+  byte @Nullable [] value(int record) {
+    int length = valueLength(record);
+    int place = arena.getInt(record + VALUE);
+    return switch (length) {
+      case DELETED -> null;
+      case OUTSIDE ->
+          outside.get(place) instanceof Later later
+              ? later.value.get()
+              : (byte[]) outside.get(place);
+      default -> arena.read(place, length);
+    };
+  }
+
+  void put(byte[] key, byte[] value) {
+    if (value.length > LARGEST_INSIDE) {
+      putOutside(key, value);
+      bytes += value.length;
+      return;
     }
-    return tables.get(table).put(key, value);
-  }
-
-  void clear() {
-    tables.stream().filter(table -> !table.isEmpty()).forEach(Map::clear);
-  }
-
-  void clear(byte[] from, byte[] to) {
-    for (int table = tableOf(from); table <= lastTableBefore(to); table++) {
-      if (!tables.get(table).isEmpty()) {
-        sort(table).subMap(from, to).clear();
-      }
+    int record = recordFor(key);
+    if (valueLength(record) < value.length) {
+      arena.setInt(record + VALUE, arena.allocate(value.length));
+      bytes += value.length;
     }
+    arena.write(arena.getInt(record + VALUE), value);
+    arena.setInt(record + VALUE_LENGTH, value.length);
+  }
+
+  void putLater(byte[] key, Supplier<byte[]> value) {
+    putOutside(key, new Later(value));
+  }
+
+  void delete(byte[] key) {
+    arena.setInt(recordFor(key) + VALUE_LENGTH, DELETED);
+  }
+
+  /** Forgets the writes to the keys in [from, to). */
+  void forget(byte[] from, byte[] to) {
+    order.remove(
+        from,
+        to,
+        record -> {
+          releaseOutside(record);
+          arena.setInt(record + VALUE_LENGTH, FORGOTTEN);
+        });
   }
 
   /** The first key from, or after, this one. One at or past {@code to} may be missed. */
   byte @Nullable [] next(byte[] from, boolean inclusive, byte[] to) {
-    byte[] found = null;
-    for (int table = tableOf(from); found == null && table <= lastTableBefore(to); table++) {
-      if (!tables.get(table).isEmpty()) {
-        found = inclusive ? sort(table).ceilingKey(from) : sort(table).higherKey(from);
+    int record = order.next(from, inclusive, to);
+    return record == NONE ? null : key(record);
+  }
+
+  /** All records, by key. Another thread may ask while this is read, but no longer written. */
+  int[] sorted() {
+    int[] records =
+        Arrays.stream(slots)
+            .mapToInt(slot -> (int) slot)
+            .filter(record -> record != NONE && valueLength(record) != FORGOTTEN)
+            .toArray();
+    IntArrays.quickSort(records, this::compare);
+    return records;
+  }
+
+  /** Leaves it empty, with its memory given back. */
+  void free() {
+    slots = new long[FIRST_SLOTS];
+    count = 0;
+    bytes = 0;
+    outside.clear();
+    order.clear();
+    arena.free();
+  }
+
+  private void putOutside(byte[] key, Object value) {
+    int record = recordFor(key);
+    arena.setInt(record + VALUE, outside.size());
+    arena.setInt(record + VALUE_LENGTH, OUTSIDE);
+    outside.add(value);
+  }
+
+  /** For a write that the caller must finish. */
+  private int recordFor(byte[] key) {
+    int hash = hash(key);
+    int slot = slotOf(key, hash);
+    int record = (int) slots[slot];
+    if (record == NONE) {
+      record = newRecord(key);
+      slots[slot] = (long) hash << Integer.SIZE | record;
+      if (2 * ++count > slots.length) {
+        growSlots();
+      }
+      order.add(key, record);
+    } else if (valueLength(record) == FORGOTTEN) {
+      order.add(key, record);
+    } else {
+      releaseOutside(record);
+    }
+    return record;
+  }
+
+  private int newRecord(byte[] key) {
+    int record = arena.allocate(KEY + key.length);
+    arena.setInt(record + KEY_LENGTH, key.length);
+    arena.setInt(record + VALUE_LENGTH, DELETED);
+    arena.write(record + KEY, key);
+    bytes += BYTES_FOR_A_KEY + key.length;
+    return record;
+  }
+
+  private void releaseOutside(int record) {
+    if (valueLength(record) == OUTSIDE
+        && outside.set(arena.getInt(record + VALUE), null) instanceof byte[] value) {
+      bytes -= value.length;
+    }
+  }
+
+  /** The one that has the key, or else the free one where it belongs. */
+  private int slotOf(byte[] key, int hash) {
+    int mask = slots.length - 1;
+    int slot = hash & mask;
+    while (slots[slot] != 0
+        && (hashIn(slots[slot]) != hash || compare((int) slots[slot], key) != 0)) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  private void growSlots() {
+    long[] larger = new long[2 * slots.length];
+    int mask = larger.length - 1;
+    for (long entry : slots) {
+      if (entry != 0) {
+        int slot = hashIn(entry) & mask;
+        while (larger[slot] != 0) {
+          slot = (slot + 1) & mask;
+        }
+        larger[slot] = entry;
       }
     }
-    return found;
+    slots = larger;
   }
 
-  /** In order. Another thread may walk it while this is read, but no longer written. */
-  Iterable<Map.Entry<byte[], Object>> frozen() {
-    return Iterables.concat(
-        Lists.transform(List.copyOf(tables), table -> sorted(table).entrySet()));
+  private int compare(int record, byte[] key) {
+    return arena.compare(record + KEY, keyLength(record), key);
   }
 
-  private NavigableMap<byte[], Object> sort(int table) {
-    NavigableMap<byte[], Object> sorted = sorted(tables.get(table));
-    tables.set(table, sorted);
-    return sorted;
+  private int compare(int record, int other) {
+    return arena.compare(record + KEY, keyLength(record), other + KEY, keyLength(other));
   }
 
-  private static NavigableMap<byte[], Object> sorted(Map<byte[], Object> table) {
-    if (table instanceof TreeMap<byte[], Object> already) {
-      return already;
+  private int keyLength(int record) {
+    return arena.getInt(record + KEY_LENGTH);
+  }
+
+  private int valueLength(int record) {
+    return arena.getInt(record + VALUE_LENGTH);
+  }
+
+  private static int hashIn(long entry) {
+    return (int) (entry >>> Integer.SIZE);
+  }
+
+  /** That of Arrays would give many keys that end in two numbers the same hash. */
+  private static int hash(byte[] key) {
+    int hash = key.length;
+    for (byte next : key) {
+      hash = hash * 0x9e3779b1 + next;
     }
-    NavigableMap<byte[], Object> sorted = new TreeMap<>(Arrays::compareUnsigned);
-    sorted.putAll(table);
-    return sorted;
-  }
-
-  private static int tableOf(byte[] key) {
-    return key.length == 0 ? 0 : Byte.toUnsignedInt(key[0]);
-  }
-
-  private static int lastTableBefore(byte[] key) {
-    return key.length == 1 ? Math.max(0, tableOf(key) - 1) : tableOf(key);
+    return HashCommon.murmurHash3(hash);
   }
 }

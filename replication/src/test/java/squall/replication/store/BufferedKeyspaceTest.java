@@ -1,7 +1,9 @@
 package squall.replication.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +57,51 @@ class BufferedKeyspaceTest {
   }
 
   @Test
+  void aLayerOfManyBlocksIsReadInOrderWhileItsRangesAreDeleted() {
+    for (int step = 0; step < 60_000; step++) {
+      int number = step % 2 == 0 ? step : random.nextInt(60_000);
+      byte[] key = Ints.toByteArray(number);
+      byte[] end = Ints.toByteArray(number + 20);
+      if (step % 100 == 1) {
+        keyspace.deleteRange(key, end);
+        model.subMap(key, end).clear();
+      } else {
+        keyspace.put(key, end);
+        model.put(key, end);
+      }
+      if (step % 20_000 == 19_999) {
+        assertReads(new byte[0], new byte[] {1}, Integer.MAX_VALUE);
+        store.write(keyspace.freeze().get());
+        keyspace.thaw();
+      }
+    }
+    assertReads(new byte[0], new byte[] {1}, Integer.MAX_VALUE);
+  }
+
+  @Test
+  void aKeyMayBeLargerThanABlock() {
+    byte[] large = new byte[3 * Arena.BLOCK_BYTES];
+    keyspace.put(large, DIGITS);
+    keyspace.put(DIGITS, large);
+
+    assertThat(keyspace.get(large)).isEqualTo(DIGITS);
+    assertThat(keyspace.get(DIGITS)).isEqualTo(large);
+  }
+
+  @Test
+  void aFreedBlockIsPoisonedAndUsedAgain() {
+    BlockPool pool = new BlockPool();
+    Arena arena = new Arena(pool);
+    int address = arena.allocate(Integer.BYTES);
+    arena.setInt(address, 7);
+
+    arena.free();
+
+    assertThatThrownBy(() -> arena.getInt(address)).isInstanceOf(IndexOutOfBoundsException.class);
+    assertThat(Ints.fromByteArray(pool.take())).isNegative();
+  }
+
+  @Test
   void aStoredLayerKeepsNoValueAlive() {
     keyspace.put(new byte[] {1}, new byte[] {2});
     Supplier<List<Change>> frozen = keyspace.freeze();
@@ -94,8 +141,14 @@ class BufferedKeyspaceTest {
     byte[] other = key();
     int kind = random.nextInt(20);
     if (kind < 14) {
-      keyspace.put(key, other);
-      model.put(key, other);
+      byte[] value = new byte[random.nextInt(kind == 0 ? 20_000 : 6)];
+      random.nextBytes(value);
+      if (kind == 1) {
+        keyspace.putLater(key, () -> value);
+      } else {
+        keyspace.put(key, value);
+      }
+      model.put(key, value);
     } else if (kind < 19) {
       keyspace.delete(key);
       model.remove(key);
@@ -106,9 +159,10 @@ class BufferedKeyspaceTest {
   }
 
   private void read() {
-    byte[] from = key();
-    byte[] to = key();
-    int limit = 1 + random.nextInt(40);
+    assertReads(key(), key(), 1 + random.nextInt(40));
+  }
+
+  private void assertReads(byte[] from, byte[] to, int limit) {
     List<String> seen = new ArrayList<>();
     keyspace.scan(from, to, (key, value) -> seen.add(show(key, value)) && seen.size() < limit);
 
@@ -131,6 +185,6 @@ class BufferedKeyspaceTest {
   }
 
   private static String show(byte[] key, byte[] value) {
-    return HexFormat.of().formatHex(key) + "=" + HexFormat.of().formatHex(value);
+    return HexFormat.of().formatHex(key) + "=" + Arrays.hashCode(value);
   }
 }
