@@ -66,7 +66,8 @@ final class Applier implements ReplicatedStateMachine.CommandLog {
     this.store = context.node.store;
     this.saved = saved;
     this.applied = saved.getIndex();
-    this.keyspace = new BufferedKeyspace(store, new StoreKeys(context.group, saved.getSlot()), store.blocks);
+    this.keyspace =
+        new BufferedKeyspace(store, new StoreKeys(context.group, saved.getSlot()), store.blocks);
     this.machine = context.node.machines.open(context.group, context.loop, keyspace, this);
     this.work = LastWork.ofAnyKind(log, machine, saved);
     this.asked = LastWork.thatWasAsked(log, machine, saved);

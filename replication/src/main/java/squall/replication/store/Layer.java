@@ -94,9 +94,7 @@ final class Layer implements OrderedReads {
     };
   }
 
-  /**
-   * Empties a layer that is no longer read by any thread. Its arena then serves others.
-   */
+  /** Empties a layer that is no longer read by any thread. Its arena then serves others. */
   void discard() {
     writes.free();
   }

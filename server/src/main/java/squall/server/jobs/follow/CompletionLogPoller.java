@@ -21,7 +21,7 @@ final class CompletionLogPoller {
   private static final int LONGEST_PERIOD_MS = 200;
 
   /** For the recent runs of all partitions together. */
-  private static final int MEMORY_BYTES = 24 << 20;
+  private static final int MEMORY_BYTES = 12 << 20;
 
   private final FrontParts parts;
   private final Loop loop;
@@ -111,7 +111,7 @@ final class CompletionLogPoller {
     RecentRuns runs = recent;
     if (runs == null || skipped || runs.branchTag() != reply.getBranchTag()) {
       sleepers.wakeAll();
-      long bytes = MEMORY_BYTES / parts.partitions().count();
+      int bytes = MEMORY_BYTES / parts.partitions().count();
       runs = new RecentRuns(bytes, reply.getBranchTag(), reply.getPosition());
     }
     if (!sleepers.isEmpty()) {

@@ -14,7 +14,6 @@ import squall.core.Partition;
 import squall.core.model.BatchIds;
 import squall.core.proto.EncodedJob;
 import squall.core.proto.FollowQuery;
-import squall.core.proto.PlacedRun;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.platform.Loop;
@@ -23,6 +22,7 @@ import squall.server.call.Refusal;
 import squall.server.jobs.find.ReadLimit;
 import squall.server.jobs.find.ReplyPage;
 import squall.server.jobs.find.Target;
+import squall.server.jobs.follow.RecentRuns.Runs;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.read.Encoded;
 
@@ -61,9 +61,9 @@ final class FollowCall {
   private long earlierQuestions;
 
   /** A query for one partition. Without runs, it searches the journal. */
-  private record Ask(Place place, @Nullable List<PlacedRun> runs, long runsEnd) {
+  private record Ask(Place place, @Nullable Runs runs, long runsEnd) {
     long jobs() {
-      return runs == null ? 1 : runs.stream().mapToLong(PlacedRun::getJobs).sum();
+      return runs == null ? 1 : runs.jobs();
     }
   }
 
@@ -174,14 +174,15 @@ final class FollowCall {
     List<Ask> asks = new ArrayList<>();
     for (Place place : places) {
       RecentRuns recent = reader(place).recent();
-      List<PlacedRun> runs = known(place);
+      Runs runs = known(place);
       if (recent == null || runs == null) {
         asks.add(new Ask(place, null, 0));
         continue;
       }
       boolean complete = place.caughtUp || (refreshed && suffices(recent, place));
-      place.skipTo(runs.isEmpty() ? recent.end() : runs.getFirst().getPosition());
-      if (complete && runs.isEmpty()) {
+      boolean none = runs.list().isEmpty();
+      place.skipTo(none ? recent.end() : runs.list().getFirst().getPosition());
+      if (complete && none) {
         place.caughtUp = true;
       } else {
         asks.add(new Ask(place, complete ? runs : null, recent.end()));
@@ -209,7 +210,7 @@ final class FollowCall {
             .setEndedAfter(ask.place.endedAfter)
             .setBranchTag(ask.place.branchTag);
     if (ask.runs != null) {
-      query.addAllRuns(ask.runs).setRunsEnd(ask.runsEnd);
+      query.addAllRuns(ask.runs.list()).setRunsEnd(ask.runsEnd);
     }
     Query whole = Query.newBuilder().setFollow(query).build();
     return shared.ask(target, ask.place.partition, whole, earlierQuestions);
@@ -266,7 +267,7 @@ final class FollowCall {
     return places.stream().mapToLong(place -> new Ask(place, known(place), 0).jobs()).sum();
   }
 
-  private @Nullable List<PlacedRun> known(Place place) {
+  private @Nullable Runs known(Place place) {
     RecentRuns recent = reader(place).recent();
     return recent == null ? null : recent.after(topic, place);
   }
