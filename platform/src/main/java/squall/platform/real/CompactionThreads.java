@@ -54,7 +54,8 @@ final class CompactionThreads {
   }
 
   private static void watch() {
-    for (List<OwnThread> threads; !(threads = OwnThread.named(NAME)).isEmpty(); ) {
+    while (!OwnThread.named(NAME).isEmpty()) {
+      List<OwnThread> threads = OwnThread.named(NAME);
       threads.forEach(OwnThread::enterIdleClass);
       awaitStarvation(threads);
       LOG.info("The store's compactions get too little idle time, and will compete for a while.");
