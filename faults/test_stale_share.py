@@ -1,7 +1,6 @@
 """A machine breaks near the end of a sweep whose true failures all came at its start."""
 
 from faults.case import FaultTest
-from faults.verdicts import KnownIssue
 
 # The last 16 jobs fill the fleet together, so the broken machine gets exactly four of them.
 _JOB = """
@@ -29,6 +28,5 @@ class StaleShareTest(FaultTest):
     def test_a_machine_that_breaks_late_fails_no_job_of_a_sound_sweep(self) -> None:
         self.assert_that_the_last_jobs_pass(failing=0)
 
-    @KnownIssue("stale-share", "sound jobs failed")
     def test_nor_does_it_if_the_first_half_failed(self) -> None:
         self.assert_that_the_last_jobs_pass(failing=100)

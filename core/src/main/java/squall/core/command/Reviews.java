@@ -292,6 +292,9 @@ public final class Reviews {
           .forEach(failure -> status.addFailedOn(failure.getWorker()));
     }
     boolean sweepPasses = BatchIds.isSweep(job.batch.id) && job.batch.passes() > 0;
+    if (sweepPasses) {
+      Neighbours.count(job, status);
+    }
     return status
         .setLikeWorkPassed(sweepPasses || of(job).getPassedEpoch() != 0)
         .setSkipped(of(job).getSkippedUntilMs() != 0)

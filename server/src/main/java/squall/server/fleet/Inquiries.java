@@ -89,6 +89,8 @@ public final class Inquiries {
         .setStage(status.getStage())
         .setRefuted(status.getRefuted())
         .setRetriesSuffice(status.getRetriesSuffice())
+        .setNearPasses(status.getNearPasses())
+        .setNearFailures(status.getNearFailures())
         .setLikeWorkPassed(status.getLikeWorkPassed())
         .setFailedOn(Math.max(status.getFailedOnCount(), status.getSkipped() ? ENOUGH_TRIES : 0));
     if (status.getStage() != Stage.STAGE_HELD && status.getStage() != Stage.STAGE_WAITING) {

@@ -23,6 +23,9 @@ final class TrackRecord {
   /** A fleet that fails more than this may have many broken machines, or be in a bad stretch. */
   private static final double HIGHEST_RATE = 0.5;
 
+  /** If a job's neighbours have failed so improbably seldom, their rate replaces the sweep's. */
+  private static final double CHANCE_OF_A_CHANGE = CHANCE * CHANCE;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** Jobs that first failed here, in any way, and that no later job has spoken against. */
@@ -82,10 +85,10 @@ final class TrackRecord {
    * their provisional failures would excuse one another.
    */
   void hear(Finding found, long nowMs) {
-    double failed = Math.max(0, found.getLikeFailures() - stood);
-    double atLeast = failed - 2 * Math.sqrt(failed);
-    fleetRate =
-        atLeast <= 0 ? 0 : Math.min(HIGHEST_RATE, atLeast / (failed + found.getLikePasses()));
+    fleetRate = leastRate(Math.max(0, found.getLikeFailures() - stood), found.getLikePasses());
+    if (chanceOfSoFew(found.getNearFailures(), found.getNearPasses()) < CHANCE_OF_A_CHANGE) {
+      fleetRate = leastRate(found.getNearFailures(), found.getNearPasses());
+    }
     if (found.getLikeWorkGetsOn() || found.getLikePasses() > fleetPasses) {
       gotOnElsewhereAtMs = nowMs;
     }
@@ -94,6 +97,24 @@ final class TrackRecord {
         fleetPasses == Long.MAX_VALUE
             ? found.getLikePasses()
             : Math.max(fleetPasses, found.getLikePasses());
+  }
+
+  /** Two standard deviations low, so that four failures or fewer explain none. */
+  private static double leastRate(long failed, long passed) {
+    double atLeast = failed - 2 * Math.sqrt((double) failed);
+    return atLeast <= 0 ? 0 : Math.min(HIGHEST_RATE, atLeast / (double) (failed + passed));
+  }
+
+  /** How often the fleet's rate would give no more failures than this among so many jobs. */
+  private double chanceOfSoFew(int failed, int passed) {
+    int jobs = failed + passed;
+    double exactly = Math.pow(1 - fleetRate, jobs);
+    double atMost = exactly;
+    for (int count = 1; count <= failed; count++) {
+      exactly *= fleetRate / (1 - fleetRate) * (jobs - count + 1) / count;
+      atMost += exactly;
+    }
+    return atMost;
   }
 
   /** So many failures with no pass may come by chance: none on a good build, and at most 17. */
