@@ -138,6 +138,14 @@ public interface Runner {
     /** That wait is over. */
     default void started() {}
 
+    /**
+     * Its threads have been sampled, for the time since the last sample.
+     *
+     * @param wanted some of them wanted a CPU
+     * @param lostMs the part of that time which it lost in waiting for CPU that its slots promise
+     */
+    default void sampledCpu(long spanMs, boolean wanted, double lostMs) {}
+
     /** It is about to end, and its command was never tried. */
     default void neverRan() {}
 

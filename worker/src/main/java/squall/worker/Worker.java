@@ -225,6 +225,7 @@ public final class Worker {
     boolean newStatus = !status.equals(sentStatus);
     if (!newOffer
         && !renewals.isDue()
+        && !claims.speed.isUrgent()
         && !claims.sender.isDue()
         && claims.blame.inquiries().isEmpty()
         && !(newStatus && statusOverdue)) {
@@ -241,6 +242,7 @@ public final class Worker {
     if (renewals.isDue()) {
       claims.addTo(renewals.send(message.getRenewalBuilder()));
     }
+    claims.speed.addTo(message);
     if (newOffer) {
       sentOffer = offer;
       message.setOffer(offer);
@@ -356,6 +358,7 @@ public final class Worker {
       sentStatus = WorkerStatus.getDefaultInstance();
       claims.capacity.onOpen();
       claims.sender.onOpen();
+      claims.speed.onOpen();
       renewals.onOpen();
     }
 
@@ -364,6 +367,7 @@ public final class Worker {
       if (message.getRenewEveryMs() > 0) {
         renewals.setPeriod(message.getRenewEveryMs());
         gatherMs = message.getGatherMs();
+        claims.speed.setPeriod(message.getSpeedEveryMs());
         claims.sender.setGather(gatherMs);
       }
       for (int i = 0; i < message.getAcceptedCount(); i++) {
@@ -384,6 +388,9 @@ public final class Worker {
       for (RenewalAnswer answer : message.getRenewalsList()) {
         renewals.onAnswer(answer);
         claims.onRenewed(answer);
+      }
+      if (message.hasSpeedAdvice()) {
+        claims.speed.onAdvice(message.getSpeedAdvice());
       }
       message.getMakeWayList().forEach(it -> claims.evictions.order(it, renewals.renewNow()));
       for (Tail question : message.getTailsList()) {

@@ -9,6 +9,8 @@ import squall.api.Drain;
 import squall.api.Fleet;
 import squall.api.FleetCounts;
 import squall.api.Machine;
+import squall.api.Slowness;
+import squall.api.SlownessText;
 import squall.api.WorkerStatus;
 import squall.cli.output.JobText;
 import squall.cli.output.Table;
@@ -55,6 +57,11 @@ final class FleetView {
     }
     if (fleet.getBraked()) {
       lines.add("The brake is on, so no job starts. Lift it with 'squall fleet brake off'.");
+    }
+    if (fleet.getSlowMachinesCount() > 0) {
+      lines.add(
+          "Slow: %s. Jobs that would be late there run elsewhere."
+              .formatted(Text.clip(String.join(", ", fleet.getSlowMachinesList()), 200)));
     }
     if (fleet.getConsolidate()) {
       lines.add("Nearly empty machines hand their jobs to fuller ones and leave.");
@@ -139,10 +146,18 @@ final class FleetView {
     String failedSetups =
         status.getFailedSetupsCount() == 0 ? "" : ", an image or a setup script failed";
     return (status.getBusySlots() == 0 ? "idle" : "working")
+        + slowness(machine)
         + busyResources(machine)
         + failedSetups
         + provisionalFailures(status)
         + bars(status);
+  }
+
+  private static String slowness(Machine machine) {
+    Slowness slowness = machine.getSlowness();
+    return machine.hasSlowness()
+        ? (slowness.getSure() ? ", slow: " : ", may be slow: ") + SlownessText.of(slowness)
+        : "";
   }
 
   private static String bars(WorkerStatus status) {

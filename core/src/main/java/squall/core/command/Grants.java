@@ -14,6 +14,7 @@ import squall.core.state.queue.Bucket;
 import squall.core.state.queue.Lane;
 import squall.core.state.queue.QueueState;
 import squall.core.state.queue.Queues;
+import squall.core.state.queue.StartOrder;
 import squall.core.state.running.Started;
 
 /** Leases jobs from the head of a lane. Which lane is the dispatcher's choice; whether, is ours. */
@@ -87,6 +88,7 @@ public final class Grants {
       left = Math.min(left, queues.roomInPool(lane.key.getShape().getPool()));
     }
     long stopAt = grant.getEnoughBytes() == 0 ? 0 : Math.max(0, bytesLeft - grant.getEnoughBytes());
+    int probes = grant.getProbes();
     while (left > 0 && lane.waiting() > 0 && bytesLeft > stopAt && skipsLeft > 0) {
       Batch batch = batches.find(lane.firstBatch());
       if (lane.length() < grant.getMinLength() && keepsInStep(lane, batch)) {
@@ -104,12 +106,13 @@ public final class Grants {
       }
       setBytesLeft -= setBytes;
       bytesLeft -= setBytes;
-      Started job = transitions.start(lane, batch, bucket, grant);
+      StartOrder.Pick pick = transitions.pick(lane, batch, bucket, probes-- > 0);
+      Started job = transitions.start(lane, batch, bucket, pick.index(), grant);
       left--;
       atMostOnce.onGrant(job, now.branch());
       bytesLeft -= views.leaseBytesAtMost(job);
       if (answer != null) {
-        describe(job, answer);
+        describe(job, pick, answer);
       }
     }
   }
@@ -140,9 +143,9 @@ public final class Grants {
   }
 
   /** Describing changes nothing, so the replica is sound however it fails. */
-  private void describe(Started job, Granted.Builder answer) {
+  private void describe(Started job, StartOrder.Pick pick, Granted.Builder answer) {
     try {
-      answer.addLeases(views.lease(job));
+      answer.addLeases(views.lease(job, pick.length(), pick.isProbe()));
     } catch (RuntimeException e) {
       onFailure.accept(e);
     }

@@ -31,6 +31,7 @@ import squall.api.Waiver;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
+import squall.core.model.Lengths;
 import squall.core.model.Parameters;
 import squall.core.model.Templates;
 import squall.core.proto.Ended;
@@ -99,8 +100,12 @@ public final class JobViews {
     return Limits.OUTPUT_BYTES + dataBytes + 64;
   }
 
-  /** A serialized Lease. Two messages end to end are read as one, so neighbours share a part. */
-  public ByteString lease(Started job) {
+  /**
+   * A serialized Lease. Two messages end to end are read as one, so neighbours share a part.
+   *
+   * @param length its class, if the lease is to have its estimate, and otherwise 0
+   */
+  public ByteString lease(Started job, int length, boolean isProbe) {
     Batch batch = job.batch;
     Map<String, String> params = params(batch, job.index);
     Lease.Builder own =
@@ -112,6 +117,9 @@ public final class JobViews {
             .setLenientSetup(
                 !batch.header().getStrictSetup() && !batch.spec().getSetupScript().isEmpty())
             .setLosses(job.losses());
+    if (length != 0) {
+      own.setEstimateMs(Math.round(Lengths.middleMs(length))).setProbe(isProbe);
+    }
     for (Attempt attempt : state.attempts(job)) {
       own.addAttempts(attempt.hasReport() ? attempt.toBuilder().clearReport().build() : attempt);
     }

@@ -258,9 +258,13 @@ public final class JobTransitions {
     }
   }
 
-  /** Leases the next job of a bucket, which is at the head of the lane. */
-  public Started start(Lane lane, Batch batch, Bucket bucket, Grant grant) {
-    int index = order.next(batch, bucket);
+  /** Says which job of a bucket is to start. The bucket is at the head of the lane. */
+  public StartOrder.Pick pick(Lane lane, Batch batch, Bucket bucket, boolean probe) {
+    return order.pick(lane, batch, bucket, probe);
+  }
+
+  /** Leases that job. */
+  public Started start(Lane lane, Batch batch, Bucket bucket, int index, Grant grant) {
     bucket.jobs().remove(index);
     if (batch.sliceMs() != 0) {
       StartOrder.left(bucket, RoaringBitmap.bitmapOf(index));

@@ -33,6 +33,7 @@ final class Attempt {
   int resumedWorkMs;
   int runMs;
   int restartMs;
+  float extraTime;
 
   long savedSequence;
   int savedDigest;
@@ -51,7 +52,12 @@ final class Attempt {
 
   /** When its job had done this much work. */
   long reachedMs(int workMs) {
-    return workingFromMs() + workMs - resumedWorkMs;
+    return workingFromMs() + timeForMs((long) workMs - resumedWorkMs);
+  }
+
+  /** How long so much work takes on its machine. */
+  long timeForMs(long workMs) {
+    return workMs + Math.round(workMs * (double) extraTime);
   }
 
   long workingFromMs() {

@@ -212,7 +212,8 @@ public final class Checker {
     long atMs = event.getAtMs();
     switch (event.getMark()) {
       case MARK_CANCEL_ASKED -> jobs.update(event.getJob(), job -> job.cancelAsked = true);
-      case MARK_RELEASED -> jobs.update(event.getJob(), job -> rules.released(job, event));
+      case MARK_RELEASED, MARK_MOVED ->
+          jobs.update(event.getJob(), job -> rules.released(job, event));
       case MARK_RELEASE_REFUSED -> leaseOver(event, Holders.Stop.RELEASED);
       case MARK_TOLD_LOST -> leaseOver(event, Holders.Stop.LOST);
       case MARK_TOLD_CANCELLED -> leaseOver(event, Holders.Stop.CANCELLED);

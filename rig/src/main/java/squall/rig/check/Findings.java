@@ -33,6 +33,9 @@ public interface Findings {
   /** A job lost its machine, and with it the work since its last accepted checkpoint. */
   default void interrupted(long atMs, long lostWorkMs, boolean handedBack) {}
 
+  /** That interruption was a move, off a machine that was taken to be slow. */
+  default void moved(long lostSlotMs, boolean wasSlow) {}
+
   /**
    * A job was seen queued or granted again, at most this long after its machine vanished.
    *

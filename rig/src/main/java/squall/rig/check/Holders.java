@@ -14,6 +14,7 @@ final class Holders {
   enum Stop {
     FINISHED,
     RELEASED,
+    MOVED,
     LOST,
     CANCELLED,
     RUN_ENDED
@@ -106,9 +107,12 @@ final class Holders {
     }
     long untilMs = Math.max(attempt.startedMs, Math.min(atMs, attempt.outlivedMs));
     findings.held(job.source, attempt.queue, attempt.startedMs, untilMs);
-    long leftMs = (long) attempt.runMs - attempt.resumedWorkMs;
+    long leftMs = attempt.timeForMs((long) attempt.runMs - attempt.resumedWorkMs);
     boolean keptAll = keptAll(attempt, why);
-    long keptMs = keptAll ? leftMs : Math.max(0, attempt.savedWorkMs - attempt.resumedWorkMs);
+    long keptMs =
+        keptAll
+            ? leftMs
+            : attempt.timeForMs(Math.max(0, attempt.savedWorkMs - attempt.resumedWorkMs));
     machine.follow(
         attempt.workingFromMs(),
         keptMs,
@@ -116,7 +120,11 @@ final class Holders {
         (from, to) -> findings.worked(job.source, from, to));
     if (!keptAll) {
       long doneMs = machine.follow(attempt.workingFromMs(), leftMs, untilMs, (_, _) -> {});
-      findings.interrupted(atMs, Math.max(0, doneMs - keptMs), why == Stop.RELEASED);
+      long lostMs = Math.max(0, doneMs - keptMs);
+      findings.interrupted(atMs, lostMs, why == Stop.RELEASED || why == Stop.MOVED);
+      if (why == Stop.MOVED) {
+        findings.moved(lostMs * attempt.slots, attempt.extraTime > 0);
+      }
     }
   }
 

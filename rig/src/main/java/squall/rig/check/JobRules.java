@@ -11,6 +11,7 @@ import squall.api.JobState;
 import squall.rig.history.Ending;
 import squall.rig.history.Event;
 import squall.rig.history.Granted;
+import squall.rig.history.Mark;
 import squall.rig.history.Read;
 
 /**
@@ -83,6 +84,7 @@ final class JobRules {
     attempt.slots = grant.getSlots();
     attempt.runMs = grant.getRunMs();
     attempt.restartMs = grant.getRestartMs();
+    attempt.extraTime = grant.getExtraTime();
     attempt.records = grant.getRecords();
     checkpoints.resumed(attempt, grant.getResume());
     holders.start(attempt);
@@ -134,7 +136,9 @@ final class JobRules {
     requireHolder(job, event, "A release");
     reached(job, Stage.queued(event.getEpoch()), event);
     // The job had stopped by the time that the release was sent.
-    holders.stop(job.attempt(event.getEpoch()), Holders.Stop.RELEASED, event.getSentMs());
+    Holders.Stop why =
+        event.getMark() == Mark.MARK_MOVED ? Holders.Stop.MOVED : Holders.Stop.RELEASED;
+    holders.stop(job.attempt(event.getEpoch()), why, event.getSentMs());
   }
 
   void leaseOver(JobHistory job, Event event, Holders.Stop why) {

@@ -124,7 +124,7 @@ public final class WorkerTap {
       case COMPLETE -> finished(report.getComplete(), nowMs);
       case RELEASE ->
           event(report.getRelease().getId(), report.getRelease().getEpoch(), nowMs)
-              .setMark(Mark.MARK_RELEASED);
+              .setMark(report.getRelease().getMoved() ? Mark.MARK_MOVED : Mark.MARK_RELEASED);
       case PROVISIONAL, OWE, KIND_NOT_SET -> null;
     };
   }

@@ -35,6 +35,10 @@ public final class Fleet implements Actor {
     this.options = options;
     FleetPlan plan = new FleetPlan(script.scenario());
     lives = plan.lives().stream().filter(life -> part.owns(life.number())).toList();
+    if (options.realWorkers() && script.scenario().fleet().slow().factor() > 1) {
+      throw new IllegalArgumentException(
+          "Only simulated machines can be slow. Leave out --real-workers.");
+    }
     int peak = Math.ceilDiv(plan.peak(), part.count());
     maker =
         options.realWorkers()

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import squall.rig.history.Event;
 import squall.rig.part.Part;
 import squall.rig.part.RunClock;
+import squall.rig.scenario.Slowdown;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
 import squall.worker.connection.ServerTransport;
@@ -42,6 +43,7 @@ public final class Rehearsal {
         new Harness(
             Integer.parseInt(words.get(1)),
             Spells.parse(words.get(3)),
+            Slowdown.NONE,
             new RunClock(Long.parseLong(words.get(0))),
             scheduler,
             event -> write(event, toPart));

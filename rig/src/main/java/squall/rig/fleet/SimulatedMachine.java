@@ -40,7 +40,12 @@ final class SimulatedMachine implements Machine, Scheduler {
     random = new SplittableRandom(Seeds.mix(script.scenario().seed(), number));
     Harness harness =
         new Harness(
-            number, new Spells(berth.life().spells()), script.clock(), this, berth.history());
+            number,
+            new Spells(berth.life().spells()),
+            berth.life().slowdown(),
+            script.clock(),
+            this,
+            berth.history());
     NetworkLink network = new NetworkLink(script.cluster().servers(), sockets, this::hear);
     link = new TappedLink(network, harness);
     WorkerConfig settings =

@@ -12,6 +12,7 @@ import squall.rig.scenario.Behaviour;
 import squall.rig.scenario.Workload;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
+import squall.worker.process.health.CpuMeter;
 
 /** Runs the rig's jobs as timers. They save, resume and end as a process would. */
 final class SleepingRunner implements Runner {
@@ -38,6 +39,9 @@ final class SleepingRunner implements Runner {
     }
     Sleeper sleeper = new Sleeper(lease, behaviour, events);
     sleeper.sleep();
+    if (harness.slowdown().starved()) {
+      sleeper.sampleCpuAfter(0);
+    }
     return sleeper;
   }
 
@@ -68,8 +72,9 @@ final class SleepingRunner implements Runner {
     };
   }
 
+  /** The clock by which its jobs get on, which runs slow on a slow machine. */
   private long awakeMs() {
-    return harness.spells().awakeMs(harness.clock().nowMs());
+    return (long) (harness.spells().awakeMs(harness.clock().nowMs()) / harness.slowdown().factor());
   }
 
   private final class Sleeper implements Run, Runnable {
@@ -102,11 +107,36 @@ final class SleepingRunner implements Runner {
               : 0;
       originMs =
           awakeMs() - resumedMs + (lease.hasCheckpoint() ? behaviour.recipe().restartMs() : 0);
-      nextStopMs = behaviour.nextStopMs(resumedMs);
+      nextStopMs = nextStopMs(resumedMs);
     }
 
     void sleep() {
-      harness.scheduler().schedule(Math.max(0, originMs + nextStopMs - awakeMs()), this);
+      long workMs = Math.max(0, originMs + nextStopMs - awakeMs());
+      harness.scheduler().schedule((long) Math.ceil(workMs * harness.slowdown().factor()), this);
+    }
+
+    /** It saves by the clock, so its saves say nothing of its machine's speed. */
+    private int nextStopMs(int doneMs) {
+      double factor = harness.slowdown().factor();
+      long everyMs = behaviour.recipe().checkpointMs();
+      return factor == 1 || everyMs == 0
+          ? behaviour.nextStopMs(doneMs)
+          : (int) Math.min(behaviour.runMs(), doneMs + (long) Math.ceil(everyMs / factor));
+    }
+
+    /** As often as a worker samples a process. */
+    void sampleCpuAfter(long sampledMs) {
+      long spanMs = CpuMeter.periodAtMs(sampledMs);
+      harness
+          .scheduler()
+          .schedule(
+              spanMs,
+              () -> {
+                if (!over) {
+                  events.sampledCpu(spanMs, true, spanMs * (1 - 1 / harness.slowdown().factor()));
+                  sampleCpuAfter(sampledMs + spanMs);
+                }
+              });
     }
 
     @Override
@@ -130,7 +160,7 @@ final class SleepingRunner implements Runner {
         return;
       }
       if (doneMs >= nextStopMs) {
-        nextStopMs = behaviour.nextStopMs(doneMs);
+        nextStopMs = nextStopMs(doneMs);
         save();
       }
       sleep();

@@ -3,6 +3,7 @@ package squall.rig.fleet;
 import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Lease;
 import squall.api.ServerMessage;
@@ -11,6 +12,7 @@ import squall.rig.check.WorkerTap;
 import squall.rig.history.Granted;
 import squall.rig.scenario.Behaviour;
 import squall.rig.scenario.FleetEvent.Impairment;
+import squall.rig.scenario.Slowdown;
 import squall.rig.scenario.Workload;
 import squall.worker.connection.ServerTransport;
 
@@ -31,7 +33,9 @@ final class TappedLink implements ServerTransport {
   TappedLink(ServerTransport transport, Harness harness) {
     this.transport = transport;
     this.harness = harness;
-    tap = new WorkerTap(harness.machine(), TappedLink::describe, harness.history());
+    tap =
+        new WorkerTap(
+            harness.machine(), lease -> describe(lease, harness.slowdown()), harness.history());
   }
 
   @Override
@@ -63,7 +67,7 @@ final class TappedLink implements ServerTransport {
     }
   }
 
-  private static Granted.@Nullable Builder describe(Lease lease) {
+  private static Granted.@Nullable Builder describe(Lease lease, Slowdown slowdown) {
     Behaviour job = Workload.behaviour(lease.getCommandList());
     if (job == null) {
       return null;
@@ -73,6 +77,7 @@ final class TappedLink implements ServerTransport {
         .setSource(job.recipe().source())
         .setQueue(job.queue())
         .setRunMs(job.runMs())
+        .setExtraTime((float) slowdown.factor() - 1)
         .setRestartMs(lease.hasCheckpoint() ? job.recipe().restartMs() : 0)
         .setSlots(Math.max(1, lease.getSpec().getSlots()));
   }

@@ -99,7 +99,8 @@ final class EventReader {
           new FleetEvent.Join(
               atMs,
               pace.count(table.whole("count", 0, Integer.MAX_VALUE)),
-              pace.ms(table.number("over_s", 0)));
+              pace.ms(table.number("over_s", 0)),
+              table.flag("slow"));
       default ->
           new FleetEvent.Impair(
               atMs, targets(table), impairment(table, kind), Pace.fixedMs(table.number("for_s")));

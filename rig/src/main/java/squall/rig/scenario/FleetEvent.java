@@ -20,8 +20,12 @@ public sealed interface FleetEvent {
   /** Machines are frozen or cut off for a time. */
   record Impair(long atMs, Targets targets, Impairment how, long forMs) implements FleetEvent {}
 
-  /** Extra machines arrive, and the cap rises with them. */
-  record Join(long atMs, int count, long overMs) implements FleetEvent {}
+  /**
+   * Extra machines arrive, and the cap rises with them.
+   *
+   * @param slow they are as slow as the fleet's slow machines, with no sign but late jobs
+   */
+  record Join(long atMs, int count, long overMs, boolean slow) implements FleetEvent {}
 
   /** What can be wrong with a machine that still exists. */
   enum Impairment {

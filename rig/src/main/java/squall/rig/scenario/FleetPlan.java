@@ -27,11 +27,12 @@ public final class FleetPlan {
       long joinMs,
       long warnMs,
       long vanishMs,
-      List<Spell> spells) {
+      List<Spell> spells,
+      Slowdown slowdown) {
     private Life doomed(long atMs, long warningMs) {
       long warn = warningMs == 0 ? warnMs : Math.min(warnMs, atMs);
       long vanish = Math.min(vanishMs, atMs + warningMs);
-      return new Life(number, slots, zone, joinMs, warn, vanish, spells);
+      return new Life(number, slots, zone, joinMs, warn, vanish, spells, slowdown);
     }
   }
 
@@ -112,6 +113,10 @@ public final class FleetPlan {
   }
 
   private void join() {
+    join(false);
+  }
+
+  private void join(boolean surelySlow) {
     Weights zones = scenario.fleet().zones();
     if (IntStream.range(0, zones.size()).noneMatch(zone -> isOpen(zone) && zones.share(zone) > 0)) {
       return;
@@ -121,8 +126,26 @@ public final class FleetPlan {
       zone = zones.draw(random);
     } while (!isOpen(zone));
     int slots = scenario.fleet().shapeSlots().get(scenario.fleet().shapes().draw(random));
-    lives.add(new Life(lives.size(), slots, zone, (long) nowMs, NEVER, NEVER, new ArrayList<>(0)));
+    lives.add(
+        new Life(
+            lives.size(),
+            slots,
+            zone,
+            (long) nowMs,
+            NEVER,
+            NEVER,
+            new ArrayList<>(0),
+            slowdown(surelySlow)));
     peak = Math.max(peak, ++existing);
+  }
+
+  /** It is drawn apart, so that the same machines come and go whether or not some are slow. */
+  private Slowdown slowdown(boolean surelySlow) {
+    Scenario.SlowMachines slow = scenario.fleet().slow();
+    RandomGenerator own = Seeds.random(Seeds.mix(scenario.seed(), lives.size()), "slow");
+    return surelySlow || own.nextDouble() < slow.share()
+        ? new Slowdown(slow.factor(), !surelySlow && own.nextDouble() < slow.starved())
+        : Slowdown.NONE;
   }
 
   private boolean isOpen(int zone) {
@@ -154,15 +177,15 @@ public final class FleetPlan {
       }
       case FleetEvent.Join join -> {
         for (int i = 0; i < join.count(); i++) {
-          at(nowMs + (double) join.overMs() * i / join.count(), this::joinExtra);
+          at(nowMs + (double) join.overMs() * i / join.count(), () -> joinExtra(join.slow()));
         }
       }
     }
   }
 
-  private void joinExtra() {
+  private void joinExtra(boolean slow) {
     cap++;
-    join();
+    join(slow);
   }
 
   private void loseZone(FleetEvent.ZoneLoss loss) {

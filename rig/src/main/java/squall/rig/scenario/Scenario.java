@@ -40,7 +40,17 @@ public record Scenario(
       int initial,
       double joinsPerMs,
       long idleExitMs,
-      boolean consolidate) {}
+      boolean consolidate,
+      SlowMachines slow) {}
+
+  /**
+   * The machines that are slow from their start.
+   *
+   * @param starved the share of those whose workers can measure it
+   */
+  public record SlowMachines(double share, double factor, double starved) {
+    static final SlowMachines NONE = new SlowMachines(0, 1, 0);
+  }
 
   /**
    * A team that the rig makes.
@@ -54,7 +64,8 @@ public record Scenario(
 
   /** No machines, jobs or faults: for a cluster whose load comes from elsewhere. */
   public static Scenario uneventful() {
-    Fleet none = new Fleet(List.of(1), new Weights(1), new Weights(1), 0, 0, 0, 0, false);
+    Fleet none =
+        new Fleet(List.of(1), new Weights(1), new Weights(1), 0, 0, 0, 0, false, SlowMachines.NONE);
     return new Scenario(
         0,
         1,

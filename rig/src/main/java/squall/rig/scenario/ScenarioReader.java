@@ -122,10 +122,20 @@ public final class ScenarioReader {
             pace.count(table.whole("initial", 0, MOST, 0)),
             pace.perMs(table.number("join_per_min", 0) / 60),
             Pace.fixedMs(table.number("idle_exit_s", 0)),
-            table.flag("consolidate"));
+            table.flag("consolidate"),
+            table.has("slow") ? slow(table.table("slow")) : Scenario.SlowMachines.NONE);
     table.finish();
     table.require(fleet.initial() <= fleet.cap(), "initial must not be more than cap");
     return fleet;
+  }
+
+  private static Scenario.SlowMachines slow(Table table) {
+    Scenario.SlowMachines slow =
+        new Scenario.SlowMachines(
+            table.share("share", 0), table.number("factor"), table.share("starved", 0));
+    table.finish();
+    table.require(slow.factor() >= 1, "factor must be at least 1");
+    return slow;
   }
 
   private static Weights weights(Table table, String key, List<JsonNode> values) {

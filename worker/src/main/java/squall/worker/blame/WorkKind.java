@@ -22,7 +22,7 @@ public record WorkKind(String sweep, String queue, String program, int needsHash
         Objects.hash(spec.getRequireMap(), spec.getUseMap(), lease.getSetupKey()));
   }
 
-  boolean isSweep() {
+  public boolean isSweep() {
     return !sweep.isEmpty();
   }
 }

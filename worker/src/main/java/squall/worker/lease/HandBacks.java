@@ -11,7 +11,7 @@ import squall.worker.lease.LeaseState.Course;
  * Asks running jobs to save and make way. A job that was asked is stopped at its next save, however
  * late that comes, and its lease is released after that checkpoint.
  */
-final class HandBacks {
+public final class HandBacks {
   /** A job that needs just its save time must not lose the save to the time that it took to ask. */
   private static final long LATE_MS = 1_000;
 
@@ -22,7 +22,7 @@ final class HandBacks {
   }
 
   /** Stops a job once it has saved, or else when its save time is over. */
-  void require(HeldLease lease, HandBackReason why) {
+  public void require(HeldLease lease, HandBackReason why) {
     if (lease.copy() instanceof Copy.Running(Runner.Run leaving)) {
       leaving.hurry();
     }
@@ -59,7 +59,7 @@ final class HandBacks {
    *
    * @param onKeptRunning told if it still runs when its save time is over
    */
-  boolean request(HeldLease lease, HandBackReason why, Runnable onKeptRunning) {
+  public boolean request(HeldLease lease, HandBackReason why, Runnable onKeptRunning) {
     long waitMs = lease.saveTimeMs + LATE_MS;
     if (!lease.isStaying()
         || saveTimeLeftMs(lease) > 0

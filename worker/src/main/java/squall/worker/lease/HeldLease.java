@@ -52,7 +52,7 @@ public final class HeldLease {
   public final boolean resumed;
 
   /** It can save on request, and carry on elsewhere. */
-  final boolean signalled;
+  public final boolean signalled;
 
   public final boolean atMostOnce;
 
@@ -62,7 +62,7 @@ public final class HeldLease {
   public final Sending sending = new Sending();
 
   /** A user may change it while the job runs. */
-  int priority;
+  public int priority;
 
   /** When its lease arrived, or if it waited for room, when it got that. */
   long admittedAtMs;
@@ -197,7 +197,7 @@ public final class HeldLease {
   }
 
   /** Whether its job runs, and is not on its way out. */
-  boolean isStaying() {
+  public boolean isStaying() {
     return isInterruptible() && !(course instanceof Course.MustGo);
   }
 

@@ -29,6 +29,7 @@ import squall.worker.capacity.WorkerCapacity;
 import squall.worker.connection.Renewals;
 import squall.worker.connection.ReportSender;
 import squall.worker.lease.LeaseState.Copy;
+import squall.worker.speed.SpeedWatch;
 
 /** The leases that a worker holds: admits them, starts their jobs, and forgets them. */
 public final class HeldLeases {
@@ -38,6 +39,7 @@ public final class HeldLeases {
   public final Shutdown shutdown;
   final HandBacks handBacks;
   final Slices slices;
+  public final SpeedWatch speed;
   public final Evictions evictions;
   public final Blame blame;
   public final SlotThrottle throttle;
@@ -83,6 +85,7 @@ public final class HeldLeases {
     shutdown = new Shutdown(scheduler, byJob.values(), reports);
     interimVerdicts = new InterimVerdicts(scheduler, sender);
     handBacks = new HandBacks(scheduler);
+    speed = new SpeedWatch(scheduler, observer, handBacks, onChange);
     slices = new Slices(scheduler, handBacks, renewals::renewNow);
     evictions =
         new Evictions(capacity, handBacks, byJob.values(), this::startIfReady, reports::refuse);
@@ -306,6 +309,7 @@ public final class HeldLeases {
       running++;
       blame.onStart(held);
       slices.onStart(held, lease);
+      speed.onStart(held, lease);
       held.onStart(runner.start(lease, new RunningAttempt(this, scheduler, held, lease)));
     }
   }

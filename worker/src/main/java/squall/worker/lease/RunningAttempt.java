@@ -78,6 +78,13 @@ final class RunningAttempt implements Runner.Events {
   }
 
   @Override
+  public void sampledCpu(long spanMs, boolean wanted, double lostMs) {
+    if (held.isRunning()) {
+      leases.speed.onCpuSample(held, spanMs, wanted, lostMs);
+    }
+  }
+
+  @Override
   public void neverRan() {
     held.command.onGivenUp();
   }
@@ -112,6 +119,7 @@ final class RunningAttempt implements Runner.Events {
     } else {
       held.saves.passOn();
       leases.sender.post(held);
+      leases.speed.onSave(held);
     }
   }
 
@@ -180,6 +188,7 @@ final class RunningAttempt implements Runner.Events {
   @Override
   public void ended(AttemptResult ending) {
     held.onGone(scheduler.nowMs(), ending);
+    leases.speed.onGone(held, ending);
     leases.onEnded(held, () -> conclude(ending));
   }
 

@@ -60,12 +60,12 @@ public final class Saves {
     spent.onSave(ranMs);
   }
 
-  int made() {
+  public int made() {
     return made;
   }
 
   /** Whether the job has a checkpoint, from this attempt or an earlier one. */
-  boolean any() {
+  public boolean any() {
     return sequence > 0;
   }
 

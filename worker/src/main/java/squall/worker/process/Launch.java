@@ -269,9 +269,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     guests = new Guests(site, started);
     events.started();
     saves.onStarted(started);
-    if (site.spec.getTimeoutMs() > 0) {
-      sampleCpuLater(started);
-    }
+    sampleCpuLater(started);
     if (interruption != Outcome.OUTCOME_UNSPECIFIED || decided) {
       saves.sealThen(false, started::stop);
     } else if (failsAtStart) {
@@ -287,14 +285,16 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
         context
             .loop()
             .schedule(
-                CpuMeter.periodMs(site.spec.getTimeoutMs()),
+                cpu.nextInMs(site.spec.getTimeoutMs()),
                 () -> {
                   if (!decided && wanted) {
-                    cpu.sample(
-                        running.ranMs(),
-                        running.members().stream()
-                            .flatMap(pid -> CpuWaits.ofThreads(pid).stream())
-                            .toList());
+                    CpuMeter.Sample sample =
+                        cpu.sample(
+                            running.ranMs(),
+                            running.members().stream()
+                                .flatMap(pid -> CpuWaits.ofThreads(pid).stream())
+                                .toList());
+                    events.sampledCpu(sample.spanMs(), sample.wanted(), sample.lostMs());
                     sampleCpuLater(running);
                   }
                 });

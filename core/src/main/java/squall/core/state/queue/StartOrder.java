@@ -1,5 +1,6 @@
 package squall.core.state.queue;
 
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.Lengths;
 import squall.core.state.batch.Batch;
@@ -21,6 +22,9 @@ public final class StartOrder {
 
   private static final int FEW_WAITING = 1_024;
 
+  /** In classes, or a third. */
+  private static final int PROBES_SHORTER_BY = 5;
+
   /**
    * Where a bucket has got to. Its two plain sets may still hold jobs that have left the bucket.
    */
@@ -30,6 +34,11 @@ public final class StartOrder {
     private final SlicedJobs sliced = new SlicedJobs();
     private int length;
     private int nextBlock;
+
+    /** No lower class has a job that has never started. */
+    private int shortLength = 1;
+
+    private RoaringBitmap shortBlock = new RoaringBitmap();
 
     private void add(Started job) {
       if (job.sliced()) {
@@ -59,6 +68,57 @@ public final class StartOrder {
       return head.requeued.first();
     }
     return (head.block.isEmpty() ? head.sliced.front() : head.block).first();
+  }
+
+  /**
+   * A job to start.
+   *
+   * @param length its class if it has an estimate and has never started, and otherwise 0
+   */
+  public record Pick(int index, int length, boolean isProbe) {}
+
+  /** The same as {@link #next}, or for a probe a far shorter job, if the lane has one. */
+  public Pick pick(Lane lane, Batch batch, Bucket bucket, boolean probe) {
+    Pick shortest =
+        probe && batch.hasEstimates() && batch.sliceMs() == 0
+            ? shortest(batch, bucket, lane.length() - PROBES_SHORTER_BY)
+            : null;
+    if (shortest != null) {
+      return shortest;
+    }
+    int index = next(batch, bucket);
+    boolean fresh = batch.hasEstimates() && batch.started(index) == null;
+    int length = fresh ? head(batch, bucket).length : 0;
+    return new Pick(index, length == Lengths.UNKNOWN ? 0 : length, false);
+  }
+
+  /**
+   * The first of the lowest class that has jobs which have never started, if that is low enough.
+   */
+  private @Nullable Pick shortest(Batch batch, Bucket bucket, int mostLength) {
+    Head head = head(batch, bucket);
+    while (head.shortLength <= mostLength && !startsFresh(head.shortBlock, batch, bucket)) {
+      index.scan(
+          batch,
+          LengthIndex.firstOf(head.shortLength),
+          block -> {
+            boolean alike = block.length() == head.shortLength;
+            head.shortBlock =
+                alike ? RoaringBitmap.and(block.rows(), bucket.jobs()) : head.shortBlock;
+            return alike && !startsFresh(head.shortBlock, batch, bucket);
+          });
+      head.shortLength += head.shortBlock.isEmpty() ? 1 : 0;
+    }
+    return head.shortLength <= mostLength
+        ? new Pick(head.shortBlock.first(), head.shortLength, true)
+        : null;
+  }
+
+  private static boolean startsFresh(RoaringBitmap jobs, Batch batch, Bucket bucket) {
+    while (startsInBucket(jobs, bucket) && batch.started(jobs.first()) != null) {
+      jobs.remove(jobs.first());
+    }
+    return !jobs.isEmpty();
   }
 
   /** The class of that job, for a sweep with estimates or slices. */

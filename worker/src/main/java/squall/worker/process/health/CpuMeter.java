@@ -13,6 +13,7 @@ import squall.worker.linux.CpuWaits;
 public final class CpuMeter {
   private static final int SAMPLES_IN_LIMIT = 16;
   private static final long SHORTEST_PERIOD_MS = 500;
+  private static final long FIRST_PERIOD_MS = 1_000;
   private static final long LONGEST_PERIOD_MS = 10_000;
 
   /** A job is starved if it has lost one part in so many of its time, and at least so much. */
@@ -37,11 +38,25 @@ public final class CpuMeter {
     return Math.clamp(timeoutMs / SAMPLES_IN_LIMIT, SHORTEST_PERIOD_MS, LONGEST_PERIOD_MS);
   }
 
+  /** How often any job is sampled at this age. A young one may show a starved machine. */
+  public static long periodAtMs(long ageMs) {
+    return Math.clamp(ageMs / 4, FIRST_PERIOD_MS, LONGEST_PERIOD_MS);
+  }
+
+  /** When to sample this job next. */
+  public long nextInMs(long timeoutMs) {
+    long byAgeMs = periodAtMs(sampledMs);
+    return timeoutMs == 0 ? byAgeMs : Math.min(byAgeMs, periodMs(timeoutMs));
+  }
+
+  /** As in {@link squall.worker.Runner.Events#sampledCpu}. */
+  public record Sample(long spanMs, boolean wanted, double lostMs) {}
+
   /**
    * The threads that are runnable now stand for the time since the last sample, so a row of short
    * processes is measured too.
    */
-  public void sample(long ranMs, List<CpuWaits.Times> threads) {
+  public Sample sample(long ranMs, List<CpuWaits.Times> threads) {
     Map<Integer, CpuWaits.Times> now = new HashMap<>();
     int wanted = 0;
     double got = 0;
@@ -53,11 +68,13 @@ public final class CpuMeter {
       }
     }
     int promised = Math.min(wanted, slots);
-    if (got < promised) {
-      lostMs += (ranMs - sampledMs) * (1 - got / promised);
-    }
+    long spanMs = ranMs - sampledMs;
+    Sample sample =
+        new Sample(spanMs, wanted > 0, got < promised ? spanMs * (1 - got / promised) : 0);
+    lostMs += sample.lostMs;
     sampledMs = ranMs;
     before = now;
+    return sample;
   }
 
   private double shareOfACore(CpuWaits.Times thread) {
