@@ -13,6 +13,7 @@ from pathlib import Path
 from statistics import mean
 from typing import Any
 
+from breakdown import breakdown
 from digest import digest
 from rehearsal import Rehearsal, rehearse
 
@@ -28,12 +29,14 @@ def run_at(scenario: str, scale: str, options: argparse.Namespace) -> Rehearsal:
         *(f"{ROOT}/scenarios/{scenario}.toml", f"--scale={scale}", *options.rig_option),
         *(f"--server-cpus={options.server_cpus}", f"--driver-cpus={options.driver_cpus}"),
     ]
-    return rehearse(options.checkout, arguments, options.server_java_opts)
+    return rehearse(options.checkout, arguments, options.server_java_opts, options.profiler)
 
 
 def capacity(scenario: str, scale: str, options: argparse.Namespace) -> Rows:
     run = run_at(scenario, scale, options)
     print(*digest(run), sep="\n", flush=True)
+    if options.breakdown:
+        print(*breakdown(run), sep="\n", flush=True)
     report = run.report
     misses = [miss.partition(", ")[0] for miss in report["gatesMissed"]]
     if report["violations"]:
@@ -108,6 +111,10 @@ def main() -> None:
     parser.add_argument("--driver-cpus", default="12-31", help="for scenarios")
     parser.add_argument("--server-java-opts", default="", help="for scenarios")
     parser.add_argument("--rig-option", action="append", default=[], help="for `rig run`")
+    parser.add_argument(
+        "--breakdown", action="store_true", help="tell where a scenario's time went"
+    )
+    parser.add_argument("--profiler", default="", help="libasyncProfiler.so, for the breakdown")
     parser.add_argument("--checkout", type=Path, default=ROOT, help="the one to measure")
     parser.add_argument("--port", type=int, default=22300, help="the first of 6, for calls")
     options = parser.parse_args()

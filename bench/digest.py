@@ -22,13 +22,18 @@ def column(run: Rehearsal, from_s: int, to_s: int) -> dict[str, float]:
     def rate(name: str) -> float:
         return sum(run.between(name, from_s, to_s)) / (to_s - from_s)
 
+    def threads(group: str, part_of_name: str = "") -> float:
+        rates = run.per_server(group, from_s, to_s)
+        return 100 * sum(rate for kind, rate in rates.items() if part_of_name in kind)
+
     return {
         "until s": to_s,
         "refused": sum(run.between("refused", from_s, to_s)),
         "submit p99": max(point["submitP99Ms"] or 0 for point in points),
         "read p99": max(point["statusP99Ms"] or 0 for point in points),
         "server CPU%": 100 * mean(cores or [0]),
-        "JIT%": 100 * rate("JIT s") / len(run.report["servers"]),
+        "JIT%": threads("ran s", "Compiler"),
+        "core wait%": threads("waited s"),
         "top thread%": 100 * rate("busiest thread s"),
         "GC ms": most("pause ms"),
         "sync ms": most("sync ms"),
@@ -50,6 +55,12 @@ def digest(run: Rehearsal) -> Iterator[str]:
     columns = [column(run, from_s, from_s + step) for from_s in range(0, end_s, step)]
     for name in columns[0]:
         yield f"{name}: " + " ".join(short(each[name]) for each in columns)
+    ran, waited = (run.per_server(it, report["warmupS"], end_s) for it in ("ran s", "waited s"))
+    yield "threads, CPU%/core wait%: " + ", ".join(
+        f"{kind} {100 * cores:.0f}/{100 * waited[kind]:.0f}"
+        for kind, cores in ran.items()
+        if cores >= 0.01
+    )
     for name in "pause ms", "sync ms":
         during = [(ms, at) for at, ms in run.samples.get(name, []) if 0 < at <= end_s]
         longest = sorted(during, reverse=True)[:3]

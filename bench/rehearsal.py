@@ -16,7 +16,9 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 from threading import Event, Thread
-from typing import Any
+from typing import Any, NamedTuple
+
+from stacks import agent_option, cpu_seconds, thread_kind
 
 PAUSE = re.compile(r"\[(\d+)ms\].* Pause .* (\d+)M->(\d+)M.* ([\d.]+)ms")
 PROGRESS = re.compile(r" *(\d+):(\d\d)  \d.* ended(?:, ([\d,]+) refused)?")
@@ -34,6 +36,16 @@ class Rehearsal:
     def between(self, name: str, from_s: float, to_s: float) -> list[float]:
         return [value for at, value in self.samples.get(name, []) if from_s < at <= to_s]
 
+    def per_server(self, group: str, from_s: float, to_s: float) -> dict[str, float]:
+        """What one live server adds each second to the samples named `group/...`, most first."""
+        server_s = sum(self.between("live servers", from_s, to_s)) or 1
+        rates = {
+            name.removeprefix(f"{group}/"): sum(self.between(name, from_s, to_s)) / server_s
+            for name in self.samples
+            if name.startswith(f"{group}/")
+        }
+        return dict(sorted(rates.items(), key=lambda item: -item[1]))
+
     def garbage_mb_per_s(self) -> float:
         """Of one server, from the warm-up's end to the first fault."""
         report = self.report
@@ -48,7 +60,10 @@ def machine_counters() -> dict[str, float]:
         return int(some.rpartition("=")[2]) / 1e6
 
     memory = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    loopback = Path("/proc/net/dev").read_text().partition("lo:")[2].split()
     return {
+        "sent MB": int(loopback[0]) / 1e6,
+        "packets": int(loopback[1]),
         "I/O stall s": stalled_s("io"),
         "CPU stall s": stalled_s("cpu"),
         "steal s": int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_S,
@@ -56,14 +71,23 @@ def machine_counters() -> dict[str, float]:
     }
 
 
-def server_threads(folder: Path) -> dict[tuple[Path, str], float]:
-    """CPU seconds, by each thread's file and name."""
+class ThreadId(NamedTuple):
+    process: int
+    thread: int
+    kind: str
+
+
+def server_threads(folder: Path) -> dict[ThreadId, tuple[float, float, int]]:
+    """For each thread: seconds on a core, seconds in line for one, and how often it got one."""
     threads = {}
     for log in folder.glob("gc-*.log"):
         with suppress(OSError):  # Servers and threads end at any time.
-            for stat in Path("/proc", log.stem[3:]).glob("task/*/stat"):
-                name, _, rest = stat.read_text().partition("(")[2].rpartition(")")
-                threads[stat, name] = sum(map(int, rest.split()[11:13])) / TICKS_PER_S
+            for task in Path("/proc", log.stem[3:], "task").iterdir():
+                with suppress(OSError):
+                    kind = thread_kind((task / "comm").read_text())
+                    ran_ns, waited_ns, turns = map(int, (task / "schedstat").read_text().split())
+                    thread = ThreadId(int(log.stem[3:]), int(task.name), kind)
+                    threads[thread] = ran_ns / 1e9, waited_ns / 1e9, turns
     return threads
 
 
@@ -72,12 +96,22 @@ def watch_counters(folder: Path, samples: Samples, done: Event) -> None:
     while not done.wait(1 - time.time() % 1):
         now, last_counters, last_threads = time.time(), counters, threads
         counters, threads = machine_counters(), server_threads(folder)
-        for name, total in counters.items():
-            samples[name].append((now, total - last_counters[name]))
-        used = [(key[1], total - last_threads.get(key, total)) for key, total in threads.items()]
-        samples["JIT s"].append((now, sum(s for name, s in used if "Compiler" in name)))
-        others = [s for name, s in used if "Compiler" not in name]
-        samples["busiest thread s"].append((now, max(others, default=0)))
+        second: dict[str, float] = defaultdict(float)
+        second.update({name: total - last_counters[name] for name, total in counters.items()})
+        live = set()
+        for thread, totals in threads.items():
+            before = last_threads.get(thread, (0, 0, 0))
+            ran, waited, turns = (total - last for total, last in zip(totals, before, strict=True))
+            second[f"ran s/{thread.kind}"] += ran
+            second[f"waited s/{thread.kind}"] += waited
+            second[f"turns/{thread.kind}"] += turns
+            if turns:  # A server that dies silently is frozen, and keeps its threads.
+                live.add(thread.process)
+            if "Compiler" not in thread.kind:
+                second["busiest thread s"] = max(second["busiest thread s"], ran)
+        second["live servers"] = len(live)
+        for name, value in second.items():
+            samples[name].append((now, value))
 
 
 def probe_disk(folder: Path, samples: Samples, done: Event) -> None:
@@ -97,6 +131,12 @@ def read_gc_log(text: str, samples: Samples) -> None:
         samples["garbage MB"].append((at_ms / 1000, (grown - left) * 2**20 / 1e6))
 
 
+def read_profile(file: Path, samples: Samples) -> None:
+    with file.open() as lines:
+        for name, seconds in cpu_seconds(lines).items():
+            samples[name].append((file.stat().st_mtime, seconds))
+
+
 def follow(command: Sequence[str]) -> tuple[float, list[tuple[float, float]]]:
     """Runs the rig. Returns when its clock began, and the jobs refused since each line before."""
     starts, refused = [], [(0, 0)]
@@ -110,12 +150,16 @@ def follow(command: Sequence[str]) -> tuple[float, list[tuple[float, float]]]:
     return min(starts), [(this[0], this[1] - last[1]) for last, this in pairwise(refused)]
 
 
-def rehearse(checkout: Path, arguments: Sequence[str], java_options: str = "") -> Rehearsal:
-    """Calls a checkout's `rig run`, with TLS."""
+def rehearse(
+    checkout: Path, arguments: Sequence[str], java_options: str = "", profiler: str = ""
+) -> Rehearsal:
+    """Calls a checkout's `rig run`, with TLS. The profiler is async-profiler's library."""
     samples: Samples = defaultdict(list)
     done = Event()
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
+        if profiler:
+            java_options += " " + agent_option(profiler, f"{folder}/stacks-%p-%n.txt")
         command = [
             *(f"{checkout}/squall", "rig", "run", *arguments, "--tls"),
             *(f"--dir={folder}/run", f"--report={folder}/report.json"),
@@ -136,6 +180,8 @@ def rehearse(checkout: Path, arguments: Sequence[str], java_options: str = "") -
                 watcher.join()
         for log in folder.glob("gc-*.log"):
             read_gc_log(log.read_text(), samples)
+        for file in folder.glob("stacks-*.txt"):
+            read_profile(file, samples)
         report = json.loads((folder / "report.json").read_text())
     timed = {name: [(at - start, value) for at, value in each] for name, each in samples.items()}
     return Rehearsal(report, {**timed, "refused": refused})
