@@ -1,0 +1,83 @@
+# Where the time goes
+
+The main job at full size, beside the least that the hardware could need. Speed work is chosen from this page, and each big change adds to it.
+
+    bench/capacity.py release-day:1.5 --runs 1 --breakdown --profiler libasyncProfiler.so
+
+[The benchmarks](../bench/README.md#where-the-time-goes) say how each figure is measured. Three servers had 4 cores each of an idle 32-core AMD EPYC VM, with TLS and one disk. The machines were
+simulated on its other cores, and shared 8,000 connections to each server. So there was no network delay, and no machine was slower than another. Each column is one run.
+
+## Before the new pipeline: cabb879b
+
+`release-day.toml` offers a fixed load for ten minutes, so its time shows in its phases, its calls and its cores. At x1.5 it has 60,000 machines and 1.5 million leases, and is past the knee:
+it missed the gates on both p99s, and 31,781 reads were refused. No promise broke.
+
+| x1.5 | 50% | 90% | Slowest 1% | Last | Limit | Why the last were last |
+|---|---|---|---|---|---|---|
+| Cold start: slots filled | 28 s | 34 s | 34 s | 34 s | 5 s | All waited for the servers' cores. Compiling took 105% of their 400, and pauses 12% of the time. Submissions waited up to 29 s |
+| Steady: a submission | 27 ms | 78 ms | 260 ms | 1.5 s | 1.3 ms | Waiting for a core, most in the last minutes |
+| Steady: a read | 19 ms | 53 ms | 254 ms | 2.5 s | 0.2 ms | The same |
+| Steady: a checkpoint | 2.3 s | 4.4 s | 5.0 s | 11.6 s | 1.3 ms | By design, a save waits to travel with its machine's others |
+| Storm: 225,000 orphans queued again | 28 s | 30 s | 31 s | 35 s | 30 s | Waiting for the lease to end, and a server died meanwhile |
+| Failover: the worst 2 s | | | Submissions 0.8 s, reads 1.4 s | | 0.3 s | Waiting for an election, and readers for their own fixed second |
+| The cores of all servers, steady | 10.0 | | | | 2.0 | |
+
+How the limits are counted:
+
+- **Cores.** Small programs with TLS and majority syncs, but no job rules, take 130 µs for a submission, 35 µs for a read, and 0.1 core of each server for a million leases. At x1 that is 0.65 + 0.35 + 0.3 = 1.3 cores. It leaves out the 500 followers, for which no floor was measured.
+- **A call.** A submission needs one sync of 0.5 ms, three round trips on loopback and 0.4 ms of CPU. A read needs two round trips and its CPU. The 0.2 ms is an estimate.
+- **Filling.** Warm servers take 205,000 jobs a second through their whole life on 8 cores. At that rate 12 cores fill 1.5 million slots in 5 s. This is Squall's own best rate, and so above the hardware's limit.
+- **Orphans.** No job may be taken from a silent machine before its lease of 30 s has ended.
+- **Failover.** The shortest silence that is surely no stall: under overload, pulses came 252 ms late.
+- **Disk.** Three copies of the checkpoints are 100 MB/s for each x1, of the disk's 400 to 570.
+
+The fleet itself hardly waits: after the cold start at least 99.9% of live slots had a job, and goodput was 99.43%, which is the ideal. It is the servers that are busy.
+
+| One server at x1.5, in % of a core | Cold, to 30 s | 90 to 150 s | 245 to 305 s | Storm, 2 servers | 540 to 600 s, 2 servers |
+|---|---|---|---|---|---|
+| Computing | 161 | 158 | 164 | 160 | 176 |
+| RocksDB | 9 | 45 | 50 | 65 | 72 |
+| Collecting; compiling | 35; 105 | 12; 5 | 17; 1 | 17; 8 | 22; 1 |
+| Sending: sockets; TLS | 23; 31 | 38; 18 | 38; 19 | 40; 18 | 39; 18 |
+| Disk calls | 7 | 35 | 13 | 17 | 14 |
+| Putting threads to sleep and waking them | 6 | 26 | 31 | 21 | 20 |
+| Idle, of 400 | 22 | 64 | 66 | 56 | 37 |
+| Threads in line for a core | 602 | 350 | 306 | 368 | 395 |
+| Turns on a core each second | 4,700 | 12,300 | 14,000 | 11,800 | 10,900 |
+| Submit p99 of the usual 2 s, ms | 7,507 | 72 | 72 | 100 | 138 |
+
+**Calls wait for a core, and not for the disk.** Threads stand in line as long as they run, about 0.3 ms at each turn, and a call changes threads about ten times. The log's thread runs for 11% of the time and stands
+in line for 32%. A block's sync took 0.5 ms throughout, and 23 ms at worst.
+
+**The replicas' CPU grows because reads of jobs reach RocksDB.** Applying entries costs the same all through.
+
+| % of a core | 90 to 150 s | 245 to 305 s | 540 to 600 s |
+|---|---|---|---|
+| The replicas' loops | 85 | 93 | 103 |
+| In them, `Partition.apply` | 39 | 43 | 39 |
+| In them, `RocksStore.get`, nearly all under `JobPage.addEncoded` | 26 | 31 | 41 |
+| Compactions | 19 | 21 | 32 |
+| Callers' loops; their flushes | 69; 20 | 70; 21 | 72; 23 |
+| Workers' loops; their flushes | 44; 17 | 43; 16 | 55; 21 |
+| The front; peers | 35; 27 | 38; 28 | 38; 17 |
+
+So the servers are busy, and each must be given less to do: fewer look-ups, fewer changes of thread and fewer small sends.
+
+### The campaign's last result
+
+At its own speed the campaign takes over an hour and a half. This is `corvane-ordered.toml` with `--scale 0.1 --speed 10 --lease 5s --until release`, and warnings of 12 s. That is 4,000 machines and 300,000 release tests,
+which come and end as often as at full size. Times are multiplied by ten.
+
+| Release tests ended | 50% | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| Minutes | 84.9 | 93.0 | 94.7 | 100.1 | About 95, for a model that knows every run time and has no delays |
+
+The fleet takes 57 minutes to arrive, and the limit counts that. Machines computed for 99.75% of the time that they could, and servers used 0.9 to 1.9 of their cores. So no faster server would shorten the campaign.
+
+The last 1% took 5.4 minutes. The last first start was at minute 89.4, a zone was lost at 90, and its jobs waited 50 to 70 of these seconds for their leases. We did not trace the last jobs. [Earlier runs](long-jobs-first.md#second-runs-in-a-run-that-is-sped-up)
+put about five minutes down to second runs, whose minute `--speed` does not shorten.
+
+### A run that measured the neighbours
+
+Our first run at x1 shared its cores with builds, and the host took up to 9 of 32. Servers got 1.6 to 2.4 cores, and in the last minute submissions took up to 83 s. No promise broke. It says nothing of capacity, but the digest's
+new row showed why at once: threads stood in line for two to five times as long as they ran.
