@@ -96,4 +96,9 @@ public final class Footprints {
   public static int cacheBytes(int partitions) {
     return Math.min(CACHE_BYTES, ALL_CACHES_BYTES / partitions);
   }
+
+  /** The same for each of the two that are worth a share of the heap, and grow only with use. */
+  public static int largeCacheBytes(int partitions) {
+    return (int) (Math.min(Runtime.getRuntime().maxMemory() / 32, 512 << 20) / partitions);
+  }
 }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
+import squall.core.model.Footprints;
 import squall.core.model.JobId;
 import squall.core.model.Store;
 import squall.core.proto.BatchHeader;
@@ -32,11 +33,14 @@ public final class OrderKeys {
   private final Store store;
   private final ApplyContext now;
   private final Batches batches;
+  private final KeyFilter filter;
 
   public OrderKeys(Store store, ApplyContext now, Batches batches) {
     this.batches = batches;
     this.store = store;
     this.now = now;
+    byte[] table = TableKeys.orderKey(ByteString.EMPTY);
+    filter = new KeyFilter(store, table, Footprints.largeCacheBytes(now.partitions));
   }
 
   /** What a repeat gets, or null if the order is new. */
@@ -125,7 +129,9 @@ public final class OrderKeys {
     } else {
       return total;
     }
-    store.put(TableKeys.orderKey(order.getKey()), record.build().toByteArray());
+    byte[] key = TableKeys.orderKey(order.getKey());
+    store.put(key, record.build().toByteArray());
+    filter.add(key);
     return total;
   }
 
@@ -200,7 +206,11 @@ public final class OrderKeys {
   }
 
   public @Nullable KeyRecord find(ByteString key) {
-    byte[] stored = key.isEmpty() ? null : store.get(TableKeys.orderKey(key));
+    if (key.isEmpty()) {
+      return null;
+    }
+    byte[] inTable = TableKeys.orderKey(key);
+    byte[] stored = filter.mayHave(inTable) ? store.get(inTable) : null;
     return stored == null ? null : Codecs.parse(KeyRecord.parser(), stored);
   }
 }
