@@ -12,6 +12,7 @@ import squall.core.proto.Image;
 import squall.core.replay.Watches;
 import squall.core.state.batch.Batch;
 import squall.core.state.batch.Batches;
+import squall.core.state.batch.CommandCache;
 import squall.core.state.batch.DeleteMarks;
 import squall.core.state.batch.KeysOfDeletedJobs;
 import squall.core.state.batch.LengthIndex;
@@ -139,7 +140,8 @@ public final class State {
     queueActions = new PendingQueueActions(now, image.getDecreesList());
     batches = new Batches(store, tallies, queueActions, Footprints.cacheBytes(partitions));
     openBatches = new OpenBatches(store, batches);
-    singles = new SingleJobs(store);
+    CommandCache commands = new CommandCache(Footprints.largeCacheBytes(partitions));
+    singles = new SingleJobs(store, commands);
     records = new Records(store);
     families = new Families(now, batches, records);
     queues = new Queues(store, now, image);
@@ -161,7 +163,7 @@ public final class State {
     RowGroupIndex rowGroups = new RowGroupIndex(store);
     objects = new ObjectRecords(store, now);
     cancelledFiles = new CancelledFiles(store, now, objects);
-    rows = new Rows(store, now, singles, lengths, rowGroups);
+    rows = new Rows(store, now, commands, singles, lengths, rowGroups);
     setupLanes = new SetupLanes(now, singles, rows, queues, attempts);
     transitions =
         new JobTransitions(

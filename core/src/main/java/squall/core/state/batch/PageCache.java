@@ -24,7 +24,7 @@ final class PageCache {
   private final Store store;
   private final LinkedHashMap<ByteBuffer, Page> pages = new LinkedHashMap<>(16, 0.75f, true);
   private long bytes;
-  private byte[] lastPeeked = {};
+  private byte[] lastAsked = {};
 
   PageCache(Store store) {
     this.store = store;
@@ -38,29 +38,32 @@ final class PageCache {
   }
 
   /**
-   * The same for a reader who may want just this row. Its page is parsed and kept only if it is
-   * asked for twice running, so that status reads do not push out the pages that grants need.
+   * Whether a reader who may want just one row should use {@link #row}. A page is parsed and kept
+   * only if it is asked for twice running, so that status reads do not push out those of grants.
    */
-  ByteString peek(byte[] key, int place) {
-    if (Arrays.equals(key, lastPeeked) || pages.containsKey(ByteBuffer.wrap(key))) {
-      return row(key, place);
-    }
-    lastPeeked = key;
+  boolean isWorthKeeping(byte[] key) {
+    boolean again = Arrays.equals(key, lastAsked);
+    lastAsked = key;
+    return again || pages.containsKey(ByteBuffer.wrap(key));
+  }
+
+  /** The same as {@link #row}, but from the store, and nothing is kept. */
+  byte[] peek(byte[] key, int place) {
     byte[] stored = store.get(key);
-    return stored == null ? ByteString.EMPTY : cutRow(stored, place);
+    return stored == null ? new byte[0] : cutRow(stored, place);
   }
 
   /** A page has no field but its rows. */
-  private static ByteString cutRow(byte[] page, int place) {
+  private static byte[] cutRow(byte[] page, int place) {
     try {
       CodedInputStream in = CodedInputStream.newInstance(page);
       for (int row = 0, tag; (tag = in.readTag()) != 0; row++) {
         if (row == place) {
-          return in.readBytes();
+          return in.readByteArray();
         }
         in.skipField(tag);
       }
-      return ByteString.EMPTY;
+      return new byte[0];
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

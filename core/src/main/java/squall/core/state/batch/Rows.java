@@ -1,5 +1,7 @@
 package squall.core.state.batch;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -38,6 +40,7 @@ public final class Rows {
 
   private final Store store;
   private final ApplyContext now;
+  private final CommandCache commands;
   private final SingleJobs singles;
   private final PageCache cache;
   private final LengthIndex lengths;
@@ -46,9 +49,11 @@ public final class Rows {
   public Rows(
       Store store,
       ApplyContext now,
+      CommandCache commands,
       SingleJobs singles,
       LengthIndex lengths,
       RowGroupIndex groups) {
+    this.commands = commands;
     this.singles = singles;
     this.groups = groups;
     this.lengths = lengths;
@@ -70,7 +75,11 @@ public final class Rows {
       return Lists.transform(command(batch, index), ByteString::toStringUtf8);
     }
     if (!batch.header().hasSweep()) {
-      return text(cache.peek(commandsKey(batch, index), place(index)));
+      byte[] key = commandsKey(batch, index);
+      return text(
+          cache.isWorthKeeping(key)
+              ? cache.row(key, place(index))
+              : unsafeWrap(commands.get(batch.id, index, () -> cache.peek(key, place(index)))));
     }
     ByteString id = batch.header().getSweep().getRowsId();
     return id.isEmpty()

@@ -18,12 +18,14 @@ public final class SingleJobs {
   private static final int FEW = 8;
 
   private final Store store;
+  private final CommandCache cache;
 
   // The last one used, which is often wanted again at once.
   private long lastBatch;
   private @Nullable SingleJob last;
 
-  public SingleJobs(Store store) {
+  public SingleJobs(Store store, CommandCache cache) {
+    this.cache = cache;
     this.store = store;
   }
 
@@ -32,6 +34,7 @@ public final class SingleJobs {
       Batch batch, long submittedMs, long journalStart, ByteString key, ByteString own) {
     SingleJob job = SingleJob.of(batch.nextIndex(), submittedMs, journalStart, key, own);
     store.put(TableKeys.commands(batch.id, job.index), job.bytes);
+    cache.keep(batch.id, job.index, job.bytes);
     return use(batch, job);
   }
 
@@ -40,8 +43,12 @@ public final class SingleJobs {
     if (last != null && lastBatch == batch.id && last.index == index) {
       return last;
     }
+    return use(batch, new SingleJob(index, cache.get(batch.id, index, () -> load(batch, index))));
+  }
+
+  private byte[] load(Batch batch, int index) {
     byte[] stored = store.get(TableKeys.commands(batch.id, index));
-    return use(batch, new SingleJob(index, Objects.requireNonNull(stored, "A job is missing")));
+    return Objects.requireNonNull(stored, "A job is missing");
   }
 
   /** A new list, in order. The batch must have them all. */
