@@ -55,6 +55,7 @@ public final class Board implements HintListener {
   private final NavigableMap<String, QueueView> teamsByPrefix = new TreeMap<>();
   private final Map<LaneKey, Line> lines = new HashMap<>();
   private final ShapeGroups groups = new ShapeGroups();
+  private final ThingShares things = new ThingShares();
   private final List<IntConsumer> partitionListeners = new ArrayList<>();
   private final SetMultimap<Long, Line> linesBySweep = LinkedHashMultimap.create();
   private final Set<Line> preempting = new LinkedHashSet<>();
@@ -164,6 +165,7 @@ public final class Board implements HintListener {
     }
     line.served = ++grants;
     line.family.turns.take(grants);
+    things.served(line, grants);
     addPending(lane, jobs);
   }
 
@@ -180,6 +182,24 @@ public final class Board implements HintListener {
   /** All the groups that such a machine can run, and perhaps some others. */
   public List<ShapeGroup> groupsFor(List<String> traits, int slots) {
     return groups.candidates(traits, slots);
+  }
+
+  /** Moves a line to a group that machines without this label of its jobs will not look at. */
+  public void setApart(Line line, String label) {
+    ShapeGroup group = line.group();
+    if (line.lanes.isEmpty() || group.shape().containsRequire(label)) {
+      return;
+    }
+    line.unrank();
+    leaveFamily(line);
+    ShapeGroup apart = groups.within(group, label, line.key.getShape().getRequireOrThrow(label));
+    line.family = joinFamily(line.key, line.queue(), apart);
+    line.contender = line.family.contender;
+    rerank(line);
+  }
+
+  public ThingShares things() {
+    return things;
   }
 
   /** The lines whose jobs may preempt. */
@@ -209,7 +229,7 @@ public final class Board implements HintListener {
     return Collections.unmodifiableSet(linesBySweep.get(sweep));
   }
 
-  /** Whether any line has such a shape, but for its setup and its exact memory. */
+  /** Whether any line has such a shape, but for its setup, memory and labels. */
   public boolean hasShape(Predicate<Shape> test) {
     return groups.hasShape(test);
   }
@@ -342,6 +362,7 @@ public final class Board implements HintListener {
     if (contender.team != null) {
       contender.team.pendingSlots += (long) jobs * lane.slots();
     }
+    ThingShares.addPending(lane.line, jobs);
     rerank(lane.line);
     lane.forEachPart(part -> changed(part.owner, lane.partition));
   }
@@ -389,7 +410,7 @@ public final class Board implements HintListener {
         Map<LaneView, LaneHint> lanes = new LinkedHashMap<>();
         queue.lines.forEach(line -> line.lanes.forEach(lane -> lanes.put(lane, lane.hint())));
         lanes.keySet().forEach(this::remove);
-        queue.team = team;
+        queue.joinTeam(team);
         lanes.forEach((lane, hint) -> apply(lane.partition, hint));
       }
     }
@@ -488,9 +509,8 @@ public final class Board implements HintListener {
     return PoolKeys.isPool(name) ? pools : TeamKeys.isTeam(name) ? teams : queues;
   }
 
-  private Line newLine(LaneKey key) {
-    QueueView queue = named(key.getQueue());
-    ShapeGroup group = groups.of(key.getShape());
+  /** Counts a line into the lines that it takes turns with. */
+  private Siblings joinFamily(LaneKey key, QueueView queue, ShapeGroup group) {
     long id = ++lastLine;
     Contender contender = group.members.computeIfAbsent(queue, _ -> newContender(queue, group, id));
     Siblings family = contender.siblings.get(key.getSweep());
@@ -499,14 +519,23 @@ public final class Board implements HintListener {
           key.getSweep() == 0
               ? queue.sharedTurns
               : queue.sweepTurns.computeIfAbsent(key.getSweep(), _ -> new Turns());
+      if (contender.siblings.size() == 1) {
+        contender.siblings.values().forEach(Siblings::markStale);
+      }
       family = new Siblings(contender, turns, id);
       turns.members.add(family);
       contender.siblings.put(key.getSweep(), family);
     }
     family.lines++;
-    Line line = new Line(key, family, id, loop.nowMs(), grants);
-    contender.forEachOwner(owner -> owner.lines.add(line));
     contender.shapes.merge(key.getShape(), 1, Integer::sum);
+    return family;
+  }
+
+  private Line newLine(LaneKey key) {
+    Siblings family = joinFamily(key, named(key.getQueue()), groups.of(key.getShape()));
+    Line line = new Line(key, family, lastLine, loop.nowMs(), grants);
+    family.contender.forEachOwner(owner -> owner.lines.add(line));
+    things.add(line);
     if (key.getSweep() != 0) {
       linesBySweep.put(key.getSweep(), line);
     }
@@ -548,12 +577,18 @@ public final class Board implements HintListener {
   }
 
   private void remove(Line line) {
-    Contender contender = line.contender;
     lines.remove(line.key);
     linesBySweep.remove(line.key.getSweep(), line);
     preempting.remove(line);
     standingBy.remove(line);
-    contender.forEachOwner(owner -> owner.lines.remove(line));
+    things.remove(line);
+    line.contender.forEachOwner(owner -> owner.lines.remove(line));
+    leaveFamily(line);
+  }
+
+  /** It must have no place among them. */
+  private void leaveFamily(Line line) {
+    Contender contender = line.contender;
     contender.shapes.computeIfPresent(line.key.getShape(), (_, n) -> n > 1 ? n - 1 : null);
 
     if (--line.family.lines == 0) {

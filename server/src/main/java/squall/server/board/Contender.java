@@ -87,8 +87,8 @@ final class Contender extends Rival {
   }
 
   @Override
-  long leastNeededMib() {
-    return ranked.leastMemoryMib();
+  Ranking<?> parts() {
+    return ranked;
   }
 
   @Override
@@ -109,23 +109,28 @@ final class Contender extends Rival {
     open &= pool == null ? PartitionHints.ALL : pool.openPartitions();
     open &= team == null ? PartitionHints.ALL : team.openPartitions();
     Search search = new Search(fit, open);
-    ranked.first(fit.memoryMib(), search.open, search);
+    ranked.first(fit, search.open, search);
     return search.best;
   }
 
-  /** Names the first few lines that have jobs in these partitions. */
+  /** Names the first few lines that have jobs in these partitions, and one that needs least. */
   void announce(long partitions, Consumer<Line> listener) {
     rerankSiblings();
+    if (announce(Fit.ANY, partitions, LINES_ANNOUNCED, listener)) {
+      announce(Fit.upTo(ranked.leastMemoryMib()), partitions, 1, listener);
+    }
+  }
+
+  /** Returns whether there may be more. */
+  private boolean announce(Fit fit, long partitions, int most, Consumer<Line> listener) {
     int[] count = {0};
     Predicate<Line> enough =
         line -> {
           listener.accept(line);
-          return ++count[0] == LINES_ANNOUNCED;
+          return ++count[0] == most;
         };
-    ranked.first(
-        Long.MAX_VALUE,
-        partitions,
-        some -> some.ranked.first(Long.MAX_VALUE, partitions, enough) != null);
+    return ranked.first(fit, partitions, some -> some.ranked.first(fit, partitions, enough) != null)
+        != null;
   }
 
   void rerankSiblings() {
@@ -139,6 +144,7 @@ final class Contender extends Rival {
       changed.rank = first == null ? null : first.rankInTeam();
       if (first != null) {
         changed.memoryMib = changed.ranked.leastMemoryMib();
+        changed.topMemoryMib = changed.ranked.mostMemoryMib();
         changed.partitions = changed.ranked.allPartitions();
         ranked.add(changed);
       }
@@ -165,8 +171,7 @@ final class Contender extends Rival {
       if (best != null && best.compareInQueue(bound) < 0) {
         return true;
       }
-      Line found =
-          next.ranked.first(fit.memoryMib(), open, line -> fit.allows(line) && line.hasAvailable());
+      Line found = next.ranked.first(fit, open, line -> fit.allows(line) && line.hasAvailable());
       best = found == null ? best : Rank.better(best, found.rankInTeam());
       return bound.line().equals(found);
     }

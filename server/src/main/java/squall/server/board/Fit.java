@@ -8,12 +8,25 @@ import java.util.stream.Stream;
 import squall.api.Limits;
 import squall.core.model.Shapes;
 
-/** What a machine can take, in the respects in which the lines of one {@link ShapeGroup} differ. */
-public record Fit(long memoryMib, Set<String> failedSetups, Predicate<Line> admits) {
-  static final Fit ANY = new Fit(Long.MAX_VALUE, Set.of(), _ -> true);
+/**
+ * What a machine can take, in the respects in which the lines of one {@link ShapeGroup} differ.
+ *
+ * @param leastMib above 0 only in a search for jobs that need more than is free
+ */
+public record Fit(long leastMib, long memoryMib, Set<String> failedSetups, Predicate<Line> admits) {
+  static final Fit ANY = upTo(Long.MAX_VALUE);
+
+  static Fit upTo(long memoryMib) {
+    return new Fit(0, memoryMib, Set.of(), _ -> true);
+  }
+
+  /** Whether a job that needs between so much and so much memory may fit. */
+  boolean overlaps(long fromMib, long toMib) {
+    return fromMib <= memoryMib && toMib >= leastMib;
+  }
 
   public boolean allows(Line line) {
-    return line.memoryMib <= memoryMib
+    return overlaps(line.memoryMib, line.memoryMib)
         && admits.test(line)
         && (!line.isOutranked() || equals(ANY))
         && (failedSetups.isEmpty() || !bars(failedSetups, line.key.getShape().getSetupKey()));

@@ -3,14 +3,27 @@ package squall.server.board;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import squall.core.model.ScarceThings;
 import squall.core.proto.LaneKey;
+import squall.core.proto.Shape;
 
 /** The lanes that have one key, in all partitions: jobs that are alike to the dispatcher. */
 public final class Line extends Ranking.Member<Line> {
   final LaneKey key;
-  final Siblings family;
-  final Contender contender;
+  final List<ScarceThings.Need> things;
+
+  /** Sorted, and far quicker to go through than its shape's. */
+  private final List<Map.Entry<String, String>> labels;
+
+  /** The labels of the machine that was last found to have them all. */
+  private @Nullable Object suitedLabels;
+
+  // These change only when it moves to another group.
+  Siblings family;
+  Contender contender;
+
   final long id;
   final long seenMs;
   final long seenGrants;
@@ -112,6 +125,24 @@ public final class Line extends Ranking.Member<Line> {
     this.seenGrants = seenGrants;
     priority = key.getPriority();
     memoryMib = Integer.toUnsignedLong(key.getShape().getMemoryMib());
+    topMemoryMib = memoryMib;
+    Shape shape = key.getShape();
+    things = ScarceThings.of(shape.getRequireMap(), shape.getUseMap(), shape.getPool());
+    labels =
+        shape.getRequireMap().entrySet().stream()
+            .map(Map.Entry::copyOf)
+            .sorted(Map.Entry.comparingByKey())
+            .toList();
+  }
+
+  /** Gives up its place, until it is ranked again. */
+  void unrank() {
+    if (partitions != 0) {
+      family.ranked.remove(this);
+      contender.rankedLines--;
+      partitions = 0;
+    }
+    family.markStale();
   }
 
   /**
@@ -139,10 +170,7 @@ public final class Line extends Ranking.Member<Line> {
       return false;
     }
 
-    if (partitions != 0) {
-      family.ranked.remove(this);
-      contender.rankedLines--;
-    }
+    unrank();
     partitions = nowIn;
     filledLanes = nowFilled;
     oldestMs = nowOldestMs;
@@ -152,7 +180,6 @@ public final class Line extends Ranking.Member<Line> {
       family.ranked.add(this);
       contender.rankedLines++;
     }
-    family.markStale();
     return gained;
   }
 
@@ -190,6 +217,24 @@ public final class Line extends Ranking.Member<Line> {
 
   public LaneKey key() {
     return key;
+  }
+
+  /** The first of its jobs' labels that a machine with these lacks. They must never change. */
+  @SuppressWarnings("ReferenceEquality") // To compare the maps would cost what this saves.
+  public @Nullable String lackedLabel(Map<String, String> ofMachine) {
+    if (ofMachine != suitedLabels) {
+      for (var label : labels) {
+        if (!label.getValue().equals(ofMachine.get(label.getKey()))) {
+          return label.getKey();
+        }
+      }
+      suitedLabels = ofMachine;
+    }
+    return null;
+  }
+
+  public int slots() {
+    return key.getShape().getSlots();
   }
 
   public QueueView queue() {

@@ -17,7 +17,7 @@ import squall.core.proto.QueueHint;
 /** One queue, pool or team in one partition. */
 public final class QueuePart {
   /** Lanes take permits by priority, then by their queue's share, then by age. */
-  public static final Comparator<LaneView> FIRST_SERVED =
+  static final Comparator<LaneView> FIRST_SERVED =
       Comparator.comparingInt(LaneView::priority)
           .reversed()
           .thenComparingDouble(lane -> lane.queue().runningShare())
@@ -133,7 +133,7 @@ public final class QueuePart {
             .filter(lanes -> lanes.getKey().room() > 0)
             .map(Map.Entry::getValue)
             .toList();
-    return Iterables.mergeSorted(open, FIRST_SERVED);
+    return Iterables.mergeSorted(open, owner.claimOrder());
   }
 
   /**

@@ -2,6 +2,7 @@ package squall.server.board;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.PoolKeys;
+import squall.core.model.ScarceThings;
 import squall.core.model.SmallMap;
 import squall.core.model.SmallSet;
 import squall.core.model.TeamKeys;
@@ -35,6 +37,11 @@ public final class QueueView {
   private long runningSlots;
 
   final UsedSlots used = new UsedSlots();
+
+  // By the names of ScarceThings: what its jobs hold, and what this server's grants will add.
+  final Map<String, Long> held = new SmallMap<>();
+  final Map<String, Long> beingGranted = new SmallMap<>();
+
   long secondRunOfferedMs = Long.MIN_VALUE / 2;
   private final PassedOver passedOver = new PassedOver();
 
@@ -110,6 +117,11 @@ public final class QueueView {
     running += now.getRunning() - before.getRunning();
     runningSlots += now.getRunningSlots() - before.getRunningSlots();
 
+    if (before.getInUseCount() + now.getInUseCount() > 0) {
+      countHeld(now.getInUseMap(), 1);
+      countHeld(before.getInUseMap(), -1);
+    }
+
     if (before.hasPolicy() && now.getCalls() > before.getCalls()) {
       passedOver.heard(now.getPassedOverList(), nowMs);
     }
@@ -127,6 +139,58 @@ public final class QueueView {
           .filter(lane -> lane.partition() == part.partition())
           .forEach(part::list);
     }
+  }
+
+  private void countHeld(Map<String, Long> things, int sign) {
+    things.forEach((thing, amount) -> ThingShares.add(held, thing, sign * amount));
+    if (team != null) {
+      team.countHeld(things, sign);
+    }
+  }
+
+  void joinTeam(@Nullable QueueView other) {
+    if (team != null) {
+      team.countHeld(held, -1);
+    }
+    team = other;
+    if (team != null) {
+      team.countHeld(held, 1);
+    }
+  }
+
+  /** The order in which lanes take its permits: by priority, then by share, then by age. */
+  public Comparator<LaneView> claimOrder() {
+    if (!isSharedByItsUse()) {
+      return QueuePart.FIRST_SERVED;
+    }
+    return Comparator.comparingInt(LaneView::priority)
+        .reversed()
+        .thenComparingDouble(lane -> placesOf(lane.line.sharer(), 0))
+        .thenComparingDouble(lane -> placesOf(lane.queue(), 0))
+        .thenComparing(LaneView.NEXT_FIRST);
+  }
+
+  /** Whether the first lane could take one more permit, and still have no more than its share. */
+  public boolean isBelowShare(LaneView first, LaneView second) {
+    QueueView queue = first.queue();
+    if (!isSharedByItsUse()) {
+      return queue.runningShare() + (double) first.slots() / queue.weight()
+          <= second.queue().runningShare();
+    }
+    return first.line.sharer().equals(second.line.sharer())
+        ? placesOf(queue, 1) <= placesOf(second.queue(), 0)
+        : placesOf(first.line.sharer(), 1) <= placesOf(second.line.sharer(), 0);
+  }
+
+  /** A pool that is mostly empty is not what its jobs wait for, so its permits follow the slots. */
+  private boolean isSharedByItsUse() {
+    return isPool && room() <= Math.ceilDiv(policy.getMaxRunning(), 2);
+  }
+
+  /** For a pool: the places that a team or a queue holds, with some more, for its weight. */
+  private double placesOf(QueueView user, int more) {
+    long places = user.held.getOrDefault(ScarceThings.pool(PoolKeys.name(name)), 0L);
+    return (double) (places + more) / user.weight();
   }
 
   /** Lets time pass for its share. Returns whether more would make no difference. */
@@ -228,7 +292,7 @@ public final class QueueView {
    * The same without grants on their way. If those counted, each would send away the very permits
    * that it is about to use.
    */
-  public double runningShare() {
+  double runningShare() {
     return (double) runningSlots / weight();
   }
 

@@ -6,9 +6,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sorted set whose searches skip members that need too much memory, or that have no jobs in the
- * partitions asked for, without visiting them. It is a treap in which each member also describes
- * its subtree.
+ * A sorted set whose searches skip members whose memory is outside a range, or that have no jobs in
+ * the partitions asked for, without visiting them. It is a treap in which each member also
+ * describes its subtree.
  */
 final class Ranking<T extends Ranking.Member<T>> {
   private @Nullable T root;
@@ -16,7 +16,9 @@ final class Ranking<T extends Ranking.Member<T>> {
 
   /** Its order, memory and partitions must not change while it is in a ranking. */
   abstract static class Member<T extends Member<T>> implements Comparable<T> {
+    // The least and the most that one of its jobs needs.
     long memoryMib;
+    long topMemoryMib;
 
     /** A set of {@link PartitionHints#bit}. */
     long partitions;
@@ -25,6 +27,7 @@ final class Ranking<T extends Ranking.Member<T>> {
     @Nullable T left;
     @Nullable T right;
     long leastMemoryMib;
+    long mostMemoryMib;
     long allPartitions;
 
     Member(long id) {
@@ -38,6 +41,10 @@ final class Ranking<T extends Ranking.Member<T>> {
 
   long leastMemoryMib() {
     return root == null ? Long.MAX_VALUE : root.leastMemoryMib;
+  }
+
+  long mostMemoryMib() {
+    return root == null ? 0 : root.mostMemoryMib;
   }
 
   long allPartitions() {
@@ -66,23 +73,28 @@ final class Ranking<T extends Ranking.Member<T>> {
   }
 
   /**
-   * Tests, in order, those that fit the memory and have one of the partitions, until one passes.
+   * Tests, in order, those that may fit the memory and have one of the partitions, until one
+   * passes.
    */
-  @Nullable T first(long memoryMib, long partitions, Predicate<T> test) {
-    return first(root, memoryMib, partitions, test);
+  @Nullable T first(Fit fit, long partitions, Predicate<T> test) {
+    return first(root, fit, partitions, test);
   }
 
-  private @Nullable T first(@Nullable T tree, long memoryMib, long partitions, Predicate<T> test) {
-    if (tree == null || tree.leastMemoryMib > memoryMib || (tree.allPartitions & partitions) == 0) {
+  private @Nullable T first(@Nullable T tree, Fit fit, long partitions, Predicate<T> test) {
+    if (tree == null
+        || !fit.overlaps(tree.leastMemoryMib, tree.mostMemoryMib)
+        || (tree.allPartitions & partitions) == 0) {
       return null;
     }
-    T earlier = first(tree.left, memoryMib, partitions, test);
+    T earlier = first(tree.left, fit, partitions, test);
     if (earlier != null) {
       return earlier;
     }
     boolean passes =
-        tree.memoryMib <= memoryMib && (tree.partitions & partitions) != 0 && test.test(tree);
-    return passes ? tree : first(tree.right, memoryMib, partitions, test);
+        fit.overlaps(tree.memoryMib, tree.topMemoryMib)
+            && (tree.partitions & partitions) != 0
+            && test.test(tree);
+    return passes ? tree : first(tree.right, fit, partitions, test);
   }
 
   private T add(@Nullable T tree, T member) {
@@ -136,6 +148,7 @@ final class Ranking<T extends Ranking.Member<T>> {
 
   private T summed(T tree) {
     tree.leastMemoryMib = tree.memoryMib;
+    tree.mostMemoryMib = tree.topMemoryMib;
     tree.allPartitions = tree.partitions;
     include(tree, tree.left);
     include(tree, tree.right);
@@ -145,6 +158,7 @@ final class Ranking<T extends Ranking.Member<T>> {
   private void include(T tree, @Nullable T child) {
     if (child != null) {
       tree.leastMemoryMib = Math.min(tree.leastMemoryMib, child.leastMemoryMib);
+      tree.mostMemoryMib = Math.max(tree.mostMemoryMib, child.mostMemoryMib);
       tree.allPartitions |= child.allPartitions;
     }
   }

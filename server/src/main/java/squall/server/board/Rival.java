@@ -21,7 +21,8 @@ abstract class Rival extends Ranking.Member<Rival> {
   /** Of its lines that fit and have jobs to give. */
   abstract @Nullable Rank best(Fit fit);
 
-  abstract long leastNeededMib();
+  /** What it is made of. */
+  abstract Ranking<?> parts();
 
   /** Asks to be marked stale once its place may be wrong. */
   abstract void watch();
@@ -36,7 +37,8 @@ abstract class Rival extends Ranking.Member<Rival> {
     }
     rank = best(Fit.ANY);
     if (rank != null) {
-      memoryMib = leastNeededMib();
+      memoryMib = parts().leastMemoryMib();
+      topMemoryMib = parts().mostMemoryMib();
       among.ranked.add(this);
     }
     watch();

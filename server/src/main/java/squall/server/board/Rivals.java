@@ -36,7 +36,7 @@ final class Rivals {
       stale.removeFirst().rerank();
     }
     Search search = new Search(fit);
-    ranked.first(fit.memoryMib(), PartitionHints.ALL, search);
+    ranked.first(fit, PartitionHints.ALL, search);
     return search.best;
   }
 

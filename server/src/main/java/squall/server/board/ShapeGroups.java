@@ -22,25 +22,29 @@ final class ShapeGroups {
       comparingInt((ShapeGroup group) -> group.shape().getSlots())
           .thenComparingLong(group -> group.id);
 
-  private final Map<Shape, ShapeGroup> byShape = new HashMap<>();
+  private final Map<ShapeGroup.Key, ShapeGroup> byShape = new HashMap<>();
   private final Map<String, SortedSet<ShapeGroup>> byTrait = new HashMap<>();
   private long lastId;
 
   /** The group for jobs of this shape, made if need be. */
   ShapeGroup of(Shape shape) {
     Shape.Builder shared =
-        shape.toBuilder()
-            .clearSetupKey()
-            .clearAvoids()
-            .setMemoryMib(Integer.highestOneBit(shape.getMemoryMib()));
+        shape.toBuilder().clearSetupKey().clearAvoids().clearMemoryMib().clearRequire();
     if (shape.hasPlacement()) {
       shared.getPlacementBuilder().clearNotOn().clearOnlyOn();
     }
-    return byShape.computeIfAbsent(shared.build(), this::add);
+    return byShape.computeIfAbsent(
+        new ShapeGroup.Key(shared.build(), shape.getRequireCount() > 0), this::add);
+  }
+
+  /** The group for those of another's lines that require one more label. */
+  ShapeGroup within(ShapeGroup group, String label, String value) {
+    Shape shape = group.shape().toBuilder().putRequire(label, value).build();
+    return byShape.computeIfAbsent(new ShapeGroup.Key(shape, true), this::add);
   }
 
   void remove(ShapeGroup group) {
-    byShape.remove(group.shape());
+    byShape.remove(group.key);
     SortedSet<ShapeGroup> filed = filedUnder(group.trait);
     filed.remove(group);
     if (filed.isEmpty()) {
@@ -63,17 +67,18 @@ final class ShapeGroups {
   }
 
   boolean hasShape(Predicate<Shape> test) {
-    return byShape.keySet().stream().anyMatch(test);
+    return byShape.keySet().stream().map(ShapeGroup.Key::shape).anyMatch(test);
   }
 
   boolean hasWork() {
     return byShape.values().stream().anyMatch(group -> group.best(Fit.ANY) != null);
   }
 
-  private ShapeGroup add(Shape shape) {
+  private ShapeGroup add(ShapeGroup.Key key) {
     String trait =
-        Collections.min(PlacementKeys.of(shape), comparingInt(each -> filedUnder(each).size()));
-    ShapeGroup group = new ShapeGroup(shape, ++lastId, trait);
+        Collections.min(
+            PlacementKeys.of(key.shape()), comparingInt(each -> filedUnder(each).size()));
+    ShapeGroup group = new ShapeGroup(key, ++lastId, trait);
     byTrait.computeIfAbsent(trait, _ -> new TreeSet<>(NARROWEST_FIRST)).add(group);
     return group;
   }

@@ -26,8 +26,8 @@ final class TeamContender extends Rival {
   }
 
   @Override
-  long leastNeededMib() {
-    return queues.ranked.leastMemoryMib();
+  Ranking<?> parts() {
+    return queues.ranked;
   }
 
   @Override

@@ -16,6 +16,11 @@ final class Turns {
 
   void take(long grant) {
     served = grant;
-    members.forEach(Siblings::markStale);
+    for (Siblings family : members) {
+      // Turns order a queue's lines in a group only if some there take other turns.
+      if (family.contender.siblings.size() > 1) {
+        family.markStale();
+      }
+    }
   }
 }

@@ -123,7 +123,11 @@ public final class PermitBroker {
       if (review(queue) && calls.isCalled(queue)) {
         queue
             .parts()
-            .forEach(part -> part.judgeClaims(parts.loop().nowMs(), PermitBroker::isMoreDeserving));
+            .forEach(
+                part ->
+                    part.judgeClaims(
+                        parts.loop().nowMs(),
+                        (first, second) -> isMoreDeserving(queue, first, second)));
         parts.board().reviewWaitingPriorities(queue);
         review(queue);
       }
@@ -199,7 +203,7 @@ public final class PermitBroker {
     Optional<LaneView> narrow =
         lacking.stream()
             .filter(lane -> lane.slots() == 1 && !isResting(queue, lane))
-            .min(QueuePart.FIRST_SERVED)
+            .min(queue.claimOrder())
             .filter(_ -> next != null && next.slots() > from.permits());
     narrow.ifPresent(lane -> lend(queue, from, queue.part(lane), from.permits()));
     return narrow.isPresent();
@@ -211,8 +215,7 @@ public final class PermitBroker {
     LaneView best =
         Collections.min(
             lacking,
-            comparing((LaneView lane) -> isResting(queue, lane))
-                .thenComparing(QueuePart.FIRST_SERVED));
+            comparing((LaneView lane) -> isResting(queue, lane)).thenComparing(queue.claimOrder()));
     QueuePart to = queue.part(best);
     if (isAhead(queue, best, next)) {
       lend(queue, from, to, lack(queue, to, from.permits(), next));
@@ -271,25 +274,19 @@ public final class PermitBroker {
       return true;
     }
     boolean secondRests = isResting(queue, second);
-    return isResting(queue, first) == secondRests ? isMoreDeserving(first, second) : secondRests;
+    return isResting(queue, first) == secondRests
+        ? isMoreDeserving(queue, first, second)
+        : secondRests;
   }
 
-  private static boolean isMoreDeserving(LaneView first, LaneView second) {
+  private static boolean isMoreDeserving(QueueView queue, LaneView first, LaneView second) {
     int urgency = Integer.compare(first.priority(), second.priority());
     if (urgency != 0) {
       return urgency > 0;
     }
-    return isBelowShare(first, second)
-        || (!isBelowShare(second, first) && second.oldestMs() - first.oldestMs() > MUCH_OLDER_MS);
-  }
-
-  /**
-   * Whether the first lane's queue could start one more job and still run no more than the other.
-   */
-  private static boolean isBelowShare(LaneView first, LaneView second) {
-    QueueView queue = first.queue();
-    return queue.runningShare() + (double) first.slots() / queue.weight()
-        <= second.queue().runningShare();
+    return queue.isBelowShare(first, second)
+        || (!queue.isBelowShare(second, first)
+            && second.oldestMs() - first.oldestMs() > MUCH_OLDER_MS);
   }
 
   private void lend(QueueView queue, QueuePart from, QueuePart to, int permits) {

@@ -1,8 +1,8 @@
 package squall.server.dispatch;
 
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -12,15 +12,16 @@ import squall.server.board.Board;
 import squall.server.board.Fit;
 import squall.server.board.Line;
 import squall.server.board.Line.Rank;
-import squall.server.board.QueueView;
 import squall.server.board.ShapeGroup;
+import squall.server.board.ThingShares;
 
 /**
  * Decides which line a pull is served from: the best ranked that fits, with two exceptions for wide
  * jobs. A large hole goes to the widest job that is not far ahead of its turn, since a hole that is
  * split costs idle slots to rebuild. And when wide jobs fall behind, a few machines keep their
  * slots for them as they come free. So they do with resources, for jobs that use several. A second
- * run comes first within its priority, since a verdict and a machine wait for it.
+ * run comes first within its priority, since a verdict and a machine wait for it. What a job needs
+ * besides slots goes to whoever has the least of that: see {@link ThingShares}.
  */
 final class Chooser {
   /** How long a new line of wide jobs waits for a hole to turn up by itself. */
@@ -32,8 +33,6 @@ final class Chooser {
   /** Within a sweep, a line is far behind if its next job is longer by so many classes, or 40%. */
   private static final int FAR_LONGER = 4;
 
-  private static final double FAR_BELOW_SHARE = 1.05;
-
   /** One machine in this many may be kept for a shape, unless its jobs are more urgent. */
   private static final int MACHINES_PER_RESERVATION = 50;
 
@@ -42,14 +41,17 @@ final class Chooser {
   private final Predicate<Shape> heldBack;
   private final IntSupplier machines;
   private final IntSupplier servers;
-  private final Map<ShapeGroup, Integer> reservations = new HashMap<>();
+  private final Reservations<ShapeGroup> reservations;
 
   Chooser(
       Board board,
       Loop loop,
       Predicate<Shape> heldBack,
       IntSupplier machines,
-      IntSupplier servers) {
+      IntSupplier servers,
+      Consumer<Pull> serveAgain) {
+    Consumer<Pull> unreserve = this::unreserve;
+    reservations = new Reservations<>(loop, unreserve.andThen(serveAgain));
     this.heldBack = heldBack;
     this.board = board;
     this.loop = loop;
@@ -62,6 +64,15 @@ final class Chooser {
 
   /** Null if nothing fits, or if the pull is to keep its room for now. */
   @Nullable Choice choose(Pull pull) {
+    Choice choice = chooseBesideKept(pull);
+    for (Line line : pull.unsuited) {
+      board.setApart(line, Objects.requireNonNull(line.lackedLabel(pull.labels)));
+    }
+    pull.unsuited.clear();
+    return choice;
+  }
+
+  private @Nullable Choice chooseBesideKept(Pull pull) {
     Line kept = pull.keptFor();
     Choice best = chooseInAllRoom(pull);
     if (kept == null || (best != null && pull.roomFor(best.line) > 0)) {
@@ -82,8 +93,7 @@ final class Chooser {
     long contenders = 0;
     Fit ifEmpty = pull.fitIfEmpty();
     for (ShapeGroup group : board.groupsFor(pull.traits, pull.machine.getSlots())) {
-      Rank rank =
-          pull.suits(group.shape()) && !heldBack.test(group.shape()) ? group.best(ifEmpty) : null;
+      Rank rank = pull.suits(group) && !heldBack.test(group.shape()) ? group.best(ifEmpty) : null;
       contenders += rank == null ? 0 : group.contenders();
       if (rank != null && pull.resourcesFor(group.shape()) == 0) {
         shortOfResources =
@@ -95,10 +105,12 @@ final class Chooser {
           && !isUrgent(rank, keptFor)) {
         rank = null;
       }
+      boolean mayWait = !pull.oneOff && pull.mayWaitFor(group.shape());
       if (rank != null && !hasRoom(pull, rank)) {
-        tooWide =
-            pull.oneOff || !pull.mayWaitFor(group.shape()) ? tooWide : Rank.better(tooWide, rank);
+        tooWide = mayWait ? Rank.better(tooWide, rank) : tooWide;
         rank = pull.roomFor(group.shape()) > 0 ? group.best(pull.fitNow()) : null;
+      } else if (rank != null && mayWait && group.mostMemoryMib() > pull.freeMemoryMib()) {
+        tooWide = Rank.better(tooWide, group.best(pull.fitOnlyIfEmpty()));
       }
       if (rank != null) {
         fitting = Rank.better(fitting, rank);
@@ -112,6 +124,14 @@ final class Chooser {
         && pull.awaited() == null) {
       return new Choice(secondRun.line(), 1);
     }
+    Rank awaited = pull.awaited();
+    if (awaited != null && (fitting == null || !isUrgent(fitting, awaited))) {
+      if (!hasRoom(pull, awaited)) {
+        return null;
+      }
+      unreserve(pull);
+      return new Choice(awaited.line(), Math.max(1, contenders + awaited.line().siblings() - 1));
+    }
     Rank chosen = keptFor != null ? fitting : decide(pull, fitting, widest, tooWide);
     if (chosen != null
         && shortOfResources != null
@@ -121,31 +141,53 @@ final class Chooser {
         && reserve(pull, shortOfResources, chosen)) {
       return chooseInAllRoom(pull);
     }
-    return chosen == null
-        ? null
-        : new Choice(chosen.line(), contenders + chosen.line().siblings() - 1);
+    if (chosen == null) {
+      return null;
+    }
+    Line line = chosen.line();
+    Line neediest = keptFor == null ? board.things().neediest(line, new Room(pull)) : line;
+    return new Choice(neediest, contenders + line.siblings() - 1);
+  }
+
+  private final class Room implements ThingShares.Machine {
+    private final Pull pull;
+
+    Room(Pull pull) {
+      this.pull = pull;
+    }
+
+    @Override
+    public boolean takes(Line line) {
+      Shape shape = line.key().getShape();
+      return pull.roomFor(shape) > 0
+          && pull.wouldTake(line)
+          && !heldBack.test(shape)
+          && pull.fitIfEmpty().allows(line);
+    }
+
+    @Override
+    public boolean suits(ShapeGroup group) {
+      return pull.suits(group);
+    }
+
+    @Override
+    public Fit fit() {
+      return pull.fitIfEmpty();
+    }
   }
 
   private @Nullable Rank decide(
       Pull pull, @Nullable Rank fitting, @Nullable Rank widest, @Nullable Rank tooWide) {
-    Rank awaited = pull.awaited();
-    if (awaited != null && (fitting == null || !isUrgent(fitting, awaited))) {
-      if (!hasRoom(pull, awaited)) {
-        return null;
-      }
-      unreserve(pull);
-      return awaited;
-    }
     unreserve(pull);
     if (fitting == null || widest == null || (tooWide != null && reserve(pull, tooWide, fitting))) {
       return null;
     }
-    return pull.oneOff || isFarBehind(fitting, widest) ? fitting : widest;
+    return pull.oneOff || isFarBehind(pull, fitting, widest) ? fitting : widest;
   }
 
   void unreserve(Pull pull) {
     if (pull.reservedFor != null) {
-      reservations.computeIfPresent(pull.reservedFor, (_, count) -> count > 1 ? count - 1 : null);
+      reservations.remove(pull);
       pull.reservedFor = null;
     }
   }
@@ -153,7 +195,7 @@ final class Chooser {
   private boolean reserve(Pull pull, Rank wide, Rank narrow) {
     Line line = wide.line();
     boolean overlooked = !line.wasServed() && loop.nowMs() - line.seenMs() > PATIENCE_MS;
-    if (!isFarBehind(wide, narrow) && !(overlooked && !isUrgent(narrow, wide))) {
+    if (!isFarBehind(pull, wide, narrow) && !(overlooked && !isUrgent(narrow, wide))) {
       return false;
     }
     long wanted = Math.ceilDiv(line.available(), Math.max(1, servers.getAsInt()));
@@ -161,25 +203,21 @@ final class Chooser {
         isUrgent(wide, narrow)
             ? wanted
             : Math.min(wanted, Math.ceilDiv(machines.getAsInt(), MACHINES_PER_RESERVATION));
-    if (reservations.getOrDefault(line.group(), 0) >= allowed) {
+    if (!reservations.add(line.group(), pull, line, allowed)) {
       return false;
     }
-    reservations.merge(line.group(), 1, Integer::sum);
-    pull.reservedFor = line.group();
+    pull.reservedFor = line;
     return true;
   }
 
   /** Whether the first has so much the better claim that it should not wait for the second. */
-  private boolean isFarBehind(Rank first, Rank second) {
+  private boolean isFarBehind(Pull pull, Rank first, Rank second) {
     if (first.priority() != second.priority()) {
       return isUrgent(first, second);
     }
     Line line = first.line();
-    if (!line.sharer().equals(second.line().sharer())) {
-      return isFarBelow(first.teamShare(), second.teamShare(), slots(first), line.sharer());
-    }
     if (!line.queue().equals(second.line().queue())) {
-      return isFarBelow(first.share(), second.share(), slots(first), line.queue());
+      return board.things().isFarBelow(line, second.line(), new Room(pull));
     }
     if (line.key().getSweep() != 0 && line.key().getSweep() == second.line().key().getSweep()) {
       return first.length() - second.length() >= FAR_LONGER;
@@ -188,10 +226,6 @@ final class Chooser {
     boolean farOlder = olderByMs > Math.max(FAR_OLDER_MS, (loop.wallMs() - first.oldestMs()) / 4);
     boolean apart = line.key().getSweep() != second.line().key().getSweep();
     return apart ? board.grantsSinceServed(line) > passedOverLimit() : farOlder;
-  }
-
-  private static boolean isFarBelow(double share, double other, int slots, QueueView owner) {
-    return (share + (double) slots / owner.weight()) * FAR_BELOW_SHARE <= other;
   }
 
   /** A sweep with lanes of its own may be passed over about once by each machine. */

@@ -115,8 +115,13 @@ public final class Dispatcher {
     store = parts.store().health();
     chooser =
         new Chooser(
-            board, loop, store::holdsBack, machines, () -> parts.cluster().members().size());
-    standBys = new StandBys(board);
+            board,
+            loop,
+            store::holdsBack,
+            machines,
+            () -> parts.cluster().members().size(),
+            this::revisit);
+    standBys = new StandBys(board, loop, this::revisit);
     picker = new LanePicker(parts.cluster(), loop);
     store.serve(
         () -> board.hasShape(StoreHealth::needs),

@@ -1,11 +1,13 @@
 package squall.server.dispatch;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Ability;
@@ -57,6 +59,7 @@ public final class Pull {
   }
 
   final Hello machine;
+  final Map<String, String> labels;
   final List<String> traits;
 
   /** As in a WorkerMessage. It is no part of the hello, which any reader may see. */
@@ -87,7 +90,12 @@ public final class Pull {
   long notedMs = Long.MIN_VALUE;
 
   /** The wide jobs for which it keeps its slots as they come free. */
-  @Nullable ShapeGroup reservedFor;
+  @Nullable Line reservedFor;
+
+  /** Lines that its searches have met, and one of whose labels it lacks. */
+  final List<Line> unsuited = new ArrayList<>(0);
+
+  private final Predicate<Line> searched = this::passesSearch;
 
   /** The jobs for which it keeps room while they wait for their team's permits. */
   private @Nullable Line keptFor;
@@ -100,6 +108,7 @@ public final class Pull {
   private Pull(Hello machine, int secret, Taker taker, boolean oneOff) {
     this.secret = secret;
     this.machine = machine;
+    labels = Map.copyOf(machine.getLabelsMap());
     traits = PlacementKeys.of(machine);
     this.taker = taker;
     this.oneOff = oneOff;
@@ -264,11 +273,40 @@ public final class Pull {
   }
 
   Fit fitNow() {
-    return new Fit(Math.clamp(memoryMib, 0, wholeMemoryMib(machine)), failedSetups, eligibility);
+    return new Fit(0, Math.clamp(memoryMib, 0, wholeMemoryMib(machine)), failedSetups, searched);
   }
 
   Fit fitIfEmpty() {
-    return new Fit(wholeMemoryMib(machine), failedSetups, eligibility);
+    return new Fit(0, wholeMemoryMib(machine), failedSetups, searched);
+  }
+
+  /** For the jobs that only its running jobs' memory keeps out. */
+  Fit fitOnlyIfEmpty() {
+    return new Fit(Math.max(0, memoryMib) + 1, wholeMemoryMib(machine), failedSetups, searched);
+  }
+
+  private boolean passesSearch(Line line) {
+    if (line.lackedLabel(labels) != null) {
+      unsuited.add(line);
+      return false;
+    }
+    return eligibility.test(line);
+  }
+
+  /** How far it is from having room for such a job. Resources come first, as it waits for those. */
+  double shortfall(Shape shape) {
+    long devices = 0;
+    for (var use : shape.getUseMap().entrySet()) {
+      devices += Math.max(0, use.getValue() - resources.getOrDefault(use.getKey(), 0L));
+    }
+    return devices > 0
+        ? 2.0 + devices
+        : lackingPart(slots, shape.getSlots())
+            + lackingPart(memoryMib, Integer.toUnsignedLong(shape.getMemoryMib()));
+  }
+
+  private static double lackingPart(long free, long needed) {
+    return needed == 0 ? 0 : Math.clamp(1 - (double) free / needed, 0.0, 1.0);
   }
 
   private static long wholeMemoryMib(Hello machine) {
@@ -282,20 +320,31 @@ public final class Pull {
 
   /** The wide jobs for which it keeps its room, if any still wait. */
   @Nullable Rank awaited() {
-    return reservedFor == null
-            || !mayWaitFor(reservedFor.shape())
-            || resourcesFor(reservedFor.shape()) == 0
-        ? null
-        : reservedFor.best(fitIfEmpty());
+    Line line = stillReservedFor();
+    return line == null || resourcesFor(line.key().getShape()) == 0 ? null : line.rank();
   }
 
   /** The same while too few of their resources are free. Until then it keeps only those. */
   @Nullable Rank awaitedForResources() {
-    return reservedFor == null
-            || !mayWaitFor(reservedFor.shape())
-            || resourcesFor(reservedFor.shape()) > 0
-        ? null
-        : reservedFor.best(fitIfEmpty());
+    Line line = stillReservedFor();
+    return line == null || resourcesFor(line.key().getShape()) > 0 ? null : line.rank();
+  }
+
+  private @Nullable Line stillReservedFor() {
+    Line line = reservedFor;
+    return line != null
+            && mayWaitFor(line.key().getShape())
+            && line.hasAvailable()
+            && fitIfEmpty().allows(line)
+        ? line
+        : null;
+  }
+
+  /** Whether it could run some of the group's jobs. */
+  boolean suits(ShapeGroup group) {
+    Lack lack = lack(group.shape());
+    return eligibility.mayNowTake(group.shape())
+        && (lack == null || (lack == Lack.DEDICATED && group.requiresLabels()));
   }
 
   boolean suits(Shape shape) {
@@ -308,7 +357,11 @@ public final class Pull {
       return Lack.PLACEMENT;
     }
     Lack lack = lack(machine, failedSetups, shape);
-    return lack == null && Shapes.needsStore(shape) && isRefusedByStore() ? Lack.FILES : lack;
+    return (lack == null || lack == Lack.DEDICATED)
+            && Shapes.needsStore(shape)
+            && isRefusedByStore()
+        ? Lack.FILES
+        : lack;
   }
 
   private boolean isRefusedByStore() {
@@ -318,9 +371,6 @@ public final class Pull {
   }
 
   static @Nullable Lack lack(Hello machine, Set<String> failedSetups, Shape shape) {
-    if (machine.getDedicated() && shape.getRequireCount() + shape.getUseCount() == 0) {
-      return Lack.DEDICATED;
-    }
     if (shape.getSlots() > machine.getSlots()) {
       return Lack.SLOTS;
     }
@@ -353,7 +403,12 @@ public final class Pull {
             .containsAll(List.of(Ability.ABILITY_REPORTS, Ability.ABILITY_OWED_CASES))) {
       return Lack.REPORTS;
     }
-    return Fit.bars(failedSetups, shape.getSetupKey()) ? Lack.SETUP : null;
+    if (Fit.bars(failedSetups, shape.getSetupKey())) {
+      return Lack.SETUP;
+    }
+    // It comes last, since a group's shape may leave out the labels of its jobs.
+    boolean plain = shape.getRequireCount() + shape.getUseCount() == 0;
+    return plain && machine.getDedicated() ? Lack.DEDICATED : null;
   }
 
   private static boolean hasResources(Hello machine, Map<String, Integer> use) {

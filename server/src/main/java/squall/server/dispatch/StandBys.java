@@ -1,7 +1,8 @@
 package squall.server.dispatch;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.function.Consumer;
+import squall.platform.Loop;
 import squall.server.board.Board;
 import squall.server.board.Line;
 
@@ -11,10 +12,12 @@ import squall.server.board.Line;
  */
 final class StandBys {
   private final Board board;
-  private final Map<Line, Pull> keepers = new HashMap<>();
+  private final Reservations<Line> keepers;
 
-  StandBys(Board board) {
+  StandBys(Board board, Loop loop, Consumer<Pull> serveAgain) {
     this.board = board;
+    Consumer<Pull> forget = this::forget;
+    keepers = new Reservations<>(loop, forget.andThen(serveAgain));
   }
 
   /** A machine that has the room takes over from one that has yet to get it. */
@@ -27,22 +30,28 @@ final class StandBys {
       return;
     }
     for (Line line : board.standingBy()) {
-      Pull keeper =
-          keepers.computeIfPresent(line, (_, it) -> line.equals(it.keptFor()) ? it : null);
-      if (suits(pull, line)
-          && (keeper == null || (pull.roomFor(line) > 0 && keeper.roomFor(line) == 0))) {
-        if (keeper != null) {
-          forget(keeper);
-        }
-        keepers.put(line, pull);
+      if (suits(pull, line) && makeWayFor(pull, line) && keepers.add(line, pull, line, 1)) {
         pull.keepFor(line, 1);
         return;
       }
     }
   }
 
+  /** Lets the line's keepers go if this pull does better. Returns false if one has the room. */
+  private boolean makeWayFor(Pull pull, Line line) {
+    keepers.pulls(line).stream().filter(it -> !line.equals(it.keptFor())).forEach(keepers::remove);
+    List<Pull> others = keepers.pulls(line);
+    if (others.stream().anyMatch(keeper -> keeper.roomFor(line) > 0)) {
+      return false;
+    }
+    if (pull.roomFor(line) > 0) {
+      others.forEach(this::forget);
+    }
+    return true;
+  }
+
   void forget(Pull pull) {
-    if (pull.keptFor() != null && keepers.remove(pull.keptFor(), pull)) {
+    if (keepers.remove(pull)) {
       pull.keepFor(null, 0);
     }
   }

@@ -41,12 +41,19 @@ final class BoardTest {
     int found = 0;
     for (int step = 0; step < 3_000; step++) {
       change();
-      Fit fit = new Fit(1_000 + random.nextInt(4_000), Set.of("s" + random.nextInt(4)), _ -> true);
+      List<Line> unsuited = new ArrayList<>();
+      Fit fit =
+          new Fit(
+              random.nextBoolean() ? 0 : random.nextInt(2_000),
+              1_000 + random.nextInt(4_000),
+              Set.of("s" + random.nextInt(4)),
+              line -> hasLabels(line) || !unsuited.add(line));
       Rank best = null;
       for (ShapeGroup group : board.groupsFor(PlacementKeys.of(MACHINE), 2)) {
         best = Rank.better(best, group.best(fit));
       }
 
+      unsuited.forEach(line -> board.setApart(line, "rig"));
       assertThat(best).isEqualTo(bestOfAll(fit));
       if (best != null) {
         found++;
@@ -117,10 +124,13 @@ final class BoardTest {
     return lines()
         .filter(line -> line.available() > 0 && fit.allows(line))
         .filter(line -> line.key().getShape().getSlots() <= 2)
-        .filter(line -> line.key().getShape().getRequireOrDefault("rig", "0").equals("0"))
         .map(Line::rank)
         .min(Rank::compareTo)
         .orElse(null);
+  }
+
+  private static boolean hasLabels(Line line) {
+    return line.key().getShape().getRequireOrDefault("rig", "0").equals("0");
   }
 
   private Stream<Line> lines() {

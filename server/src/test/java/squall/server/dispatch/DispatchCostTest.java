@@ -9,6 +9,9 @@ import java.lang.management.ManagementFactory;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.Hello;
 import squall.api.JobSpec;
 import squall.api.SetQueueRequest;
 import squall.server.ToyFleet;
@@ -59,6 +62,38 @@ final class DispatchCostTest {
             submitMany(i -> job("capped" + i % 500, 1).putRequire("gpu", "yes"));
           }
         });
+  }
+
+  /** Every third machine has no labels, so no label can simply be ignored. */
+  @ParameterizedTest
+  @CsvSource({"4, 8, 500", "16, 1000, 1"})
+  void amongSixteenThousandShapesThatAllFit(int widths, int sizes, int choices) {
+    long few = new DispatchCostTest().bytesAmongShapes(widths, 4, 4, 1);
+
+    assertThat(bytesAmongShapes(widths, widths, sizes, choices)).isLessThan(2 * few);
+  }
+
+  private long bytesAmongShapes(int widest, int widths, int sizes, int choices) {
+    int labels = 9;
+    IntFunction<JobSpec> shaped =
+        i -> {
+          JobSpec.Builder job = job("q", 20).setSlots(widest - i % widths * widest / widths);
+          int choice = ~(i / widths / sizes % choices);
+          IntStream.range(0, labels)
+              .filter(bit -> (choice >> bit & 1) == 1)
+              .forEach(bit -> job.putRequire("has-" + bit, "yes"));
+          return job.setMemoryMib(64 + 3 * (i / widths % sizes)).build();
+        };
+    for (int first = 0; first < 16_000; first += 4_000) {
+      fleet.submit(IntStream.range(first, first + 4_000).mapToObj(shaped).toList());
+    }
+    for (int i = 0; i < 9; i++) {
+      Hello.Builder machine = hello("m" + i, 8 * widest).setMemoryMib(64_000);
+      IntStream.range(0, i < 3 ? 0 : labels).forEach(bit -> machine.putLabels("has-" + bit, "yes"));
+      fleet.add(machine);
+    }
+    fleet.cluster.advance(200);
+    return bytesForEachJob();
   }
 
   private void assertCheapBeside(Runnable load) {
