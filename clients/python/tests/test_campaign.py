@@ -295,6 +295,16 @@ class CampaignTest(unittest.TestCase):
         self.assertGreaterEqual(row.slot_seconds, 0.2)
         self.assertIn("fw-main", [row.name for row in self.client.usage("queue", since_s=600)])
 
+    def test_a_sweep_costs_its_share_of_its_machines_price(self) -> None:
+        with self.cluster.worker("--label=rented=yes", "--slots=4", "--price=14400", "--dedicated"):
+            sweep = self.client.sweep(JobSpec(["sleep", "3"], require={"rented": "yes"}), array="1")
+            self.client.wait(sweep)
+
+            (row,) = (row for row in self.client.usage("sweep") if row.name == sweep)
+            self.assertGreaterEqual(row.slot_seconds, 3)
+            self.assertAlmostEqual(row.cost, row.slot_seconds, places=2)
+            self.assertGreater(self.client.idle_cost(), 0)
+
     def test_refusals_have_a_type_and_name_their_cause(self) -> None:
         with self.assertRaisesRegex(squall.InvalidError, "command"):
             self.client.submit(JobSpec([]))

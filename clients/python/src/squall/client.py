@@ -460,12 +460,20 @@ class Client:
         return [Team.from_json(team) for team in self.call("/v1/teams").get("teams", [])]
 
     def usage(
-        self, by: Literal["team", "queue"] = "team", since_s: float = 30 * 86_400
+        self,
+        by: Literal["team", "queue", "sweep", "submitter"] = "team",
+        since_s: float = 30 * 86_400,
     ) -> list[UsageRow]:
         """Slot time, largest first, from the start of the hour or day that was so long ago."""
+        return [UsageRow.from_json(row) for row in self._usage(by, since_s).get("rows", [])]
+
+    def idle_cost(self, since_s: float = 30 * 86_400) -> float:
+        """What connected machines' empty slots have cost, over the same time as in `usage`."""
+        return float(self._usage("team", since_s).get("idleCost", 0))
+
+    def _usage(self, by: str, since_s: float) -> Json:
         query = {"by": f"USAGE_BY_{by.upper()}", "sinceMs": max(1, round(since_s * 1000))}
-        reply = self._cluster.call(_request(f"/v1/usage?{urlencode(query)}", None, _SCAN_S))
-        return [UsageRow.from_json(row) for row in reply.get("rows", [])]
+        return self._cluster.call(_request(f"/v1/usage?{urlencode(query)}", None, _SCAN_S))
 
     def add_webhook(self, name: str, url: str) -> str:
         """Adds or replaces a webhook, and returns its new secret. It needs an admin's token."""

@@ -32,17 +32,21 @@ class Team:
 
 @dataclass(frozen=True, slots=True)
 class UsageRow:
-    """What a team's or a queue's attempts took.
+    """What the attempts of a team, a queue, a sweep or a submitter took.
 
     Attributes:
-        name: Empty for the row that adds up the smallest of very many queues.
+        name: Empty for the row that adds up the smallest of very many, and jobs in no sweep.
         jobs: How many had their first attempt.
+        cost: Their slots' shares of their workers' prices.
+        lost_slot_seconds: In those that lost their machines, or were handed back with no save.
     """
 
     name: str
     is_team: bool
     slot_seconds: float
     jobs: int
+    cost: float = 0
+    lost_slot_seconds: float = 0
 
     @staticmethod
     def from_json(row: Json) -> "UsageRow":
@@ -51,4 +55,6 @@ class UsageRow:
             is_team=row.get("isTeam", False),
             slot_seconds=float(row.get("slotSeconds", 0)),
             jobs=int(row.get("jobs", 0)),
+            cost=float(row.get("cost", 0)),
+            lost_slot_seconds=float(row.get("lostSlotSeconds", 0)),
         )

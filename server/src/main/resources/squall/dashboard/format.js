@@ -17,6 +17,10 @@ export const counted = (value, noun) => `${count(value)} ${noun}${number(value) 
 /** @param {Numeric} value */
 export const hours = (value) => (number(value) < 100 ? number(value).toFixed(2) : count(value));
 
+/** An amount of whatever currency the workers' prices are in. @param {Numeric} value */
+export const cost = (value) =>
+  number(value) >= 1000 ? count(Math.round(number(value))) : number(value).toFixed(2);
+
 /** @param {number} value */
 export const compact = (value) => COMPACT.format(value);
 

@@ -16,7 +16,7 @@ import {
   tile,
 } from "./dom.js";
 import { Failures } from "./failures.js";
-import { commandLine, count, counted, duration, number, time } from "./format.js";
+import { commandLine, cost, count, counted, duration, number, time } from "./format.js";
 import { took } from "./job.js";
 import { jobsAddress, judged, outlook, progress, standing } from "./outlook.js";
 
@@ -94,6 +94,7 @@ function describe(sweep) {
       element("code", commandLine(job?.command)),
       progress(sweep),
       ownCases(sweep),
+      spending(sweep),
     ),
     element(
       "div.tiles",
@@ -105,6 +106,13 @@ function describe(sweep) {
       jobs("Cancelled", "cancelled"),
     ),
   ];
+}
+
+/** @param {Sweep} sweep */
+function spending(sweep) {
+  const soFar = sweep.queued || sweep.running ? " so far" : "";
+  const atEnd = sweep.forecast?.cost ? `, about ${cost(sweep.forecast.cost)} at its end` : "";
+  return sweep.cost ? muted(`Cost: ${cost(sweep.cost)}${soFar}${atEnd}`) : "";
 }
 
 /** @param {Sweep} sweep */

@@ -57,7 +57,7 @@ export interface Usage extends Numbers<"lastResultMs" | "finallyFailed" | "leftP
   roughTimes?: boolean;
 }
 
-export interface Sweep extends Counts, Numbers<"submittedMs"> {
+export interface Sweep extends Counts, Numbers<"submittedMs" | "cost"> {
   id: string;
   job?: JobSpec;
   submittedBy?: string;
@@ -67,7 +67,7 @@ export interface Sweep extends Counts, Numbers<"submittedMs"> {
   /** The page adds it to a sweep that has reruns: the counts by which the gate goes. */
   withReruns?: Counts;
   options?: Numbers<"deadlineMs">;
-  forecast?: Numbers<"finishMs" | "earliestMs" | "latestMs" | "slotsShort"> & {
+  forecast?: Numbers<"finishMs" | "earliestMs" | "latestMs" | "slotsShort" | "cost"> & {
     fleetGrowing?: boolean;
   };
   usage?: Usage;
@@ -278,10 +278,13 @@ export interface UsageRow {
   name?: string;
   isTeam?: boolean;
   slotSeconds?: number;
+  lostSlotSeconds?: number;
+  cost?: number;
   jobs?: Numeric;
 }
 
 export interface UsageReply {
   rows?: UsageRow[];
+  idleCost?: number;
   fromMs?: Numeric;
 }

@@ -274,6 +274,7 @@ public final class Worker {
         .setIdleExit(idleExit)
         .addAllFailedSetups(claims.failedSetups.all())
         .setSetupSlots(claims.setups.slots())
+        .setProgress(claims.setups.progress())
         .addAllPassedSetups(claims.setups.passed())
         .setMovable(claims.movable())
         .addAllPreemptible(
@@ -322,6 +323,7 @@ public final class Worker {
             abilities.stream().filter(it -> !lacksStore || it != Ability.ABILITY_FILES).toList())
         .setDedicated(settings.dedicated())
         .addAllLackedStores(lackedStores)
+        .setPrice(settings.price())
         .setReconnect(connection.everHeard())
         .setVersion(Release.VERSION)
         .build();

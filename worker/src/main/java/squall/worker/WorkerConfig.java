@@ -13,6 +13,7 @@ import java.util.TreeMap;
  * @param resources the names of its counted things, by their kind
  * @param dedicated it takes only jobs that require one of its labels, or use one of its resources
  * @param idleExit how long it may hold no job before it leaves; zero means for ever
+ * @param price what its machine costs for an hour
  */
 public record WorkerConfig(
     String name,
@@ -22,7 +23,21 @@ public record WorkerConfig(
     List<String> secrets,
     Map<String, List<String>> resources,
     boolean dedicated,
-    Duration idleExit) {
+    Duration idleExit,
+    double price) {
+
+  /** A worker whose machine costs nothing. */
+  public WorkerConfig(
+      String name,
+      int slots,
+      int memoryMib,
+      Map<String, String> labels,
+      List<String> secrets,
+      Map<String, List<String>> resources,
+      boolean dedicated,
+      Duration idleExit) {
+    this(name, slots, memoryMib, labels, secrets, resources, dedicated, idleExit, 0);
+  }
 
   /** A worker with slots and nothing else. */
   public static WorkerConfig of(String name, int slots) {

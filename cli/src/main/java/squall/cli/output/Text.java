@@ -98,6 +98,10 @@ public final class Text {
   }
 
   /** Such as 512 B or 1.5 GiB. */
+  public static String cost(double cost) {
+    return String.format(Locale.ROOT, cost > 0 && cost < 0.1 ? "%.4f" : "%,.2f", cost);
+  }
+
   public static String bytes(long bytes) {
     int step = Math.min(4, (63 - Long.numberOfLeadingZeros(Math.max(bytes, 1))) / 10);
     double scaled = bytes / (double) (1L << (10 * step));

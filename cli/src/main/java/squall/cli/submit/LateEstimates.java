@@ -50,14 +50,14 @@ final class LateEstimates {
                 .formatted(Text.count(late), Text.count(rows, "row"), first));
   }
 
-  private static int place(String column, List<String> columns) {
+  static int place(String column, List<String> columns) {
     return IntStream.range(0, columns.size())
         .filter(at -> columns.get(at).equalsIgnoreCase(column))
         .findFirst()
         .orElse(-1);
   }
 
-  private static long cellMs(List<String> row, int place, long otherwise) {
+  static long cellMs(List<String> row, int place, long otherwise) {
     return place < 0 || row.get(place).isBlank()
         ? otherwise
         : Durations.parse(row.get(place)).toMillis();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import squall.api.Columns;
 import squall.api.Files;
@@ -20,7 +21,7 @@ final class Preview {
 
   private Preview() {}
 
-  static String of(Plan plan, Files files) {
+  static String of(Plan plan, Files files, Optional<Quote> quote) {
     Plan.Outline outline = plan.outline(JOBS_SHOWN);
     Facts facts =
         new Facts()
@@ -32,6 +33,7 @@ final class Preview {
                     : SweepOptions.getDefaultInstance())
             .add("Columns", String.join(", ", plan.columns()))
             .add("Files", Text.shell(ShippedPaths.of(files)));
+    quote.ifPresent(it -> it.addTo(facts));
     StringJoiner text = new StringJoiner("\n").add(facts.toString());
     if (!outline.first().isEmpty()) {
       Table table = new Table("INDEX", "COMMAND");
@@ -46,12 +48,15 @@ final class Preview {
     return text.toString();
   }
 
-  static String json(Plan plan) {
+  static String json(Plan plan, Optional<Quote> quote) {
     Plan.Outline outline = plan.outline(JOBS_SHOWN);
     return ProtoJson.toString(
         json -> {
           json.writeStartObject();
           json.writeNumberField("total", outline.total());
+          if (quote.isPresent()) {
+            quote.get().addTo(json);
+          }
           json.writeArrayFieldStart("first");
           for (Plan.Sample sample : outline.first()) {
             write(json, plan, sample);

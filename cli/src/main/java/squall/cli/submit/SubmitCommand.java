@@ -76,6 +76,8 @@ final class SubmitCommand implements Callable<Integer> {
       description = "Check the input and show the first jobs. Needs no cluster.")
   private boolean dryRun;
 
+  @Mixin private MachineOption machine = new MachineOption();
+
   @Mixin private final ConnectionOptions connection;
   private final Terminal terminal;
 
@@ -118,6 +120,8 @@ final class SubmitCommand implements Callable<Integer> {
       Optional<FirstWrapper> wrapper,
       UnderstoodFiles understood)
       throws IOException, InterruptedException {
+    machine.check(dryRun);
+    long nowMs = System.currentTimeMillis();
     var checks = new NewSubmissionChecks(dryRun ? null : submission.key(), connection, terminal);
     try (Plan plan = sweep.plan(terminal, spec, job.columns(), shipped, checks)) {
       if (plan instanceof Plan.OfSweep) {
@@ -137,7 +141,9 @@ final class SubmitCommand implements Callable<Integer> {
       Advice.local(plan, shipped.getFilesList()).forEach(terminal::warn);
       if (dryRun) {
         plan.checkWithoutCluster(terminal);
-        terminal.println(submission.wantsJson() ? Preview.json(plan) : Preview.of(plan, shipped));
+        Optional<Quote> quote = machine.quote(plan, nowMs, connection, terminal);
+        terminal.println(
+            submission.wantsJson() ? Preview.json(plan, quote) : Preview.of(plan, shipped, quote));
         return ExitCode.OK;
       }
       try (SquallClient client = connection.connect()) {

@@ -36,6 +36,7 @@ final class SweepView {
             .add("Cancelled", sweep.getCancelReason())
             .add("Could end", range(sweep))
             .addIf(deadlineMs > 0, "Deadline", deadline(sweep, deadlineMs))
+            .addIf(sweep.getCost() > 0, "Cost", cost(sweep))
             .add(sweep.getJob())
             .add(sweep.getOptions())
             .add("Columns", String.join(", ", sweep.getColumnsList()))
@@ -100,6 +101,15 @@ final class SweepView {
     return deadlineMs == 0 ? finish : standing(sweep, deadlineMs) + ": " + finish;
   }
 
+  private static String cost(Sweep sweep) {
+    String soFar = Text.cost(sweep.getCost());
+    if (sweep.getQueued() + sweep.getRunning() == 0) {
+      return soFar;
+    }
+    double atEnd = sweep.getForecast().getCost();
+    return soFar + " so far" + (atEnd > 0 ? ", about " + Text.cost(atEnd) + " at its end" : "");
+  }
+
   private static boolean isInDoubt(Sweep sweep, long deadlineMs) {
     return sweep.getOutlook().getStragglers() > 0
         && (deadlineMs == 0 || sweep.getForecast().getFinishMs() <= deadlineMs);
@@ -115,7 +125,10 @@ final class SweepView {
     long lateMs = sweep.getOutlook().getLateMs();
     String late =
         sweep.getOutlook().getPace() == Pace.PACE_OVERDUE ? ", overdue by " : ", missed by ";
-    return Text.time(deadlineMs) + (lateMs > 0 ? late + Text.duration(lateMs) : "");
+    int needed = sweep.hasForecast() ? 0 : sweep.getOutlook().getSlotsNeeded();
+    return Text.time(deadlineMs)
+        + (lateMs > 0 ? late + Text.duration(lateMs) : "")
+        + (needed > 0 ? ", for which it needs about " + Text.count(needed, "slot") : "");
   }
 
   /** Empty once the range is too narrow to matter, and while stragglers leave it open. */

@@ -21,6 +21,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import squall.api.CountedThings;
 import squall.api.Limits;
+import squall.api.Prices;
 import squall.api.Sizes;
 import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
@@ -100,6 +101,12 @@ public final class WorkerCommand implements Callable<Integer> {
       description =
           "Take only jobs that --require one of its labels, or --use one of its resources.")
   private boolean dedicated;
+
+  @Option(
+      names = "--price",
+      paramLabel = "N",
+      description = "What its machine costs for an hour, such as 0.31, for `usage` and `status`.")
+  private double price;
 
   @Option(
       names = "--secret",
@@ -260,7 +267,8 @@ public final class WorkerCommand implements Callable<Integer> {
         secrets.stream().distinct().toList(),
         resources(),
         dedicated,
-        idleExit != null ? idleExit : Duration.ZERO);
+        idleExit != null ? idleExit : Duration.ZERO,
+        Prices.checked(price));
   }
 
   private Map<String, List<String>> resources() {

@@ -100,7 +100,7 @@ final class PartsRead extends Read {
     }
     UsageHistograms usage = query.getDetail() ? batch.usage() : null;
     if (usage != null) {
-      part.setUsage(usage);
+      part.setUsage(usage).setSpending(state.spending(batch));
       reruns.addAll(batch.reruns());
       started = batch.startedIndexes().getIntIterator();
       walk = new Walk(new AgeTally(), batch.recentUse().read(state.now().clockMs()));

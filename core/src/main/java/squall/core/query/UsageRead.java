@@ -23,12 +23,13 @@ final class UsageRead extends Read {
   @Override
   boolean advance() {
     if (!periods.hasNext()) {
-      reply.addAllUsage(sums.entries());
+      reply.addAllUsage(sums.entries()).setUsageBy(query.getBy());
+      reply.setUnchargedCost(state.unchargedCost());
       return false;
     }
     for (UsageEntry entry : state.usage(query, periods.next())) {
       if (query.getByQueue() || entry.getTeam().isEmpty()) {
-        sums.add("", entry.getQueue(), entry);
+        sums.add("", entry.getName(), entry);
       } else {
         sums.add(entry.getTeam(), "", entry);
       }

@@ -282,9 +282,7 @@ public final class JobTransitions {
     if (job == null) {
       job = batches.started().add(batch, index);
     }
-    if (job.epoch() == 0) {
-      meter.countJob(batch.queue());
-    }
+    boolean isFirst = job.epoch() == 0;
     Branches.raiseEpoch(job, now.branch);
     job.setPriority(bucket.kind().priority());
     job.setSize(bucket.kind().slots(), bucket.kind().memoryMib());
@@ -292,6 +290,9 @@ public final class JobTransitions {
     timed++;
     extendLease(job);
     countRunning(job, 1, /* restored= */ false);
+    if (isFirst) {
+      meter.countJob(job);
+    }
     updateRoom(batch);
     updateLength(batch, bucket);
     return job;
@@ -699,7 +700,7 @@ public final class JobTransitions {
     QueueState queue = queues.change(job.batch.queue());
     queue.countRunning(change, slots, restored);
     queue.countThings(job.batch.things(), job.slots(), change);
-    queue.startedSlotMs += slots * job.startedClockMs();
+    meter.countRunning(job, queue, change);
     queues.countInTeam(queue, change, slots, restored);
     if (!job.batch.poolKey().isEmpty()) {
       QueueState counted = queues.change(job.batch.poolKey());

@@ -31,6 +31,7 @@ import squall.core.proto.OrderReply;
 import squall.core.proto.OutboxQuery;
 import squall.core.proto.OutboxState;
 import squall.core.proto.PlacedRun;
+import squall.core.proto.Spending;
 import squall.core.proto.Staged;
 import squall.core.proto.SweepsQuery;
 import squall.core.proto.UsageEntry;
@@ -247,6 +248,14 @@ public final class PartitionView {
   /** The hours or days that a query covers, and that may have usage. */
   public List<Long> usagePeriods(UsageQuery query) {
     return state.meter.periods(query);
+  }
+
+  public double unchargedCost() {
+    return state.meter.unchargedCost();
+  }
+
+  public Spending spending(Batch sweep) {
+    return state.meter.spending(sweep);
   }
 
   public Iterable<UsageEntry> usage(UsageQuery query, long period) {

@@ -146,7 +146,7 @@ public final class State {
     families = new Families(now, batches, records);
     queues = new Queues(store, now, image);
     timers = new Timers(batches.started(), now);
-    meter = new SlotMeter(store, now, queues, batches, image.getMeter());
+    meter = new SlotMeter(store, now, queues, batches, image);
     completions = new CompletionLog(store, image.getTotals().getEnded() - image.getUnlisted());
     pruner = new CompletionLogPruner(store, completions, image.getPruning());
     checkpoints = new Checkpoints(store, now, batches.started());

@@ -14,14 +14,14 @@ class UsageSumsTest {
       sums.add(
           UsageEntry.newBuilder()
               .setTeam(i % 2 == 0 ? "even" : "")
-              .setQueue("q" + i)
+              .setName("q" + i)
               .setSlotMs(i)
               .setJobs(1)
               .build());
     }
 
     List<UsageEntry> entries = sums.entries();
-    assertThat(entries).hasSize(12).map(UsageEntry::getQueue).contains("q10000", "q9991");
+    assertThat(entries).hasSize(12).map(UsageEntry::getName).contains("q10000", "q9991");
     List<UsageEntry> even = entries.stream().filter(it -> it.getTeam().equals("even")).toList();
     assertThat(even.stream().mapToLong(UsageEntry::getSlotMs).sum()).isEqualTo(5_000L * 5_001);
     assertThat(even.stream().mapToLong(UsageEntry::getJobs).sum()).isEqualTo(5_000);

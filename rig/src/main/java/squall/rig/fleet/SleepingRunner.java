@@ -38,6 +38,7 @@ final class SleepingRunner implements Runner {
       return handBack(lease, events);
     }
     Sleeper sleeper = new Sleeper(lease, behaviour, events);
+    harness.scheduler().execute(events::started);
     sleeper.sleep();
     if (harness.slowdown().starved()) {
       sleeper.sampleCpuAfter(0);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.api.Hello;
+import squall.api.Prices;
 import squall.core.model.BatchIds;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
@@ -382,6 +383,7 @@ public final class Dispatcher {
             .setMinLength(LanePicker.longest(line, lane))
             .setWorker(pull.machine.getWorker())
             .setHolder(pull.secret)
+            .setSlotPrice(Prices.ofSlot(pull.machine))
             .build();
     partitions.send(
         lane.partition(),

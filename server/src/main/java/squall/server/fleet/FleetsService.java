@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import squall.api.Autoscaler;
 import squall.api.Done;
 import squall.api.FitReply;
 import squall.api.Fleet;
@@ -24,6 +25,7 @@ import squall.api.ListQueuesReply;
 import squall.api.ListQueuesRequest;
 import squall.api.ListTeamsReply;
 import squall.api.ListTeamsRequest;
+import squall.api.OtherAutoscalers;
 import squall.api.Pool;
 import squall.api.Queue;
 import squall.api.RemoveTeamRequest;
@@ -54,6 +56,7 @@ import squall.server.jobs.input.Specs;
 import squall.server.jobs.input.Stamp;
 import squall.server.lease.Balancer;
 import squall.server.lease.Sessions;
+import squall.server.renting.Autoscalers;
 import squall.server.renting.Consolidator;
 import squall.server.renting.MachineGroups;
 import squall.server.renting.Retirements;
@@ -74,6 +77,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
   private final Drains drains;
   private final MachineGroups groups;
   private final Retirements retirements;
+  private final Autoscalers autoscalers;
   private final Consolidator consolidator;
   private final Historian historian;
 
@@ -83,7 +87,6 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
     this.machines = machines;
     this.queues = queues;
     teams = new Teams(queues);
-    usage = new UsageReports(parts);
     Recent<FleetRequest, Fleet> headcount =
         new Recent<>(
             parts.loop(),
@@ -92,6 +95,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
     headcounts = new Survey<>(parts, "fleet", FleetRequest.parser(), Fleet.parser(), headcount);
     drains = new Drains(parts, sessions);
     groups = new MachineGroups(parts, sessions);
+    autoscalers = new Autoscalers(parts);
     retirements = new Retirements(parts, sessions, drains::apply);
     sessions.onJoin(
         session -> {
@@ -101,6 +105,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
     consolidator = new Consolidator(parts, sessions);
     historian =
         new Historian(parts, sessions, machines.growth(), new Balancer(parts, sessions)::review);
+    usage = new UsageReports(parts, historian.fleetCost());
     sessions.dispatcher().setFleetSize(() -> historian.latest().getMachines());
   }
 
@@ -179,6 +184,17 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
           checkGroup(request.getGroup());
           Checks.atMost("Names in `machines`", request.getMachinesCount(), MAX_RETIRED_AT_ONCE);
           return () -> retirements.retire(request);
+        });
+  }
+
+  @Override
+  public void announce(Autoscaler request, StreamObserver<OtherAutoscalers> caller) {
+    Calls.answer(
+        parts.loop(),
+        caller,
+        () -> {
+          var _ = unlimitedToken();
+          return autoscalers.announce(request);
         });
   }
 

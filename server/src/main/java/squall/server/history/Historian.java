@@ -39,6 +39,7 @@ public final class Historian {
   private final FrontParts parts;
   private final FleetGrowth growth;
   private final MachineTime machineTime;
+  private final FleetCost fleetCost;
   private final Survey<Done, Census> censuses;
   private final Consumer<Map<String, Integer>> onCensus;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
@@ -60,6 +61,7 @@ public final class Historian {
     this.onCensus = onCensus;
     this.parts = parts;
     machineTime = new MachineTime(parts);
+    fleetCost = new FleetCost(parts);
     missing = new MissingMachines(parts, sessions);
     long startedMs = parts.loop().wallMs();
     turnover = new Turnover(parts.config().leaseMs(), startedMs);
@@ -74,9 +76,15 @@ public final class Historian {
                     .setRetirements(sessions.retirements())
                     .setStartedMs(startedMs)
                     .setMachineMs(machineTime.machineMs())
+                    .setHourlyCost(sessions.alive().mapToDouble(it -> it.hello().getPrice()).sum())
+                    .setCost(fleetCost.total())
                     .build());
     censuses = new Survey<>(parts, "census", Done.parser(), Census.parser(), census);
     parts.loop().execute(this::sampleLater);
+  }
+
+  public FleetCost fleetCost() {
+    return fleetCost;
   }
 
   /** Any thread may ask. */
@@ -148,6 +156,9 @@ public final class Historian {
     machineTime.count(
         fleet.getMachines(),
         results.answers().values().stream().mapToLong(Census::getMachineMs).max().orElse(0));
+    fleetCost.count(
+        results.answers().values().stream().mapToDouble(Census::getHourlyCost).sum(),
+        results.answers().values().stream().mapToDouble(Census::getCost).max().orElse(0));
     Turnover.Change change =
         turnover.count(
             parts.loop().nowMs(),

@@ -7,6 +7,7 @@ import squall.api.CountedThings;
 import squall.api.Hello;
 import squall.api.LeaseRequest;
 import squall.api.Limits;
+import squall.api.Prices;
 import squall.server.jobs.input.Checks;
 
 /** Checks how a worker describes itself. */
@@ -51,6 +52,7 @@ final class Hellos {
     Reports.requireSize("worker's version", hello.getVersionBytes().size(), Limits.NAME_BYTES);
     Reports.requireSize("worker's description", hello.getSerializedSize(), MAX_BYTES);
     Checks.passes(() -> CountedThings.checkResources(hello.getResourcesMap(), 0));
+    Checks.passes(() -> Prices.checked(hello.getPrice()));
     return hello;
   }
 }

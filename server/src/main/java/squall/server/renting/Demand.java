@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import squall.api.Ability;
 import squall.api.Limits;
 import squall.api.WaitingJobs;
+import squall.core.model.BatchIds;
+import squall.core.model.Shapes;
 import squall.core.proto.Shape;
 import squall.server.board.Board;
 import squall.server.board.Startable;
@@ -20,19 +23,26 @@ final class Demand {
   /** Rounding keeps this many bits of a size, and so loses under an eighth of it. */
   private static final int MEMORY_BITS = 4;
 
+  /** {@code sweep} is 0 unless the jobs are of one that has lanes of its own. */
+  private record Alike(Shape shape, long sweep) {}
+
   private Demand() {}
 
   /** The largest sets first. */
   static List<WaitingJobs> of(Board board) {
-    Map<Shape, Double> jobs = new LinkedHashMap<>();
+    Map<Alike, Double> jobs = new LinkedHashMap<>();
     Startable.forEach(
         board,
         (line, count) ->
-            jobs.merge(line.key().getShape().toBuilder().clearPool().build(), count, Double::sum));
+            jobs.merge(
+                new Alike(
+                    line.key().getShape().toBuilder().clearPool().build(), line.key().getSweep()),
+                count,
+                Double::sum));
     if (jobs.size() > MAX_EXACT_SETS) {
       for (var set : largestFirst(jobs).subList(MAX_EXACT_SETS, jobs.size())) {
         jobs.remove(set.getKey());
-        jobs.merge(coarse(set.getKey()), set.getValue(), Double::sum);
+        jobs.merge(new Alike(coarse(set.getKey().shape), 0), set.getValue(), Double::sum);
       }
     }
     List<WaitingJobs> sets = new ArrayList<>();
@@ -47,10 +57,10 @@ final class Demand {
     return sets;
   }
 
-  private static List<Map.Entry<Shape, Double>> largestFirst(Map<Shape, Double> jobs) {
+  private static List<Map.Entry<Alike, Double>> largestFirst(Map<Alike, Double> jobs) {
     return jobs.entrySet().stream()
         .map(Map.Entry::copyOf)
-        .sorted(Map.Entry.<Shape, Double>comparingByValue().reversed())
+        .sorted(Map.Entry.<Alike, Double>comparingByValue().reversed())
         .toList();
   }
 
@@ -63,7 +73,22 @@ final class Demand {
         .build();
   }
 
-  private static WaitingJobs describe(Shape shape, double jobs) {
+  private static List<Ability> abilities(Shape shape) {
+    List<Ability> needed = new ArrayList<>();
+    if (Shapes.needsStore(shape)) {
+      needed.add(Ability.ABILITY_FILES);
+    }
+    if (shape.getImage()) {
+      needed.add(Ability.ABILITY_IMAGES);
+    }
+    if (shape.getReports()) {
+      needed.addAll(List.of(Ability.ABILITY_REPORTS, Ability.ABILITY_OWED_CASES));
+    }
+    return needed;
+  }
+
+  private static WaitingJobs describe(Alike alike, double jobs) {
+    Shape shape = alike.shape;
     return WaitingJobs.newBuilder()
         .setJobs(Math.max(1, Math.round(jobs)))
         .setSlots(shape.getSlots())
@@ -72,6 +97,8 @@ final class Demand {
         .addAllSecrets(shape.getSecretsList())
         .putAllUse(shape.getUseMap())
         .setSetupKey(shape.getSetupKey())
+        .addAllAbilities(abilities(shape))
+        .setSweep(alike.sweep == 0 ? "" : BatchIds.sweepText(alike.sweep))
         .build();
   }
 }

@@ -115,6 +115,7 @@ public final class MachineGroups {
         .setName(session.hello().getWorker())
         .setBusySlots(session.status().getBusySlots())
         .setSetupSlots(session.status().getSetupSlots())
+        .setProgress(session.status().getProgress())
         .setOutside(!isMember)
         .build();
   }

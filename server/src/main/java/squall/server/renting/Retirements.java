@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import squall.api.Order;
+import squall.api.Preemptible;
 import squall.api.RetireReply;
 import squall.api.RetireRequest;
 import squall.server.FrontParts;
@@ -81,11 +82,11 @@ public final class Retirements {
         .all()
         .filter(session -> names.contains(session.hello().getWorker()))
         .filter(session -> MachineGroups.isMember(session, request.getGroup()))
-        .filter(session -> request.getNow() || session.status().getBusySlots() == 0)
+        .filter(session -> request.getNow() || request.getWhenMovable() || isIdle(session))
         .forEach(
             session -> {
               retiring.putIfAbsent(session, parts.loop().nowMs());
-              session.order(request.getNow() ? Order.ORDER_LEAVE : Order.ORDER_DRAIN);
+              order(session, request);
             });
     if (wasAtRest && !retiring.isEmpty()) {
       parts.loop().schedule(REVIEW_MS, this::review);
@@ -100,6 +101,27 @@ public final class Retirements {
             .distinct()
             .toList();
     return completedFuture(RetirePart.newBuilder().addAllLeft(gone).addAllPresent(present).build());
+  }
+
+  private static void order(Session session, RetireRequest request) {
+    if (request.getNow() || (request.getWhenMovable() && canSaveAll(session))) {
+      session.order(Order.ORDER_LEAVE);
+    } else if (isIdle(session)) {
+      session.order(Order.ORDER_DRAIN);
+    } else {
+      session.dismissWhenMovable();
+    }
+  }
+
+  private static boolean isIdle(Session session) {
+    return session.status().getBusySlots() == 0;
+  }
+
+  /** Jobs with a checkpoint signal need not have saved yet. */
+  private static boolean canSaveAll(Session session) {
+    int signalled =
+        session.status().getPreemptibleList().stream().mapToInt(Preemptible::getSlots).sum();
+    return !isIdle(session) && signalled >= session.status().getBusySlots();
   }
 
   private void review() {

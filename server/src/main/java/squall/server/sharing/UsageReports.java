@@ -14,10 +14,12 @@ import squall.api.UsageRequest;
 import squall.api.UsageRow;
 import squall.core.model.UsageSums;
 import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
 import squall.core.proto.UsageEntry;
 import squall.core.proto.UsageQuery;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
+import squall.server.history.FleetCost;
 import squall.server.jobs.find.ReadLimit;
 import squall.server.jobs.find.SharedReads;
 
@@ -27,9 +29,14 @@ public final class UsageReports {
   private static final int READS_AT_ONCE = 2;
 
   private final FrontParts parts;
-  private final SharedReads<UsageQuery, List<UsageRow>> reads;
+  private final FleetCost fleetCost;
+  private final SharedReads<UsageQuery, Totals> reads;
 
-  public UsageReports(FrontParts parts) {
+  /** {@code cost} is that of the rows, and what running attempts have yet to add to them. */
+  private record Totals(List<UsageRow> rows, double cost) {}
+
+  public UsageReports(FrontParts parts, FleetCost fleetCost) {
+    this.fleetCost = fleetCost;
     this.parts = parts;
     ReadLimit limit = new ReadLimit(parts.loop(), READS_AT_ONCE);
     reads = new SharedReads<>(query -> limit.run(() -> read(query)));
@@ -48,6 +55,7 @@ public final class UsageReports {
     long unitMs = (inDays ? Duration.ofDays(1) : Duration.ofHours(1)).toMillis();
     UsageQuery.Builder query =
         UsageQuery.newBuilder()
+            .setBy(request.getBy())
             .setByQueue(request.getBy() == UsageBy.USAGE_BY_QUEUE)
             .setInDays(inDays);
     return () -> {
@@ -55,26 +63,49 @@ public final class UsageReports {
       return reads
           .get(query.setFrom(from).build())
           .thenApply(
-              rows -> UsageReply.newBuilder().addAllRows(rows).setFromMs(from * unitMs).build());
+              totals ->
+                  UsageReply.newBuilder()
+                      .addAllRows(totals.rows)
+                      .setFromMs(from * unitMs)
+                      .setIdleCost(Math.max(0, fleetCost.since(from * unitMs) - totals.cost))
+                      .build());
     };
   }
 
-  private CompletableFuture<List<UsageRow>> read(UsageQuery usage) {
+  private CompletableFuture<Totals> read(UsageQuery usage) {
     Query query = Query.newBuilder().setUsage(usage).build();
     UsageSums sums = new UsageSums(Limits.USAGE_ROWS);
     return Calls.all(
             IntStream.range(0, parts.partitions().count())
                 .mapToObj(partition -> parts.partitions().query(partition, query))
-                .map(part -> part.thenAccept(reply -> reply.getUsageList().forEach(sums::add)))
+                .map(part -> part.thenApply(reply -> add(usage, reply, sums)))
                 .toList())
-        .thenApply(_ -> sums.entries().stream().map(UsageReports::row).toList());
+        .thenApply(
+            uncharged -> {
+              List<UsageRow> rows = sums.entries().stream().map(UsageReports::row).toList();
+              double charged = rows.stream().mapToDouble(UsageRow::getCost).sum();
+              return new Totals(rows, charged + uncharged.stream().mapToDouble(it -> it).sum());
+            });
+  }
+
+  /** Returns the partition's uncharged cost. */
+  private static double add(UsageQuery query, QueryReply reply, UsageSums sums) {
+    boolean isNew =
+        query.getBy() == UsageBy.USAGE_BY_SWEEP || query.getBy() == UsageBy.USAGE_BY_SUBMITTER;
+    if (isNew && reply.getUsageBy() != query.getBy()) {
+      throw INVALID.because("Usage by sweep or submitter needs every server to be upgraded.");
+    }
+    reply.getUsageList().forEach(sums::add);
+    return reply.getUnchargedCost();
   }
 
   private static UsageRow row(UsageEntry entry) {
     return UsageRow.newBuilder()
-        .setName(entry.getTeam() + entry.getQueue())
+        .setName(entry.getTeam() + entry.getName())
         .setIsTeam(!entry.getTeam().isEmpty())
         .setSlotSeconds(Math.max(0, entry.getSlotMs()) / 1e3)
+        .setCost(entry.getCost())
+        .setLostSlotSeconds(entry.getLostSlotMs() / 1e3)
         .setJobs(entry.getJobs())
         .build();
   }

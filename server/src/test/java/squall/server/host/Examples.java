@@ -63,6 +63,7 @@ final class Examples {
       case "SetFleet" -> List.of("{'drain':{'machine':'m'}}");
       case "GetFleet" -> List.of("{'machines':10}");
       case "GetGroup" -> List.of("{'name':'spot'}");
+      case "Announce" -> List.of("{'id':'a','groups':['spot'],'ttlMs':1000}");
       case "Retire" -> List.of("{'group':'spot','machines':['w']}");
       case "Fit" -> List.of(JOB);
       case "SetQueue" -> List.of("{'name':'default','weight':2}");

@@ -9,10 +9,13 @@ import io.grpc.Status;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import squall.api.Ability;
+import squall.api.Autoscaler;
 import squall.api.Group;
 import squall.api.GroupMachine;
 import squall.api.GroupRequest;
 import squall.api.Hello;
+import squall.api.Preemptible;
 import squall.api.RetireRequest;
 import squall.api.SetFleetRequest;
 import squall.api.SetQueueRequest;
@@ -176,6 +179,50 @@ class MachineGroupsTest {
       assertThat(sweeper.isGone()).isTrue();
     }
     assertThat(raced).isBetween(1, 29);
+  }
+
+  @Test
+  void aBusyMachineIsGivenBackOnlyOnceItsJobsCanMove() {
+    ToyMachine stubborn = member("stubborn");
+    stubborn.lingers = true;
+    ToyMachine signalled = member("signalled");
+    signalled.lingers = true;
+    signalled.status.addPreemptible(Preemptible.newBuilder().setSlots(4));
+    fleet.submit(job("q", 20_000), 20);
+    cluster.advance(2_000);
+    RetireRequest request =
+        request(false, "stubborn", "signalled").toBuilder().setWhenMovable(true).build();
+
+    cluster.call(cluster.front(1).fleets()::retire, request);
+    cluster.advance(5_000);
+    assertThat(retire(false, "stubborn", "signalled")).containsExactly("signalled");
+    assertThat(stubborn.running).hasSize(4);
+
+    cluster.advance(20_000);
+    assertThat(stubborn.granted).hasSize(4);
+  }
+
+  @Test
+  void waitingJobsSayWhatAWorkerMustBeAbleToDoAndAnyLargeSweepThatTheyAreOf() {
+    String large = fleet.sweep(job("q", 1), 20_000);
+    fleet.submit(job("q", 1).addReports("tap:-"), 1);
+
+    assertThat(look().getWaiting(0).getSweep()).isEqualTo(large);
+    assertThat(look().getWaiting(1).getAbilitiesList()).contains(Ability.ABILITY_REPORTS);
+  }
+
+  @Test
+  void autoscalersHearOfEachOtherAtAnyServerUntilOneFallsSilent() {
+    var first = Autoscaler.newBuilder().setId("first").addGroups("a").setTtlMs(10_000);
+    Autoscaler second = first.clone().setId("second").build();
+    cluster.call(cluster.front(0).fleets()::announce, first.setSequence(2).build());
+    cluster.call(cluster.front(0).fleets()::announce, first.clone().setSequence(1).build());
+
+    cluster.setDeaf(0, true);
+    assertThat(cluster.call(cluster.front(1).fleets()::announce, second).getOthersList())
+        .containsExactly(first.build());
+    cluster.advance(10_000);
+    assertThat(cluster.call(cluster.front(2).fleets()::announce, second).getOthersList()).isEmpty();
   }
 
   @Test

@@ -32,7 +32,7 @@ public final class UsageRules {
         .forEach(
             (queue, own) -> {
               List<UsageEntry> parts =
-                  usage.stream().filter(it -> it.getQueue().equals(queue)).toList();
+                  usage.stream().filter(it -> it.getName().equals(queue)).toList();
               long counted = sum(parts, UsageEntry::getJobs);
               long started = sum(own, job -> job.getEpoch() == 0 ? 0 : 1);
               trace.require(

@@ -8,6 +8,7 @@ import squall.api.Checkpoint;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.OwedCases;
+import squall.api.Progress;
 import squall.api.Strikes;
 import squall.worker.AttemptResult;
 import squall.worker.Runner;
@@ -75,6 +76,13 @@ final class RunningAttempt implements Runner.Events {
   @Override
   public void started() {
     held.command.onProcess(scheduler.nowMs());
+    reach(Progress.PROGRESS_BEGAN);
+  }
+
+  private void reach(Progress stage) {
+    if (leases.setups.reach(stage)) {
+      leases.onChange.run();
+    }
   }
 
   @Override
@@ -99,6 +107,7 @@ final class RunningAttempt implements Runner.Events {
 
   @Override
   public void savedUnasked(Checkpoint checkpoint) {
+    reach(Progress.PROGRESS_GOT_ON);
     if (held.isHeld()) {
       boolean awaited = held.saves.withholdsOne();
       Runner.Run run = held.run();
@@ -216,6 +225,8 @@ final class RunningAttempt implements Runner.Events {
   }
 
   private void weigh(AttemptResult ending) {
+    boolean isSkip = held.skipOn.contains(ending.exitCode());
+    reach(ending.succeeded() || isSkip ? Progress.PROGRESS_GOT_ON : Progress.PROGRESS_FAILING);
     if (ending.trouble() != null) {
       leases.troubles.onTrouble(held, ending, ending.trouble(), judge(ending));
     } else if (ending.succeeded()) {

@@ -5,10 +5,11 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import squall.api.Progress;
 
 /**
- * The jobs that wait for a setup script, and the scripts that lately succeeded. From these an
- * autoscaler tells a machine that works from one that is only busy.
+ * The jobs that wait for a setup script, the scripts that lately succeeded, and how far any command
+ * has come. From these an autoscaler tells a machine that works from one that is only busy.
  */
 public final class SetupProgress {
   private static final int MOST_PASSED = 16;
@@ -16,6 +17,18 @@ public final class SetupProgress {
   private final Set<HeldLease> waiting = new HashSet<>();
   private final SequencedSet<String> passed = new LinkedHashSet<>();
   private int slots;
+  private Progress progress = Progress.PROGRESS_UNSTARTED;
+
+  public Progress progress() {
+    return progress;
+  }
+
+  /** It only moves forward. Returns whether it did. */
+  boolean reach(Progress stage) {
+    boolean isFurther = stage.getNumber() > progress.getNumber();
+    progress = isFurther ? stage : progress;
+    return isFurther;
+  }
 
   public int slots() {
     return slots;

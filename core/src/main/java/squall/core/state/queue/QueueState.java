@@ -13,7 +13,6 @@ import squall.core.model.TeamKeys;
 import squall.core.proto.QueueHint;
 import squall.core.proto.QueuePolicy;
 import squall.core.proto.StoredQueue;
-import squall.core.state.usage.SlotMeter;
 
 /**
  * One queue in one partition. It exists while it has unfinished jobs here, or a policy. A pool or a
@@ -36,12 +35,6 @@ public final class QueueState {
   @Nullable Permits permits;
 
   public @Nullable QueueState team;
-
-  /** What its running attempts have been charged so far. See {@link SlotMeter}. */
-  public long advanceSlotMs;
-
-  /** Over its running jobs: slots times the start, on the lease clock. */
-  public long startedSlotMs;
 
   /** As in {@link QueueHint}. */
   public long unusedSlotMs;
@@ -67,7 +60,6 @@ public final class QueueState {
   QueueState(StoredQueue stored) {
     this(stored.getName());
     unfinished = stored.getUnfinished();
-    advanceSlotMs = stored.getAdvanceSlotMs();
     unusedSlotMs = stored.getUnusedSlotMs();
     setAside.addAll(stored.getSetAsideList());
     policy = stored.hasPolicy() ? stored.getPolicy() : null;
@@ -80,7 +72,6 @@ public final class QueueState {
             .setName(name)
             .setUnfinished(unfinished)
             .addAllSetAside(setAside)
-            .setAdvanceSlotMs(advanceSlotMs)
             .setUnusedSlotMs(unusedSlotMs);
     if (policy != null) {
       stored.setPolicy(policy);

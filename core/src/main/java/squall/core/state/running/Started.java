@@ -65,6 +65,7 @@ public final class Started {
     setPhase(Phase.PHASE_RUNNING);
     setWorker(grant.getWorker());
     set(Column.HOLDER, grant.getHolder());
+    set(Column.SLOT_PRICE, now.format >= 11 ? grant.getSlotPrice() : 0);
     set(Column.STARTED_WALL_MS, now.wallMs);
     set(Column.STARTED_CLOCK_MS, now.clockMs);
     set(Column.SHIPMENT, now.shipment);
@@ -89,6 +90,11 @@ public final class Started {
   /** A lease that was taken with no secret is anyone's who knows its epoch. */
   public boolean isHeldBy(int secret) {
     return holder() == 0 || holder() == secret;
+  }
+
+  /** Of the attempt in hand, as in {@link squall.api.Prices}. */
+  public long slotPrice() {
+    return get(Column.SLOT_PRICE);
   }
 
   public int holder() {

@@ -1,25 +1,28 @@
 package squall.core.state.usage;
 
-import com.google.common.collect.Iterables;
-import com.google.common.math.LongMath;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
-import squall.api.Limits;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import squall.api.Outcome;
+import squall.api.Prices;
 import squall.api.RunTime;
-import squall.core.model.PoolKeys;
+import squall.core.model.BatchIds;
 import squall.core.model.Store;
-import squall.core.model.TeamKeys;
+import squall.core.proto.Image;
+import squall.core.proto.Spending;
+import squall.core.proto.StoredAdvance;
+import squall.core.proto.StoredLedger;
 import squall.core.proto.StoredMeter;
 import squall.core.proto.UsageEntry;
 import squall.core.proto.UsageQuery;
 import squall.core.state.ApplyContext;
+import squall.core.state.batch.Batch;
 import squall.core.state.batch.Batches;
 import squall.core.state.queue.QueueState;
 import squall.core.state.queue.Queues;
@@ -29,14 +32,13 @@ import squall.core.state.running.Started;
 import squall.core.state.running.StartedJobs;
 
 /**
- * Charges each attempt's slot time to its queue. The entry that ends an attempt charges all of it,
- * so that happens once. Every few seconds running attempts are charged in advance, up to a lease
- * ago, when their machines were surely alive, and later ends use up that advance first. See
- * journal/usage.md.
+ * Charges each attempt's slot time and cost to its queue, its sweep and its submitter. The entry
+ * that ends an attempt charges all of it, so that happens once. Every few seconds running attempts
+ * are charged in advance, up to a lease ago, when their machines were surely alive, and later ends
+ * use up that advance first. See journal/usage.md.
  */
 public final class SlotMeter {
   private static final long HOUR_MS = 3_600_000;
-  private static final int HOURS_IN_DAY = 24;
   private static final int MOST_UNFILED = 1_000;
 
   /** Between these, readings are a millisecond apart for each running job. */
@@ -47,36 +49,55 @@ public final class SlotMeter {
   /** With that pause, it keeps usage under a minute behind, however long a lease is. */
   private static final int LONGEST_DOUBT_MS = 45_000;
 
+  // Places among the ledgers, and among a batch's accounts.
+  private static final int BY_QUEUE = 0;
+  private static final int BY_SWEEP = 1;
+  private static final int BY_SUBMITTER = 2;
+
   private final ApplyContext now;
   private final AttemptClock clock;
   private final Queues queues;
   private final Batches batches;
   private final StartedJobs started;
+  private final List<Ledger> ledgers;
 
-  private final UsagePeriods hours;
-  private final UsagePeriods days;
-
-  /** By queue: what the store lacks of this hour. */
-  private final Map<String, UsageEntry.Builder> unfiled = new HashMap<>();
+  /** For each batch with running jobs. */
+  private final Long2ObjectMap<Account[]> accounts = new Long2ObjectOpenHashMap<>();
 
   private long hour;
   private long readMs;
   private long recentUntilMs;
 
-  public SlotMeter(
-      Store store, ApplyContext now, Queues queues, Batches batches, StoredMeter stored) {
+  public SlotMeter(Store store, ApplyContext now, Queues queues, Batches batches, Image image) {
     this.batches = batches;
     started = batches.started();
     this.now = now;
     this.queues = queues;
-
     clock = new AttemptClock(now);
-    hours = new UsagePeriods(store, 'h', Limits.USAGE_HOURS + 1, stored.getHoursList());
-    days = new UsagePeriods(store, 'd', Limits.USAGE_DAYS + 1, stored.getDaysList());
-    stored.getUnfiledList().forEach(entry -> unfiled.put(entry.getQueue(), entry.toBuilder()));
+    StoredMeter stored = image.getMeter();
+    ledgers =
+        List.of(
+            new Ledger(store, 'h', 'd', stored.hasByQueue() ? stored.getByQueue() : old(image)),
+            new Ledger(store, 'H', 'D', stored.getBySweep()),
+            new Ledger(store, 'i', 'e', stored.getBySubmitter()));
     hour = stored.getHour();
     readMs = stored.getReadMs();
     recentUntilMs = stored.getRecentUntilMs();
+  }
+
+  /** Images up to format 11 have only the ledger by queue, and each queue has its own advance. */
+  private static StoredLedger old(Image image) {
+    StoredLedger.Builder ledger =
+        StoredLedger.newBuilder()
+            .addAllUnfiled(image.getMeter().getOldUnfiledList())
+            .addAllHours(image.getMeter().getOldHoursList())
+            .addAllDays(image.getMeter().getOldDaysList());
+    image.getQueuesList().stream()
+        .filter(queue -> queue.getAdvanceSlotMs() != 0)
+        .map(
+            it -> StoredAdvance.newBuilder().setName(it.getName()).setSlotMs(it.getAdvanceSlotMs()))
+        .forEach(ledger::addAdvances);
+    return ledger.build();
   }
 
   public StoredMeter encode() {
@@ -84,36 +105,71 @@ public final class SlotMeter {
         .setHour(hour)
         .setReadMs(readMs)
         .setRecentUntilMs(recentUntilMs)
-        .addAllUnfiled(unfiled())
-        .addAllHours(hours.numbers)
-        .addAllDays(days.numbers)
+        .setByQueue(ledgers.get(BY_QUEUE).encode())
+        .setBySweep(ledgers.get(BY_SWEEP).encode())
+        .setBySubmitter(ledgers.get(BY_SUBMITTER).encode())
         .build();
   }
 
-  /** A job gets its first lease. */
-  public void countJob(String queue) {
+  /** Counts an attempt in or out, after its batch has. */
+  public void countRunning(Started job, QueueState queue, int change) {
+    Account[] own = accounts.get(job.batch.id);
+    if (own == null) {
+      own = open(job.batch, queue);
+    }
+    for (Account account : own) {
+      account.count(job, change);
+    }
+    if (job.batch.running == 0) {
+      accounts.remove(job.batch.id);
+    }
+  }
+
+  private Account[] open(Batch batch, QueueState queue) {
+    Account[] own = {
+      ledgers.get(BY_QUEUE).open(queue.name),
+      ledgers.get(BY_SWEEP).open(batch.usage == null ? "" : BatchIds.sweepText(batch.id)),
+      ledgers.get(BY_SUBMITTER).open(batch.header().getSubmittedBy())
+    };
+    own[BY_QUEUE].queue = queue;
+    accounts.put(batch.id, own);
+    return own;
+  }
+
+  /** A job has just got its first lease. */
+  public void countJob(Started job) {
     if (isOn()) {
-      UsageEntry.Builder entry = entry(queues.change(queue));
-      entry.setJobs(entry.getJobs() + 1);
+      Account[] own = accountsInThisHour(job);
+      for (int by = 0; by < ledgersInUse(); by++) {
+        own[by].countJob();
+      }
     }
   }
 
   /** For an attempt that is about to end. */
   public void charge(Started job, RunTime known, Outcome outcome) {
     if (isOn()) {
-      QueueState queue = queues.change(job.batch.queue());
       long ranMs = clock.likelyMs(job, known, outcome);
-      long slotMs = ranMs * job.slots();
-      long paid = queue.running == 1 ? queue.advanceSlotMs : Math.min(slotMs, queue.advanceSlotMs);
-      queue.advanceSlotMs -= paid;
-      add(queue, slotMs - paid);
+      Account[] own = accountsInThisHour(job);
+      for (int by = 0; by < ledgersInUse(); by++) {
+        own[by].charge(job, ranMs, isLost(job, outcome));
+      }
       if (!known.atLeast()) {
-        countUnused(queue, job, unusedMs(job, ranMs));
+        countUnused(queues.change(job.batch.queue()), job, unusedMs(job, ranMs));
       }
       if (job.batch.usage != null && now.format >= 11) {
+        job.batch.usage.addCost(
+            ranMs * job.slots(), Prices.cost((double) Account.price(job) * ranMs));
         addToSweep(job, job.batch.usage.recent, ranMs, !known.atLeast());
       }
     }
+  }
+
+  /** One that is handed back with a save has lost next to nothing. */
+  private boolean isLost(Started job, Outcome outcome) {
+    return now.format >= 11
+        && (outcome == Outcome.OUTCOME_LOST
+            || (outcome == Outcome.OUTCOME_RELEASED && !job.progressed()));
   }
 
   private void addToSweep(Started job, RecentUse recent, long ranMs, boolean timed) {
@@ -154,44 +210,52 @@ public final class SlotMeter {
       return;
     }
     readMs = now.clockMs;
-    if (now.wallMs / HOUR_MS != hour || unfiled.size() > MOST_UNFILED) {
+    if (now.wallMs / HOUR_MS != hour
+        || ledgers.stream().anyMatch(ledger -> ledger.countUnfiled() > MOST_UNFILED)) {
       file();
     }
     long untilMs = now.clockMs - Math.min(now.leaseMs + ApplyContext.TICK_MS, LONGEST_DOUBT_MS);
-    advance(queues.all(), untilMs);
+    advance(ledgersInUse(), _ -> true, untilMs);
   }
 
   /** Charges these queues' running attempts up to now, as it must before they change teams. */
   public void settle(Collection<QueueState> moving) {
     if (now.format >= 10) {
-      advance(moving, now.clockMs);
+      fileIfHourIsOver();
+      Set<String> names = moving.stream().map(queue -> queue.name).collect(Collectors.toSet());
+      advance(BY_QUEUE + 1, account -> names.contains(account.name), now.clockMs);
     }
     file();
   }
 
-  private void advance(Iterable<QueueState> some, long untilMs) {
-    Map<String, Long> errors = now.format >= 10 ? corrections(untilMs) : Map.of();
-    for (QueueState queue : some) {
-      long soFar =
-          queue.runningSlots * untilMs - queue.startedSlotMs + errors.getOrDefault(queue.name, 0L);
-      if (soFar > queue.advanceSlotMs && !queue.isTeam && !PoolKeys.isPool(queue.name)) {
-        add(queue, soFar - queue.advanceSlotMs);
-        queue.advanceSlotMs = soFar;
-      }
+  /** For the chosen accounts of the first so many ledgers. */
+  private void advance(int ledgerCount, Predicate<Account> isChosen, long untilMs) {
+    if (now.format >= 10) {
+      forEachError(
+          untilMs,
+          (job, ms) -> {
+            Account[] own = accountsOf(job);
+            for (int by = 0; by < ledgerCount; by++) {
+              if (isChosen.test(own[by])) {
+                own[by].correct(job, ms);
+              }
+            }
+          });
+    }
+    for (Ledger ledger : ledgers.subList(0, ledgerCount)) {
+      ledger.accounts().stream().filter(isChosen).forEach(account -> account.advanceTo(untilMs));
     }
   }
 
   /**
-   * By queue: what its sums get wrong, since they take every attempt to be running at this time.
-   * Some began later, had freed their slots, or were on machines that had fallen silent.
+   * Accounts take every attempt to be running at this time. This tells by how long that is wrong
+   * for those that began later, had freed their slots, or were on machines that had fallen silent.
    */
-  private Map<String, Long> corrections(long untilMs) {
-    Map<String, Long> sums = new HashMap<>();
+  private void forEachError(long untilMs, ObjLongConsumer<Started> visitor) {
     ObjLongConsumer<Started> heldUntil =
         (job, endMs) -> {
           if (job.isRunning()) {
-            long ms = Math.max(job.startedClockMs(), Math.min(endMs, untilMs)) - untilMs;
-            sums.merge(job.batch.queue(), ms * job.slots(), Long::sum);
+            visitor.accept(job, Math.max(job.startedClockMs(), Math.min(endMs, untilMs)) - untilMs);
           }
         };
     started.forEachWithin(
@@ -215,34 +279,59 @@ public final class SlotMeter {
             heldUntil.accept(job, job.startedClockMs() + clock.renewedMs(job));
           }
         });
-    return sums;
   }
 
   /** Moves what it holds to the store. */
   private void file() {
-    if (!unfiled.isEmpty()) {
-      List<UsageEntry> entries = unfiled();
-      hours.add(hour, entries);
-      days.add(hour / HOURS_IN_DAY, entries);
-      unfiled.clear();
-    }
+    ledgers.forEach(ledger -> ledger.file(hour));
     hour = now.wallMs / HOUR_MS;
+  }
+
+  private void fileIfHourIsOver() {
+    if (now.wallMs / HOUR_MS > hour) {
+      file();
+    }
   }
 
   /** Those from the one that a query names, which may have usage. */
   public List<Long> periods(UsageQuery query) {
-    NavigableSet<Long> all = new TreeSet<>((query.getInDays() ? days : hours).numbers);
-    all.add(current(query));
-    return List.copyOf(all.tailSet(query.getFrom()));
+    return ledger(query).periods(query, hour);
   }
 
   public Iterable<UsageEntry> read(UsageQuery query, long period) {
-    List<UsageEntry> filed = (query.getInDays() ? days : hours).read(period);
-    return period == current(query) ? Iterables.concat(filed, unfiled()) : filed;
+    return ledger(query).read(query, period, hour);
   }
 
-  private long current(UsageQuery query) {
-    return query.getInDays() ? hour / HOURS_IN_DAY : hour;
+  /** What the running attempts have cost by now, beyond what they have been charged. */
+  public double unchargedCost() {
+    return Prices.cost(
+        ledgers.get(BY_QUEUE).accounts().stream()
+            .mapToDouble(it -> (double) (it.cost.soFar(now.clockMs) - it.cost.advance()))
+            .sum());
+  }
+
+  /** Of a sweep's part, with its running attempts as they stand now. */
+  public Spending spending(Batch sweep) {
+    Spending ended = Objects.requireNonNull(sweep.usage).spending();
+    Account[] own = accounts.get(sweep.id);
+    if (own == null) {
+      return ended;
+    }
+    Account running = own[BY_SWEEP];
+    return Spending.newBuilder()
+        .setSlotMs(ended.getSlotMs() + running.slotMs.soFar(now.clockMs))
+        .setCost(ended.getCost() + Prices.cost((double) running.cost.soFar(now.clockMs)))
+        .setHourlyCost(Prices.hourly(running.cost.rate()))
+        .build();
+  }
+
+  private Ledger ledger(UsageQuery query) {
+    return ledgers.get(
+        switch (query.getBy()) {
+          case USAGE_BY_UNSPECIFIED, USAGE_BY_TEAM, USAGE_BY_QUEUE, UNRECOGNIZED -> BY_QUEUE;
+          case USAGE_BY_SWEEP -> BY_SWEEP;
+          case USAGE_BY_SUBMITTER -> BY_SUBMITTER;
+        });
   }
 
   /** Replicas replay different stretches of the entries from before their upgrade. */
@@ -250,25 +339,16 @@ public final class SlotMeter {
     return now.format >= 9;
   }
 
-  private void add(QueueState queue, long slotMs) {
-    UsageEntry.Builder entry = entry(queue);
-    entry.setSlotMs(LongMath.saturatedAdd(entry.getSlotMs(), slotMs));
+  private int ledgersInUse() {
+    return now.format >= 11 ? ledgers.size() : BY_QUEUE + 1;
   }
 
-  private UsageEntry.Builder entry(QueueState queue) {
-    if (now.wallMs / HOUR_MS > hour) {
-      file();
-    }
-    UsageEntry.Builder entry = unfiled.get(queue.name);
-    if (entry == null) {
-      String team = queue.team == null ? "" : TeamKeys.name(queue.team.name);
-      entry = UsageEntry.newBuilder().setTeam(team).setQueue(queue.name);
-      unfiled.put(queue.name, entry);
-    }
-    return entry;
+  private Account[] accountsInThisHour(Started job) {
+    fileIfHourIsOver();
+    return accountsOf(job);
   }
 
-  private List<UsageEntry> unfiled() {
-    return new TreeMap<>(unfiled).values().stream().map(UsageEntry.Builder::build).toList();
+  private Account[] accountsOf(Started job) {
+    return Objects.requireNonNull(accounts.get(job.batch.id));
   }
 }

@@ -1,11 +1,13 @@
 package squall.core.state.usage;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import squall.api.CaseCounts;
 import squall.api.CaseReports;
 import squall.core.model.Codecs;
+import squall.core.proto.Spending;
 import squall.core.proto.StoredUse;
 import squall.core.proto.UsageHistograms;
 import squall.core.proto.Verdict;
@@ -38,6 +40,8 @@ public final class Usage {
   private long missedSaves;
   private int missedSaveIndex;
   private CaseCounts cases;
+  private long slotMs;
+  private double cost;
   public final RecentUse recent;
 
   public Usage(UsageHistograms stored) {
@@ -56,6 +60,8 @@ public final class Usage {
     missedSaves = stored.getMissedSaves();
     missedSaveIndex = stored.getMissedSaveIndex();
     cases = stored.getCases();
+    slotMs = stored.getSpending().getSlotMs();
+    cost = stored.getSpending().getCost();
     recent = new RecentUse(stored.getRecentUse());
   }
 
@@ -91,6 +97,16 @@ public final class Usage {
     }
   }
 
+  /** Takes any attempt that has ended. */
+  void addCost(long moreSlotMs, double moreCost) {
+    slotMs = LongMath.saturatedAdd(slotMs, moreSlotMs);
+    cost += moreCost;
+  }
+
+  Spending spending() {
+    return Spending.newBuilder().setSlotMs(slotMs).setCost(cost).build();
+  }
+
   public void addMissedSave(int index) {
     if (missedSaves++ == 0) {
       missedSaveIndex = index;
@@ -117,6 +133,9 @@ public final class Usage {
     UsageHistograms.Builder encoded = UsageHistograms.newBuilder();
     if (longestIndex >= 0) {
       encoded.setLongestIndex(longestIndex);
+    }
+    if (slotMs > 0) {
+      encoded.setSpending(spending());
     }
     StoredUse use = recent.encode();
     if (!use.equals(StoredUse.getDefaultInstance())) {

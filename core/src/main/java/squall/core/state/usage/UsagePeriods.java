@@ -15,7 +15,7 @@ import squall.core.state.TableKeys;
  * their age, so a clock that jumps ahead erases nothing.
  */
 final class UsagePeriods {
-  private static final int QUEUES_IN_PERIOD = 2_000;
+  private static final int NAMES_IN_PERIOD = 2_000;
 
   private final Store store;
   private final char unit;
@@ -35,7 +35,7 @@ final class UsagePeriods {
   }
 
   void add(long number, List<UsageEntry> entries) {
-    UsageSums sums = new UsageSums(QUEUES_IN_PERIOD);
+    UsageSums sums = new UsageSums(NAMES_IN_PERIOD);
     read(number).forEach(sums::add);
     entries.forEach(sums::add);
     UsagePeriod period = UsagePeriod.newBuilder().addAllEntries(sums.entries()).build();

@@ -23,6 +23,8 @@ public record Access(String action, Set<Role> roles) {
   private static final Set<String> FOR_WORKERS =
       Set.of("GetJob", "GetJobs", "GetFiles", "GetFleet", "Fit", "Download", "ResolveInput");
 
+  private static final Set<String> FOR_AUTOSCALERS = Set.of("Retire", "Announce");
+
   /** The calls themselves keep a worker to its leases, and a user to inputs. */
   private static final Set<String> UPLOADS = Set.of("Upload", "FinishUpload");
 
@@ -32,8 +34,7 @@ public record Access(String action, Set<Role> roles) {
     if (Methods.isRead(method)) {
       roles.addAll(Set.of(Role.ROLE_USER, Role.ROLE_READ_ONLY));
     }
-    if (Methods.isRead(method)
-        || method.getFullMethodName().equals(FleetsGrpc.getRetireMethod().getFullMethodName())) {
+    if (Methods.isRead(method) || FOR_AUTOSCALERS.contains(name)) {
       roles.add(Role.ROLE_AUTOSCALER);
     }
     // These services themselves hold a limited token to its queues.

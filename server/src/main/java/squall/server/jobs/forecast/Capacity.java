@@ -42,10 +42,8 @@ public record Capacity(double atOnce, double most, double slotsEach, double more
     }
     double settled = parts.stream().mapToLong(Part::getSettledSlots).sum();
     double used = Math.min(leased, Math.max(settled, measured.orElse(leased)));
-    // With slots by row, the jobs that run now may be far wider than the rest.
     long unfinished = (long) sweep.getRunning() + sweep.getQueued();
-    double byRow = parts.stream().mapToLong(Part::getUnfinishedSlots).sum();
-    double slotsEach = byRow > 0 ? byRow / unfinished : Math.max(1, sweep.getJob().getSlots());
+    double slotsEach = slotsEach(sweep, parts);
     // A cap counts leases, whether or not they have slots.
     int cap = sweep.getOptions().getMaxRunning();
     double most = cap == 0 ? unfinished : Math.min(cap * used / leased, (double) unfinished);
@@ -53,6 +51,13 @@ public record Capacity(double atOnce, double most, double slotsEach, double more
     boolean hasRoom = sweep.getRunning() < (cap == 0 ? unfinished : Math.min(cap, unfinished));
     return Optional.of(
         new Capacity(atOnce, most, slotsEach, hasRoom ? newSlotsPerMs / slotsEach : 0));
+  }
+
+  /** With slots by row, the jobs that run now may be far wider than the rest. */
+  static double slotsEach(SweepOrBuilder sweep, List<Part> parts) {
+    double byRow = parts.stream().mapToLong(Part::getUnfinishedSlots).sum();
+    long unfinished = (long) sweep.getRunning() + sweep.getQueued();
+    return byRow > 0 ? byRow / unfinished : Math.max(1, sweep.getJob().getSlots());
   }
 
   /** Over the seconds since the sweep began, or went on after a pause. */

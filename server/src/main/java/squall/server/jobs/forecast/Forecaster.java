@@ -25,18 +25,14 @@ public final class Forecaster {
   /** Run times may be this many times their estimates, or as few, until those are tested. */
   private static final double UNTESTED_RANGE = 1.3;
 
-  private final SweepOrBuilder sweep;
   private final Capacity capacity;
-  private final long unfinished;
   private final long nowMs;
   private final long deadlineMs;
 
-  private Forecaster(SweepOrBuilder sweep, Capacity capacity, long nowMs, long deadlineMs) {
-    this.sweep = sweep;
+  private Forecaster(Capacity capacity, long nowMs, long deadlineMs) {
     this.capacity = capacity;
     this.nowMs = nowMs;
     this.deadlineMs = deadlineMs;
-    unfinished = (long) sweep.getRunning() + sweep.getQueued();
   }
 
   /**
@@ -53,18 +49,16 @@ public final class Forecaster {
       Histogram startedMs,
       long nowMs,
       long deadlineMs) {
-    int enough = Math.min(ENOUGH_ENDED, Math.ceilDiv(sweep.getTotal(), 4));
-    if (endedMs.getTotalCount() < Math.max(enough, sweep.getRunning() / RUNNING_PER_ENDED)) {
+    if (!haveEnoughEnded(sweep, endedMs)) {
       return Optional.empty();
     }
-    Forecaster forecaster = new Forecaster(sweep, capacity, nowMs, deadlineMs);
+    Forecaster forecaster = new Forecaster(capacity, nowMs, deadlineMs);
     JobAges seen = new JobAges(endedMs, startedMs);
-    long waiting = Math.max(0, forecaster.unfinished - startedMs.getTotalCount());
     return Optional.of(
         forecaster.forecast(
-            forecaster.course(seen, LongRuns.likeliest(seen), waiting),
-            forecaster.course(seen, LongRuns.shortest(seen), waiting),
-            forecaster.course(seen, LongRuns.longest(seen), waiting)));
+            course(sweep, seen, LongRuns.likeliest(seen), startedMs),
+            course(sweep, seen, LongRuns.shortest(seen), startedMs),
+            course(sweep, seen, LongRuns.longest(seen), startedMs)));
   }
 
   /**
@@ -74,7 +68,6 @@ public final class Forecaster {
    * @param lengths from all partitions
    */
   public static Optional<Forecast> fromEstimates(
-      SweepOrBuilder sweep,
       Capacity capacity,
       Histogram endedMs,
       List<LengthCounts> lengths,
@@ -87,11 +80,30 @@ public final class Forecaster {
     double factor = jobs.factor(endedMs);
     double range = Math.pow(UNTESTED_RANGE, jobs.untested());
     return Optional.of(
-        new Forecaster(sweep, capacity, nowMs, deadlineMs)
+        new Forecaster(capacity, nowMs, deadlineMs)
             .forecast(
                 new OrderedCourse(jobs, factor),
                 new OrderedCourse(jobs, factor / range),
                 new OrderedCourse(jobs, factor * range)));
+  }
+
+  /** What either forecast rests on, whatever the sweep's slots. */
+  static Optional<Projection> likeliest(
+      SweepOrBuilder sweep, Histogram endedMs, Histogram startedMs, List<LengthCounts> lengths) {
+    EstimatedJobs jobs = new EstimatedJobs(lengths);
+    if (jobs.areMostlyKnown()) {
+      return Optional.of(new OrderedCourse(jobs, jobs.factor(endedMs)));
+    }
+    if (!haveEnoughEnded(sweep, endedMs)) {
+      return Optional.empty();
+    }
+    JobAges seen = new JobAges(endedMs, startedMs);
+    return Optional.of(course(sweep, seen, LongRuns.likeliest(seen), startedMs));
+  }
+
+  private static boolean haveEnoughEnded(SweepOrBuilder sweep, Histogram endedMs) {
+    int enough = Math.min(ENOUGH_ENDED, Math.ceilDiv(sweep.getTotal(), 4));
+    return endedMs.getTotalCount() >= Math.max(enough, sweep.getRunning() / RUNNING_PER_ENDED);
   }
 
   private Forecast forecast(Projection likeliest, Projection shortest, Projection longest) {
@@ -127,7 +139,10 @@ public final class Forecaster {
   }
 
   /** A time limit is for each attempt, so it bounds a job's whole life only until one is lost. */
-  private Course course(JobAges seen, LongRuns tail, long waiting) {
+  private static Course course(
+      SweepOrBuilder sweep, JobAges seen, LongRuns tail, Histogram startedMs) {
+    long waiting =
+        Math.max(0, (long) sweep.getRunning() + sweep.getQueued() - startedMs.getTotalCount());
     JobSpec job = sweep.getJob();
     double limitMs = job.getTimeoutMs() * (1.0 + job.getRetries());
     boolean limited = job.getTimeoutColumn().isEmpty() && limitMs > seen.oldestMs();

@@ -4,6 +4,7 @@ import static java.lang.Math.toIntExact;
 import static java.util.Comparator.comparingLong;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
@@ -35,6 +36,7 @@ import squall.server.jobs.find.Standings;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.forecast.Capacity;
 import squall.server.jobs.forecast.Forecaster;
+import squall.server.jobs.forecast.SlotsNeeded;
 import squall.server.jobs.forecast.Stragglers;
 
 /** Describes sweeps from their counters. Callers who watch the same sweep share their reads. */
@@ -131,6 +133,18 @@ public final class SweepReads {
     Stragglers.among(standing.parts(), runMs)
         .ifPresent(found -> Outlooks.addStragglers(outlook, standing.batch(), found));
     missedSaves(standing).ifPresent(outlook::addNotes);
+    SweepCosts.add(outlook, standing.parts());
+    if (deadlineMs != 0) {
+      long held = standing.parts().stream().mapToLong(Part::getRunningSlots).sum();
+      Histogram startedMs = standing.histogram(Part::getStartedMs);
+      SlotsNeeded.within(deadlineMs - loop.wallMs(), sweep, standing.parts(), runMs, startedMs)
+          .ifPresent(
+              it ->
+                  outlook
+                      .getOutlookBuilder()
+                      .setSlotsNeeded(it)
+                      .setSlotsHeld(Ints.saturatedCast(held)));
+    }
     return outlook.build();
   }
 
@@ -139,7 +153,7 @@ public final class SweepReads {
     Histogram startedMs = standing.histogram(Part::getStartedMs);
     List<LengthCounts> lengths =
         standing.parts().stream().flatMap(part -> part.getLengthsList().stream()).toList();
-    return Forecaster.fromEstimates(sweep, capacity, runMs, lengths, loop.wallMs(), deadlineMs)
+    return Forecaster.fromEstimates(capacity, runMs, lengths, loop.wallMs(), deadlineMs)
         .or(
             () ->
                 Forecaster.forecast(sweep, capacity, runMs, startedMs, loop.wallMs(), deadlineMs));

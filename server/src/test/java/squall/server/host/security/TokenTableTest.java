@@ -78,6 +78,7 @@ class TokenTableTest {
             "Act",
             "SetFleet",
             "Retire",
+            "Announce",
             "SetQueue",
             "SetPool",
             "SetTeam",
@@ -89,7 +90,7 @@ class TokenTableTest {
     assertThat(methodsOf(Role.ROLE_AUTOSCALER))
         .containsAll(methodsOf(Role.ROLE_READ_ONLY))
         .filteredOn(name -> !methodsOf(Role.ROLE_READ_ONLY).contains(name))
-        .containsExactly("Retire");
+        .containsExactlyInAnyOrder("Retire", "Announce");
   }
 
   private static List<String> methodsOf(Role role) {

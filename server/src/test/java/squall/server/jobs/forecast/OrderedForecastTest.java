@@ -99,7 +99,7 @@ class OrderedForecastTest {
     ages.forEach((length, ms) -> lengths.add(started(length, ms)));
     Capacity capacity =
         new Capacity(sweep.getRunning(), (double) sweep.getRunning() + sweep.getQueued(), 1, 0);
-    return Forecaster.fromEstimates(sweep, capacity, endedMs, lengths, nowMs, 0)
+    return Forecaster.fromEstimates(capacity, endedMs, lengths, nowMs, 0)
         .orElseThrow()
         .getFinishMs();
   }
