@@ -614,6 +614,11 @@ public final class Node implements Cluster {
     }
 
     @Override
+    public void fellSilent() {
+      groups.replaceSilentLeaders();
+    }
+
+    @Override
     public void misconfigured(String reason) {
       platform.refuseSettings(reason);
     }

@@ -113,6 +113,7 @@ final class Summary {
         .row("Requeue, s", spread(report.requeueS()))
         .row("Submit, ms", latency(report.submitMs()))
         .row("Status, ms", latency(report.statusMs()))
+        .row("Failover, ms", number(report.failoverMs()))
         .row("Checkpoint, ms", spread(report.checkpointMs()))
         .row("Full fleet, s", number(report.fullFleetS()))
         .row("First job, ms", spread(report.firstJobMs()))

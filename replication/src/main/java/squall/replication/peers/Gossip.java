@@ -44,6 +44,9 @@ public final class Gossip {
 
     void heardPulse(String from);
 
+    /** Some server may now have been silent for too long to lead. */
+    void fellSilent();
+
     /** The directory or the losses have changed. */
     void rosterChanged();
 
@@ -81,6 +84,10 @@ public final class Gossip {
 
   public void tick() {
     roster.tick(loop.nowMs());
+    roster
+        .silences()
+        .tick(roster.names(), loop.nowMs())
+        .forEach(leftMs -> loop.schedule(leftMs, owner::fellSilent));
     roster.setRefusals(refusals());
     clock.review();
     warmUp.advance(PULSE_MS, starting);

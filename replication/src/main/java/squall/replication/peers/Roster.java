@@ -52,6 +52,7 @@ public final class Roster {
   private volatile Listed listed;
   private final Map<String, Long> absentMs = new ConcurrentHashMap<>();
   private final Newcomers newcomers = new Newcomers();
+  private final Silences silences = new Silences();
   private volatile long cutMs;
   private volatile PeerGuard.Standing standing = PeerGuard.Standing.WELCOME;
 
@@ -300,8 +301,12 @@ public final class Roster {
     return newcomers.unheardForerunners(name);
   }
 
+  public Silences silences() {
+    return silences;
+  }
+
   /** Since its last pulse. */
-  public long silentMs(String name) {
+  long silentMs(String name) {
     return peer(name).silentMs();
   }
 

@@ -113,6 +113,7 @@ final class FollowerProgress {
     if (needsSnapshot
         && snapshot == null
         && context.node.roster.prompt(server)
+        && !context.reportOf(server).getPolling()
         && !lacksRoom()
         && !awaitsRoom()
         && !context.recovery.outvoted()) {

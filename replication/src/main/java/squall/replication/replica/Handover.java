@@ -106,6 +106,7 @@ final class Handover {
     List<FollowerProgress> fit =
         followers.voters().stream()
             .filter(progress -> progress.keepingUp() && context.node.roster.fit(progress.server()))
+            .filter(progress -> !context.isSuspect(progress.server()))
             .filter(progress -> !context.reportOf(progress.server()).getOutvoted())
             .filter(progress -> urgent || placed.contains(progress.server()))
             .filter(progress -> context.node.stopping.get() || !isFull(progress.server()))

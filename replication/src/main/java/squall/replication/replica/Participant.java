@@ -12,6 +12,7 @@ import squall.replication.consensus.Consensus;
 import squall.replication.log.GroupLog;
 import squall.replication.log.Rank;
 import squall.replication.peers.Memberships;
+import squall.replication.peers.Silences;
 import squall.replication.recovery.TrustTerms;
 import squall.replication.store.StoreKeys;
 import squall.replication.wire.Ballot;
@@ -34,8 +35,8 @@ final class Participant implements Consensus.Owner {
   /** How long a slow leader has to hand over by itself. */
   private static final long SLOW_LEADER_MS = 1000;
 
-  /** A leader is replaced after this silence, which is over twice what TCP takes to resend. */
-  private static final long SILENT_LEADER_MS = 500;
+  /** How long the other voters leave the election to a silent leader's first heir. */
+  private static final long FIRST_HEIR_MS = 2 * PULSE_MS;
 
   /** The replica around it. */
   interface Owner {
@@ -55,6 +56,7 @@ final class Participant implements Consensus.Owner {
 
   private final ReplicaContext context;
   private final GroupLog log;
+  private final Silences silences;
   private final Owner owner;
   private final @Nullable Applier applier;
   private final Consensus consensus;
@@ -83,6 +85,7 @@ final class Participant implements Consensus.Owner {
   Participant(ReplicaContext context, @Nullable Applier applier, Owner owner) {
     this.context = context;
     this.log = context.log;
+    this.silences = context.node.roster.silences();
     this.owner = owner;
     this.applier = applier;
     this.consensus = new Consensus(context.group, context.node.self, log, context.loop, this);
@@ -146,9 +149,7 @@ final class Participant implements Consensus.Owner {
     if (leader != null) {
       leader.tick();
     } else {
-      if (leaderlessMs() > 2 * PULSE_MS) {
-        replaceASilentLeader();
-      }
+      replaceASilentLeader();
       deposeASlowLeader();
     }
   }
@@ -173,31 +174,30 @@ final class Participant implements Consensus.Owner {
     }
   }
 
-  /**
-   * Lets the library's timeouts pass if the leader has been silent this long, by this loop's clock
-   * and the control loop's. A starved loop's clock runs slow, so then the other counts alone.
-   */
-  private boolean giveUpLeaderAfter(long silenceMs) {
-    long silentMs = context.node.roster.silentMs(lastLeader);
-    boolean gone =
-        !lastLeader.isEmpty()
-            && silentMs >= silenceMs - PULSE_MS
-            && leaderlessMs() >= (silentMs > LEADER_TIMEOUT_MS ? 2 * PULSE_MS : silenceMs);
-    if (gone) {
-      skippedMs += Math.max(0, Math.max(LEADER_TIMEOUT_MS + 1, silentMs) - leaderlessMs());
-    }
-    return gone;
-  }
-
   /** One voter stands first, a different one from group to group, so that no vote is split. */
-  private void replaceASilentLeader() {
-    List<String> heirs =
-        log.membership().getVotersList().stream().filter(context.node.roster::prompt).toList();
-    boolean first =
-        !heirs.isEmpty() && heirs.get(context.group % heirs.size()).equals(context.node.self);
-    if (giveUpLeaderAfter(SILENT_LEADER_MS + (first ? 0 : 2 * PULSE_MS))) {
+  void replaceASilentLeader() {
+    long overdueMs = leaderSilentMs() - silences.limitMs();
+    if (leader == null && (overdueMs >= FIRST_HEIR_MS || (overdueMs >= 0 && isFirstHeir()))) {
+      giveUpLeader();
       consensus.lookForLeader();
     }
+  }
+
+  private boolean isFirstHeir() {
+    List<String> heirs =
+        log.membership().getVotersList().stream()
+            .filter(voter -> context.node.roster.prompt(voter) && !context.isSuspect(voter))
+            .toList();
+    return !heirs.isEmpty() && heirs.get(context.group % heirs.size()).equals(context.node.self);
+  }
+
+  /** Lets the library's timeouts pass, even if this loop is starved and its clock runs slow. */
+  private void giveUpLeader() {
+    skippedMs += Math.max(0, Math.max(LEADER_TIMEOUT_MS + 1, leaderSilentMs()) - leaderlessMs());
+  }
+
+  private long leaderSilentMs() {
+    return silences.silentMs(lastLeader, context.loop.nowMs());
   }
 
   void synced() {
@@ -343,8 +343,11 @@ final class Participant implements Consensus.Owner {
           asker = message.getStart();
           if (!ballot.getPre()) {
             candidacy.heardRival(from, message.getTerm(), theirs);
-          } else if (giveUpLeaderAfter(SILENT_LEADER_MS - PULSE_MS) && theirs.below(rank())) {
-            consensus.lookForLeader();
+          } else if (leader == null && context.isSuspect(lastLeader)) {
+            giveUpLeader();
+            if (theirs.below(rank())) {
+              consensus.lookForLeader();
+            }
           }
           consensus.receive(from, message);
         }

@@ -187,6 +187,13 @@ public final class Replica {
     }
   }
 
+  /** Some server has just been silent for too long. */
+  public void replaceASilentLeader() {
+    if (participant != null) {
+      participant.replaceASilentLeader();
+    }
+  }
+
   public void disconnected(String server) {
     if (participant != null) {
       participant.disconnected(server);
@@ -241,6 +248,8 @@ public final class Replica {
     recovery.join();
     participant = new Participant(context, applier, new Surroundings());
     participant.start();
+    // A later pulse that still showed it polling would end the snapshot that it now asks for.
+    publish();
   }
 
   private void answerPoll(String from, Envelope message) {

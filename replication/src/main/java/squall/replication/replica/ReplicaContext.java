@@ -53,6 +53,11 @@ final class ReplicaContext {
     return node.roster.report(server, group);
   }
 
+  /** See {@link squall.replication.peers.Silences#isSuspect}. */
+  boolean isSuspect(String server) {
+    return node.roster.silences().isSuspect(server, loop.nowMs());
+  }
+
   Envelope.Builder envelope() {
     return Envelope.newBuilder().setTerm(log.term());
   }

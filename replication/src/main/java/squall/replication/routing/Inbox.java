@@ -53,6 +53,9 @@ public final class Inbox implements Network.Receiver {
     }
     String from = frame.getFrom();
     Listing listing = roster.listing(from);
+    if (isAt(listing, address) && !frame.hasProbe()) {
+      roster.silences().heard(from, control.nowMs());
+    }
     if (frame.hasPulse()) {
       if (roster.fromNamesake(address, frame)) {
         namesByAddress.remove(address);

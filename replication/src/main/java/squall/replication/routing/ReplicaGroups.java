@@ -111,6 +111,10 @@ public final class ReplicaGroups {
     shards.forEach(shard -> shard.heardPulse(from));
   }
 
+  public void replaceSilentLeaders() {
+    shards.forEach(Shard::replaceSilentLeaders);
+  }
+
   void trustDisk(boolean acceptingLoss) {
     shards.forEach(shard -> shard.trustDisk(acceptingLoss));
   }

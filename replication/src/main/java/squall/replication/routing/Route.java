@@ -251,7 +251,8 @@ final class Route {
             call.term != term
                 && (call.kind != Request.Kind.COMMAND
                     || termAgeMs >= GRACE_MS
-                    || !roster.prompt(call.server)));
+                    || !roster.prompt(call.server)
+                    || roster.silences().isSuspect(call.server, loop.nowMs())));
   }
 
   private void end(Predicate<Call> abandoned) {

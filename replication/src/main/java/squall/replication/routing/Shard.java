@@ -142,6 +142,10 @@ final class Shard {
                 }));
   }
 
+  void replaceSilentLeaders() {
+    loop.execute(() -> groups.values().forEach(group -> group.replica().replaceASilentLeader()));
+  }
+
   void trustDisk(boolean acceptingLoss) {
     loop.execute(
         () ->

@@ -33,6 +33,7 @@ public record Report(
     Spread requeueS,
     Latency submitMs,
     Latency statusMs,
+    @Nullable Long failoverMs,
     Spread checkpointMs,
     Spread firstJobMs,
     Spread filledMs,

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.UsageRow;
 import squall.client.ServerUrl;
@@ -308,6 +309,10 @@ public final class Scorekeeper implements Findings {
         requeues.inSeconds(),
         submits.latencies.report(servers.faultsMs()),
         reads.report(servers.faultsMs()),
+        Stream.of(submits, gatedReads)
+            .flatMap(calls -> calls.latencies.longestAfter(servers.faultsMs()))
+            .max(Long::compare)
+            .orElse(null),
         saves.inMs(),
         firstJobs.inMs(),
         fills.inMs(),

@@ -6,12 +6,17 @@ import java.util.List;
 
 /**
  * Status reads that move on as Squall's clients do: one that fails, or waits for a second, is sent
- * to another server as well. A server that has stopped answering gets only a copy of one read each
- * second, until it answers again.
+ * to another server as well. Its first copy follows as soon as its server has answered nothing for
+ * a moment. Such a server then gets only a copy of one read each second, until it answers again.
  */
 final class Readers extends PooledSender {
   private static final int MAX_UNANSWERED = 50_000;
   private static final long PATIENCE_MS = 1_000;
+
+  // As in the clients: the moment is at least this, and twice what a read usually takes.
+  private static final long SILENCE_MS = 250;
+  private static final long LONGEST_USUAL_MS = 300;
+  private static final int TIMINGS_AVERAGED = 8;
 
   /** Longer than any gate allows. */
   private static final long GIVE_UP_MS = 6_000;
@@ -24,6 +29,7 @@ final class Readers extends PooledSender {
     int server = -1;
     long sentMs;
     long againMs;
+    int attempts;
     boolean ended;
 
     Read(KnownJobs.Known job, long dueMs) {
@@ -38,6 +44,8 @@ final class Readers extends PooledSender {
 
   /** For each server that is avoided: when it is tried next. */
   private final long[] retryMs;
+
+  private double usualMs;
 
   Readers(Share share, double own) {
     super(share, _ -> Connection.Reading.FAST);
@@ -65,6 +73,9 @@ final class Readers extends PooledSender {
     for (Read read : unanswered) {
       if (nowMs - read.dueMs >= GIVE_UP_MS) {
         end(read, Outcome.FAILED);
+      } else if (read.attempts == 1 && isServerSilent(read, nowMs)) {
+        avoid(read.server);
+        attempt(read);
       } else if (nowMs >= read.againMs) {
         if (read.server >= 0 && answeredMs[read.server] <= read.sentMs) {
           avoid(read.server);
@@ -72,6 +83,11 @@ final class Readers extends PooledSender {
         attempt(read);
       }
     }
+  }
+
+  private boolean isServerSilent(Read read, long nowMs) {
+    long silentMs = nowMs - Math.max(read.sentMs, answeredMs[read.server]);
+    return silentMs >= Math.max(SILENCE_MS, 2 * usualMs);
   }
 
   private void attempt(Read read) {
@@ -96,6 +112,7 @@ final class Readers extends PooledSender {
     if (!reads.start(connection, read.job, outcome -> attemptEnded(read, server, outcome))) {
       return false;
     }
+    read.attempts++;
     read.server = server;
     read.sentMs = share.nowMs();
     read.againMs = read.sentMs + PATIENCE_MS;
@@ -104,6 +121,10 @@ final class Readers extends PooledSender {
 
   private void attemptEnded(Read read, int server, Outcome outcome) {
     heard(server, outcome);
+    if (outcome.isAnswer() && read.server == server) {
+      long tookMs = Math.min(share.nowMs() - read.sentMs, LONGEST_USUAL_MS);
+      usualMs += (tookMs - usualMs) / TIMINGS_AVERAGED;
+    }
     if (outcome != Outcome.FAILED) {
       end(read, outcome);
     } else if (read.server == server) {

@@ -203,6 +203,17 @@ class ScorekeeperTest {
   }
 
   @Test
+  void failoverIsTheLongestCallThatTouchedTheSecondsAfterAServersFault() {
+    answerSubmission(10_000, 3_000);
+    answerSubmission(16_900, 450);
+    answerSubmission(21_000, 300);
+    answerSubmission(23_000, 2_000);
+    assertThat(report().failoverMs()).isNull();
+    story.after(17).server("http://a:80", ServerChange.Kind.KIND_DOWN);
+    assertThat(report().failoverMs()).isEqualTo(450);
+  }
+
+  @Test
   void aGateWithNoSamplesIsMissed() {
     story.events().clear();
     story.after(50);

@@ -1,0 +1,73 @@
+package squall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.platform.sim.SimNetwork.BadLink;
+import squall.replication.SimCluster.Box;
+
+/** How soon a silent server is replaced, and which silences replace nobody. */
+class FailoverTest {
+  /** By then the pauses of the start are forgotten. */
+  private static final long CALM_MS = 31_000;
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 40", "3, 80", "5, 20", "5, 60"})
+  void noCallWaitsFourTenthsOfASecondForASilentLeader(int servers, long offsetMs) {
+    SimCluster cluster = calm(servers);
+    Box leader = cluster.leader(0);
+    SteadyLoad load = new SteadyLoad(cluster, cluster.others(leader), 2);
+    cluster.world.runFor(200 + offsetMs);
+
+    leader.losePower();
+    cluster.world.runFor(1_500);
+    load.stop();
+
+    assertThat(load.slowestMs).isLessThan(400);
+    assertThat(load.failures).isNotEmpty().allMatch(Answer.Unknown.class::isInstance);
+  }
+
+  @Test
+  void pausesThatGrowAsInAnOverloadMoveNoLeader() {
+    SimCluster cluster = calm(3);
+    long before = elections(cluster);
+    SteadyLoad load = new SteadyLoad(cluster, cluster.boxes(), 5);
+
+    for (long pauseMs = 150; pauseMs <= 450; pauseMs += 100) {
+      for (Box box : cluster.boxes()) {
+        cluster.world.runFor(1_000);
+        box.host.pause();
+        cluster.world.runFor(pauseMs);
+        box.host.resume();
+      }
+    }
+    load.stop();
+
+    assertThat(elections(cluster)).isEqualTo(before);
+    assertThat(load.failures).isEmpty();
+  }
+
+  @Test
+  void distantServersWhoseLinksLosePacketsKeepTheirLeaders() {
+    SimCluster cluster = calm(3);
+    long before = elections(cluster);
+    BadLink far = new BadLink(0.002, 100_000_000, 40);
+    cluster.boxes().forEach(box -> cluster.world.network().setBadLink(box.host, far));
+
+    cluster.world.runFor(120_000);
+
+    assertThat(elections(cluster)).isEqualTo(before);
+  }
+
+  private static SimCluster calm(int servers) {
+    SimCluster cluster = SimCluster.of(servers, 2 * servers, 3, Tuning.DEFAULT);
+    cluster.world.runFor(CALM_MS);
+    return cluster;
+  }
+
+  private static long elections(SimCluster cluster) {
+    return cluster.boxes().stream().mapToLong(box -> box.node().counters().elections()).sum();
+  }
+}
