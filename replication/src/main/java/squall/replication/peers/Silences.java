@@ -11,8 +11,9 @@ import java.util.stream.LongStream;
 
 /**
  * Says when a server has been silent for so long that its groups should elect other leaders. Its
- * groups' messages break a silence as its pulses do, so under load a resent packet makes none. The clock stands still
- * while the control loop is late, so a pause here is not taken for one elsewhere.
+ * groups' messages break a silence as its pulses do, so under load a resent packet makes none. The
+ * clock stands still while the control loop is late, so a pause here is not taken for one
+ * elsewhere.
  *
  * <p>How long is too long follows the longest pause that any server has lately come back from. So
  * servers that are cold or overloaded are given more time. Any thread may call.

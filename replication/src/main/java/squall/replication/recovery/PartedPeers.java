@@ -47,6 +47,9 @@ final class PartedPeers {
   /** How many of each server's last pulses have said that it hears this one. */
   private final Multiset<String> pulsesInTouch = HashMultiset.create();
 
+  /** The latest entry of this log that another replica has committed. */
+  private CommitPosition committedElsewhere = CommitPosition.getDefaultInstance();
+
   private long leftBehindMs;
 
   PartedPeers(RecoveryContext context) {
@@ -81,7 +84,10 @@ final class PartedPeers {
     if (!theirs.hasCommitted() || log.blank() || position.getEra() != log.era()) {
       return;
     }
-    if (log.terms().contradicts(position, log.commit())) {
+    if (position.getIndex() > committedThrough() && log.surelyIncludes(position, log.lastIndex())) {
+      committedElsewhere = position;
+    }
+    if (log.terms().contradicts(position, committedThrough())) {
       found.put(from, theirs.getStart());
     } else if (theirs.getPartedOrDefault(context.self, 0) != context.start) {
       return;
@@ -92,6 +98,17 @@ final class PartedPeers {
     } else if (theirs.hasWork() && context.missing.isShownBy(theirs.getWork(), log.commit())) {
       context.missing.note(theirs.getWork());
     }
+  }
+
+  /**
+   * A disk may hold entries without the news of their commit. Such a replica would take neither
+   * side, and with no majority on either, the group would wait for ever.
+   */
+  private long committedThrough() {
+    return committedElsewhere.getIndex() > log.commit()
+            && log.surelyIncludes(committedElsewhere, log.lastIndex())
+        ? committedElsewhere.getIndex()
+        : log.commit();
   }
 
   void tick() {
