@@ -49,7 +49,7 @@ Runner.Run start(Scheduler scheduler, long runMs, Lease lease, Runner.Events eve
     public void stop(Outcome reason) {}
 
     @Override
-    public void fail(Outcome how) {}
+    public void fail(Outcome how, String why) {}
 
     @Override
     public String tail() {

@@ -20,6 +20,7 @@ from .replies import Counts, Job, Page, Result, State, Waiver
 from .requests import File, JobSpec, Selection, SweepOptions
 from .suites import Case, CaseCounts, Change, Comparison
 from .teams import Team, UsageRow
+from .visits import Live, Output, Visit
 
 __all__ = [
     "Case",
@@ -37,7 +38,9 @@ __all__ = [
     "Job",
     "JobError",
     "JobSpec",
+    "Live",
     "NotFoundError",
+    "Output",
     "OverloadedError",
     "Page",
     "Result",
@@ -49,6 +52,7 @@ __all__ = [
     "Team",
     "UnavailableError",
     "UsageRow",
+    "Visit",
     "Waiver",
     "load_checkpoint",
     "pin_image",

@@ -51,7 +51,8 @@ class _Uses:
 
     def __init__(self, job: JobSpec, files: Collection[File]) -> None:
         texts = [*job.command, *(job.env or {}).values(), *map(str, (job.inputs or {}).values())]
-        scripts = [job.finally_script, *(file.data.decode(errors="replace") for file in files)]
+        scripts = [job.finally_script, job.on_timeout_script]
+        scripts += (file.data.decode(errors="replace") for file in files)
         self._names = {name.lower() for text in texts for name in _PLACEHOLDER.findall(text)}
         self._names.add(job.timeout_column.lower())
         self._variables = [name for text in texts + scripts for name in _VARIABLE.findall(text)]

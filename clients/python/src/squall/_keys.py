@@ -20,7 +20,7 @@ _KEYED = _CONFLICT_ONLY_BY_KEY | {
     "/v1/webhooks/remove",
 }
 _ON_JOBS = re.compile(r"/v1/(actions|reruns|jobs/[^/]+/cancel)")
-_READS_BY_POST = re.compile(r"/v1/(query/.*|cluster/backup)")
+_READS_BY_POST = re.compile(r"/v1/(query/.*|cluster/backup|visits/.*|jobs/[^/]+/file)")
 
 
 def draw() -> str:

@@ -40,6 +40,7 @@ from .replies import Counts, Job, Page
 from .requests import File, Indexes, JobSpec, Selection, SweepOptions, indexes_text, values_text
 from .suites import Case, Comparison
 from .teams import Team, UsageRow
+from .visits import Visit
 
 Target = str | Selection
 """The ID of a job or a sweep, or a selection."""
@@ -231,14 +232,39 @@ class Client:
             request |= uploader.fields(new_inputs, original["job"].get("inputs", []))
             return str(self._post("/v1/reruns", request, _SCAN_S)["id"])
 
-    def job(self, job_id: str) -> Job:
-        """Reads one job."""
+    def job(self, job_id: str, *, live: bool = False) -> Job:
+        """Reads one job. With `live`, a running job's worker is asked what it measures."""
+        if live:
+            request = _request(f"/v1/jobs/{_in_path(job_id)}?live=true", None, _BULK_S)
+            return Job.from_json(self._cluster.call(request))
         return Job.from_json(self.call(f"/v1/jobs/{_in_path(job_id)}"))
 
     def logs(self, job_id: str) -> str:
         """The end of a job's output, also while it runs."""
         request = _request(f"/v1/jobs/{_in_path(job_id)}/logs", None, _BULK_S)
         return str(self._cluster.call(request).get("output", ""))
+
+    def exec(self, job_id: str, command: Sequence[str]) -> Visit:
+        """Runs a command beside a running job. It needs the right `exec`, and is recorded."""
+        if isinstance(command, str):
+            raise TypeError(f"command must be a list, such as {command.split()!r}.")
+        return self._visit(job_id, "exec", {"command": list(command)})
+
+    def open_file(
+        self, job_id: str, path: str, *, follow: bool = False, last_bytes: int = 0
+    ) -> Visit:
+        """Opens a file in a running job's folder, whose bytes then come as `stdout`.
+
+        With `follow`, it is read as it grows, until the job's command has ended. Unless
+        `last_bytes` is 0, it is read from that far before its end.
+        """
+        request = {"path": path, "follow": follow, "lastBytes": last_bytes}
+        return self._visit(job_id, "file", request)
+
+    def _visit(self, job_id: str, kind: str, request: Json) -> Visit:
+        post = functools.partial(self._post, patience_s=_BULK_S)
+        begun = post(f"/v1/jobs/{_in_path(job_id)}/{kind}", request | {"key": _keys.draw()})
+        return Visit(post, begun["visit"])
 
     def outputs(self, job: Job) -> list[StoredFile]:
         """The files that are stored with a job's result, or that it left when it was cancelled."""
@@ -430,6 +456,10 @@ class Client:
         """
         return self._act("VERB_REQUEUE", target, elsewhere=elsewhere)
 
+    def fail(self, target: Target, reason: str) -> int:
+        """Ends running jobs as failed, with their files and with no retry. Returns how many."""
+        return self._act("VERB_FAIL", target, reason=reason)
+
     def waive(self, target: Target, reason: str) -> int:
         """Lets jobs that have already failed pass a gate or a dependency, and returns how many."""
         return self._act("VERB_WAIVE", target, reason=reason)
@@ -564,7 +594,7 @@ class Client:
 
 def _request(path: str, body: bytes | None, patience_s: float) -> Request:
     small = len(body) <= _SMALL_BYTES if body and path == "/v1/jobs" else False
-    hurried = small or (body is None and re.fullmatch(r"/v1/jobs/[^/]+", path) is not None)
+    hurried = small or (body is None and re.fullmatch(r"/v1/jobs/[^/?]+", path) is not None)
     return Request(path, body, patience_s, _ATTEMPT_LIMIT_S * patience_s, hurried)
 
 

@@ -5,6 +5,7 @@ from enum import Enum
 
 from ._json import Json
 from .suites import CaseCounts
+from .visits import Live
 
 
 class State(Enum):
@@ -37,6 +38,7 @@ class Result:
         input_digests: By name, the digest of each input as the job found it.
         cases: With `reports`, what they count. `Client.cases` lists them.
         report_problem: Why its reports fail it whatever their cases say, as when one is cut.
+        touched: Somebody ran a command beside it.
     """
 
     exit_code: int
@@ -52,6 +54,7 @@ class Result:
     input_digests: dict[str, str] = field(default_factory=dict)
     cases: CaseCounts | None = None
     report_problem: str = ""
+    touched: bool = False
 
     @staticmethod
     def from_json(result: Json) -> "Result":
@@ -70,6 +73,7 @@ class Result:
             input_digests=result.get("inputDigests", {}),
             cases=CaseCounts.from_json(report.get("counts", {})) if report else None,
             report_problem=report.get("problem", ""),
+            touched=result.get("touched", False),
         )
 
 
@@ -96,6 +100,7 @@ class Job:
         result: Present once it has succeeded or failed.
         flaky: It succeeded only after a failure: its own, or that of a job that it reruns.
         waiver: Present if it failed, and somebody has waived that.
+        live: From `Client.job` with `live`, if its command runs and its worker answers.
         raw: The whole job object of the protocol, with its attempts and settings.
     """
 
@@ -108,6 +113,7 @@ class Job:
     raw: Json
     flaky: bool = False
     waiver: Waiver | None = None
+    live: Live | None = None
 
     @staticmethod
     def from_json(job: Json) -> "Job":
@@ -121,6 +127,7 @@ class Job:
             raw=job,
             flaky=job.get("flaky", False),
             waiver=Waiver.from_json(job["waiver"]) if "waiver" in job else None,
+            live=Live.from_json(job["live"]) if "live" in job else None,
         )
 
     def __repr__(self) -> str:

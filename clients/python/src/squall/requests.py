@@ -36,6 +36,9 @@ class JobSpec:
         tags: Free labels, for `Selection.where`.
         timeout_s: The time limit of each attempt.
         timeout_column: In a sweep, the column that holds each job's time limit, such as "90s".
+        silence_s: An attempt that neither prints nor saves for this long has timed out.
+        on_timeout_script: For `sh -c`, run for up to a minute before a job is stopped for its
+            timeout or its silence. It has SQUALL_PID, and prints into the job's output.
         retries: Further attempts after a failure. A lost machine uses none.
         retry_on: Exit codes that are tried again without using `retries`.
         skip_on: Exit codes that mean skipped. Such a job has succeeded, with `result.skipped`.
@@ -84,6 +87,8 @@ class JobSpec:
     tags: Mapping[str, str] | None = None
     timeout_s: float = 0
     timeout_column: str = ""
+    silence_s: float = 0
+    on_timeout_script: str = ""
     retries: int = 0
     retry_on: Sequence[int] = ()
     skip_on: Sequence[int] = ()
@@ -139,6 +144,8 @@ class JobSpec:
             tags=dict(self.tags or {}),
             timeoutMs=math.ceil(self.timeout_s * 1000),
             timeoutColumn=self.timeout_column,
+            silenceMs=math.ceil(self.silence_s * 1000),
+            onTimeoutScript=self.on_timeout_script,
             retries=self.retries,
             retryOn=list(self.retry_on),
             skipOn=list(self.skip_on),

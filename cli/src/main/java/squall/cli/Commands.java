@@ -45,6 +45,7 @@ public final class Commands {
           new Group(
               "Understand",
               new Entry("logs", "inspect.LogsCommand"),
+              new Entry("exec", "inspect.ExecCommand"),
               new Entry("fetch", "inspect.FetchCommand"),
               new Entry("failures", "inspect.FailuresCommand"),
               new Entry("explain", "inspect.ExplainCommand"),
@@ -52,6 +53,7 @@ public final class Commands {
           new Group(
               "Act",
               new Entry("cancel", "act.CancelCommand"),
+              new Entry("fail", "act.FailCommand"),
               new Entry("hold", "act.HoldCommand"),
               new Entry("release", "act.ReleaseCommand"),
               new Entry("prioritize", "act.PrioritizeCommand"),

@@ -11,6 +11,7 @@ import squall.api.Methods;
 
 /** Puts gRPC's failures into words for the user. */
 final class Failures {
+  private static final Set<String> VISITS = Set.of("OpenFile", "ReadVisit", "WriteVisit");
   private static final Set<String> ADMINS_READS = Set.of("ListTokens", "Backup");
   private static final Set<String> ON_JOBS = Set.of("Act", "CancelJob", "Rerun");
   private static final Set<String> CONFLICT_ONLY_BY_KEY =
@@ -81,6 +82,7 @@ final class Failures {
     String name = String.valueOf(method.getBareMethodName());
     return Methods.isRead(method)
         || ADMINS_READS.contains(name)
+        || VISITS.contains(name)
         || switch (refusal.code()) {
           case PERMISSION_DENIED -> true;
           case INVALID_ARGUMENT -> !name.equals("Rerun");

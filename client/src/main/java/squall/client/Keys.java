@@ -5,7 +5,9 @@ import java.util.Base64;
 import squall.api.ActRequest;
 import squall.api.AddServerRequest;
 import squall.api.AddWebhookRequest;
+import squall.api.ExecRequest;
 import squall.api.JobsGrpc;
+import squall.api.OpenFileRequest;
 import squall.api.RemoveServerRequest;
 import squall.api.RemoveTeamRequest;
 import squall.api.RemoveWebhookRequest;
@@ -119,6 +121,12 @@ public final class Keys {
     }
     if (request instanceof RevokeTokenRequest revoke && revoke.getKey().isEmpty()) {
       return (Q) revoke.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof ExecRequest exec) {
+      return (Q) exec.toBuilder().setKey(orRandom(exec.getKey())).build();
+    }
+    if (request instanceof OpenFileRequest file) {
+      return (Q) file.toBuilder().setKey(orRandom(file.getKey())).build();
     }
     if (request instanceof SetStoreRequest store) {
       return (Q) store.toBuilder().setKey(orRandom(store.getKey())).build();

@@ -3,11 +3,16 @@ package squall.client;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import squall.api.BackupRequest;
+import squall.api.ExecRequest;
 import squall.api.FollowRequest;
+import squall.api.JobRequest;
 import squall.api.JobsGrpc;
 import squall.api.LeaseRequest;
 import squall.api.ListJobsRequest;
+import squall.api.OpenFileRequest;
+import squall.api.ReadVisitRequest;
 import squall.api.SubmitRequest;
+import squall.api.WriteVisitRequest;
 
 /**
  * How long a kind of call takes on a healthy server.
@@ -42,7 +47,7 @@ record Pace(Duration patience, Duration limit) {
     if (request instanceof BackupRequest backup) {
       return backup.getCursor().isEmpty() ? SCAN : BULK;
     }
-    if (request instanceof ListJobsRequest) {
+    if (request instanceof ListJobsRequest || asksAWorker(request)) {
       return BULK;
     }
     return switch (String.valueOf(method.getBareMethodName())) {
@@ -65,8 +70,16 @@ record Pace(Duration patience, Duration limit) {
 
   /** Whether a call is so small and so common that a copy of it may follow within moments. */
   static boolean isHurried(MethodDescriptor<?, ?> method, Object request) {
-    return method.equals(JobsGrpc.getGetJobMethod())
+    return (method.equals(JobsGrpc.getGetJobMethod()) && !asksAWorker(request))
         || (request instanceof SubmitRequest submit && submit.getSerializedSize() <= SMALL_BYTES);
+  }
+
+  private static boolean asksAWorker(Object request) {
+    return (request instanceof JobRequest job && job.getLive())
+        || request instanceof ExecRequest
+        || request instanceof OpenFileRequest
+        || request instanceof ReadVisitRequest
+        || request instanceof WriteVisitRequest;
   }
 
   /** Whether silence from a connected server is nothing unusual. */

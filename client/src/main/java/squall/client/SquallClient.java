@@ -23,6 +23,7 @@ import squall.api.Case;
 import squall.api.ClusterStatusRequest;
 import squall.api.CompareReply;
 import squall.api.CompareRequest;
+import squall.api.ExecRequest;
 import squall.api.FleetsGrpc;
 import squall.api.GetSweepRequest;
 import squall.api.Job;
@@ -31,6 +32,7 @@ import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.api.ListJobsRequest;
 import squall.api.ListTeamsRequest;
+import squall.api.OpenFileRequest;
 import squall.api.Pool;
 import squall.api.RemoveTeamRequest;
 import squall.api.RemoveWebhookRequest;
@@ -195,6 +197,22 @@ public final class SquallClient implements AutoCloseable {
     return await(jobAsync(id));
   }
 
+  /** The same, with {@link Job#getLive} if its command runs and its worker answers. */
+  public Job liveJob(String id) {
+    return call(JobsGrpc.getGetJobMethod(), jobRequest(id).toBuilder().setLive(true).build());
+  }
+
+  /** Runs a command beside a running job. It needs the right {@code exec}, and is recorded. */
+  public JobVisit exec(String id, List<String> command) {
+    ExecRequest request = ExecRequest.newBuilder().setId(id).addAllCommand(command).build();
+    return new JobVisit(this, call(JobsGrpc.getExecMethod(), request));
+  }
+
+  /** Opens a file in a running job's folder. */
+  public JobVisit openFile(OpenFileRequest request) {
+    return new JobVisit(this, call(JobsGrpc.getOpenFileMethod(), request));
+  }
+
   /**
    * Reads any number of jobs, in as few calls as hold them. One that does not exist has only its
    * ID.
@@ -268,6 +286,13 @@ public final class SquallClient implements AutoCloseable {
     return call(
         FleetsGrpc.getSetPoolMethod(),
         SetPoolRequest.newBuilder().setName(name).setSize(size).build());
+  }
+
+  /** Ends running jobs as failed, with their logs and outputs and with no retry. Gives how many. */
+  public long fail(Selector selector, String reason) {
+    ActRequest.Builder request =
+        ActRequest.newBuilder().setVerb(Verb.VERB_FAIL).setSelector(selector).setReason(reason);
+    return call(JobsGrpc.getActMethod(), request.build()).getChanged();
   }
 
   /** Lets jobs that have already failed pass a gate or a dependency, and gives how many. */

@@ -149,6 +149,18 @@ const ACTIONS = [
     send: act("Released"),
   },
   {
+    name: "Fail",
+    select: withoutReruns,
+    needsReason: true,
+    async look(selector) {
+      const reach = await preview("VERB_FAIL", selector);
+      const effect =
+        "Only running jobs. They end as failed, with their logs and outputs and with no retry. Their results give your name and reason. It cannot be undone.";
+      return { ...reach, effect: [effect] };
+    },
+    send: act("Failed"),
+  },
+  {
     name: "Cancel",
     select: withoutReruns,
     async look(selector) {

@@ -28,6 +28,7 @@ export const stateBadges = (job) => [
   job.held ? badge("held", "warn") : "",
   job.flaky ? badge("flaky", "warn") : "",
   job.waiver ? badge("waived", "warn") : "",
+  job.result?.touched ? badge("touched", "warn") : "",
   job.result?.finallyFailed ? badge("finally failed", "warn") : "",
   job.result?.killedProcesses?.length ? badge("work killed", "warn") : "",
 ];
@@ -61,7 +62,7 @@ export function jobPage(id) {
   let wasLive = false;
   async function update() {
     /** @type {Job} */
-    const job = await call(path);
+    const job = await call(`${path}?live=true`);
     /** @type {{ text?: string }} */
     const why = word(job.state) === "queued" ? await call(`${path}/explain`) : {};
     fill(summary, ...describe(job, why.text ?? job.cancelReason ?? "", await runThatCounts(job)));
@@ -127,9 +128,14 @@ const tail = (output) => Object.assign(element("div.tail", output), { tabIndex: 
 /** @param {Job} job @param {string} why @param {Job | undefined} rerun */
 function describe(job, why, rerun) {
   const [sweep = "", index] = job.id.split(":");
-  const { checkpoint, waiver } = job;
+  const { checkpoint, live, waiver } = job;
+  const abort = job.result?.abort;
   const facts = Object.entries({
     waived: waiver && `by ${waiver.by} at ${time(waiver.atMs)}: ${waiver.reason}`,
+    failed: abort && `by ${abort.by} at ${time(abort.atMs)}: ${abort.reason}`,
+    "CPU so far": live && duration(1000 * number(live.cpuSeconds)),
+    "memory now": live && `${count(Math.ceil(number(live.memoryBytes) / 2 ** 20))} MiB`,
+    "silent for": live && duration(1000 * number(live.silentSeconds)),
     name: job.spec?.name,
     command: commandLine(job.spec?.command),
     queue: job.spec?.queue,

@@ -104,6 +104,8 @@ export interface Job extends Numbers<"index" | "submittedMs"> {
     output?: string;
     skipped?: boolean;
     finallyFailed?: boolean;
+    touched?: boolean;
+    abort?: Job["waiver"];
     killedProcesses?: string[];
     files?: StoredFile[];
     fileCount?: number;
@@ -113,6 +115,7 @@ export interface Job extends Numbers<"index" | "submittedMs"> {
     report?: CaseReport;
   };
   leftAtCancel?: Job["result"];
+  live?: Numbers<"cpuSeconds" | "memoryBytes" | "silentSeconds">;
   waiver?: { by?: string; reason?: string; atMs?: Numeric };
   submittedBy?: string;
   held?: boolean;

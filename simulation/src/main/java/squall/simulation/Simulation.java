@@ -18,10 +18,12 @@ import squall.api.Outcome;
 import squall.core.model.EntryLayout;
 import squall.core.proto.Commands;
 import squall.simulation.check.Check;
+import squall.simulation.check.History;
 import squall.simulation.check.ServerLogs;
 import squall.simulation.check.Trace;
 import squall.simulation.check.Truth;
 import squall.simulation.check.UsageRules;
+import squall.simulation.client.Script;
 import squall.simulation.client.Submitter;
 import squall.simulation.cluster.Backup;
 import squall.simulation.cluster.Reply;
@@ -266,17 +268,20 @@ public final class Simulation {
     stage.history().read(job, sentMs);
     trace.require(job.equals(truth().job(job.getId())), Check.SAVED, "The last read gave %s", job);
     stage.audit().verdicts().ended(job);
+    stage.audit().aborts().ended(job);
     boolean timedOut =
         job.getAttemptsList().stream().anyMatch(a -> a.getOutcome() == Outcome.OUTCOME_TIMEOUT);
-    trace.require(!timedOut, Check.TIMEOUTS, "%s was timed out.", job.getId());
+    trace.count("hung jobs timed out", timedOut ? 1 : 0);
+    trace.require(
+        !timedOut || Script.hangs(job.getSpec()), Check.TIMEOUTS, "%s was timed out.", job.getId());
     long failures =
         job.getAttemptsList().stream()
-            .filter(a -> a.getOutcome() == Outcome.OUTCOME_FAILED)
+            .filter(a -> History.RETRIED.contains(a.getOutcome()))
             .count();
     int retries = job.getSpec().getRetries();
     boolean failedByItself =
         job.getState() == JobState.JOB_STATE_FAILED
-            && job.getResult().getOutcome() == Outcome.OUTCOME_FAILED;
+            && History.RETRIED.contains(job.getResult().getOutcome());
     boolean allKept = job.getAttemptsCount() < KEPT_ATTEMPTS || job.getEpoch() == KEPT_ATTEMPTS;
     boolean right = failedByItself ? failures == retries + 1 || !allKept : failures <= retries;
     trace.require(right, Check.RETRIES, "%s failed %d times.", job.getId(), failures);

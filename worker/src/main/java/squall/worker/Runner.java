@@ -71,8 +71,9 @@ public interface Runner {
      * Ends the job as a failure, with all that a timeout keeps, unless it has ended or was stopped.
      *
      * @param how a timeout, for its silence; or aborted, by a user
+     * @param why the last line of its output
      */
-    void fail(Outcome how);
+    void fail(Outcome how, String why);
 
     /** For how long its command has neither printed nor saved, or 0 if that has yet to start. */
     default CompletableFuture<Long> silentMs() {

@@ -362,6 +362,7 @@ public final class Worker {
       claims.sender.onOpen();
       claims.speed.onOpen();
       renewals.onOpen();
+      claims.questions.onNewStream();
     }
 
     @Override
@@ -396,7 +397,8 @@ public final class Worker {
       }
       message.getMakeWayList().forEach(it -> claims.evictions.order(it, renewals.renewNow()));
       for (Tail question : message.getTailsList()) {
-        connection.send(WorkerMessage.newBuilder().addTails(claims.tail(question)).build(), 0);
+        claims.questions.answer(
+            question, it -> connection.send(WorkerMessage.newBuilder().addTails(it).build(), 0));
       }
       quiet |= message.getQuiet() && sentOffer != null && sentOffer.getClosed();
       leavesWhenMovable |= message.getWhenMovable();

@@ -241,8 +241,8 @@ public final class FakeMachine implements Runner {
     }
 
     @Override
-    public void fail(Outcome how) {
-      endIn(stopMs, AttemptResult.of(how, 143, "so far"));
+    public void fail(Outcome how, String why) {
+      endIn(stopMs, AttemptResult.of(how, 143, why));
     }
 
     @Override

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,6 +65,13 @@ final class TokenCommand {
     private @Nullable Integer maxPriority;
 
     @Option(
+        names = "--may",
+        paramLabel = "RIGHT",
+        split = ",",
+        description = "More rights for a user, in its queues: exec.")
+    private List<String> may = new ArrayList<>();
+
+    @Option(
         names = "--max-servers",
         paramLabel = "N",
         description = "A join token admits a server while fewer run. Default: as many as now.")
@@ -84,6 +93,7 @@ final class TokenCommand {
     protected int run(SquallClient client) throws IOException {
       Token.Builder wanted =
           Token.newBuilder().setName(name).setRole(Roles.parse(role)).setQueuePrefix(queuePrefix);
+      may.stream().map(Roles::parseRight).distinct().forEach(wanted::addMay);
       if (maxPriority != null) {
         wanted.setMaxPriority(maxPriority);
       }
@@ -151,11 +161,15 @@ final class TokenCommand {
         terminal.printJson(reply);
         return ExitCode.OK;
       }
-      Table table = new Table("NAME", "ROLE", "QUEUES", "MAX PRIORITY", "MAX SERVERS", "CREATED");
+      Table table =
+          new Table("NAME", "ROLE", "MAY", "QUEUES", "MAX PRIORITY", "MAX SERVERS", "CREATED");
       for (Token token : reply.getTokensList()) {
         table.row(
             token.getName(),
             Roles.word(token.getRole()),
+            token.getMayCount() == 0
+                ? "-"
+                : String.join(",", token.getMayList().stream().map(Roles::word).toList()),
             token.getQueuePrefix() + "*",
             token.hasMaxPriority() ? Integer.toString(token.getMaxPriority()) : "-",
             token.getMaxServers() > 0 ? Integer.toString(token.getMaxServers()) : "-",

@@ -15,7 +15,9 @@ import squall.api.JobRequest;
 import squall.api.JobState;
 import squall.api.JobsGrpc;
 import squall.api.LogsReply;
+import squall.api.OpenFileRequest;
 import squall.api.Outcome;
+import squall.api.Sizes;
 import squall.cli.CliException;
 import squall.cli.ClientCommand;
 import squall.cli.Converters;
@@ -27,11 +29,16 @@ import squall.cli.output.Text;
 import squall.cli.select.Selectors;
 import squall.cli.watch.Outages;
 import squall.client.JobStates;
+import squall.client.JobVisit;
 import squall.client.SquallClient;
 
 @Command(
     description = "Print the end of a job's output, also while it runs.",
-    footer = {"  squall logs $sweep:17", "  squall logs $sweep:17 --attempt 1"})
+    footer = {
+      "  squall logs $sweep:17",
+      "  squall logs $sweep:17 --attempt 1",
+      "  squall logs $sweep:17 --file sim.log --follow"
+    })
 final class LogsCommand extends ClientCommand {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
 
@@ -55,6 +62,20 @@ final class LogsCommand extends ClientCommand {
   @Option(names = "--full", description = "All of it, if the job has ended and had --keep-log.")
   private boolean full;
 
+  @Option(
+      names = "--file",
+      paramLabel = "PATH",
+      description =
+          "Print this file of the running job's folder instead. --follow then ends with that"
+              + " attempt.")
+  private @Nullable String file;
+
+  @Option(
+      names = "--last",
+      paramLabel = "SIZE",
+      description = "With --file: begin this far before its end, such as 64K.")
+  private @Nullable String last;
+
   @Option(names = "--raw", description = "Keep colours and other control characters.")
   private boolean raw;
 
@@ -67,6 +88,12 @@ final class LogsCommand extends ClientCommand {
   @Override
   protected int run(SquallClient client) throws IOException, InterruptedException {
     JobRequest request = Selectors.job(id);
+    if (file != null) {
+      return printFile(client, file);
+    }
+    if (last != null) {
+      throw CliException.usage("--last needs --file.");
+    }
     if (full && (follow || attempt != null || json.wanted())) {
       throw CliException.usage("--full goes with none of --follow, --attempt and --json.");
     }
@@ -96,6 +123,21 @@ final class LogsCommand extends ClientCommand {
       print(logs);
     }
     return ExitCode.OK;
+  }
+
+  private int printFile(SquallClient client, String path) throws IOException {
+    if (full || attempt != null || json.wanted()) {
+      throw CliException.usage("--file goes with none of --full, --attempt and --json.");
+    }
+    OpenFileRequest.Builder request =
+        OpenFileRequest.newBuilder().setId(id).setPath(path).setFollow(follow);
+    if (last != null) {
+      request.setLastBytes(Sizes.bytes(last));
+    }
+    JobVisit visit = client.openFile(request.build());
+    try (PlainText text = new PlainText(terminal.out())) {
+      return Visits.copy(visit, raw ? terminal.out() : text, terminal.err());
+    }
   }
 
   private LogsReply ofAttempt(SquallClient client, Job job, int number) {

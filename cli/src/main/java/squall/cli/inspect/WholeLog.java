@@ -1,10 +1,6 @@
 package squall.cli.inspect;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import squall.api.FileTrees;
@@ -15,7 +11,6 @@ import squall.api.KeepLog;
 import squall.cli.CliException;
 import squall.cli.Terminal;
 import squall.cli.output.JobText;
-import squall.cli.output.Text;
 import squall.cli.output.TransferLine;
 import squall.client.SquallClient;
 
@@ -36,34 +31,13 @@ final class WholeLog {
       try (TransferLine line = new TransferLine(terminal, client, "fetched")) {
         line.files().download(JobRecords.files(job).getLog(), log);
       }
-      if (raw) {
-        Files.copy(log, terminal.out());
-      } else {
-        printAsText(log, terminal);
+      try (PlainText text = new PlainText(terminal.out())) {
+        Files.copy(log, raw ? terminal.out() : text);
       }
-      terminal.out().flush();
     } finally {
       FileTrees.delete(log.resolveSibling(""));
     }
     return true;
-  }
-
-  /** In pieces that end with a line, so that none cuts an escape sequence. */
-  private static void printAsText(Path log, Terminal terminal) throws IOException {
-    try (Reader in = new InputStreamReader(Files.newInputStream(log), UTF_8)) {
-      char[] chunk = new char[64 << 10];
-      String rest = "";
-      for (int count; (count = in.read(chunk)) > 0; ) {
-        String text = rest + new String(chunk, 0, count);
-        int end = text.lastIndexOf('\n') + 1;
-        if (end == 0) {
-          end = text.length() - (Character.isHighSurrogate(chunk[count - 1]) ? 1 : 0);
-        }
-        terminal.out().write(Text.block(text.substring(0, end)).getBytes(UTF_8));
-        rest = text.substring(end);
-      }
-      terminal.out().write(Text.block(rest).getBytes(UTF_8));
-    }
   }
 
   private static void requireWholeTail(Job job) {

@@ -39,6 +39,8 @@ public final class Facts {
         .add("Tags", JobText.pairs(spec.getTagsMap()))
         .addIf(spec.getTimeoutMs() > 0, "Timeout", Text.duration(spec.getTimeoutMs()))
         .add("Timeout from", spec.getTimeoutColumn())
+        .addIf(spec.getSilenceMs() > 0, "Silence", Text.duration(spec.getSilenceMs()))
+        .add("On timeout", spec.getOnTimeoutScript())
         .addIf(spec.getRetries() > 0, "Retries", Text.count(spec.getRetries()))
         .add("Retry on", Joiner.on(", ").join(spec.getRetryOnList()))
         .add("Skip on", Joiner.on(", ").join(spec.getSkipOnList()))

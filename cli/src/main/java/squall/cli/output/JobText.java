@@ -33,6 +33,7 @@ public final class JobText {
             job.hasWaiver() ? "waived" : "",
             job.getResult().getSkipped() ? "skipped" : "",
             job.getFlaky() ? "flaky" : "",
+            job.getResult().getTouched() ? "touched" : "",
             job.getResult().getFinallyFailed() ? "finally failed" : "",
             job.getResult().getLacksFiles() ? "lacks files" : "");
   }

@@ -37,7 +37,7 @@ public final class Mentions {
   public Mentions(JobSpec job, Files shipped) {
     Stream<String> scripts =
         Stream.concat(
-            Stream.of(job.getFinallyScript()),
+            Stream.of(job.getFinallyScript(), job.getOnTimeoutScript()),
             shipped.getFilesList().stream().map(file -> file.getData().toStringUtf8()));
     List<String> variables =
         Stream.concat(templates(job), scripts)

@@ -16,6 +16,11 @@ import squall.client.SquallClient;
 public interface JobSource {
   Job job(String id);
 
+  /** With what its worker measures just now, if one can be asked. */
+  default Job liveJob(String id) {
+    return job(id);
+  }
+
   Sweep sweep(GetSweepRequest request);
 
   Counts count(Selector selector);
@@ -42,6 +47,11 @@ public interface JobSource {
     @Override
     public Job job(String id) {
       return client.job(id);
+    }
+
+    @Override
+    public Job liveJob(String id) {
+      return client.liveJob(id);
     }
 
     @Override

@@ -163,6 +163,22 @@ final class JobOptions {
   private @Nullable String timeout;
 
   @Option(
+      names = "--silence",
+      paramLabel = "DURATION",
+      order = 130,
+      description = "An attempt that neither prints nor saves for this long has timed out.")
+  private @Nullable String silence;
+
+  @Option(
+      names = "--on-timeout",
+      paramLabel = "SCRIPT",
+      order = 130,
+      description =
+          "Text for sh -c, run for up to a minute before a job is stopped for --timeout or"
+              + " --silence, as to dump the stacks of SQUALL_PID.")
+  private String onTimeout = "";
+
+  @Option(
       names = "--retries",
       paramLabel = "N",
       order = 131,
@@ -281,6 +297,7 @@ final class JobOptions {
             .setCwd(cwd == null ? "" : absolute(cwd).toString())
             .setSetupScript(setup)
             .setFinallyScript(finallyScript)
+            .setOnTimeoutScript(onTimeout)
             .setRetries(retries)
             .addAllRetryOn(retryOn)
             .setRetryOnLimit(retryOnLimit)
@@ -293,6 +310,7 @@ final class JobOptions {
     }
     outputs.addTo(spec);
     addTimeout(spec);
+    addSilence(spec);
     addCountedThings(spec);
     addSaveTime(spec);
     addSlice(spec.setPreempt(preempt));
@@ -376,6 +394,15 @@ final class JobOptions {
       spec.setTimeoutColumn(column(timeout));
     } else {
       spec.setTimeoutMs(Durations.parse(timeout).toMillis());
+    }
+  }
+
+  private void addSilence(JobSpec.Builder spec) {
+    if (silence != null) {
+      spec.setSilenceMs(Durations.parse(silence).toMillis());
+      if (spec.getSilenceMs() == 0) {
+        throw CliException.usage("--silence must be longer than 0, such as 10m.");
+      }
     }
   }
 

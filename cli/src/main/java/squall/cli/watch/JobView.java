@@ -1,11 +1,13 @@
 package squall.cli.watch;
 
 import java.util.List;
+import squall.api.Abort;
 import squall.api.Attempt;
 import squall.api.CheckpointInfo;
 import squall.api.FailureBeforeCancel;
 import squall.api.Job;
 import squall.api.JobRecords;
+import squall.api.Live;
 import squall.api.Outcome;
 import squall.api.Result;
 import squall.api.RunTime;
@@ -29,6 +31,8 @@ final class JobView {
             .add("Job", job.getId())
             .add("State", JobText.state(job))
             .add("Reason", job.getCancelReason())
+            .addIf(job.hasLive(), "Now", live(job.getLive()))
+            .addIf(job.getResult().hasAbort(), "Failed", abort(job.getResult().getAbort()))
             .addIf(job.hasFailureBeforeCancel(), "Failure", failure(job.getFailureBeforeCancel()))
             .addIf(job.hasWaiver(), "Waived", JobText.waiver(job))
             .add(job.getSpec())
@@ -51,6 +55,19 @@ final class JobView {
     String attempts = job.getAttemptsCount() == 0 ? "" : "\n\n" + attempts(job);
     String output = job.getResult().getOutput().isBlank() ? "" : "\n\n" + outputEnd(job);
     return facts + attempts + output;
+  }
+
+  private static String live(Live live) {
+    return "%s of CPU so far, %s of memory, silent for %s"
+        .formatted(
+            Text.duration(Math.round(live.getCpuSeconds() * 1_000)),
+            Text.bytes(live.getMemoryBytes()),
+            Text.duration(Math.round(live.getSilentSeconds() * 1_000)));
+  }
+
+  private static String abort(Abort abort) {
+    return "by %s at %s: %s"
+        .formatted(abort.getBy(), Text.time(abort.getAtMs()), abort.getReason());
   }
 
   private static String files(Result result) {

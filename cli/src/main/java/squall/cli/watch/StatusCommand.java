@@ -60,7 +60,7 @@ final class StatusCommand extends ReadingCommand {
       throw CliException.usage("An export has no forecast. Leave out --deadline or --from.");
     }
     if (Selectors.isOneJob(selector)) {
-      Job job = jobs.job(selector.getId());
+      Job job = jobs.liveJob(selector.getId());
       json.print(terminal, job, () -> JobView.of(job));
     } else if (Selectors.isWholeSweep(selector)) {
       showSweep(jobs, selector.getId());

@@ -249,6 +249,8 @@ final class Actions {
                   kind -> kind.withPriority(act.getPriority()));
           case VERB_REQUEUE ->
               state.endOrders.give(batch, selection.pick(batch, among), act.getEndOrder());
+          case VERB_FAIL ->
+              new FailOrders(state).give(batch, selection.pick(batch, among), act.getEndOrder());
           case VERB_WAIVE -> waive(act, batch, named, selection);
           case VERB_WAIVE_LOSS -> state.prerequisites.waiveLoss(batch);
           case VERB_DELETE -> delete(batch);

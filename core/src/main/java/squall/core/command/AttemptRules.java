@@ -21,6 +21,7 @@ final class AttemptRules {
   static Transition next(Ending ending, History job) {
     return switch (ending) {
       case Ending.Completed(Verdict result) -> afterResult(result, job);
+      case Ending.Aborted(Verdict result) -> new Transition.End(result);
       case Ending.Sliced _ when job.spec().getSliceMs() != 0 ->
           new Transition.NextSlice(StrikeRule.count(ending, job));
       case Ending.ShutDown _ -> {

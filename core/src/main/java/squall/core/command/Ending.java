@@ -19,6 +19,9 @@ sealed interface Ending {
   /** With a result: its own, or one that its lease carried. */
   record Completed(Verdict report) implements Reported {}
 
+  /** With a result, after a user has ordered it to fail. */
+  record Aborted(Verdict report) implements Reported {}
+
   /** For no reason of the job's, as on a reclaim warning, or to make way for another job. */
   record Released(Verdict report) implements HandBack {}
 

@@ -30,6 +30,7 @@ public final class Endings {
   private final AtMostOnce atMostOnce;
   private final Results results;
   private final Owing owing;
+  private final FailOrders failOrders;
   private final EndOrders endOrders;
 
   Endings(State state, Reviews reviews) {
@@ -40,6 +41,7 @@ public final class Endings {
     atMostOnce = new AtMostOnce(transitions, now);
     results = new Results(state);
     owing = new Owing(state);
+    failOrders = new FailOrders(state);
     endOrders = state.endOrders;
   }
 
@@ -50,7 +52,8 @@ public final class Endings {
     settleProvisionals(job, ending);
     switch (AttemptRules.next(ending, history(job, ending))) {
       case Transition.End(Verdict verdict) -> {
-        transitions.finish(job, verdict);
+        transitions.finish(
+            job, job.touched() ? verdict.toBuilder().setTouched(true).build() : verdict);
         if (verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED) {
           failureLimits.enforce(job.batch);
         }
@@ -82,6 +85,10 @@ public final class Endings {
 
   /** The ending as the job's settings and earlier attempts have it. */
   private Ending judge(Started job, Ending told) {
+    Ending aborted = failOrders.carriedOutBy(job, told);
+    if (aborted != null) {
+      return aborted;
+    }
     return switch (told) {
       case Ending.Completed(Verdict sent) -> new Ending.Completed(results.judge(job, sent));
       case Ending.HandBack back when job.batch.spec().getAtMostOnce() -> {
@@ -96,7 +103,7 @@ public final class Endings {
         yield back instanceof Ending.NoRoom ? back : new Ending.Released(back.report());
       }
       case Ending.Released _, Ending.Sliced _, Ending.Moved _ -> asOrdered(job, told);
-      case Ending.HandBack _, Ending.Expired _, Ending.TakenBack _ -> told;
+      case Ending.HandBack _, Ending.Aborted _, Ending.Expired _, Ending.TakenBack _ -> told;
     };
   }
 
@@ -123,7 +130,8 @@ public final class Endings {
       case Ending.Expired _ -> atMostOnce.onLoss(job, AtMostOnce.MACHINE_LOST);
       case Ending.TakenBack(String why) ->
           atMostOnce.onLoss(job, "Its lease was taken back. " + why);
-      case Ending.Released _,
+      case Ending.Aborted _,
+          Ending.Released _,
           Ending.Requeued _,
           Ending.Moved _,
           Ending.Sliced _,
@@ -170,7 +178,7 @@ public final class Endings {
           case Ending.Referred it ->
               withReport(
                   job, withFailedCases(reported(job, it.report()), it.failure()), it.failure());
-          case Ending.HandBack it -> reported(job, it.report());
+          case Ending.Reported it -> reported(job, it.report());
           case Ending.Expired(String detail) ->
               job.attempt().setOutcome(Outcome.OUTCOME_LOST).setDetail(detail);
           case Ending.TakenBack(String why) ->
@@ -185,6 +193,9 @@ public final class Endings {
       return "";
     }
     Verdict provisional = transitions.provisionalResult(job);
+    if (provisional.getOutcome() == Outcome.OUTCOME_ABORTED) {
+      return "A user had failed it. The next attempt only records that.";
+    }
     String how = provisional.getOutcome() == Outcome.OUTCOME_SUCCEEDED ? "ended" : "failed";
     return "The command had "
         + how

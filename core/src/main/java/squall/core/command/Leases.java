@@ -10,6 +10,7 @@ import squall.core.proto.Ended;
 import squall.core.proto.Finish;
 import squall.core.proto.OldFinish;
 import squall.core.proto.Ruling;
+import squall.core.proto.Touch;
 import squall.core.proto.Verdict;
 import squall.core.replay.OldEndings;
 import squall.core.state.ApplyContext;
@@ -62,6 +63,15 @@ public final class Leases {
   private @Nullable Started holder(long batch, int index, int epoch) {
     Started job = batches.started(batch, index);
     return job != null && job.isRunning() && job.epoch() == epoch ? job : null;
+  }
+
+  Ruling touch(Touch attempt) {
+    Started job = holder(attempt.getBatch(), attempt.getIndex(), attempt.getEpoch());
+    if (job == null) {
+      return Ruling.RULING_STALE;
+    }
+    transitions.noteTouched(job);
+    return Ruling.RULING_ACCEPTED;
   }
 
   /** Returns the job, or null if the lease is stale. */

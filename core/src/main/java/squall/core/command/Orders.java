@@ -131,6 +131,7 @@ public final class Orders {
           reply.setChanged(hear(Parcel.newBuilder().addNotices(order.getDeliver()).build()));
       case PARCEL -> reply.setChanged(hear(order.getParcel()));
       case DELIVERED -> delivered(order.getDelivered());
+      case TOUCH -> reply.setRuling(leases.touch(order.getTouch()));
       case RECALL -> leases.recall(order.getRecall());
       case WEBHOOK_STEPS -> state.webhookEvents.take(order.getWebhookSteps().getStepsList());
       case LANE_ROOM -> state.dependants.setRoom(order.getLaneRoom());

@@ -86,6 +86,7 @@ final class Owing {
     switch (ending) {
       case Ending.Completed(Verdict result) when result.getOutcome() != Outcome.OUTCOME_SUCCEEDED ->
           onFailure(job, result);
+      case Ending.Aborted(Verdict result) -> onFailure(job, result);
       case Ending.Referred it -> onFailure(job, it.failure());
       case Ending.Troubled it when it.exited() ->
           transitions.recordFailure(job, it.report(), /* countsCrash= */ false);

@@ -71,6 +71,7 @@ final class StrikeRule {
       case Ending.StoppedWorker _ -> unless(progressed);
       case Ending.Troubled _ -> unless(progressed || isCleared(job) || hadTroubleOnlyHere(job));
       case Ending.Completed _,
+          Ending.Aborted _,
           Ending.Released _,
           Ending.Requeued _,
           Ending.Moved _,

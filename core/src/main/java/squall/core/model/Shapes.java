@@ -23,6 +23,7 @@ public final class Shapes {
         .setFiles(StoreNeeds.any(spec))
         .setImage(!spec.getImage().isEmpty())
         .setReports(spec.getReportsCount() > 0)
+        .setWatched(spec.getSilenceMs() != 0 || !spec.getOnTimeoutScript().isEmpty())
         .setSetupKey(setupKey(spec))
         .build();
   }

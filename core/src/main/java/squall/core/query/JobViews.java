@@ -57,6 +57,9 @@ public final class JobViews {
   private static final List<String> NOT_AGAIN =
       List.of("sh", "-c", "echo 'squall: not run again, as it has --at-most-once.'; exit 1");
 
+  private static final List<String> ABORTED =
+      List.of("sh", "-c", "echo 'squall: not run again, as a user has failed it.'; exit 1");
+
   private final PartitionView state;
 
   /** Of recent leases, by their batch. Only the first place takes large ones. */
@@ -141,6 +144,8 @@ public final class JobViews {
       own.setProvisional(completion(state.provisionalResult(job)));
       if (batch.spec().getAtMostOnce()) {
         own.clearCommand().addAllCommand(NOT_AGAIN);
+      } else if (own.getProvisional().getOutcome() == Outcome.OUTCOME_ABORTED) {
+        own.clearCommand().addAllCommand(ABORTED);
       }
     } else if (job.review() != null) {
       own.setSecondRun(true);
@@ -397,6 +402,10 @@ public final class JobViews {
     if (verdict.hasRanOn()) {
       result.setRanOn(verdict.getRanOn());
     }
+    if (verdict.hasAbort()) {
+      result.setAbort(verdict.getAbort());
+    }
+    result.setTouched(verdict.getTouched());
     ObjectReads.addFiles(state, batch.id, record, result);
     return verdict.hasData() ? result.setData(data(verdict)) : result;
   }

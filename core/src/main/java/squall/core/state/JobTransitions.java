@@ -336,6 +336,10 @@ public final class JobTransitions {
     job.set(Column.AVOIDS_FIRMLY, true);
   }
 
+  public void noteTouched(Started job) {
+    job.noteTouched();
+  }
+
   /** The worker of a lost attempt has lived on. If so told, that attempt is then no strike. */
   public void noteOutlived(Started job, int epoch, boolean forgive) {
     if (!attempts.noteOutlived(job, epoch, forgive) || job.losses() == 0) {

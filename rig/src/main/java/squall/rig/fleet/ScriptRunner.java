@@ -6,8 +6,10 @@ import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import squall.api.Ability;
 import squall.api.Lease;
 import squall.rig.check.Evidence;
 import squall.rig.history.Mark;
@@ -34,6 +36,11 @@ final class ScriptRunner implements Runner {
     this.sleepers = new SleepingRunner(harness, null);
     this.harness = harness;
     this.room = limit;
+  }
+
+  @Override
+  public List<Ability> abilities() {
+    return sleepers.abilities();
   }
 
   @Override

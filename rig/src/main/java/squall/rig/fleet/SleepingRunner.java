@@ -28,7 +28,9 @@ final class SleepingRunner implements Runner {
 
   @Override
   public List<Ability> abilities() {
-    return outputs == null ? List.of() : List.of(Ability.ABILITY_FILES);
+    return outputs == null
+        ? List.of(Ability.ABILITY_WATCH)
+        : List.of(Ability.ABILITY_WATCH, Ability.ABILITY_FILES);
   }
 
   @Override
@@ -64,7 +66,7 @@ final class SleepingRunner implements Runner {
       public void stop(Outcome reason) {}
 
       @Override
-      public void fail(Outcome how) {}
+      public void fail(Outcome how, String why) {}
 
       @Override
       public String tail() {
@@ -182,8 +184,8 @@ final class SleepingRunner implements Runner {
     }
 
     @Override
-    public void fail(Outcome how) {
-      harness.scheduler().execute(() -> end(AttemptResult.of(how, KILLED, "")));
+    public void fail(Outcome how, String why) {
+      harness.scheduler().execute(() -> end(AttemptResult.of(how, KILLED, why)));
     }
 
     @Override

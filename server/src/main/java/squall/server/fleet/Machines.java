@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import squall.api.FitReply;
 import squall.api.Tail;
 import squall.core.proto.Shape;
+import squall.server.proto.TailRequest;
 
 /** Questions about connected machines, asked of every server. Call it on the front's loop. */
 public interface Machines {
@@ -17,8 +18,13 @@ public interface Machines {
    */
   CompletableFuture<Integer> abstaining(Shape shape, String sweep, String queue);
 
-  /** The end of a running job's output; empty if its worker cannot be asked. */
-  CompletableFuture<Optional<Tail>> tail(String worker, String jobId);
+  /** Asks a job's worker about it. Empty if that does not answer within 2 s. */
+  CompletableFuture<Optional<Tail>> ask(TailRequest request);
+
+  /** The end of a running job's output, likewise. */
+  default CompletableFuture<Optional<Tail>> tail(String worker, String jobId) {
+    return ask(TailRequest.newBuilder().setWorker(worker).setJobId(jobId).build());
+  }
 
   FleetGrowth growth();
 }

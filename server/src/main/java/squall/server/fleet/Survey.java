@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.core.model.Codecs;
@@ -70,6 +71,30 @@ public final class Survey<Q extends Message, A extends Message> {
               var names = members.stream().map(Cluster.Member::name);
               return new Results<>(byServer, names.filter(n -> !byServer.containsKey(n)).toList());
             });
+  }
+
+  /** The first such answer, which waits for no other server. */
+  CompletableFuture<Optional<A>> askUntil(Q question, Predicate<A> wanted) {
+    ByteString bytes = question.toByteString();
+    return first(
+            parts.cluster().members().stream().map(it -> ask(it, bytes, TIMEOUT_MS)).toList(),
+            answer -> answer.filter(wanted).isPresent())
+        .thenApply(first -> first.flatMap(answer -> answer));
+  }
+
+  /** The first such value as soon as it is there, or else nothing once all futures are done. */
+  static <T> CompletableFuture<Optional<T>> first(
+      List<CompletableFuture<T>> futures, Predicate<T> wanted) {
+    CompletableFuture<Optional<T>> first = new CompletableFuture<>();
+    Calls.whenDone(
+        Calls.all(
+            futures.stream()
+                .map(
+                    it -> it.thenApply(one -> wanted.test(one) && first.complete(Optional.of(one))))
+                .toList()),
+        _ -> first.complete(Optional.empty()),
+        first::completeExceptionally);
+    return first;
   }
 
   private CompletableFuture<Optional<A>> ask(

@@ -3,12 +3,12 @@ package squall.server.fleet;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.CountedThings;
 import squall.api.FitReply;
@@ -16,10 +16,10 @@ import squall.api.Limits;
 import squall.api.SetupFailure;
 import squall.api.Tail;
 import squall.api.WorkerStatus;
+import squall.core.model.MachineIds;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
 import squall.server.board.Fit;
-import squall.server.call.Calls;
 import squall.server.dispatch.Pull;
 import squall.server.lease.Session;
 import squall.server.lease.Sessions;
@@ -81,10 +81,8 @@ public final class SurveyedMachines implements Machines {
   }
 
   @Override
-  public CompletableFuture<Optional<Tail>> tail(String worker, String jobId) {
-    return tails
-        .ask(TailRequest.newBuilder().setWorker(worker).setJobId(jobId).build())
-        .thenApply(results -> present(results.answers().values()));
+  public CompletableFuture<Optional<Tail>> ask(TailRequest request) {
+    return tails.askUntil(request, tail -> !tail.getAbsent());
   }
 
   @Override
@@ -94,17 +92,18 @@ public final class SurveyedMachines implements Machines {
 
   /** Names need not be unique, so every worker of that name is asked. */
   private CompletableFuture<Tail> askWorkers(TailRequest request) {
-    List<CompletableFuture<Tail>> answers =
-        sessions
-            .alive()
-            .filter(session -> session.hello().getWorker().equals(request.getWorker()))
-            .map(session -> sessions.tails().ask(session, request.getJobId()))
-            .toList();
-    return Calls.all(answers).thenApply(heard -> present(heard).orElse(Tails.ABSENT));
-  }
-
-  private static Optional<Tail> present(Collection<Tail> answers) {
-    return answers.stream().filter(tail -> !tail.getAbsent()).findFirst();
+    Tail.Builder question = Tail.newBuilder().setJobId(request.getJobId());
+    if (request.hasQuestion()) {
+      question.setQuestion(request.getQuestion());
+    }
+    Stream<Session> workers =
+        request.hasInstance()
+            ? Stream.ofNullable(
+                sessions.newestOf(MachineIds.of(request.getWorker(), request.getInstance())))
+            : sessions.alive().filter(it -> it.hello().getWorker().equals(request.getWorker()));
+    return Survey.first(
+            workers.map(it -> it.tails().ask(question)).toList(), tail -> !tail.getAbsent())
+        .thenApply(heard -> heard.orElse(Tails.ABSENT));
   }
 
   private FitCount countFits(Shape shape) {

@@ -10,6 +10,7 @@ import squall.api.CheckScriptsReply;
 import squall.api.CheckScriptsRequest;
 import squall.api.Checkpoint;
 import squall.api.Counts;
+import squall.api.ExecRequest;
 import squall.api.ExplainReply;
 import squall.api.FailuresReply;
 import squall.api.FailuresRequest;
@@ -29,8 +30,11 @@ import squall.api.ListJobsRequest;
 import squall.api.ListSweepsReply;
 import squall.api.ListSweepsRequest;
 import squall.api.LogsReply;
+import squall.api.OpenFileRequest;
+import squall.api.Piece;
 import squall.api.PreviewReply;
 import squall.api.PreviewRequest;
+import squall.api.ReadVisitRequest;
 import squall.api.RerunRequest;
 import squall.api.Role;
 import squall.api.Selector;
@@ -42,6 +46,9 @@ import squall.api.SubmitSweepReply;
 import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
 import squall.api.Token;
+import squall.api.Visit;
+import squall.api.WriteVisitReply;
+import squall.api.WriteVisitRequest;
 import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.call.Caller;
@@ -66,6 +73,7 @@ import squall.server.jobs.read.SweepListing;
 import squall.server.jobs.read.SweepReads;
 import squall.server.jobs.submit.ScriptChecks;
 import squall.server.jobs.submit.SubmitCalls;
+import squall.server.jobs.visit.VisitCalls;
 import squall.server.objects.ListedFiles;
 import squall.server.webhooks.Deliveries;
 import squall.server.webhooks.Poster;
@@ -91,6 +99,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   private final ListedFiles listedFiles;
   private final ActionLog actionLog;
   private final Privacy privacy;
+  private final VisitCalls visits;
 
   /** Call it on the front's loop. */
   public JobsService(FrontParts parts, OutboxRelay relay, Machines machines, Poster poster) {
@@ -108,6 +117,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     failures = new Failures(parts, finder);
     explainer = new Explainer(parts, finder, obstacles);
     privacy = new Privacy(finder);
+    visits = new VisitCalls(parts, finder, machines);
     listedFiles = new ListedFiles(parts);
     acts = new Acts(parts, finder, relay);
     previews = new Previews(loop, finder);
@@ -146,6 +156,10 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
 
   @Override
   public void getJob(JobRequest request, StreamObserver<Job> caller) {
+    if (request.getLive()) {
+      answerWithJobs(caller, () -> visits.withLive(request.getId(), listedFiles));
+      return;
+    }
     answer(
         caller,
         () -> {
@@ -164,6 +178,26 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   @Override
   public void getLogs(JobRequest request, StreamObserver<LogsReply> caller) {
     answer(caller, () -> jobs.logs(request.getId()));
+  }
+
+  @Override
+  public void exec(ExecRequest request, StreamObserver<Visit> caller) {
+    answer(caller, () -> visits.exec(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void openFile(OpenFileRequest request, StreamObserver<Visit> caller) {
+    answer(caller, () -> visits.openFile(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void readVisit(ReadVisitRequest request, StreamObserver<Piece> caller) {
+    answer(caller, () -> visits.read(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void writeVisit(WriteVisitRequest request, StreamObserver<WriteVisitReply> caller) {
+    answer(caller, () -> visits.write(request, Caller.TOKEN.get()));
   }
 
   @Override

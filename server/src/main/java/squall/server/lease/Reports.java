@@ -359,6 +359,7 @@ final class Reports {
           OUTCOME_CHECKPOINT_TOO_LARGE,
           OUTCOME_LAUNCH_FAILED,
           OUTCOME_KILLS_MACHINES,
+          OUTCOME_ABORTED,
           OUTCOME_INTERRUPTED ->
           request.getOutcome();
       default -> throw INVALID.because("A result cannot have " + request.getOutcome() + ".");

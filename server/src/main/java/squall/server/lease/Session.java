@@ -18,7 +18,6 @@ import squall.api.Order;
 import squall.api.Renewal;
 import squall.api.ServerMessage;
 import squall.api.SetupFailure;
-import squall.api.Tail;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
 import squall.core.model.FlatLeases;
@@ -67,6 +66,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   private boolean owesQuiet;
   private Order standingOrder = Order.ORDER_RESUME;
   private @Nullable Consumer<FlatLeases> onRenewal;
+  private @Nullable Tails tails;
   private boolean leavesWhenMovable;
   private boolean closed;
 
@@ -115,7 +115,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
       hear(message.getOffer());
     }
     message.getWantedList().forEach(this::ask);
-    message.getTailsList().forEach(sessions.tails::answer);
+    message.getTailsList().forEach(tail -> tails().answer(tail));
     message.getInquiriesList().forEach(this::inquire);
     if (renewal != null || message.hasStatus() || message.hasOffer()) {
       updatePull();
@@ -325,8 +325,12 @@ public final class Session implements Pull.Taker, Credits.Asker {
     answers.next().setEmptierServer(url);
   }
 
-  void askTail(Tail question) {
-    answers.soon().addTails(question);
+  /** Few workers are ever asked. */
+  public Tails tails() {
+    if (tails == null) {
+      tails = new Tails(sessions.loop, answers, hello.getInstance());
+    }
+    return tails;
   }
 
   void close(@Nullable Refusal cause) {

@@ -72,7 +72,7 @@ public final class Sessions {
   final Reports reports;
   final ObjectStore store;
   final Renewer renewer;
-  final Tails tails;
+
   final SliceEnds sliceEnds;
   final Credits credits;
   final SingleLeases singleLeases;
@@ -129,7 +129,7 @@ public final class Sessions {
     store = parts.store();
     reports = new Reports(parts.loop(), parts.partitions(), parts.store());
     renewer = new Renewer(parts.partitions(), loop, Math.min(2_500, leaseMs / 5));
-    tails = new Tails(loop);
+
     sliceEnds = new SliceEnds(parts);
     credits =
         new Credits(
@@ -297,8 +297,9 @@ public final class Sessions {
     return dispatcher;
   }
 
-  public Tails tails() {
-    return tails;
+  /** By its {@link MachineIds}. */
+  public @Nullable Session newestOf(String machine) {
+    return newestByMachine.get(machine);
   }
 
   /** Any thread may ask. */

@@ -26,6 +26,7 @@ public final class Audit {
   private final SecondRunRules secondRuns;
   private final WebhookRules webhooks;
   private final VerdictRules verdicts;
+  private final AbortRules aborts;
   private final List<LeaseRules> leases;
   private boolean watching = true;
 
@@ -37,6 +38,7 @@ public final class Audit {
     truth = new Truth(partitions);
     starts = new StartRules(trace, truth);
     verdicts = new VerdictRules(trace);
+    aborts = new AbortRules(trace, truth);
     webhooks = new WebhookRules(trace, truth);
     cuts = new CutRules(world, trace, partitions);
     secondRuns = new SecondRunRules(world, trace);
@@ -52,6 +54,10 @@ public final class Audit {
 
   public VerdictRules verdicts() {
     return verdicts;
+  }
+
+  public AbortRules aborts() {
+    return aborts;
   }
 
   public StartRules starts() {

@@ -33,7 +33,9 @@ public enum Check {
   WEBHOOKS,
   /** A job that failed on a sound machine, and has no retries, does not pass. */
   VERDICTS,
-  /** No job is timed out, as none runs for its limit, whatever its slices and wall clocks do. */
+  /** A job that a user has failed fails once, and neither runs again nor uses a retry. */
+  ABORTS,
+  /** Only a job that hangs is timed out, whatever slices, pauses and wall clocks do. */
   TIMEOUTS,
   /** All replicas apply the same entries in the same order, across every crash. */
   ONE_LOG,

@@ -31,7 +31,7 @@ public final class History {
   public static final int SAFE_LEASE_MS = 30_000;
 
   private static final List<Check> PROMISES = List.of(Check.values());
-  private static final List<Outcome> RETRIED =
+  public static final List<Outcome> RETRIED =
       List.of(Outcome.OUTCOME_FAILED, Outcome.OUTCOME_TIMEOUT);
 
   private final World world;
@@ -103,7 +103,7 @@ public final class History {
 
   /** A job that was not found has only its ID. */
   public void read(Job job, long sentMs) {
-    Event.Builder read = Evidence.read(job, sentMs, world.nowMs());
+    Event.Builder read = Evidence.read(AbortRules.asReported(job), sentMs, world.nowMs());
     if (cancelledAtMs.getOrDefault(job.getId(), Long.MAX_VALUE) < sentMs) {
       read.getReadBuilder().setOwn(Read.Own.OWN_CANCEL);
     }

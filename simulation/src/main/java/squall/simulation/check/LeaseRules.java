@@ -292,7 +292,8 @@ final class LeaseRules {
     }
     boolean carried =
         granted.hasProvisional()
-            ? underReview.containsEntry(lease.job, granted.getProvisional().getExitCode())
+            ? granted.getProvisional().getOutcome() == Outcome.OUTCOME_ABORTED
+                || underReview.containsEntry(lease.job, granted.getProvisional().getExitCode())
                 || (mayHaveStartedOnce
                     && granted.getProvisional().getOutcome() == Outcome.OUTCOME_INTERRUPTED)
                 || (earned != null

@@ -33,6 +33,11 @@ public final class Campaign {
   private static final List<Integer> FAIL_PERCENTS =
       List.of(0, 0, 0, 0, 0, 0, 0, 0, 0, 40, 40, 100);
 
+  private static final int LONGEST_RUN_MS = 4_000;
+
+  /** Of one submission. Each holds its slot for seconds. */
+  private static final int MOST_HUNG = 4;
+
   /** Just enough jobs that a sweep is dealt over all partitions. */
   private static final int SPREAD = 1_025;
 
@@ -220,7 +225,7 @@ public final class Campaign {
   }
 
   private Script anyScript() {
-    int runMs = stage.anyScale(20, 4_000);
+    int runMs = stage.anyScale(20, LONGEST_RUN_MS);
     int saveEveryMs = stage.oneIn(2) ? 1 + runMs / stage.between(2, 6) : 0;
     int checkpointBytes =
         hasLargeJobs && stage.oneIn(4)
@@ -262,6 +267,13 @@ public final class Campaign {
     }
     spec.setNotify(!webhook.isEmpty() && stage.oneIn(2) ? webhook : "");
     spec.setAtMostOnce(spec.getRetries() == 0 && stage.oneIn(5));
+    if (jobs < SPREAD && stage.oneIn(6)) {
+      // A job is silent from one save to the next, or for all of its run.
+      spec.setSilenceMs(stage.between(LONGEST_RUN_MS + 1, LONGEST_RUN_MS + 1_000));
+      if (jobs <= MOST_HUNG && stage.oneIn(2)) {
+        spec.putEnv(Script.HANGS, "");
+      }
+    }
     return spec.setPreempt(stage.oneIn(3)).build();
   }
 }

@@ -17,6 +17,7 @@ import squall.simulation.check.Truth;
  */
 public record Script(int runMs, int saveEveryMs, int failPercent, int checkpointBytes) {
   static final int SMALL_CHECKPOINT_BYTES = 120;
+  static final String HANGS = "HANGS";
   private static final String PROGRAM = "script";
 
   public Script(int runMs, int saveEveryMs, int failPercent) {
@@ -61,9 +62,14 @@ public record Script(int runMs, int saveEveryMs, int failPercent, int checkpoint
     return (long) submission << Integer.SIZE | index;
   }
 
-  /** False for a lease that only lets its holder fail a job with {@code at_most_once}. */
+  /** Whether it falls silent for good, where it would have ended. */
+  public static boolean hangs(JobSpec job) {
+    return job.containsEnv(HANGS);
+  }
+
+  /** False for a lease that only lets its holder fail its job. */
   static boolean isIn(Lease lease) {
-    return !lease.getSpec().getAtMostOnce() || lease.getCommand(0).equals(PROGRAM);
+    return !lease.hasProvisional() || lease.getCommand(0).equals(PROGRAM);
   }
 
   /** Null if the lease has no script, and its job has since been deleted. */

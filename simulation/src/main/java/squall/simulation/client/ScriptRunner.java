@@ -5,13 +5,16 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import squall.api.Ability;
 import squall.api.Checkpoint;
 import squall.api.CountedThings;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.rig.check.Evidence;
+import squall.simulation.check.AbortRules;
 import squall.simulation.check.Check;
 import squall.simulation.check.CutRules;
 import squall.simulation.check.SecondRunRules;
@@ -31,6 +34,7 @@ public final class ScriptRunner implements Runner {
   private final Scheduler scheduler;
   private final Trace trace;
   private final CutRules cuts;
+  private final AbortRules aborts;
   private final SecondRunRules secondRuns;
   private final Set<String> devicesInUse = new HashSet<>();
   private final List<Lease> started = new ArrayList<>();
@@ -42,14 +46,21 @@ public final class ScriptRunner implements Runner {
     freeSlots = slots;
     trace = stage.trace();
     cuts = stage.audit().cuts();
+    aborts = stage.audit().aborts();
     secondRuns = stage.audit().secondRuns();
     this.scheduler = scheduler;
+  }
+
+  @Override
+  public List<Ability> abilities() {
+    return List.of(Ability.ABILITY_WATCH);
   }
 
   @Override
   public Run start(Lease lease, Events events) {
     started.add(lease);
     cuts.started(lease);
+    aborts.started(lease);
     running++;
     freeSlots -= lease.getSpec().getSlots();
     trace.require(freeSlots >= 0, Check.MAY_START, "%s began on a full machine.", lease.getJobId());
@@ -65,7 +76,7 @@ public final class ScriptRunner implements Runner {
     Copy copy = new Copy(new Progress(lease), devices, events);
     Fate fate = fates.apply(lease);
     int runMs = fate == null ? Script.of(lease).runMs() : fate.afterMs();
-    secondRuns.started(lease, (long) runMs + Script.finallyMs(lease));
+    secondRuns.started(lease, runMs + Script.finallyMs(lease) + lease.getSpec().getSilenceMs());
     if (fate == null) {
       copy.work();
     } else {
@@ -103,6 +114,11 @@ public final class ScriptRunner implements Runner {
     private boolean ended;
     private boolean asked;
 
+    /** When it began or last saved, and the most that it can be silent from then on. */
+    private long heardMs = scheduler.nowMs();
+
+    private long quietMs;
+
     Copy(Progress progress, List<String> devices, Events events) {
       this.devices = devices;
       this.progress = progress;
@@ -110,10 +126,14 @@ public final class ScriptRunner implements Runner {
     }
 
     void work() {
+      heardMs = scheduler.nowMs();
+      quietMs = progress.advance();
       scheduler.schedule(
-          progress.advance(),
+          quietMs,
           () -> {
-            if (progress.isDone()) {
+            if (progress.isDone() && Script.hangs(progress.lease.getSpec())) {
+              quietMs = Long.MAX_VALUE;
+            } else if (progress.isDone()) {
               exit(AttemptResult.exited(progress.exitCode(), progress.output()));
             } else if (!ended) {
               events.saved(progress.checkpoint());
@@ -135,8 +155,14 @@ public final class ScriptRunner implements Runner {
     }
 
     @Override
-    public void fail(Outcome how) {
-      scheduler.execute(() -> end(AttemptResult.of(how, KILLED, "")));
+    public void fail(Outcome how, String why) {
+      scheduler.execute(() -> end(AttemptResult.of(how, KILLED, why)));
+    }
+
+    /** A real runner's clock stands still while its machine is paused. */
+    @Override
+    public CompletableFuture<Long> silentMs() {
+      return CompletableFuture.completedFuture(Math.min(quietMs, scheduler.nowMs() - heardMs));
     }
 
     @Override

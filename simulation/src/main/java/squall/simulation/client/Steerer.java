@@ -9,6 +9,7 @@ import squall.api.ActRequest;
 import squall.api.Done;
 import squall.api.Job;
 import squall.api.JobRequest;
+import squall.api.JobState;
 import squall.api.Pool;
 import squall.api.Queue;
 import squall.api.RemoveTeamRequest;
@@ -25,6 +26,9 @@ import squall.simulation.cluster.Wire;
 
 /** A person who cancels, holds and reprioritises jobs, caps queues and sizes pools. */
 public final class Steerer {
+  /** Of a submission's jobs, in search of one that runs. */
+  private static final int LOOKED_AT = 16;
+
   private final Stage stage;
   private final Wire wire;
   private final Submitter submitter;
@@ -51,12 +55,55 @@ public final class Steerer {
       return;
     }
     Receipt receipt = all.get(all.size() - stage.anyScale(1, all.size()));
+    if (stage.oneIn(4)) {
+      failAny();
+      return;
+    }
     switch (stage.between(1, 5)) {
       case 1 -> cancel(stage.any(receipt.ids()));
       case 2 -> cancelSome(receipt);
       case 3 -> act(Verb.VERB_PRIORITIZE, anyTarget(receipt), () -> {});
       default -> hold(receipt);
     }
+  }
+
+  /** Fails a job that runs just now, or all that run of its sweep. Sometimes a cancel follows. */
+  private void failAny() {
+    List<Receipt> busy =
+        submitter.receipts().stream().filter(it -> !running(it).isEmpty()).toList();
+    if (busy.isEmpty()) {
+      return;
+    }
+    Receipt receipt = stage.any(busy);
+    boolean whole = !receipt.sweep().isEmpty() && stage.oneIn(4);
+    String id = whole ? receipt.sweep() : stage.any(running(receipt));
+    stage.audit().aborts().mayBeFailed(whole ? receipt.ids() : List.of(id));
+    ActRequest request =
+        OwnJobs.action(Verb.VERB_FAIL, Selector.newBuilder().setId(id).build())
+            .setReason("hung")
+            .setKey("act-" + ++keys)
+            .build();
+    stage.trace().note("asks to fail %s", id);
+    wire.<ActReply>demand(
+        "Failing " + id,
+        Check.ABORTS,
+        (front, caller) -> front.jobs().act(request, caller),
+        reply -> {
+          if (!whole && reply.value().getChanged() == 1) {
+            stage.audit().aborts().failed(id);
+          }
+        });
+    if (!whole && stage.oneIn(5)) {
+      stage.history().mayBeCancelled(List.of(id));
+      stage.after(stage.anyScale(1, 500), () -> cancel(id));
+    }
+  }
+
+  private List<String> running(Receipt receipt) {
+    return receipt.ids().stream()
+        .limit(LOOKED_AT)
+        .filter(id -> stage.audit().truth().job(id).getState() == JobState.JOB_STATE_RUNNING)
+        .toList();
   }
 
   public void capAnyQueue() {

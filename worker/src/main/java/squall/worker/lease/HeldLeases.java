@@ -3,6 +3,8 @@ package squall.worker.lease;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import squall.api.Aborts;
+import squall.api.Crashes;
 import squall.api.EndOrder;
 import squall.api.Finding;
 import squall.api.Inquiry;
@@ -12,9 +14,8 @@ import squall.api.Outcome;
 import squall.api.Renewal;
 import squall.api.RenewalAnswer;
 import squall.api.Strikes;
-import squall.api.Tail;
+import squall.worker.AttemptResult;
 import squall.worker.Observer;
-import squall.worker.OutputEnd;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
 import squall.worker.WorkerConfig;
@@ -46,6 +47,7 @@ public final class HeldLeases {
   public final Lookahead lookahead;
   public final FailedSetups failedSetups;
   final Troubles troubles;
+  public final JobQuestions questions;
   final InterimVerdicts interimVerdicts;
   final String worker;
   final Runnable onChange;
@@ -55,6 +57,7 @@ public final class HeldLeases {
   private final WaitingLeases waiting;
   private final Renewals renewals;
   private final Devices devices;
+  private final SilenceWatch silences;
   private final Scheduler scheduler;
   private final Runner runner;
   private final Observer observer;
@@ -104,6 +107,8 @@ public final class HeldLeases {
     troubles =
         new Troubles(scheduler, throttle, capacity::busySlots, reports::report, this::inquire);
     failedSetups = new FailedSetups(scheduler, onChange);
+    silences = new SilenceWatch(scheduler);
+    questions = new JobQuestions(scheduler, byJob::get);
   }
 
   public int size() {
@@ -269,22 +274,23 @@ public final class HeldLeases {
     slices.onRenewed(answer);
   }
 
-  public Tail tail(Tail question) {
-    HeldLease held = byJob.get(question.getJobId());
-    Runner.Run run = held == null ? null : held.run();
-    Tail.Builder answer = question.toBuilder();
-    if (run == null) {
-      return answer.setAbsent(true).build();
-    }
-    OutputEnd end = run.outputEnd();
-    return answer.setOutput(end.text()).setOffset(end.offset()).build();
-  }
-
   /** Each renewal repeats the order, so a job that has yet to start hears of it once it has. */
   private void obey(HeldLease held, EndOrder order) {
     switch (order.getKindCase()) {
       case REQUEUE -> handBacks.require(held, new HandBackReason.Requeued(order.getBy()));
+      case FAIL -> abort(held, Aborts.describe(order.getFail()));
       case KIND_NOT_SET -> {}
+    }
+  }
+
+  /** Only a job that has started has an output and files to keep. */
+  private void abort(HeldLease held, String why) {
+    if (held.isWaiting()) {
+      AttemptResult unstarted =
+          AttemptResult.of(Outcome.OUTCOME_ABORTED, Crashes.NO_EXIT_CODE, "squall: " + why + "\n");
+      reports.finish(held, LeaseReports.completion(held, unstarted));
+    } else if (held.copy() instanceof Copy.Running(Runner.Run run)) {
+      run.fail(Outcome.OUTCOME_ABORTED, why);
     }
   }
 
@@ -309,6 +315,7 @@ public final class HeldLeases {
       running++;
       blame.onStart(held);
       slices.onStart(held, lease);
+      silences.onStart(held, lease);
       speed.onStart(held, lease);
       held.onStart(runner.start(lease, new RunningAttempt(this, scheduler, held, lease)));
     }
@@ -333,6 +340,7 @@ public final class HeldLeases {
       byJob.values().forEach(this::startIfReady);
     }
     slices.onEnd(held);
+    silences.onEnd(held);
     evictions.review();
     setups.stopAwaiting(held);
     if (!held.isOver()) {

@@ -225,6 +225,11 @@ final class RunningAttempt implements Runner.Events {
   }
 
   private void weigh(AttemptResult ending) {
+    if (ending.outcome() == Outcome.OUTCOME_ABORTED) {
+      // A user's verdict says nothing of this machine, and no second run could change it.
+      leases.reports.report(held, LeaseReports.completion(held, ending));
+      return;
+    }
     boolean isSkip = held.skipOn.contains(ending.exitCode());
     reach(ending.succeeded() || isSkip ? Progress.PROGRESS_GOT_ON : Progress.PROGRESS_FAILING);
     if (ending.trouble() != null) {

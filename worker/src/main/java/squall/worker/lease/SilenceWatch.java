@@ -1,8 +1,10 @@
 package squall.worker.lease;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import squall.api.Durations;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.worker.Alarm;
@@ -69,7 +71,10 @@ final class SilenceWatch {
       return;
     }
     if (silentMs >= limitMs) {
-      run.fail(Outcome.OUTCOME_TIMEOUT);
+      String limit = Durations.format(Duration.ofMillis(limitMs));
+      run.fail(
+          Outcome.OUTCOME_TIMEOUT,
+          "timed out, as it had neither printed nor saved for " + limit + ".");
     } else {
       askIn(held, limitMs, limitMs - silentMs);
     }

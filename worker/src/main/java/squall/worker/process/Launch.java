@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import squall.api.Durations;
 import squall.api.Files;
 import squall.api.Outcome;
 import squall.api.Stored;
@@ -72,8 +71,8 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private @Nullable Guests guests;
   private @Nullable SilentCpu silentCpu;
 
-  /** A user has failed it while its command was being started. */
-  private boolean failsAtStart;
+  /** Set if a user fails it while its command is being started. */
+  private @Nullable Runnable failAtStart;
 
   private EventLoop.@Nullable Timer cpuSampler;
   private ProcessTree.Result end = UNSTARTED;
@@ -204,18 +203,14 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   /** See {@link Runner.Run#fail}. */
-  void fail(Outcome how) {
+  void fail(Outcome how, String why) {
     if (tree == null) {
-      failsAtStart = true;
+      failAtStart = () -> fail(how, why);
     } else if (how != Outcome.OUTCOME_TIMEOUT) {
       guests().ifPresent(Guests::close);
-      tree.fail(how, "");
-    } else {
-      String silence = Durations.format(Duration.ofMillis(site.spec.getSilenceMs()));
-      if (tree.fail(how, "timed out, as it had neither printed nor saved for " + silence + ".")
-          && silentCpu != null) {
-        cpu = silentCpu.stop();
-      }
+      tree.fail(how, why);
+    } else if (tree.fail(how, why) && silentCpu != null) {
+      cpu = silentCpu.stop();
     }
   }
 
@@ -272,8 +267,8 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     sampleCpuLater(started);
     if (interruption != Outcome.OUTCOME_UNSPECIFIED || decided) {
       saves.sealThen(false, started::stop);
-    } else if (failsAtStart) {
-      fail(Outcome.OUTCOME_ABORTED);
+    } else if (failAtStart != null) {
+      failAtStart.run();
     } else if (site.spec.getSilenceMs() > 0) {
       int slots = Math.max(1, site.spec.getSlots());
       silentCpu = new SilentCpu(context.loop(), started, slots, site.spec.getSilenceMs());

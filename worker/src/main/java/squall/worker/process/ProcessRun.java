@@ -1,5 +1,6 @@
 package squall.worker.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -101,16 +102,20 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   @Override
-  public void fail(Outcome how) {
-    context.loop().execute(() -> failNow(how));
+  public void fail(Outcome how, String why) {
+    context.loop().execute(() -> failNow(how, why));
   }
 
-  private void failNow(Outcome how) {
+  private void failNow(Outcome how, String why) {
     if (launch != null) {
-      launch.fail(how);
+      launch.fail(how, why);
     } else if (!ended) {
       withdrawFetch.run();
-      end(AttemptResult.of(how, Crashes.NO_EXIT_CODE, tail()));
+      Output said = newOutput();
+      byte[] soFar = tail().getBytes(UTF_8);
+      said.write(soFar, soFar.length);
+      said.note(why);
+      end(AttemptResult.of(how, Crashes.NO_EXIT_CODE, said.tail()));
     }
   }
 

@@ -3,6 +3,7 @@ package squall.worker.process;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -97,18 +98,18 @@ public final class ProcessRunner implements Runner {
 
   @Override
   public List<Ability> abilities() {
-    return imageObstacle().isEmpty()
-        ? List.of(
-            Ability.ABILITY_FILES,
-            Ability.ABILITY_SIGNED_MD5,
-            Ability.ABILITY_REPORTS,
-            Ability.ABILITY_OWED_CASES,
-            Ability.ABILITY_IMAGES)
-        : List.of(
-            Ability.ABILITY_FILES,
-            Ability.ABILITY_SIGNED_MD5,
-            Ability.ABILITY_REPORTS,
-            Ability.ABILITY_OWED_CASES);
+    List<Ability> abilities =
+        new ArrayList<>(
+            List.of(
+                Ability.ABILITY_FILES,
+                Ability.ABILITY_SIGNED_MD5,
+                Ability.ABILITY_REPORTS,
+                Ability.ABILITY_OWED_CASES,
+                Ability.ABILITY_WATCH));
+    if (imageObstacle().isEmpty()) {
+      abilities.add(Ability.ABILITY_IMAGES);
+    }
+    return abilities;
   }
 
   @Override

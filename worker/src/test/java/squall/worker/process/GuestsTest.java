@@ -221,11 +221,11 @@ final class GuestsTest extends Bench {
     lease.getSpecBuilder().setSilenceMs(60_000).setOnTimeoutScript("echo dumping; sleep 600");
     Job job = start(lease).saying("up");
 
-    job.run.fail(Outcome.OUTCOME_TIMEOUT);
+    job.run.fail(Outcome.OUTCOME_TIMEOUT, "silent");
     job.saying("dumping").run.hurry();
 
     assertThat(job.end().outcome()).isEqualTo(Outcome.OUTCOME_TIMEOUT);
-    assertThat(job.end().output()).contains("cut short", "neither printed nor saved for 1m");
+    assertThat(job.end().output()).contains("cut short", "squall: silent");
   }
 
   @Test
@@ -237,10 +237,10 @@ final class GuestsTest extends Bench {
         .setFinallyScript("echo $SQUALL_OUTCOME > $DIR/told");
     Job job = start(lease).saying("up");
 
-    job.run.fail(Outcome.OUTCOME_ABORTED);
+    job.run.fail(Outcome.OUTCOME_ABORTED, "hung");
 
     assertThat(job.end().outcome()).isEqualTo(Outcome.OUTCOME_ABORTED);
-    assertThat(job.end().output()).doesNotContain("dumping");
+    assertThat(job.end().output()).doesNotContain("dumping").endsWith("squall: hung\n");
     assertThat(read("told")).isEqualTo("aborted\n");
   }
 
@@ -251,10 +251,10 @@ final class GuestsTest extends Bench {
     Job job = start(lease).saying("building");
     assertThat(job.run.silentMs().get(30, SECONDS)).isZero();
 
-    job.run.fail(Outcome.OUTCOME_ABORTED);
+    job.run.fail(Outcome.OUTCOME_ABORTED, "hung");
 
     assertThat(job.end().outcome()).isEqualTo(Outcome.OUTCOME_ABORTED);
-    assertThat(job.end().output()).contains("building");
+    assertThat(job.end().output()).isEqualTo("building\nsquall: hung\n");
   }
 
   private static Lease.Builder withSecret(String text) {

@@ -33,6 +33,7 @@ public final class EndOrders {
         && !job.hasProvisionalResult()
         && switch (kind) {
           case REQUEUE -> !job.batch.spec().getAtMostOnce();
+          case FAIL -> true;
           case KIND_NOT_SET -> false;
         };
   }
@@ -72,6 +73,7 @@ public final class EndOrders {
   /** Such an order stands until the job ends, and no other replaces it. */
   private static boolean bindsLaterAttempts(EndOrder order) {
     return switch (order.getKindCase()) {
+      case FAIL -> true;
       case REQUEUE, KIND_NOT_SET -> false;
     };
   }

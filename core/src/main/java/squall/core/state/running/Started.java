@@ -181,6 +181,15 @@ public final class Started {
     set(Column.HAS_NEWS, true);
   }
 
+  /** A user has run a command beside one of its attempts. */
+  public boolean touched() {
+    return get(Column.TOUCHED) != 0;
+  }
+
+  public void noteTouched() {
+    set(Column.TOUCHED, true);
+  }
+
   /** It waits because its slice is over. */
   public boolean sliced() {
     return get(Column.SLICED) != 0;

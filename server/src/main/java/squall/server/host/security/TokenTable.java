@@ -9,10 +9,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
 import squall.api.ListTokensReply;
 import squall.api.Role;
+import squall.api.Roles;
 import squall.api.Secrets;
 import squall.api.Token;
 import squall.core.model.Codecs;
@@ -147,6 +149,13 @@ public final class TokenTable {
     if (token.getRole() != Role.ROLE_USER
         && (token.hasMaxPriority() || !token.getQueuePrefix().isEmpty())) {
       throw Kind.INVALID.because("Only a user's token can be held to queues or to a priority.");
+    }
+    if (token.getMayCount() > 0 && token.getRole() != Role.ROLE_USER) {
+      throw Kind.INVALID.because("Only a user's token can be given rights. An admin has them all.");
+    }
+    if (token.getMayCount() > Set.copyOf(token.getMayList()).size()
+        || !Roles.RIGHTS.containsAll(token.getMayList())) {
+      throw Kind.INVALID.because("`may` takes each of these at most once: " + Roles.RIGHTS + ".");
     }
     if (token.getQueuePrefixBytes().size() > Limits.NAME_BYTES) {
       throw Kind.INVALID.because("A queue prefix is at most " + Limits.NAME_BYTES + " bytes.");

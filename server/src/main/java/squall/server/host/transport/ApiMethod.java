@@ -34,6 +34,9 @@ public final class ApiMethod {
   private static final Set<String> PAGED =
       Set.of("ListJobs", "GetJobs", "Failures", "ListCases", "ListActions", "GetGroup");
 
+  /** These wait for news, and are harmless to repeat. */
+  private static final Set<String> PARKED = Set.of("Follow", "ReadVisit", "WriteVisit");
+
   /** It reads what no user may, and must hold up no submission. */
   private static final String ADMINS_PAGES = "Backup";
 
@@ -61,7 +64,7 @@ public final class ApiMethod {
     isUsersRead = Methods.isRead(method());
     if (LeasesGrpc.SERVICE_NAME.equals(method().getServiceName())) {
       callClass = CallClass.WORKER;
-    } else if (method().equals(JobsGrpc.getFollowMethod())) {
+    } else if (PARKED.contains(access.action())) {
       callClass = CallClass.FOLLOW;
     } else if (method().equals(JobsGrpc.getCheckScriptsMethod())) {
       callClass = CallClass.SCRIPTS;

@@ -47,7 +47,12 @@ public final class Previews {
   private static final int VERSION = 1;
   private static final Set<Verb> VERBS =
       Set.of(
-          Verb.VERB_CANCEL, Verb.VERB_HOLD, Verb.VERB_RELEASE, Verb.VERB_REQUEUE, Verb.VERB_WAIVE);
+          Verb.VERB_CANCEL,
+          Verb.VERB_HOLD,
+          Verb.VERB_RELEASE,
+          Verb.VERB_REQUEUE,
+          Verb.VERB_FAIL,
+          Verb.VERB_WAIVE);
 
   private final Finder finder;
   private final ReadLimit scans;
@@ -70,8 +75,8 @@ public final class Previews {
   static void checkVerb(Verb verb) {
     if (!VERBS.contains(verb)) {
       throw INVALID.because(
-          "A preview is only for VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_REQUEUE, VERB_WAIVE and"
-              + " reruns.");
+          "A preview is only for VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_REQUEUE, VERB_FAIL,"
+              + " VERB_WAIVE and reruns.");
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import squall.api.Abort;
 import squall.api.ActRequest;
 import squall.api.Action;
 import squall.api.Exported;
@@ -101,11 +102,17 @@ record ValidatedAction(
             .setElsewhere(request.getElsewhere());
         audit.setDetail(request.getElsewhere() ? "elsewhere" : "");
       }
+      case VERB_FAIL -> {
+        act.getEndOrderBuilder()
+            .setBy(token.getName())
+            .setFail(Abort.newBuilder().setBy(token.getName()).setReason(request.getReason()));
+        audit.setDetail(request.getReason());
+      }
       case VERB_HOLD, VERB_RELEASE -> {}
       case VERB_UNSPECIFIED, UNRECOGNIZED ->
           throw INVALID.because(
               "Give a `verb`: VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_PRIORITIZE, VERB_WAIVE,"
-                  + " VERB_WAIVE_LOSS, VERB_REQUEUE or VERB_DELETE.");
+                  + " VERB_WAIVE_LOSS, VERB_REQUEUE, VERB_FAIL or VERB_DELETE.");
     }
     checkAge(request, verb == Verb.VERB_DELETE && target.batch() == 0);
     audit.setWhat(
@@ -195,8 +202,12 @@ record ValidatedAction(
   private static void checkReason(ActRequest request) {
     boolean waives =
         request.getVerb() == Verb.VERB_WAIVE || request.getVerb() == Verb.VERB_WAIVE_LOSS;
-    if (!waives && !request.getReason().isEmpty()) {
-      throw INVALID.because("`reason` is only for VERB_WAIVE and VERB_WAIVE_LOSS.");
+    boolean fails = request.getVerb() == Verb.VERB_FAIL;
+    if (!waives && !fails && !request.getReason().isEmpty()) {
+      throw INVALID.because("`reason` is only for VERB_FAIL, VERB_WAIVE and VERB_WAIVE_LOSS.");
+    }
+    if (fails && request.getReason().isBlank()) {
+      throw INVALID.because("To fail jobs, give a `reason`, which their results show.");
     }
     if (waives && request.getReason().isBlank()) {
       throw INVALID.because("A waiver needs a `reason`, which reports show beside the failure.");

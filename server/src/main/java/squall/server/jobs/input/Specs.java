@@ -120,6 +120,7 @@ public final class Specs {
     Checks.noNul("`cwd`", job.getCwd());
     Checks.noNul("the setup script", job.getSetupScript());
     Checks.noNul("the finally script", job.getFinallyScript());
+    Checks.noNul("the on-timeout script", job.getOnTimeoutScript());
     job.getRequireMap().forEach((label, value) -> checkPair("a required label", label, value));
     if (!job.getCwd().isEmpty() && !job.getCwd().startsWith("/")) {
       throw INVALID.because("`cwd` must be an absolute path, not " + quote(job.getCwd()) + ".");
@@ -141,6 +142,7 @@ public final class Specs {
     Checks.inRange("slots", job.getSlots(), Limits.SLOTS);
     Checks.inRange("memory_mib", job.getMemoryMib(), Integer.MAX_VALUE);
     Checks.inRange("timeout_ms", job.getTimeoutMs(), Durations.LONGEST.toMillis());
+    Checks.inRange("silence_ms", job.getSilenceMs(), Durations.LONGEST.toMillis());
     Checks.inRange("save_time_ms", job.getSaveTimeMs(), Limits.SAVE_TIME_MS);
     if (job.getSaveTimeMs() != 0 && job.getCheckpointSignal().isEmpty()) {
       throw INVALID.because(

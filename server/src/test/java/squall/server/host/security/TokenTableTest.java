@@ -71,6 +71,10 @@ class TokenTableTest {
         .containsExactlyInAnyOrder(
             "Submit",
             "CancelJob",
+            "Exec",
+            "OpenFile",
+            "ReadVisit",
+            "WriteVisit",
             "CheckScripts",
             "StageRows",
             "SubmitSweep",
