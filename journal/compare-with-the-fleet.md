@@ -64,6 +64,21 @@ Forty simulated sound machines of 16 slots, and 1,200 jobs of 2 to 6 s, which fa
 | 95% | 60, 29 | 1,480, 1,030 |
 | 100% | 76, 82 | 2,909, 2,908 |
 
+## When the sweep's rate no longer holds
+
+The rate was first that of the whole sweep. So if its first half failed and the rest was sound, a machine that broke near the end had
+its failures explained, and 3 to 6 sound jobs failed. In 0.5.0 none did.
+
+| Option | Why not, or why |
+|---|---|
+| The machine's own run of passes | One sound machine in fifty has a run that is too long for the rate, so nearly every bad build would get some second run |
+| Always the rate of the last 64 jobs | Two standard deviations below so small a sample is about half the true rate. And the latest failures have yet to stand, so near a sweep's end it would be 0 |
+| **The rate of the 64 jobs before it, if the sweep's rate gives so few failures less than once in 2,500 times** | Built (`Neighbours`). Open failures on other machines count among them. It can only lower the rate |
+
+The first two were ruled out on paper. With the third, `test_stale_share` passes on real workers, and three runs of `bad-build.toml`
+each had 24,000 attempts for 24,000 jobs, as before. A rate under about 12% cannot be contradicted by 64 jobs, and explains one failure.
+A simulated twin of that test passed with and without the change, for a reason that we did not trace, so we dropped it.
+
 ## What it costs, and leaves
 
 - On a bad build, a broken machine that meets no more jobs than chance explains fails them. No rule that meets the bound can tell it from the sound machines that do the same.

@@ -84,24 +84,6 @@ final class BadBuildsTest {
         .allMatch(it -> it.getState() == JobState.JOB_STATE_FAILED);
   }
 
-  @ParameterizedTest
-  @CsvSource({"200, 100", "400, 100", "3000, 1500"})
-  void failuresEarlyInASweepExcuseNoMachineThatBreaksAtItsEnd(int tests, int failing) {
-    JudgedFleet fleet = new JudgedFleet(1);
-    fleet.fails = lease -> lease.getIndex() <= failing;
-    fleet.failMs = fleet.passMs;
-    SimWorker late = fleet.sound(4);
-    IntStream.range(0, tests / 60).forEach(_ -> fleet.sound(4));
-    fleet.submit(tests);
-    fleet.lab.sim.await("the last jobs", () -> fleet.runs >= tests - tests / 60 * 4 - 4);
-    fleet.spoil(late);
-
-    var _ = fleet.awaitVerdicts(600_000);
-
-    assertThat(fleet.misjudged()).isEmpty();
-    assertThat(late.started().getLast().getAttempt()).as("it met some job again").isGreaterThan(1);
-  }
-
   @Test
   @Tag("known-issue")
   void tenThatBreakBesideThreeSoundOnesFailNoSoundJob() {
