@@ -8,7 +8,7 @@ Earlier renames had stopped at the types, and the code read `JobTransitions ledg
 ## What was done
 
 One program, on the compiler's own tree of the sources, moved the classes, added the imports, and renamed 391 variables by their types.
-It made public exactly what another package now uses. Nothing was edited by hand but two comments, and no behaviour changed.
+It made public exactly what another package now uses. No behaviour changed.
 
 ## What it costs
 
@@ -19,7 +19,7 @@ annotation on each of some hundreds of members.
 
 ## What was left
 
-- The analysis of users' scripts has a package, `api.scripts`, and not a module. The server, the command and the clients all use it.
+- The analysis of users' scripts has a package, `api.scripts`, and not a module. Both the server and the command use it.
 - `core.replay` has the classes that only old data needs. Small checks of an entry's format are still beside the rules that they change.
 - The client still refuses to send `delete --older-than` and the like to servers before 0.5.0. Without that check, such a server would
   ignore the age and delete everything.
