@@ -41,7 +41,31 @@ unused slots, so it does nothing when jobs are long, where an overshoot would la
 
 On toy machines, damping by 0.97 left one team with 5.6% for 25%. A team that is given nothing has no hints, so its estimate never aged. The board now ages estimates by itself.
 
-Jobs that all take the same few seconds still miss by 3 to 4 points. Feedback on the charged time itself should close that, and was not built.
+## A mean that forgets when a rival comes
+
+That design left two known issues. Jobs that all take the same few seconds missed their share by 3 to 4 points, and a team's first queue got 1 or 2 starts where its
+six later ones got 15 or more. Looking for their cause, we found a worse third: beside short jobs, a late queue of hour-long jobs took 27 to 29 of 32 slots, and kept them.
+
+The last two are one fault. The mean still held the time when the first queue had the fleet to itself, and counted that against it. So when a queue or team
+gets a backlog, the windows of those that it competes with shrink to a second, and grow again. With many sharers they shrink less, as each gives up little.
+
+The first is the tenth of each swing that was not damped: for jobs of 0.3 s that is ten slots. What a new lease really adds to a mean is the time that it still has to run,
+over the window. The damping now follows from that, so it is nearly whole for short jobs and none for long ones.
+
+Toy machines, 32 slots, results withheld for a second. The error is in slots, over eight pairs of job lengths, each with equal and with varied lengths. Each row adds to the one above.
+
+| Design | Error from 15 to 45 s: mean, worst | From 90 to 150 s | Late long jobs, due 16 |
+|---|---|---|---|
+| As it was | 0.55, 3.07 | 0.76, 2.84 | 29 and 27 |
+| Windows shrink when a rival comes | The same | Not run | 27 and 21 |
+| Damping by the jobs' length, none in a window's first seconds, and swings of up to ten times the unused slots | 0.36, 1.01 | 0.54, 1.73 | 19 and 18 |
+| Half a lease counts, in a window of 60 s | 0.32, 1.07 | 0.10, 0.48 | 18 and 18 |
+| The window grows at two thirds of the time (kept) | 0.23, 0.81 | 0.09, 0.41 | 17 and 17 |
+
+- A window of 30 s passed the old test, but its lasting error was up to 1.26 slots. We did not keep it.
+- Shrinking only the teams' windows when a team came left its rival's queues with 13 to 29 starts. Their windows must shrink too.
+- The test allows 0.16 slots in its first 45 s, which is less than the scatter between pairs of lengths. It passes, but with a growth of three quarters it would miss by 0.34.
+- Workers could say at once whose job has ended, and so make the count exact. Only their own server would hear it, and it would add to every message. That was not built.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A team's first queue falls behind its later ones for a while
 
-Seen by a model that tested on crowded cores, and reproduced in the simulation. **Open.**
+Seen by a model that tested on crowded cores, and reproduced in the simulation.
 
 **How it shows.** Seven queues of one team come 3 s apart, and then another team's, with jobs of 2 s on 32 slots. In the next 16 s the seven got 1, 8, 6, 16, 23, 25 and 32 starts. In the 16 s after that, each got 15 to 19.
 
@@ -8,4 +8,6 @@ Seen by a model that tested on crowded cores, and reproduced in the simulation. 
 
 **Tried, and dropped.** Cutting that mean to the peak of the last 1, 2 or 3 s gave the first queue 15 to 28 starts, over four seeds. But later queues then got as few as 5, and a team of long jobs that is due 8 slots took 10.0 to 10.4, where it takes 9.1.
 
-**Test.** `TeamQueuesTest`, which is expected to fail.
+**Fix.** When another queue or team begins to compete, the means of the others [start again from a short window](../teams.md#a-mean-that-forgets-when-a-rival-comes). The seven now get 16 to 26 starts.
+
+**Test.** `TeamQueuesTest`.

@@ -1,11 +1,9 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.SetTeamRequest;
 import squall.api.Team;
@@ -19,7 +17,6 @@ final class TeamQueuesTest {
 
   /** Each of the seven is due 18 starts in 16 s. See journal/bugs/first-queue-falls-behind.md. */
   @Test
-  @Tag("known-issue")
   void theQueueThatCameFirstKeepsItsShare() {
     for (String name : List.of("a", "b")) {
       SetTeamRequest team =
@@ -38,8 +35,7 @@ final class TeamQueuesTest {
     List<Long> after = starts();
 
     List<Long> gained = IntStream.range(0, 7).mapToObj(i -> after.get(i) - before.get(i)).toList();
-    assertThatThrownBy(() -> assertThat(gained).as("starts").allMatch(starts -> starts >= 14))
-        .hasMessageContaining("starts");
+    assertThat(gained).as("starts").allMatch(starts -> starts >= 14);
   }
 
   private void fill(String queue) {

@@ -69,6 +69,10 @@ public final class Board implements HintListener {
   /** Those whose shares change with time. One that is given nothing has no hints to tell it so. */
   private final Set<QueueView> ageing = new LinkedHashSet<>();
 
+  /** The teams in which one more queue has begun to compete. Null stands for the whole fleet. */
+  private final Set<@Nullable QueueView> joined = new LinkedHashSet<>();
+
+  private long joinedMs = Long.MIN_VALUE;
   private long agedMs = Long.MIN_VALUE;
   private boolean prefixChanged;
   private long lastLine;
@@ -386,6 +390,11 @@ public final class Board implements HintListener {
     for (QueueHint hint : hints.getQueuesList()) {
       update(named(hint.getName()), view, hint);
     }
+    if (!joined.isEmpty() && view.heardMs >= joinedMs + AGEING_MS) {
+      joinedMs = view.heardMs;
+      joined.forEach(this::noteNewRival);
+      joined.clear();
+    }
     if (view.heardMs >= agedMs + AGEING_MS) {
       agedMs = view.heardMs;
       ageing.removeIf(queue -> queue.age(agedMs));
@@ -396,6 +405,14 @@ public final class Board implements HintListener {
     for (LaneHint hint : hints.getLanesList()) {
       apply(view, hint);
     }
+  }
+
+  /** A team that gives up slots takes them from all its queues. */
+  private void noteNewRival(@Nullable QueueView team) {
+    int sharers = (int) ageing.stream().filter(it -> Objects.equals(it.team, team)).count();
+    ageing.stream()
+        .filter(it -> team == null || team.equals(it.team))
+        .forEach(it -> it.noteNewRival(sharers));
   }
 
   /** The lanes of a queue that changes its team are taken off the board, and put on anew. */
@@ -438,7 +455,12 @@ public final class Board implements HintListener {
     prefixChanged |=
         queue.isTeam()
             && !hint.getPolicy().getQueuePrefix().equals(part.hint.getPolicy().getQueuePrefix());
+    boolean wasAway = queue.isIdle() && !queue.hasBacklog();
     queue.update(part, hint, view.heardMs);
+    if (wasAway && queue.hasBacklog()) {
+      boolean withItsTeam = queue.team != null && queue.team.isIdle();
+      joined.add(withItsTeam ? null : queue.team);
+    }
     if (!queue.used.isExact()) {
       ageing.add(queue);
     }

@@ -193,6 +193,19 @@ public final class QueueView {
     return (double) (places + more) / user.weight();
   }
 
+  boolean isIdle() {
+    return used.isIdle(runningSlots);
+  }
+
+  boolean hasBacklog() {
+    return unfinished > running + 1;
+  }
+
+  void noteNewRival(int sharers) {
+    used.noteNewRival(sharers);
+    markStale(watchers);
+  }
+
   /** Lets time pass for its share. Returns whether more would make no difference. */
   boolean age(long nowMs) {
     used.advance(nowMs, runningSlots);

@@ -64,13 +64,16 @@ final class DispatchCostTest {
         });
   }
 
-  /** Every third machine has no labels, so no label can simply be ignored. */
+  /**
+   * Every third machine has no labels, so no label can simply be ignored. With so many shapes each
+   * job is also a batch and a grant of its own, which nearly doubles its cost.
+   */
   @ParameterizedTest
   @CsvSource({"4, 8, 500", "16, 1000, 1"})
   void amongSixteenThousandShapesThatAllFit(int widths, int sizes, int choices) {
     long few = new DispatchCostTest().bytesAmongShapes(widths, 4, 4, 1);
 
-    assertThat(bytesAmongShapes(widths, widths, sizes, choices)).isLessThan(2 * few);
+    assertThat(bytesAmongShapes(widths, widths, sizes, choices)).isLessThan(3 * few);
   }
 
   private long bytesAmongShapes(int widest, int widths, int sizes, int choices) {

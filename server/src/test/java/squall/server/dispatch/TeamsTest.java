@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -135,7 +134,6 @@ class TeamsTest {
 
   /** See journal/teams.md. */
   @Test
-  @Tag("known-issue")
   void aSmallFleetIsSharedByWeightThoughEachTeamsJobsTakeTheSameTime() {
     set(team("a"));
     set(team("b").setWeight(3));
@@ -147,8 +145,19 @@ class TeamsTest {
 
     double slots = meanSlots("a-", 30_000, 32);
 
-    assertThatThrownBy(() -> assertThat(slots).as("its share").isCloseTo(8, withinPercentage(2)))
-        .hasMessageContaining("its share");
+    assertThat(slots).as("its share").isCloseTo(8, withinPercentage(2));
+  }
+
+  @Test
+  void longJobsThatComeLateTakeLittleMoreThanTheirShareFromShortOnes() {
+    fleet.add(2, 16);
+    fleet.machines.forEach(machine -> machine.withholdsMs = 1_000);
+    submitVaried("short", 2_000);
+    cluster.advance(25_000);
+    fleet.sweep(job("long", FOR_EVER_MS), 2_000);
+    cluster.advance(25_000);
+
+    assertThat(slots("long")).isBetween(16, 20);
   }
 
   @ParameterizedTest
