@@ -1,5 +1,6 @@
 package squall.server;
 
+import squall.server.call.CallersLoop;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -55,6 +56,7 @@ public final class TestCluster {
   private final Set<Integer> lackingStore = new HashSet<>();
   private final World world;
   private final List<Front> fronts;
+  private final Map<Integer, CallersLoop> callersLoops = new HashMap<>();
   private Token token = Token.newBuilder().setName("tester").build();
   private boolean diskShort;
   private long storeMs;
@@ -116,6 +118,21 @@ public final class TestCluster {
   /** The number wraps around, so that a counter takes the servers in turn. */
   public Front front(int number) {
     return fronts.get(number % fronts.size());
+  }
+
+  /** Has a method of that front called as a transport would: on a loop that reads its sockets. */
+  public <Q, R> BiConsumer<Q, StreamObserver<R>> onCallersLoop(
+      int front, BiConsumer<Q, StreamObserver<R>> method) {
+    CallersLoop callers =
+        callersLoops.computeIfAbsent(
+            front % fronts.size(), it -> CallersLoop.alwaysAwake(world.newLoop("callers " + it)));
+    return (request, caller) ->
+        callers
+            .loop()
+            .execute(
+                Context.current()
+                    .withValue(Caller.LOOP, callers)
+                    .wrap(() -> method.accept(request, caller)));
   }
 
   public FakePartition partition(int number) {

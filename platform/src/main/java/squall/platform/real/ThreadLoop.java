@@ -80,6 +80,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     return random;
   }
 
+  /** The time until {@link #nowMs} shows this, on any loop of the process. */
+  public static long nanosUntil(long ms) {
+    return ms * NANOS_IN_MS - nowNanos();
+  }
+
   public String name() {
     return thread.getName();
   }

@@ -6,7 +6,7 @@ import squall.core.proto.Hints;
 import squall.core.proto.MemoryUse;
 import squall.core.proto.Totals;
 
-/** What was last heard from one partition. */
+/** What was last heard from one partition. Any thread may read the volatile fields. */
 final class PartitionHints {
   /** Every {@link #bit}. */
   static final long ALL = -1;
@@ -20,14 +20,14 @@ final class PartitionHints {
   final long bit;
 
   final Long2ObjectMap<LaneView> lanes = new Long2ObjectLinkedOpenHashMap<>();
-  long version;
+  volatile long version;
   long branch;
   long heardMs;
   Totals totals = Totals.getDefaultInstance();
-  boolean diskShort;
-  boolean stalled;
+  volatile boolean diskShort;
+  volatile boolean stalled;
   boolean paused;
-  boolean cramped;
+  volatile boolean cramped;
   MemoryUse memory = MemoryUse.getDefaultInstance();
 
   /** Totals come more often than queues and lanes. */

@@ -19,5 +19,8 @@ public final class Caller {
   public static final Context.Key<Consumer<Consumer<byte[]>>> STREAM_BYTES =
       Context.keyWithDefault("stream's bytes", _ -> {});
 
+  /** The loop that the service is being called on. Null on any other thread. */
+  public static final Context.Key<CallersLoop> LOOP = Context.key("loop");
+
   private Caller() {}
 }

@@ -27,19 +27,17 @@ public final class Calls {
    */
   public static <T> void answer(
       Loop loop, StreamObserver<T> caller, Supplier<Supplier<CompletableFuture<T>>> prepare) {
-    AtomicBoolean left = new AtomicBoolean();
-    if (caller instanceof ServerCallStreamObserver<T> call) {
-      call.setOnCancelHandler(() -> left.set(true));
+    answerWith(caller, () -> unlessLeft(loop, caller, prepare.get()));
+  }
+
+  /** Answers a call with work that begins on this thread, and may throw a {@link Refusal}. */
+  public static <T> void answerWith(StreamObserver<T> caller, Supplier<CompletableFuture<T>> work) {
+    CompletableFuture<T> reply;
+    try {
+      reply = work.get();
+    } catch (RuntimeException | StackOverflowError e) {
+      reply = CompletableFuture.failedFuture(e);
     }
-    CompletableFuture<T> reply =
-        CompletableFuture.supplyAsync(prepare, Runnable::run)
-            .thenComposeAsync(
-                work ->
-                    left.get()
-                        ? CompletableFuture.failedFuture(
-                            Refusal.Kind.UNAVAILABLE.because("The caller has left."))
-                        : work.get(),
-                loop);
     whenDone(
         reply,
         value -> {
@@ -49,7 +47,28 @@ public final class Calls {
         failure -> caller.onError(toStatus(failure)));
   }
 
-  /** The same for a call that has nothing to prepare. */
+  /** Does work on a loop, unless its caller has left by then. Call it as the call begins. */
+  public static <T> CompletableFuture<T> unlessLeft(
+      Loop loop, StreamObserver<T> caller, Supplier<CompletableFuture<T>> work) {
+    AtomicBoolean left = new AtomicBoolean();
+    if (caller instanceof ServerCallStreamObserver<T> call) {
+      call.setOnCancelHandler(() -> left.set(true));
+    }
+    return on(
+        loop,
+        () ->
+            left.get()
+                ? CompletableFuture.failedFuture(
+                    Refusal.Kind.UNAVAILABLE.because("The caller has left."))
+                : work.get());
+  }
+
+  /** Begins work on a loop. Any thread may call. */
+  public static <T> CompletableFuture<T> on(Loop loop, Supplier<CompletableFuture<T>> work) {
+    return CompletableFuture.completedFuture(work).thenComposeAsync(Supplier::get, loop);
+  }
+
+  /** Answers a call that has nothing to prepare. */
   public static <T> void answerOnLoop(
       Loop loop, StreamObserver<T> caller, Supplier<CompletableFuture<T>> work) {
     answer(loop, caller, () -> work);

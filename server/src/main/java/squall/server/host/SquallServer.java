@@ -33,6 +33,7 @@ import squall.server.host.http.ApiServer;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.Tokens;
 import squall.server.host.transport.Connections;
+import squall.server.host.transport.SocketLoops;
 import squall.server.objects.StoreAccess;
 import squall.server.webhooks.HttpPoster;
 
@@ -247,7 +248,8 @@ public final class SquallServer {
             .filter(each -> CALL_LOOPS.matcher(each.name()).matches())
             .toList(),
         platform.newBackgroundLoop("pages"),
-        front::entryMs);
+        front::entryMs,
+        new SocketLoops(loop));
   }
 
   private static int maxConnections(ServerConfig config) {

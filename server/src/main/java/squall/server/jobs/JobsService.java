@@ -64,7 +64,6 @@ import squall.server.jobs.failures.Failures;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.follow.Following;
 import squall.server.jobs.read.Counting;
-import squall.server.jobs.read.Encoded;
 import squall.server.jobs.read.HiddenValues;
 import squall.server.jobs.read.JobReads;
 import squall.server.jobs.read.Listing;
@@ -97,6 +96,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   private final Acts acts;
   private final Previews previews;
   private final ListedFiles listedFiles;
+  private final DirectCalls direct;
   private final ActionLog actionLog;
   private final Privacy privacy;
   private final VisitCalls visits;
@@ -119,6 +119,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     privacy = new Privacy(finder);
     visits = new VisitCalls(parts, finder, machines);
     listedFiles = new ListedFiles(parts);
+    direct = new DirectCalls(loop, finder, submissions, listedFiles);
     acts = new Acts(parts, finder, relay);
     previews = new Previews(loop, finder);
     actionLog = new ActionLog(finder);
@@ -126,7 +127,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
 
   @Override
   public void submit(SubmitRequest request, StreamObserver<SubmitReply> caller) {
-    answer(caller, () -> submissions.submit(request, Caller.TOKEN.get()));
+    Calls.answerWith(caller, () -> direct.submit(request, caller));
   }
 
   @Override
@@ -158,16 +159,9 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   public void getJob(JobRequest request, StreamObserver<Job> caller) {
     if (request.getLive()) {
       answerWithJobs(caller, () -> visits.withLive(request.getId(), listedFiles));
-      return;
+    } else {
+      Calls.answerWith(caller, () -> direct.getJob(request.getId(), caller));
     }
-    answer(
-        caller,
-        () -> {
-          var read = jobs.job(request.getId());
-          var shown =
-              new HiddenValues(Caller.TOKEN.get()).in(() -> read.get().thenApply(Encoded::asReply));
-          return () -> shown.get().thenCompose(listedFiles::addTo);
-        });
   }
 
   @Override

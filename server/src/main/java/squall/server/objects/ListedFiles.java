@@ -38,7 +38,7 @@ public final class ListedFiles {
   /** The job is left as it is if the store does not give the list soon. */
   public CompletableFuture<Job> addTo(Job job) {
     ObjectRef list = Encoded.fileListOf(job);
-    if (list.getBytes() == 0 || list.getBytes() > LIST_BYTES_IN_JOB) {
+    if (!isWanted(list)) {
       return completedFuture(job);
     }
     CompletableFuture<ByteString> files = reading.get(list);
@@ -48,6 +48,15 @@ public final class ListedFiles {
       var _ = files.whenComplete((_, _) -> reading.remove(list));
     }
     return files.thenApply(more -> Encoded.withInResult(job, more));
+  }
+
+  /** Whether {@link #addTo} has anything to add. Any thread may ask. */
+  public static boolean areMissingFrom(Job job) {
+    return isWanted(Encoded.fileListOf(job));
+  }
+
+  private static boolean isWanted(ObjectRef list) {
+    return list.getBytes() > 0 && list.getBytes() <= LIST_BYTES_IN_JOB;
   }
 
   private CompletableFuture<ByteString> read(ObjectRef list) {

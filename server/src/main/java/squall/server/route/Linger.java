@@ -10,7 +10,8 @@ import squall.platform.Loop;
  * When a server sends. A message or an entry costs about the same whatever it holds, and each of
  * many workers gains little from a quicker answer, so the beat slows as workers join. All links
  * keep the same one, so that what they send, and what follows from it, shares packets, wake-ups and
- * syncs. It follows the wall clock, so that the servers keep it together. The front's loop owns it.
+ * syncs. It follows the wall clock, so that the servers keep it together. The front's loop owns it,
+ * but any thread may ask when something leaves.
  */
 public final class Linger {
   private static final int SLOWEST_MS = 10;
@@ -29,11 +30,11 @@ public final class Linger {
   private final int beatsForReports;
   private final int manyWorkers;
   private final Long2ObjectMap<List<Runnable>> due = new Long2ObjectOpenHashMap<>();
-  private int periodMs = 1;
-  private long wallAheadMs;
+  private volatile int periodMs = 1;
+  private volatile long wallAheadMs;
   private long reviewedMs;
   private long jobsGranted;
-  private boolean jobsAreShort;
+  private volatile boolean jobsAreShort;
 
   Linger(Loop loop, int partitions, int manyWorkers) {
     this.loop = loop;
@@ -109,9 +110,12 @@ public final class Linger {
    * Each answer repeats all that those still on their way will say. See journal/nine-servers.md.
    */
   boolean hintsAreDue(long lastAskedMs, long nowMs) {
-    return periodMs < SLOWEST_MS
-        || jobsAreShort
-        || nowMs >= roundUp(lastAskedMs + 1, periodMs * BEATS_FOR_GRANTS);
+    return wantsEveryHint() || nowMs >= roundUp(lastAskedMs + 1, periodMs * BEATS_FOR_GRANTS);
+  }
+
+  /** Whether a new job should be on the board by the time that its submission is answered. */
+  boolean wantsEveryHint() {
+    return periodMs < SLOWEST_MS || jobsAreShort;
   }
 
   /** With a quick beat it is the wait for earlier answers that gathers commands. */

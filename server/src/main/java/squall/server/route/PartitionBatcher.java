@@ -21,7 +21,7 @@ import squall.server.call.Refusal;
 
 /**
  * Gathers one server's commands for one partition into log entries, on the server's {@link Linger}.
- * The front's loop owns it.
+ * One loop owns it.
  */
 final class PartitionBatcher {
   private static final int ENTRY_TIMEOUT_MS = 3_000;
@@ -51,6 +51,7 @@ final class PartitionBatcher {
   private final Loop loop;
   private final FrontConfig config;
   private final Linger beat;
+  private final Timetable timetable;
   private final Buffers buffers;
   private final HintListener hints;
   private final List<Waitlist> lines;
@@ -73,10 +74,12 @@ final class PartitionBatcher {
       Loop loop,
       FrontConfig config,
       Linger beat,
+      Timetable timetable,
       Buffers buffers,
       HintListener hints) {
     this.buffers = buffers;
     this.beat = beat;
+    this.timetable = timetable;
     this.partition = partition;
     this.cluster = cluster;
     this.loop = loop;
@@ -220,11 +223,13 @@ final class PartitionBatcher {
       return;
     }
     long dueMs =
-        line.bytes() >= WORTHWHILE_BYTES ? now : beat.nextFor(line.traffic, lastSentMs, now);
+        line.bytes() >= WORTHWHILE_BYTES
+            ? now
+            : beat.nextFor(line.traffic, lastSentMs, timetable.arrivalMs(now));
     long atMs = Math.max(dueMs, pausedUntilMs);
     if (atMs < sendAtMs) {
       sendAtMs = atMs;
-      beat.at(atMs, () -> ship(atMs));
+      timetable.at(atMs, () -> ship(atMs));
     }
   }
 
@@ -255,7 +260,7 @@ final class PartitionBatcher {
     }
     Commands.Builder commands =
         Commands.newBuilder().setWallMs(loop.wallMs()).setLeaseMs(config.leaseMs());
-    if (shipment.needsHints() || beat.hintsAreDue(hintsAskedMs, shipment.sentMs)) {
+    if (shipment.needsHints() || hintsAreDue(shipment.sentMs)) {
       hintsAskedMs = shipment.sentMs;
       commands.setHintsSince(hints.version(partition));
     }
@@ -266,6 +271,10 @@ final class PartitionBatcher {
         loop,
         answer -> arrived(shipment, answer));
     planAll();
+  }
+
+  private boolean hintsAreDue(long now) {
+    return hints.hearsByItself() ? beat.wantsEveryHint() : beat.hintsAreDue(hintsAskedMs, now);
   }
 
   private void arrived(CommandBatch shipment, Answer answer) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -20,12 +21,13 @@ import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
 import squall.server.FrontConfig;
+import squall.server.call.CallersLoop;
 import squall.server.call.Refusal;
 
 /**
- * How a front reaches the partitions, wherever they are led. The front's loop owns it, and its
- * futures complete there. They fail after at most a few seconds, and with a {@link Refusal} unless
- * a reply could not be built or read.
+ * How one loop reaches the partitions, wherever they are led. The front's loop has one, and so has
+ * each of the callers' loops. Its futures complete on its loop. They fail after at most a few
+ * seconds, and with a {@link Refusal} unless a reply could not be built or read.
  */
 public final class Partitions {
   private static final int QUERY_TIMEOUT_MS = 4_000;
@@ -43,26 +45,54 @@ public final class Partitions {
 
   private final Cluster cluster;
   private final Loop loop;
+  private final FrontConfig config;
+  private final HintListener hints;
   private final Linger beat;
+  private final Timetable timetable;
   private final Buffers buffers = new Buffers();
   private final List<PartitionBatcher> links;
-  private final List<Runnable> gathered = new ArrayList<>();
-  private long gatheredForMs = Long.MIN_VALUE;
+  private final List<Partitions> ofCallers = new CopyOnWriteArrayList<>();
+  private long gatheredLeftMs = Long.MIN_VALUE;
   private int queries;
   private volatile long entryMs;
   private double quickestMs = Double.MAX_VALUE;
 
   public Partitions(Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
+    Linger beat = new Linger(loop, cluster.partitions(), config.thresholds().manyWorkers());
+    this(cluster, loop, config, hints, beat, beat::at);
+  }
+
+  private Partitions(
+      Cluster cluster,
+      Loop loop,
+      FrontConfig config,
+      HintListener hints,
+      Linger beat,
+      Timetable timetable) {
     this.cluster = cluster;
     this.loop = loop;
-    beat = new Linger(loop, cluster.partitions(), config.thresholds().manyWorkers());
+    this.config = config;
+    this.hints = hints;
+    this.beat = beat;
+    this.timetable = timetable;
     links =
         IntStream.range(0, cluster.partitions())
             .mapToObj(
                 partition ->
-                    new PartitionBatcher(partition, cluster, loop, config, beat, buffers, hints))
+                    new PartitionBatcher(
+                        partition, cluster, loop, config, beat, timetable, buffers, hints))
             .toList();
     loop.execute(this::review);
+  }
+
+  /** Makes the way from a callers' loop, on the same beat as this one. Any thread may call. */
+  public Partitions from(CallersLoop callers) {
+    var relayed = new RelayedHints(hints, loop);
+    var own =
+        new Partitions(
+            cluster, callers.loop(), config, relayed, beat, new RestingTimetable(callers, beat));
+    ofCallers.add(own);
+    return own;
   }
 
   /** Any thread may ask. */
@@ -162,18 +192,13 @@ public final class Partitions {
   }
 
   private void gather(Runnable task) {
-    if (gathered.isEmpty()) {
-      long now = loop.nowMs();
-      gatheredForMs = beat.next(Math.max(now, gatheredForMs + 1));
-      beat.at(gatheredForMs, this::runGathered);
-    }
-    gathered.add(task);
-  }
-
-  private void runGathered() {
-    List<Runnable> due = List.copyOf(gathered);
-    gathered.clear();
-    due.forEach(Runnable::run);
+    long beatMs = beat.next(Math.max(timetable.arrivalMs(loop.nowMs()), gatheredLeftMs + 1));
+    timetable.at(
+        beatMs,
+        () -> {
+          gatheredLeftMs = beatMs;
+          task.run();
+        });
   }
 
   private CompletableFuture<QueryReply> query(int partition, Supplier<Query> query, Executor when) {
@@ -192,7 +217,7 @@ public final class Partitions {
     if (beat.next(now) == now) {
       task.run();
     } else {
-      beat.at(beat.next(now), task);
+      timetable.at(beat.next(now), task);
     }
   }
 
@@ -228,7 +253,8 @@ public final class Partitions {
 
   private void review() {
     links.forEach(PartitionBatcher::review);
-    entryMs = links.stream().mapToLong(PartitionBatcher::entryMs).sum() / links.size();
+    long ownMs = links.stream().mapToLong(PartitionBatcher::entryMs).sum() / links.size();
+    entryMs = ofCallers.stream().mapToLong(Partitions::entryMs).reduce(ownMs, Math::max);
     if (entryMs > 0) {
       quickestMs = Math.min((double) entryMs, quickestMs + FORGOTTEN_IN_REVIEW_MS);
     }

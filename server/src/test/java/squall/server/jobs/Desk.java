@@ -106,8 +106,10 @@ public final class Desk {
   }
 
   <Q, R> CompletableFuture<R> start(Method<Q, R> method, Q request) {
-    JobsService service = cluster.front(calls++).jobs();
-    return cluster.<Q, R>start((sent, caller) -> method.call(service, sent, caller), request);
+    int server = calls++;
+    JobsService service = cluster.front(server).jobs();
+    return cluster.<Q, R>start(
+        cluster.onCallersLoop(server, (sent, caller) -> method.call(service, sent, caller)), request);
   }
 
   public <Q, R> R call(Method<Q, R> method, Q request) {

@@ -1,5 +1,6 @@
 package squall.simulation.cluster;
 
+import io.grpc.Context;
 import io.grpc.Status;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -13,12 +14,14 @@ import squall.replication.Node;
 import squall.replication.NodeConfig;
 import squall.replication.ReplicatedStateMachine;
 import squall.server.Front;
+import squall.server.call.Caller;
+import squall.server.call.CallersLoop;
 import squall.server.call.Calls;
 import squall.server.host.transport.Positions;
 import squall.server.objects.StoreAccess;
 import squall.simulation.check.Check;
 
-/** One life of a server: the real node and the real front, with no transport. */
+/** One life of a server: the real node and the real front, with no sockets. */
 public final class ServerProcess {
 
   private static final long RESERVE_BYTES = 4 << 10;
@@ -31,6 +34,7 @@ public final class ServerProcess {
   private final Node node;
   private final CompletableFuture<Front> front;
   private final Loop transport;
+  private final CallersLoop callers;
   private final Set<ServerEnd<?>> calls = new LinkedHashSet<>();
 
   ServerProcess(Stage stage, SimServer server, Platform platform, NodeConfig config)
@@ -48,7 +52,8 @@ public final class ServerProcess {
     node = Node.start(platform, config, stage.audit().watch(config.self(), machines));
     node.setDiskReserve(RESERVE_BYTES);
     Loop loop = node.onClusterTime(platform.newLoop("front"));
-    transport = platform.newLoop("transport");
+    transport = node.onClusterTime(platform.newLoop("transport"));
+    callers = CallersLoop.alwaysAwake(transport);
     StoreAccess stores =
         new StoreAccess(config.clusterId(), _ -> stage.bucket(), transport, Positions.NONE);
     front =
@@ -105,7 +110,10 @@ public final class ServerProcess {
                   "%d bytes wait in %s.",
                   waiting,
                   server);
-          task.accept(front.join());
+          // A real transport hands large requests over from another thread.
+          Context.ROOT
+              .withValue(Caller.LOOP, stage.oneIn(4) ? null : callers)
+              .run(() -> task.accept(front.join()));
         });
   }
 

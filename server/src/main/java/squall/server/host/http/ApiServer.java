@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -48,6 +49,7 @@ import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.CallGuard;
 import squall.server.host.transport.Connections;
 import squall.server.host.transport.Positions;
+import squall.server.host.transport.SocketLoops;
 
 /** A server's one port for clients: every service in every protocol, health and metrics. */
 public final class ApiServer implements AutoCloseable {
@@ -75,16 +77,24 @@ public final class ApiServer implements AutoCloseable {
    * @param services every loop that works on calls
    * @param background turns large replies into JSON
    * @param entryMs how long the partitions behind those loops now take over an entry
+   * @param lent null if services do all their work on their own loops
    */
   public record Threads(
-      List<? extends Executor> services, Executor background, LongSupplier entryMs) {}
+      List<? extends Executor> services,
+      Executor background,
+      LongSupplier entryMs,
+      @Nullable SocketLoops lent) {
+    public Threads(List<? extends Executor> services, Executor background, LongSupplier entryMs) {
+      this(services, background, entryMs, null);
+    }
+  }
 
   private final Options options;
   private final PrometheusMeterRegistry metrics;
   private final Connections connections;
   private final CallGuard guard;
   private final Executor largeReplies;
-  private final EventLoopGroup acceptingLoop = loops(1, "accept");
+  private final EventLoopGroup acceptingLoop = loops(1, "accept", sockets());
   private final EventLoopGroup workerLoops;
   private final EventLoopGroup callerLoops;
   private final CompletableFuture<Channel> listener = new CompletableFuture<>();
@@ -96,8 +106,10 @@ public final class ApiServer implements AutoCloseable {
       Options options, Threads threads, TokenCheck tokens, PrometheusMeterRegistry metrics) {
     this.options = options;
     this.metrics = metrics;
-    workerLoops = loops(options.workerLoops(), "workers");
-    callerLoops = loops(options.callerLoops(), "callers");
+    workerLoops = loops(options.workerLoops(), "workers", sockets());
+    SocketLoops lent = threads.lent();
+    callerLoops =
+        loops(options.callerLoops(), "callers", lent == null ? sockets() : lent.lend(sockets()));
     connections = new Connections(options.maxConnections());
     guard =
         new CallGuard(
@@ -106,6 +118,9 @@ public final class ApiServer implements AutoCloseable {
             threads.entryMs(),
             options.callBytes(),
             loop -> options.unsentBytes() / Iterables.size(loop.parent()));
+    if (lent != null) {
+      guard.lend(lent);
+    }
     largeReplies = threads.background();
     gauge("squall.connections", "Clients' connections.", connections::open);
     gauge(
@@ -156,11 +171,12 @@ public final class ApiServer implements AutoCloseable {
   }
 
   /** Commands turn native transports off, and are trained against this port. */
-  private static EventLoopGroup loops(int count, String name) {
-    return new MultiThreadIoEventLoopGroup(
-        count,
-        new DefaultThreadFactory(name, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  private static IoHandlerFactory sockets() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  private static EventLoopGroup loops(int count, String name, IoHandlerFactory sockets) {
+    return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name, true), sockets);
   }
 
   /** Until now it has sent callers to other servers whenever it was slow. */

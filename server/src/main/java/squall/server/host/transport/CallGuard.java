@@ -12,10 +12,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import squall.server.call.CallersLoop;
 import squall.server.call.Refusal;
 import squall.server.host.security.Access;
 import squall.server.host.security.TokenCheck;
@@ -44,6 +46,7 @@ public final class CallGuard {
   private volatile boolean avoided;
   private volatile Positions positions = Positions.NONE;
   private volatile String serverUrls = "";
+  private volatile Function<EventLoop, @Nullable CallersLoop> lentLoops = _ -> null;
   private @Nullable ByteString tokensChecked;
 
   /**
@@ -111,6 +114,15 @@ public final class CallGuard {
 
   boolean isAvoided() {
     return avoided;
+  }
+
+  /** Before the first connection. Services may then carry calls out on these loops. */
+  public void lend(SocketLoops loops) {
+    lentLoops = loops::of;
+  }
+
+  @Nullable CallersLoop asLent(EventLoop thread) {
+    return lentLoops.apply(thread);
   }
 
   public void checkPositions(Positions by) {

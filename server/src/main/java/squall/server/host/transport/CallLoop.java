@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import squall.server.call.CallersLoop;
 
 /** One event loop's open calls, and the queues in which they wait to begin. */
 final class CallLoop {
@@ -21,6 +23,10 @@ final class CallLoop {
 
   final EventLoop thread;
   final CallGuard guard;
+
+  /** Null if services must not work on this thread. */
+  final @Nullable CallersLoop lent;
+
   final UnsentReplies unsent;
   final StreamBacklog backlog;
 
@@ -36,6 +42,7 @@ final class CallLoop {
   CallLoop(EventLoop thread, CallGuard guard, long unsentBytes) {
     this.thread = thread;
     this.guard = guard;
+    lent = guard.asLent(thread);
     unsent = new UnsentReplies(unsentBytes);
     backlog = new StreamBacklog(this, unsentBytes / 2);
     long strangersBytes = Math.max(LEAST_UNCHARGED_BYTES, unsentBytes / 8);

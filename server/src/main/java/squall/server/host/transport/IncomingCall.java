@@ -192,7 +192,9 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
                 Caller.PAGE_BYTES,
                 pageBytes,
                 Tokens.CALLER,
-                pass);
+                pass,
+                Caller.LOOP,
+                loop.thread.inEventLoop() ? loop.lent : null);
     Context before = caller.attach();
     try {
       Listener<Message> started = endpoint.start(this);

@@ -17,10 +17,10 @@ import squall.server.route.Partitions;
 
 /**
  * Reads single jobs. Those that are asked of one partition before the same beat share a query. None
- * joins a query that has left, so each is answered as of some time after it was asked. The front's
- * loop owns it.
+ * joins a query that has left, so each is answered as of some time after it was asked. The loop of
+ * its {@link Partitions} owns it.
  */
-final class JobLookups {
+public final class JobLookups {
   private final Partitions partitions;
   private final boolean brief;
 
@@ -29,12 +29,12 @@ final class JobLookups {
 
   private record Lookup(JobId id, CompletableFuture<EncodedJob> job) {}
 
-  JobLookups(Partitions partitions, boolean brief) {
+  public JobLookups(Partitions partitions, boolean brief) {
     this.partitions = partitions;
     this.brief = brief;
   }
 
-  CompletableFuture<EncodedJob> get(JobId id) {
+  public CompletableFuture<EncodedJob> get(JobId id) {
     Lookup lookup = new Lookup(id, new CompletableFuture<>());
     int partition = id.partition(partitions.count());
     List<Lookup> lookups = gathering.get(partition);

@@ -43,6 +43,11 @@ public record HiddenValues(Token token) {
     return Privacy.limits(token) ? () -> read.get().thenApply(this::hide) : read;
   }
 
+  /** The same for a reply that is at hand. */
+  public <T extends Message> T in(T reply) {
+    return Privacy.limits(token) ? hide(reply) : reply;
+  }
+
   private <T extends Message> T hide(T reply) {
     byte[] bytes = hide(reply.toByteArray(), reply.getDescriptorForType());
     return Encoded.as(reply, UnsafeByteOperations.unsafeWrap(bytes));

@@ -17,7 +17,6 @@ import squall.api.Tail;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
-import squall.core.proto.EncodedJob;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.server.fleet.Machines;
@@ -28,11 +27,6 @@ import squall.server.jobs.input.Checks;
 
 /** Reads of jobs by ID. Each checks its request, and returns what the loop is to do. */
 public record JobReads(Finder finder, Machines machines) {
-
-  public Supplier<CompletableFuture<EncodedJob>> job(String text) {
-    JobId id = finder.jobId(text);
-    return () -> finder.encodedJob(id, false);
-  }
 
   public Supplier<CompletableFuture<GetJobsReply>> jobs(GetJobsRequest request) {
     Checks.atMost("IDs in one call", request.getIdsCount(), Limits.ITEMS_IN_CALL);

@@ -5,14 +5,17 @@ import static squall.server.call.Refusal.Kind.UNAVAILABLE;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
+import squall.core.proto.LaneRoom;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Submit;
 import squall.replication.Cluster.Member;
 import squall.server.FrontParts;
+import squall.server.board.Board;
 import squall.server.board.MemoryBudget;
 import squall.server.board.QueueView;
 import squall.server.call.Refusal;
@@ -80,6 +83,25 @@ final class Admission {
                     : backlog.submit(partition, order, load));
     comingBytes += load.laneBytes();
     return reply.whenComplete((_, _) -> comingBytes -= load.laneBytes());
+  }
+
+  /**
+   * Counts one job of a queue as admitted, unless anything is short. Then only {@link #submit} can
+   * decide. Any thread may call.
+   */
+  boolean admitsAtOnce(int partition, String queue) {
+    Board board = parts.board();
+    boolean plenty =
+        parts.config().backlogLimit() == 0
+            && !board.isStalled(partition)
+            && !board.diskShort(partition)
+            && !board.isStoppedForDisks(partition)
+            && parts.memory().startedShortage() == null
+            && parts.memory().laneRoom() == LaneRoom.LANE_ROOM_FOR_ALL;
+    if (plenty) {
+      var _ = rates.offer(new SubmissionLoad(1, Set.of(queue), 0, 0));
+    }
+    return plenty;
   }
 
   /** Throws unless a partition has room for staged rows, which count as heavy. */

@@ -62,7 +62,13 @@ final class Intake {
    */
   CompletableFuture<OrderReply> save(
       int home, Order order, Supplier<CompletableFuture<Submit>> contents) {
-    var reply = Repeats.orFirstReply(attempt(home, order, contents), finder, home, order);
+    return settle(home, order, attempt(home, order, contents));
+  }
+
+  /** What the caller is told of an attempt to save a submission. */
+  CompletableFuture<OrderReply> settle(
+      int home, Order order, CompletableFuture<OrderReply> attempt) {
+    var reply = Repeats.orFirstReply(attempt, finder, home, order);
     return admission.blamingDisks(home, reply).thenApply(Intake::accepted);
   }
 
@@ -115,7 +121,7 @@ final class Intake {
             .toString();
   }
 
-  private static OrderReply accepted(OrderReply reply) {
+  static OrderReply accepted(OrderReply reply) {
     if (reply.getRuling() == Ruling.RULING_KEY_CONFLICT) {
       throw Refusal.Kind.CONFLICT.because(UsedKeys.refusal(firstId(reply)));
     }

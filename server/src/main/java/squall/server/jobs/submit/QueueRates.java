@@ -6,7 +6,7 @@ import squall.platform.Loop;
 
 /**
  * How many jobs each queue has offered to this server lately, refused or not. Counts halve every
- * two seconds, so memory follows the queues that are submitting. The front's loop owns it.
+ * two seconds, so memory follows the queues that are submitting. Any thread may use it.
  */
 final class QueueRates {
   private static final int HALF_LIFE_MS = 2_000;
@@ -25,7 +25,7 @@ final class QueueRates {
   }
 
   /** Counts a submission, and gives the lightness of its heaviest queue beside all the others. */
-  double offer(SubmissionLoad load) {
+  synchronized double offer(SubmissionLoad load) {
     age();
     long share = Math.ceilDiv(load.jobs(), load.queues().size());
     long own = share;

@@ -103,9 +103,13 @@ final class SharedSettings {
     return new Split(best, JobParts.parse(job.own().concat(own.encoded())));
   }
 
-  /** A partition frees dependants, checkpoints and objects by the batch. */
+  /**
+   * A partition frees dependants, checkpoints and objects by the batch. A single job also skips the
+   * look-ups of the {@link Intake}, so it must name nothing that needs one.
+   */
   private static boolean needsOwnBatch(JobSpec job) {
     return !After.of(job).isEmpty()
+        || !job.getAfterEach().isEmpty()
         || job.getKeepCheckpoint()
         || StoreNeeds.any(job)
         || StoreNeeds.forResult(job)

@@ -13,12 +13,11 @@ import squall.api.SubmitRequest;
 import squall.api.SubmitSweepReply;
 import squall.api.SubmitSweepRequest;
 import squall.api.Token;
-import squall.core.model.JobId;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.NewBatch;
 import squall.core.proto.Order;
-import squall.core.proto.OrderReply;
 import squall.core.proto.Submit;
+import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.chores.OutboxRelay;
@@ -28,6 +27,7 @@ import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.SubmittedFiles;
 import squall.server.jobs.read.Privacy;
 import squall.server.objects.FileSettings;
+import squall.server.route.Partitions;
 
 /**
  * The calls that make jobs. Each checks and encodes its request on the caller's thread, and returns
@@ -36,6 +36,8 @@ import squall.server.objects.FileSettings;
 public final class SubmitCalls {
   private final Finder finder;
   private final OutboxRelay relay;
+  private final Loop front;
+  private final Admission admission;
   private final Intake intake;
   private final Staging staging;
   private final Reruns reruns;
@@ -45,14 +47,15 @@ public final class SubmitCalls {
   public SubmitCalls(FrontParts parts, Finder finder, OutboxRelay relay) {
     this.finder = finder;
     this.relay = relay;
-    Admission admission = new Admission(parts);
+    front = parts.loop();
+    admission = new Admission(parts);
     intake = new Intake(parts, finder, relay, admission);
     staging = new Staging(finder, relay, admission);
     reruns = new Reruns(finder, intake);
     privacy = new Privacy(finder);
   }
 
-  public Supplier<CompletableFuture<SubmitReply>> submit(SubmitRequest request, Token token) {
+  public CheckedJobs check(SubmitRequest request, Token token) {
     LateRefusal late = new LateRefusal();
     Order order =
         PlainJobs.order(request, token, shared, late)
@@ -60,14 +63,23 @@ public final class SubmitCalls {
             .setCall(IdempotencyKeys.call(request.getCallId()))
             .setBy(token.getName())
             .build();
-    Submit submit = order.getSubmit();
-    return () ->
-        intake
-            .save(
-                intake.home(order.getKey()),
-                order,
-                late.or(() -> privacy.checkInputs(token, submit)))
-            .thenApply(reply -> ids(submit, reply));
+    return new CheckedJobs(order, token, late);
+  }
+
+  /** Call it on the front's loop. */
+  public CompletableFuture<SubmitReply> save(CheckedJobs jobs) {
+    Order order = jobs.order();
+    return intake
+        .save(
+            intake.home(order.getKey()),
+            order,
+            jobs.late.or(() -> privacy.checkInputs(jobs.token, order.getSubmit())))
+        .thenApply(jobs::ids);
+  }
+
+  /** For a callers' loop, with its own way to the partitions. */
+  public DirectSubmissions directFrom(Loop loop, Partitions partitions) {
+    return new DirectSubmissions(loop, partitions, admission, intake, front);
   }
 
   public Supplier<CompletableFuture<StageRowsReply>> stageRows(StageRowsRequest request) {
@@ -152,16 +164,5 @@ public final class SubmitCalls {
     return Submit.newBuilder()
         .addBatches(NewBatch.newBuilder().setHeader(header))
         .setFiles(files.bytes());
-  }
-
-  private static SubmitReply ids(Submit submit, OrderReply reply) {
-    SubmitReply.Builder ids = SubmitReply.newBuilder();
-    for (int batch = 0; batch < submit.getBatchesCount(); batch++) {
-      int first = batch < reply.getFirstIndexesCount() ? reply.getFirstIndexes(batch) : 0;
-      for (int job = 0; job < submit.getBatches(batch).getCount(); job++) {
-        ids.addIds(new JobId(reply.getBatches(batch), first + job).toString());
-      }
-    }
-    return ids.build();
   }
 }

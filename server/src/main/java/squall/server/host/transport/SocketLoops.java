@@ -1,0 +1,127 @@
+package squall.server.host.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import squall.platform.Loop;
+import squall.platform.real.ThreadLoop;
+import squall.server.call.CallersLoop;
+
+/** Lends the callers' event loops to the services, as loops like any other. */
+public final class SocketLoops {
+  private final Loop host;
+  private final Map<Executor, CallersLoop> loops = new ConcurrentHashMap<>();
+
+  /** They have the clocks of {@code host}, and their failures are thrown there. */
+  public SocketLoops(Loop host) {
+    this.host = host;
+  }
+
+  /** The event loops that are made with the result are lent. */
+  public IoHandlerFactory lend(IoHandlerFactory plain) {
+    return thread -> {
+      RestingSockets sockets = new RestingSockets(plain.newHandler(thread));
+      loops.put(thread, new CallersLoop(new Lent((EventLoop) thread), ms -> sockets.restFor(ThreadLoop.nanosUntil(ms))));
+      return sockets;
+    };
+  }
+
+  /** Null for one that is not lent. */
+  public @Nullable CallersLoop of(EventLoop thread) {
+    return loops.get(thread);
+  }
+
+  private final class Lent implements Loop {
+    private final EventLoop thread;
+    private final RandomGenerator random = new SplittableRandom();
+
+    Lent(EventLoop thread) {
+      this.thread = thread;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      try {
+        thread.execute(() -> runOrHalt(task));
+      } catch (RejectedExecutionException _) {
+        // The port has been closed, with all its calls.
+      }
+    }
+
+    /** A timer goes behind the calls that were read in its turn. */
+    @Override
+    public Timer schedule(long delayMs, Runnable task) {
+      Timed timed = new Timed(task);
+      long delayNanos = ThreadLoop.nanosUntil(nowMs() + delayMs);
+      if (!thread.isShuttingDown()) {
+        timed.due = thread.schedule(() -> execute(timed), delayNanos, NANOSECONDS);
+      }
+      return timed;
+    }
+
+    @Override
+    public long nowMs() {
+      return host.nowMs();
+    }
+
+    @Override
+    public long wallMs() {
+      return host.wallMs();
+    }
+
+    @Override
+    public long machineMs() {
+      return host.machineMs();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return random;
+    }
+
+    /** Netty would log the failure, and go on with state that is in doubt. */
+    private void runOrHalt(Runnable task) {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        host.execute(
+            () -> {
+              throw new IllegalStateException("A task failed on a callers' loop.", e);
+            });
+      }
+    }
+  }
+
+  private static final class Timed implements Loop.Timer, Runnable {
+    private @Nullable Runnable task;
+    private @Nullable Future<?> due;
+
+    Timed(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (task != null) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+      if (due != null) {
+        due.cancel(false);
+      }
+    }
+  }
+}
