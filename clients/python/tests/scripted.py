@@ -13,7 +13,7 @@ Script = Callable[[str, Json], tuple[int, Json]]
 
 
 @contextlib.contextmanager
-def scripted(script: Script, servers: str = "", avoid: bool = False) -> Iterator[str]:
+def scripted(script: Script, servers: str = "", avoid: bool = False, leaders: Callable[[], str] = str) -> Iterator[str]:
     """Yields its URL. It keeps connections open and tells of `servers`, as a real one does."""
 
     class Handler(BaseHTTPRequestHandler):
@@ -33,6 +33,8 @@ def scripted(script: Script, servers: str = "", avoid: bool = False) -> Iterator
                 self.send_response_only(status)
                 self.send_header("Content-Length", str(len(body)))
                 self.send_header("Squall-Servers", servers)
+                if "Squall-Leaders" in self.headers:
+                    self.send_header("Squall-Leaders", leaders())
                 if avoid:
                     self.send_header("Squall-Avoid", "true")
                 self.end_headers()

@@ -4,11 +4,13 @@ import contextlib
 import math
 import random
 import time
+from dataclasses import replace
 from http import HTTPStatus
 from queue import Empty, SimpleQueue
 
 from . import _keys, errors
 from ._json import Json
+from ._leaders import Leaders
 from ._position import Position
 from ._server import Attempt, NoAnswer, Outcome, Refusal, Request, Server, is_untrusted
 from ._settings import Settings
@@ -46,11 +48,14 @@ class Cluster:
         position = Position()
         self.servers = [Server(url, settings, position) for url in settings.urls]
         self.spares = Spares(settings, position)
+        self.leaders = Leaders(self.servers)
         self.favourite = random.choice(self.servers)
         self.give_up_after_s = give_up_after_s
         self._usual_s = 0.0
 
     def call(self, request: Request) -> Json:
+        if request.hurried and self.leaders.should_ask():
+            request = replace(request, asks_for_leaders=True)
         return _Call(self, request).answer()
 
     def timed(self, took_s: float) -> None:
@@ -59,6 +64,10 @@ class Cluster:
     def patience_s(self, server: Server) -> float:
         """For how long it may answer nothing before a hurried call also goes to another."""
         return max(server.patience_s(), 2 * self._usual_s)
+
+    def patience_at_leader_s(self) -> float:
+        """The same for a leader. Whichever server answered last would have told of its loss."""
+        return self.patience_s(max(self.servers, key=lambda server: server.answered_at))
 
     def answered_by(self, server: Server) -> None:
         if not server.avoid:
@@ -87,7 +96,9 @@ class _Call:
         self._request = request
         given = cluster.servers
         first = given.index(cluster.favourite) if cluster.favourite in given else 0
-        self._free = list(dict.fromkeys([cluster.favourite, *given[first:], *given[:first]]))
+        self._leader = cluster.leaders.leader_for(request) if request.hurried else None
+        order = [self._leader or cluster.favourite, cluster.favourite, *given[first:], *given[:first]]
+        self._free = list(dict.fromkeys(order))
         self._open: dict[Server, Attempt] = {}
         self._outcomes: SimpleQueue[tuple[Server, Outcome]] = SimpleQueue()
         self._last_failures: dict[Server, Refusal | NoAnswer] = {}
@@ -117,7 +128,10 @@ class _Call:
                 self._early = None
                 self._cluster.spares.hear(server.listed)
                 if isinstance(outcome, dict):
-                    self._cluster.answered_by(server)
+                    if server is not self._leader or server.avoid:
+                        self._cluster.answered_by(server)
+                    if self._request.asks_for_leaders:
+                        self._cluster.leaders.hear(server.leaders)
                     if self._request.hurried:
                         self._cluster.timed(took_s)
                     return outcome
@@ -141,10 +155,15 @@ class _Call:
                 return min(latest, max(silent_until, now + _SPARE_CHECK_S))
         if not self._find_free():
             return now + self._request.patience_s
+        if self._leader and (self._open or self._failures):
+            self._cluster.leaders.doubt(self._leader)
+            self._leader = None
         server = self._free.pop(0)
         wait_s = self._request.patience_s
         if self._request.hurried and not self._open:
             wait_s = self._cluster.patience_s(server)
+            if server is self._leader:
+                wait_s = max(wait_s, self._cluster.patience_at_leader_s())
             self._early = (server, wait_s)
         self._open[server] = Attempt(server, self._request, self._outcomes)
         return time.monotonic() + wait_s

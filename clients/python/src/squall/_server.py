@@ -48,6 +48,8 @@ class Request:
         patience_s: The silence after which another server is asked as well.
         limit_s: The silence after which an attempt is given up.
         hurried: It is so small and so common that a copy of it may follow within moments.
+        key: That of a submission, which decides its partition.
+        asks_for_leaders: Whether the answer is to name each partition's leader.
     """
 
     path: str
@@ -55,6 +57,12 @@ class Request:
     patience_s: float
     limit_s: float
     hurried: bool = False
+    key: str = ""
+    asks_for_leaders: bool = False
+
+
+# A server refuses this at once and by itself, and tells its list if it knows the token.
+GREETING = Request("/v1/jobs/none", None, patience_s=1, limit_s=5)
 
 
 @dataclass(frozen=True)
@@ -86,6 +94,7 @@ class Server:
     Attributes:
         listed: The cluster's URLs, with commas between them, as this server last told them. Only a
             server that knows the token tells.
+        leaders: Who leads each partition, as this server last told it.
         avoid: Whether its last answer asked callers to prefer another server.
     """
 
@@ -107,6 +116,7 @@ class Server:
             "Content-Type": "application/json",
         }
         self.listed = ""
+        self.leaders = ""
         self.avoid = False
         self.answered_at = -math.inf
         self.position = position
@@ -258,10 +268,13 @@ class Attempt:
                 connection.close()
                 return _refusal(answer, page)
         headers = {**self._server.headers, "Squall-Position": position.text}
+        if request.asks_for_leaders:
+            headers["Squall-Leaders"] = "?"
         connection.request(method, request.path, request.body, headers)
         response = connection.getresponse()
         body = response.read()
         self._server.listed = response.headers.get("Squall-Servers", self._server.listed)
+        self._server.leaders = response.headers.get("Squall-Leaders", self._server.leaders)
         self._server.avoid = "Squall-Avoid" in response.headers
         self._server.answered_at = time.monotonic()
         position.hear(response.headers.get("Squall-Position", position.text))

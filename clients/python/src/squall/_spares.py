@@ -9,7 +9,7 @@ from queue import SimpleQueue
 from urllib.parse import urlsplit
 
 from ._position import Position
-from ._server import Attempt, Outcome, Request, Server
+from ._server import GREETING, Attempt, Outcome, Server
 from ._settings import Settings
 
 _BETWEEN_SEARCHES_S = 1
@@ -17,9 +17,6 @@ _MOST_UNLISTED = 16
 
 # With so many URLs, asking each for the list would only add handshakes to a slow start.
 _ENOUGH_WAYS = 3
-
-# A server refuses this at once and by itself, and tells its list if it knows the token.
-_GREETING = Request("/v1/jobs/none", None, patience_s=1, limit_s=5)
 
 
 class Spares:
@@ -87,7 +84,7 @@ class Spares:
     def _greeted(self, url: str, address: str | None = None) -> Server:
         server = Server(url, self._settings, self._position, address)
         outcomes: SimpleQueue[tuple[Server, Outcome]] = SimpleQueue()
-        Attempt(server, _GREETING, outcomes)
+        Attempt(server, GREETING, outcomes)
         outcomes.get()
         server.close_idle()
         return server

@@ -534,7 +534,8 @@ class Client:
         return self._post(path, body, patience_s)
 
     def _post(self, path: str, body: Json, patience_s: float) -> Json:
-        return self._cluster.call(_request(path, encode(_keys.ensure(path, body)), patience_s))
+        keyed = _keys.ensure(path, body)
+        return self._cluster.call(_request(path, encode(keyed), patience_s, keyed.get("key", "")))
 
     def _store(self) -> Store:
         call = functools.partial(self._post, patience_s=_SCAN_S)
@@ -548,8 +549,8 @@ class Client:
         return contextlib.closing(_job_files.Uploader(self._store))
 
     def _submit(self, jobs: list[bytes], submission: Json) -> list[str]:
-        body = encode_with(_keys.ensure("/v1/jobs", submission), "jobs", jobs)
-        request = _request("/v1/jobs", body, _QUICK_S)
+        keyed = _keys.ensure("/v1/jobs", submission)
+        request = _request("/v1/jobs", encode_with(keyed, "jobs", jobs), _QUICK_S, keyed["key"])
         return list(self._cluster.call(request)["ids"])
 
     def _stage(self, rows: Iterable[_rows.Row], sweep: Json, options: SweepOptions) -> Json:
@@ -592,10 +593,10 @@ class Client:
         return int(reply.get("changed", 0))
 
 
-def _request(path: str, body: bytes | None, patience_s: float) -> Request:
+def _request(path: str, body: bytes | None, patience_s: float, key: str = "") -> Request:
     small = len(body) <= _SMALL_BYTES if body and path == "/v1/jobs" else False
     hurried = small or (body is None and re.fullmatch(r"/v1/jobs/[^/?]+", path) is not None)
-    return Request(path, body, patience_s, _ATTEMPT_LIMIT_S * patience_s, hurried)
+    return Request(path, body, patience_s, _ATTEMPT_LIMIT_S * patience_s, hurried, key)
 
 
 def _checked(job: JobSpec, checks: SubmissionChecks) -> tuple[Json, Inputs]:

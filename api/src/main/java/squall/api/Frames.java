@@ -66,5 +66,11 @@ public final class Frames {
    */
   public static final byte AVOID = 10;
 
+  /**
+   * Outside any call. A client asks with an empty one. The server's has the {@link Leaders} as
+   * text, and is then sent as {@link #SERVERS} is.
+   */
+  public static final byte LEADERS = 11;
+
   private Frames() {}
 }

@@ -82,12 +82,20 @@ final class Call<Q, R> {
       end();
       return;
     }
-    Optional<Server> server = freeServer();
+    Router router = caller.servers().router();
+    Optional<Server> leader =
+        hurried && failures + silences == 0 && open.isEmpty()
+            ? router.leaderFor(request)
+            : Optional.empty();
+    Optional<Server> server = leader.or(this::freeServer);
     if (server.isEmpty()) {
       after(Pace.QUICK.patience(), () -> retryAfter(Duration.ZERO));
       return;
     }
-    Attempt attempt = new Attempt(server.get());
+    if (hurried) {
+      router.using(server.get());
+    }
+    Attempt attempt = new Attempt(server.get(), leader.isPresent());
     open.add(attempt);
     if (hurried && open.size() == 1 && silences == 0) {
       after(Duration.ofNanos(attempt.patienceNanos), () -> checkEarly(attempt));
@@ -310,10 +318,13 @@ final class Call<Q, R> {
 
     private @Nullable R reply;
 
-    Attempt(Server server) {
+    Attempt(Server server, boolean atLeader) {
       this.server = server;
       this.answersAtStart = server.answers();
-      this.patienceNanos = caller.servers().patienceNanos(server);
+      this.patienceNanos =
+          atLeader
+              ? caller.servers().patienceAtLeaderNanos()
+              : caller.servers().patienceNanos(server);
       this.wasConnected = server.isConnected();
       this.window = pace.equals(Pace.QUICK) ? server.windowFor(method) : null;
     }

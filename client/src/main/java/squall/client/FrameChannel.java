@@ -45,6 +45,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Frames;
+import squall.api.Leaders;
 import squall.api.Limits;
 
 /**
@@ -89,6 +90,8 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
   private final ServerUrl server;
   private final Greeting greeting;
   private Consumer<List<ServerUrl>> onServers = servers -> {};
+  private Consumer<Leaders> onLeaders = leaders -> {};
+  private long heardNanos = System.nanoTime();
   private @Nullable Connection connection;
   private boolean closed;
   private boolean untrusted;
@@ -126,6 +129,32 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
    */
   public void onServers(Consumer<List<ServerUrl>> listener) {
     onLoop(() -> onServers = listener);
+  }
+
+  /**
+   * Has the server tell who leads each partition, with its next answer and after each change, for
+   * as long as the present connection lasts. Only its loop may ask.
+   */
+  void askForLeaders(Consumer<Leaders> listener) {
+    onLeaders = listener;
+    if (connection != null && connection.greeted && !connection.askedForLeaders) {
+      connection.askedForLeaders = true;
+      connection.write(frame(0, Frames.LEADERS, 0));
+    }
+  }
+
+  /** Has the server say something, if it can. Only its loop may ask. */
+  void greet() {
+    if (connection == null) {
+      connect();
+    } else if (connection.greeted) {
+      connection.write(frame(0, Frames.PING, 0));
+    }
+  }
+
+  /** When the server last sent anything. Only its loop may ask. */
+  long heardNanos() {
+    return heardNanos;
   }
 
   /** Connects without a call, unless it has a connection. Only its loop may ask. */
@@ -250,6 +279,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
 
     private boolean greeted;
     private boolean avoid;
+    private boolean askedForLeaders;
     private boolean flushDue;
 
     Connection(int earlier) {
@@ -397,6 +427,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf bytes)
         throws Exception {
       silentChecks = 0;
+      heardNanos = System.nanoTime();
       for (ByteBuf frame; (frame = (ByteBuf) super.decode(context, bytes)) != null; ) {
         try {
           greeted = true;
@@ -412,6 +443,8 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
             POSITIONS.split(sharedPosition).forEach(greeting.keeper()::heard);
           } else if (kind == Frames.SERVERS) {
             hearServers(frame.toString(UTF_8));
+          } else if (kind == Frames.LEADERS) {
+            onLeaders.accept(Leaders.parse(frame.toString(UTF_8)));
           } else if (kind == Frames.AVOID) {
             avoid = frame.readBoolean();
           }

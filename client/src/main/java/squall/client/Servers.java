@@ -53,6 +53,7 @@ final class Servers {
   private final List<Server> order = new ArrayList<>();
   private final Map<ServerUrl, Server> spares = new HashMap<>();
   private final Lists lists;
+  private final Router router;
   private long usualNanos;
   private long dialledNanos = System.nanoTime() - BETWEEN_DIALS_NANOS;
 
@@ -61,6 +62,7 @@ final class Servers {
     this.channels = channels;
     this.thread = thread;
     channels.settings().servers().forEach(url -> order.add(newServer(url)));
+    router = new Router(order);
     Collections.rotate(order, -first);
     // Or all the clients of a failed server would move to the same one.
     Collections.shuffle(order.subList(1, order.size()));
@@ -68,6 +70,10 @@ final class Servers {
 
   Lists lists() {
     return lists;
+  }
+
+  Router router() {
+    return router;
   }
 
   int count() {
@@ -104,7 +110,17 @@ final class Servers {
     return Math.max(server.patience().toNanos(), 2 * usualNanos);
   }
 
+  /** The same for a leader. Whichever server answered last would have told of its loss. */
+  long patienceAtLeaderNanos() {
+    return order.stream()
+        .filter(Server::isConnected)
+        .mapToLong(this::patienceNanos)
+        .max()
+        .orElse(0);
+  }
+
   void demote(Server server) {
+    router.doubt(server);
     if (order.remove(server) && (server.isConnected() || !spares.containsValue(server))) {
       order.add(server);
     }

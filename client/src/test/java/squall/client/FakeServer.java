@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.AdminGrpc;
 import squall.api.FleetsGrpc;
 import squall.api.JobsGrpc;
+import squall.api.Leaders;
 import squall.api.LeasesGrpc;
 import squall.server.host.http.LoopbackServer;
 import squall.server.host.security.TlsFiles;
@@ -100,6 +101,11 @@ final class FakeServer implements AutoCloseable {
 
   void advertise(ServerUrl... urls) {
     server.advertise(Stream.of(urls).map(ServerUrl::toString).toList());
+  }
+
+  /** Names the leader of each partition, to clients that ask. */
+  void advertiseLeaders(ServerUrl... byPartition) {
+    server.advertise(new Leaders(Stream.of(byPartition).map(ServerUrl::toString).toList()));
   }
 
   void askToBeAvoided() {

@@ -282,6 +282,13 @@ public final class Node implements Cluster {
     return roster.directory().getServersList().stream().map(Directories::server).toList();
   }
 
+  /** Of the server that leads a partition, as last heard. Empty if none within reach does. */
+  public String leadersUrl(int partition) {
+    Report leader = roster.leaderReport(partition);
+    var listing = leader == null ? null : roster.listing(leader.getLeader());
+    return listing == null ? "" : listing.getUrl();
+  }
+
   /** How many listed servers are neither leaving nor lost. */
   public int staying() {
     return roster.staying().size();

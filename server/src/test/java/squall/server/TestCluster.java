@@ -1,6 +1,5 @@
 package squall.server;
 
-import squall.server.call.CallersLoop;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -28,6 +27,7 @@ import squall.platform.sim.World;
 import squall.replication.Receipt;
 import squall.replication.ReplicatedStateMachine;
 import squall.server.call.Caller;
+import squall.server.call.CallersLoop;
 import squall.server.host.Divergences;
 import squall.server.host.transport.Positions;
 import squall.server.objects.StoreAccess;

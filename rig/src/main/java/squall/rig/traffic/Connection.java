@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
 import static io.netty.handler.codec.http2.Http2CodecUtil.MAX_INITIAL_WINDOW_SIZE;
 
+import squall.api.Leaders;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
@@ -65,6 +66,7 @@ final class Connection extends ByteToMessageDecoder {
   private final IntObjectHashMap<Call> open = new IntObjectHashMap<>();
   private @Nullable ChannelHandlerContext context;
   private @Nullable ByteBuf unsent;
+  private Leaders leaders = Leaders.UNKNOWN;
   private boolean ready;
   private boolean goingAway;
   private long maxOpen = MAX_OPEN_CALLS;
@@ -83,6 +85,11 @@ final class Connection extends ByteToMessageDecoder {
   /** Whether it will never take another call. */
   boolean isOver() {
     return goingAway || isClosed();
+  }
+
+  /** As the last answer told them whose call had asked. */
+  Leaders leaders() {
+    return leaders;
   }
 
   boolean isClosed() {
@@ -277,6 +284,8 @@ final class Connection extends ByteToMessageDecoder {
     public void onHeadersRead(
         ChannelHandlerContext ctx, int stream, Http2Headers headers, int padding, boolean last) {
       if (last) {
+        CharSequence told = headers.get(Leaders.HEADER);
+        leaders = told == null ? leaders : Leaders.parse(told.toString());
         end(stream, outcome(headers));
       }
     }

@@ -20,10 +20,12 @@ import squall.client.ServerUrl;
 final class Dialer {
   private final ConnectionSettings cluster;
   private final List<InetSocketAddress> addresses;
+  private final List<String> urls;
   private final @Nullable SslContext tls;
 
   Dialer(ConnectionSettings cluster) {
     this.cluster = cluster;
+    urls = cluster.servers().stream().map(ServerUrl::toString).toList();
     addresses =
         cluster.servers().stream()
             .map(url -> new InetSocketAddress(url.host(), url.port()))
@@ -36,6 +38,11 @@ final class Dialer {
 
   int servers() {
     return addresses.size();
+  }
+
+  /** The place of the server with this URL, or -1. */
+  int placeOf(String url) {
+    return urls.indexOf(url);
   }
 
   /** The headers of a call, which are good at any server. */

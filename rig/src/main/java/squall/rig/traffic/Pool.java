@@ -46,6 +46,12 @@ final class Pool {
     return false;
   }
 
+  /** The same for one server alone. */
+  boolean offer(int server, Attempt attempt) {
+    next = (next + 1) % connections.size();
+    return attempt.startOn(connections.get(next - next % servers + server), server);
+  }
+
   List<Connection> connections() {
     return connections;
   }

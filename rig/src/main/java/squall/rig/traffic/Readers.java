@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Status reads that move on as Squall's clients do: one that fails, or waits for a second, is sent
+ * Status reads that go to their leaders, and move on as Squall's clients do: one that fails, or waits for a second, is sent
  * to another server as well. Its first copy follows as soon as its server has answered nothing for
  * a moment. Such a server then gets only a copy of one read each second, until it answers again.
  */
@@ -50,6 +50,7 @@ final class Readers extends PooledSender {
   Readers(Share share, double own) {
     super(share, _ -> Connection.Reading.FAST);
     reads = new StatusReads(share, own);
+    reads.askForLeaders();
     answeredMs = new long[share.dialer().servers()];
     retryMs = new long[answeredMs.length];
     Arrays.fill(retryMs, NEVER);
@@ -92,8 +93,10 @@ final class Readers extends PooledSender {
 
   private void attempt(Read read) {
     int last = read.server;
+    int leader = last < 0 ? reads.leaderOf(read.job) : -1;
     var _ =
-        pool.offer((connection, server) -> server != last && startIfWell(read, connection, server))
+        (leader >= 0 && pool.offer(leader, (connection, server) -> startIfWell(read, connection, server)))
+            || pool.offer((connection, server) -> server != last && startIfWell(read, connection, server))
             || pool.offer((connection, server) -> start(read, connection, server));
   }
 
@@ -142,6 +145,7 @@ final class Readers extends PooledSender {
   }
 
   private void avoid(int server) {
+    reads.askForLeaders();
     retryMs[server] = Math.min(retryMs[server], share.nowMs() + PATIENCE_MS);
   }
 

@@ -1,5 +1,6 @@
 package squall.rig.traffic;
 
+import squall.api.Leaders;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -14,9 +15,14 @@ final class StatusReads {
   /** A flood's answers past this are only counted, or they would delay the checker. */
   private static final int CHECKED_IN_SECOND = 10_000;
 
+  private static final long ASK_EVERY_MS = 1_000;
+
   private final Share share;
   private final double own;
   private final Http2Headers method;
+  private final Http2Headers methodAskingForLeaders;
+  private Leaders leaders = Leaders.UNKNOWN;
+  private long askAtMs = Long.MAX_VALUE;
   private long second;
   private long checked;
 
@@ -24,19 +30,33 @@ final class StatusReads {
     this.share = share;
     this.own = own;
     method = share.dialer().headers(JobsGrpc.getGetJobMethod());
+    methodAskingForLeaders = share.dialer().headers(JobsGrpc.getGetJobMethod()).add(Leaders.HEADER, "?");
   }
 
   KnownJobs.Known pick() {
     return share.jobs().pick(share.random(), own);
   }
 
+  /** The next read asks who the leaders are, and from then on one a second does, as in Python. */
+  void askForLeaders() {
+    askAtMs = Long.MIN_VALUE;
+  }
+
+  /** The place of the server that was last said to lead a job's partition, or -1. */
+  int leaderOf(KnownJobs.Known job) {
+    return share.dialer().placeOf(leaders.ofJob(job.id()));
+  }
+
   /** Returns whether the connection had room. */
   boolean start(Connection connection, KnownJobs.Known job, Consumer<Outcome> ended) {
     long sentMs = share.nowMs();
+    boolean asks = sentMs >= askAtMs;
+    askAtMs = asks ? sentMs + ASK_EVERY_MS : askAtMs;
     return connection.call(
-        method,
+        asks ? methodAskingForLeaders : method,
         JobRequest.newBuilder().setId(job.id()).build(),
         (outcome, reply) -> {
+          leaders = asks && outcome == Outcome.ANSWERED ? connection.leaders() : leaders;
           if (outcome == Outcome.NOT_FOUND) {
             record(Job.newBuilder().setId(job.id()).build(), job, sentMs);
           } else if (outcome == Outcome.ANSWERED && isChecked()) {

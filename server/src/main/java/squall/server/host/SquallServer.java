@@ -13,9 +13,11 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import squall.api.Leaders;
 import squall.api.MemberQuestion;
 import squall.platform.Loop;
 import squall.platform.real.LibraryFolder;
@@ -209,6 +211,8 @@ public final class SquallServer {
     tokens.keepFresh();
     api.expelRevoked();
     api.advertise(node.members().stream().map(Cluster.Member::url).toList());
+    api.advertise(
+        new Leaders(IntStream.range(0, node.partitions()).mapToObj(node::leadersUrl).toList()));
     api.setAvoided(shouldBeAvoided());
     workersWaitMs = api.workersWaitMs();
     watchDisk();

@@ -1,11 +1,11 @@
 package squall.server.route;
 
-import squall.platform.Loop;
-import java.util.function.LongConsumer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
+import squall.platform.Loop;
 import squall.server.call.CallersLoop;
 
 /**
@@ -16,7 +16,6 @@ import squall.server.call.CallersLoop;
 final class RestingTimetable implements Timetable {
   /** A beat with fewer departures may be that of one caller, who waits for each answer. */
   private static final int BUSY_DEPARTURES = 2;
-
 
   private final Loop loop;
   private final LongConsumer restUntil;

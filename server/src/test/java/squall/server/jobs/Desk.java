@@ -109,7 +109,8 @@ public final class Desk {
     int server = calls++;
     JobsService service = cluster.front(server).jobs();
     return cluster.<Q, R>start(
-        cluster.onCallersLoop(server, (sent, caller) -> method.call(service, sent, caller)), request);
+        cluster.onCallersLoop(server, (sent, caller) -> method.call(service, sent, caller)),
+        request);
   }
 
   public <Q, R> R call(Method<Q, R> method, Q request) {

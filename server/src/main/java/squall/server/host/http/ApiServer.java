@@ -42,6 +42,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import squall.api.Leaders;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.TokenCheck;
 import squall.server.host.transport.Acceptor;
@@ -187,6 +188,11 @@ public final class ApiServer implements AutoCloseable {
   /** Sets the URLs of the cluster's servers, which workers and clients are told of. */
   public void advertise(List<String> urls) {
     guard.advertise(urls);
+  }
+
+  /** Sets what callers are told who ask for the leaders. */
+  public void advertise(Leaders leaders) {
+    guard.advertise(leaders);
   }
 
   /** Sets whether callers are told to prefer another server. Their calls are still served. */

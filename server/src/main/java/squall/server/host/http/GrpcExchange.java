@@ -90,7 +90,12 @@ final class GrpcExchange extends HttpExchange {
   @Override
   public CompletableFuture<?> reply(Message reply, Runnable sent) {
     var _ = write(reply);
-    stream.end(SUCCESS, sent);
+    String leaders = leadersToTell();
+    stream.end(
+        leaders.isEmpty()
+            ? SUCCESS
+            : new DefaultHttp2Headers(false).add(SUCCESS).add(LEADERS, leaders),
+        sent);
     return ENCODED;
   }
 

@@ -3,8 +3,10 @@ package squall.server.host.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import squall.api.Leaders;
 import squall.server.call.Calls;
 import squall.server.host.security.Tokens;
 import squall.server.host.transport.ApiMethod;
@@ -15,6 +17,11 @@ import squall.server.host.transport.IncomingCall;
 abstract class HttpExchange implements Exchange, Request.Reader {
   /** With more than this kept for a call whose token is being looked up, its connection waits. */
   private static final int EARLY_BYTES = 64 << 10;
+
+  /** Proxies allow 4 KiB for all the headers of a reply. */
+  private static final int LEADERS_BYTES = 1 << 10;
+
+  static final AsciiString LEADERS = AsciiString.cached(Leaders.HEADER);
 
   final Request request;
   final IncomingCall call;
@@ -36,6 +43,12 @@ abstract class HttpExchange implements Exchange, Request.Reader {
 
   /** Lets go of a request that will not be needed. It may be called more than once. */
   abstract void discard();
+
+  /** Empty unless its caller has asked for them. */
+  final String leadersToTell() {
+    String leaders = request.header(LEADERS) == null ? "" : request.connection.leaders();
+    return leaders.length() <= LEADERS_BYTES ? leaders : "";
+  }
 
   final void serve() {
     request.readWith(this);

@@ -125,6 +125,10 @@ final class JsonExchange extends HttpExchange {
     if (recognised) {
       response.headers().add(SERVERS, connection.serverUrls());
     }
+    String leaders = recognised ? leadersToTell() : "";
+    if (!leaders.isEmpty()) {
+      response.headers().add(LEADERS, leaders);
+    }
     if (recognised && connection.shouldAvoid()) {
       response.headers().add(AVOID, "true");
       request.makeLast();

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import squall.api.Leaders;
 import squall.api.Role;
 import squall.api.SubmitRequest;
 import squall.api.Token;
@@ -61,6 +62,10 @@ public final class LoopbackServer implements AutoCloseable {
 
   public void advertise(List<String> urls) {
     api.advertise(urls);
+  }
+
+  public void advertise(Leaders leaders) {
+    api.advertise(leaders);
   }
 
   public void setAvoided(boolean avoid) {

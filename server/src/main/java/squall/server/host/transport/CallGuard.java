@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import squall.api.Leaders;
 import squall.server.call.CallersLoop;
 import squall.server.call.Refusal;
 import squall.server.host.security.Access;
@@ -46,6 +47,7 @@ public final class CallGuard {
   private volatile boolean avoided;
   private volatile Positions positions = Positions.NONE;
   private volatile String serverUrls = "";
+  private volatile String leaders = "";
   private volatile Function<EventLoop, @Nullable CallersLoop> lentLoops = _ -> null;
   private @Nullable ByteString tokensChecked;
 
@@ -107,6 +109,14 @@ public final class CallGuard {
     }
   }
 
+  /** Sets what callers are told who ask for the leaders. */
+  public void advertise(Leaders now) {
+    String text = now.toString();
+    if (!text.equals(leaders)) {
+      leaders = text;
+    }
+  }
+
   /** Sets whether callers are told to prefer another server. Their calls are still served. */
   public void setAvoided(boolean avoid) {
     avoided = avoid;
@@ -131,6 +141,10 @@ public final class CallGuard {
 
   Positions positions() {
     return positions;
+  }
+
+  String leaders() {
+    return leaders;
   }
 
   String serverUrls() {

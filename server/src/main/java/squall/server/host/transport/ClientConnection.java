@@ -123,6 +123,11 @@ public final class ClientConnection {
     return known ? loop.guard.serverUrls() : "";
   }
 
+  /** The partitions' leaders, as text. Empty for a stranger. */
+  public String leaders() {
+    return known ? loop.guard.leaders() : "";
+  }
+
   /** Whether its caller should prefer another server. */
   public boolean shouldAvoid() {
     return loop.guard.isAvoided();

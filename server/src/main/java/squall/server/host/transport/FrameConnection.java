@@ -52,6 +52,10 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   private @Nullable CompletableFuture<Tokens.Pass> pass;
 
   private String toldServers = "";
+
+  /** Null until its client asks. */
+  private @Nullable String toldLeaders;
+
   private boolean toldToAvoid;
   private boolean usedSinceCheck;
   private boolean flushDue;
@@ -116,8 +120,11 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
     String urls = connection.serverUrls();
     if (!urls.equals(toldServers)) {
       toldServers = urls;
-      byte[] text = urls.getBytes(UTF_8);
-      write(frame(0, Frames.SERVERS, text.length).writeBytes(text), () -> {});
+      tell(Frames.SERVERS, urls);
+    }
+    if (toldLeaders != null && !toldLeaders.equals(connection.leaders())) {
+      toldLeaders = connection.leaders();
+      tell(Frames.LEADERS, toldLeaders);
     }
     if (toldToAvoid != connection.shouldAvoid()) {
       toldToAvoid = !toldToAvoid;
@@ -132,9 +139,9 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
     connection.hearPosition(position);
   }
 
-  private void tellPosition(String position) {
-    byte[] text = position.getBytes(UTF_8);
-    write(frame(0, Frames.POSITION, text.length).writeBytes(text), () -> {});
+  private void tell(byte kind, String news) {
+    byte[] text = news.getBytes(UTF_8);
+    write(frame(0, kind, text.length).writeBytes(text), () -> {});
   }
 
   private void pong() {
@@ -202,7 +209,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void flush() {
-    connection.nextPosition(positionParts).ifPresent(this::tellPosition);
+    connection.nextPosition(positionParts).ifPresent(position -> tell(Frames.POSITION, position));
     tellServers();
     flushDue = false;
     channel.flush();
@@ -240,6 +247,8 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
         pong();
       } else if (kind == Frames.POSITION) {
         hearPosition(new String(payload, UTF_8));
+      } else if (kind == Frames.LEADERS) {
+        toldLeaders = requireNonNullElse(toldLeaders, "");
       } else if (kind == Frames.OPEN) {
         open(id, new String(payload, UTF_8), pass);
       } else if (call != null) {

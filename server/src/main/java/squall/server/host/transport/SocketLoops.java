@@ -30,7 +30,10 @@ public final class SocketLoops {
   public IoHandlerFactory lend(IoHandlerFactory plain) {
     return thread -> {
       RestingSockets sockets = new RestingSockets(plain.newHandler(thread));
-      loops.put(thread, new CallersLoop(new Lent((EventLoop) thread), ms -> sockets.restFor(ThreadLoop.nanosUntil(ms))));
+      loops.put(
+          thread,
+          new CallersLoop(
+              new Lent((EventLoop) thread), ms -> sockets.restFor(ThreadLoop.nanosUntil(ms))));
       return sockets;
     };
   }

@@ -1,0 +1,83 @@
+package squall.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import squall.api.Job;
+import squall.api.JobRequest;
+import squall.api.JobSpec;
+import squall.api.JobsGrpc;
+import squall.api.SubmitReply;
+import squall.api.SubmitRequest;
+
+@Timeout(30)
+class RoutingTest {
+  private static final String JOB = "j35s-0";
+
+  @AutoClose private final FakeServer first = new FakeServer();
+  @AutoClose private final FakeServer leader = new FakeServer();
+
+  RoutingTest() throws IOException {
+    for (FakeServer server : List.of(first, leader)) {
+      Job answer = Job.newBuilder().setId(server.url().toString()).build();
+      server.on(JobsGrpc.getGetJobMethod(), request -> answer);
+      server.on(
+          JobsGrpc.getSubmitMethod(), request -> SubmitReply.newBuilder().addIds(JOB).build());
+      server.advertise(first.url(), leader.url());
+      server.advertiseLeaders(leader.url());
+    }
+  }
+
+  private static SquallClient client(ServerUrl... servers) {
+    var settings = new ConnectionSettings(List.of(servers), AccessToken.parse("secret"), null);
+    return SquallClient.connect(settings, ClientOptions.defaults().withFirstServer(0));
+  }
+
+  private static boolean isReadAt(FakeServer server, SquallClient client) {
+    return client.job(JOB).getId().equals(server.url().toString());
+  }
+
+  private static void readUntilAt(FakeServer server, SquallClient client) {
+    while (!isReadAt(server, client)) {}
+  }
+
+  @Test
+  void busyClientGoesToTheLeaderAndFollowsItsMoves() {
+    try (SquallClient client = client(first.url(), leader.url())) {
+      readUntilAt(leader, client);
+      client.submit("key", List.of(JobSpec.newBuilder().addCommand("true").build()));
+      assertThat(leader.received(SubmitRequest.class)).hasSize(1);
+
+      leader.advertiseLeaders(first.url());
+      first.advertiseLeaders(first.url());
+      readUntilAt(first, client);
+    }
+  }
+
+  @Test
+  void clientLeavesASilentLeaderThatIsStillNamed() {
+    try (SquallClient client = client(first.url(), leader.url())) {
+      readUntilAt(leader, client);
+      leader.fallSilent();
+      int before = leader.received(JobRequest.class).size();
+
+      assertThat(isReadAt(first, client)).isTrue();
+      assertThat(isReadAt(first, client)).isTrue();
+      assertThat(leader.received(JobRequest.class)).hasSize(before + 1);
+    }
+  }
+
+  @Test
+  void clientGoesToNoLeaderThatItWasNotGiven() {
+    try (SquallClient client = client(first.url())) {
+      for (int i = 0; i < 10 * Router.WORTHWHILE_CALLS; i++) {
+        client.job(JOB);
+      }
+      assertThat(first.received(JobRequest.class)).hasSize(10 * Router.WORTHWHILE_CALLS);
+    }
+  }
+}
